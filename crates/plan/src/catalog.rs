@@ -1,0 +1,43 @@
+//! The compiled definitions of one application version.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MutationPlan, Name, QueryPlan, Type};
+
+/// A hash of a definition's name and plan, or of a catalog's definitions. It is the same in every
+/// database that has the same schema.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct DefinitionId(pub [u8; 8]);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub format_version: u32,
+    pub id: DefinitionId,
+    pub queries: Vec<Arc<QueryPlan>>,
+    pub mutations: Vec<Arc<MutationPlan>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parameter {
+    /// The argument's name, or the claim's name without the `auth_` prefix.
+    pub name: Name,
+    pub value_type: Type,
+    /// The value comes from the verified token and not from the device.
+    pub is_claim: bool,
+}
+
+impl Catalog {
+    pub const FORMAT_VERSION: u32 = 1;
+
+    pub fn find_query(&self, name: &str) -> Option<&Arc<QueryPlan>> {
+        self.queries.iter().find(|plan| &*plan.name == name)
+    }
+
+    pub fn find_mutation(&self, name: &str) -> Option<&Arc<MutationPlan>> {
+        self.mutations.iter().find(|plan| &*plan.name == name)
+    }
+}

@@ -1,0 +1,94 @@
+//! Typed scalar expressions. The compiler has made every implicit cast explicit.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Collation, Type, Value};
+
+/// A column of one source of a plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ColumnRef {
+    pub source: usize,
+    /// Index into that source's [`crate::Table::columns`].
+    pub column: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Expr {
+    /// `Value::Unknown` stands for a mutation's expression that only the server can evaluate.
+    Literal(Value, Type),
+    /// Index into the plan's parameters.
+    Parameter(usize),
+    Column(ColumnRef),
+    /// Whether the subquery source with this index has a witness. `IN (SELECT ...)` compiles to it.
+    Exists(usize),
+    Not(Box<Expr>),
+    And(Vec<Expr>),
+    Or(Vec<Expr>),
+    IsNull(Box<Expr>),
+    Compare {
+        comparison: Comparison,
+        left: Box<Expr>,
+        right: Box<Expr>,
+    },
+    /// `left op ANY (array)` or `left op ALL (array)`. `IN (list)` compiles to it.
+    CompareArray {
+        comparison: Comparison,
+        is_all: bool,
+        left: Box<Expr>,
+        array: Box<Expr>,
+    },
+    Cast {
+        operand: Box<Expr>,
+        from: Type,
+        to: Type,
+    },
+    Case {
+        branches: Vec<(Expr, Expr)>,
+        otherwise: Box<Expr>,
+    },
+    /// An operator or a pure function. `collation` is the collation of its text arguments.
+    Call {
+        function: Function,
+        arguments: Vec<Expr>,
+        result_type: Type,
+        collation: Collation,
+    },
+}
+
+/// How two operands of type `operand_type` are compared. Integers of any width compare directly.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Comparison {
+    pub operator: CompareOperator,
+    pub operand_type: Type,
+    pub collation: Collation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CompareOperator {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+    IsDistinctFrom,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Function {
+    Add,
+    Subtract,
+    Coalesce,
+    Greatest,
+    Least,
+    /// `ARRAY[...]`.
+    MakeArray,
+}
+
+/// The values that an expression reads.
+pub trait Scope {
+    fn get_column(&self, column: ColumnRef) -> Value;
+    fn get_parameter(&self, index: usize) -> Value;
+    /// `Bool`, or `Unknown`, for [`Expr::Exists`].
+    fn has_witness(&self, source: usize) -> Value;
+}

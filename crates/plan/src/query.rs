@@ -1,0 +1,141 @@
+//! Query plans.
+//!
+//! A plan is a tree of sources joined by column equalities. Its membership has one *entry* per
+//! matching row of the root source. An entry is a row of values: first [`QueryPlan::fields`], then
+//! one *witness list* for each subquery source whose parent is the root or a joined source, in
+//! source order. A witness list is a `Value::Array` with one element per matching row of the
+//! subquery, ordered by encoded key. Each element is a `Value::Array` of that row's primary key
+//! values followed by the witness lists of its own subqueries.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Collation, DefinitionId, Expr, Name, Parameter, QualifiedName, Type};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QueryPlan {
+    pub id: DefinitionId,
+    pub name: Name,
+    pub parameters: Vec<Parameter>,
+    /// `sources[0]` is the root, and a parent precedes its children.
+    pub sources: Vec<Source>,
+    /// Everything that reaches the device: the selected (or grouped) expressions, then the primary
+    /// key columns of the root and of the joined sources that are not selected.
+    pub fields: Vec<Field>,
+    /// The fields that hold the root's primary key, in key order.
+    pub key_fields: Vec<usize>,
+    /// The order of entries. It is total: it ends with the key fields that ORDER BY does not name.
+    pub order: Vec<SortKey>,
+    /// The LIMIT on entries. The LIMIT of a count is [`Output::Groups::limit`].
+    pub limit: Option<u32>,
+    pub output: Output,
+    /// For a derived query, the query whose result is `sources[0]`. The columns of that source are
+    /// named after the parent's fields. A device evaluates a derived query; a node never sees it.
+    pub parent: Option<DefinitionId>,
+}
+
+/// The columns of a table that one plan uses. Plans identify columns by name, so they stay valid
+/// when other columns are added or dropped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub name: QualifiedName,
+    pub columns: Vec<Column>,
+    /// The primary key, as indexes into `columns`.
+    pub key: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: Name,
+    pub value_type: Type,
+    pub is_nullable: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Source {
+    pub table: Table,
+    /// `None` for the root.
+    pub link: Option<Link>,
+    /// Conjuncts that read only this source's columns and parameters. For a left join they come
+    /// from ON, never from WHERE.
+    pub filter: Vec<Expr>,
+    /// Conjuncts that read other sources or contain [`Expr::Exists`]. The root's are the rest of
+    /// WHERE and of the inner joins' ON; a left join's, the rest of its ON; a subquery's, the rest
+    /// of its WHERE. An inner join has none.
+    pub residual: Vec<Expr>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    pub parent: usize,
+    pub kind: LinkKind,
+    /// `(parent column, own column)` equalities; none for an uncorrelated subquery.
+    pub columns: Vec<(usize, usize)>,
+    /// A foreign key guarantees the partner row of a parent whose link columns are not NULL.
+    pub has_foreign_key: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkKind {
+    /// At most one partner, which is required.
+    InnerJoin,
+    /// At most one partner; without one, its columns are NULL.
+    LeftJoin,
+    /// Any number of witnesses, tested by [`Expr::Exists`]. It has only subqueries as children.
+    Subquery,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Field {
+    pub name: Name,
+    pub expr: Expr,
+    pub value_type: Type,
+    pub is_nullable: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SortKey {
+    /// Index into the row that is sorted: a field, or a column of [`Output::Groups`].
+    pub index: usize,
+    pub value_type: Type,
+    pub collation: Collation,
+    pub is_descending: bool,
+    pub nulls_first: bool,
+}
+
+/// How entries become result rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Output {
+    /// One result row per entry: its first `column_count` fields.
+    Rows { column_count: usize },
+    /// One result row per group of entries; exactly one if `group_fields` is empty.
+    Groups {
+        group_fields: Vec<usize>,
+        columns: Vec<GroupColumn>,
+        order: Vec<SortKey>,
+        limit: Option<u32>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GroupColumn {
+    pub name: Name,
+    pub value: GroupValue,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupValue {
+    /// One of the group fields.
+    Field(usize),
+    /// `count(*)`.
+    Count,
+    /// The number of entries whose boolean field is true: `count(column)` and `FILTER (WHERE ...)`.
+    CountIf(usize),
+}
+
+impl QueryPlan {
+    /// The most entries that a membership holds: the limit and the spare rows after it.
+    pub fn get_window_size(&self) -> Option<usize> {
+        const SPARE_COUNT_MIN: usize = 25;
+        self.limit.map(|limit| limit as usize + SPARE_COUNT_MIN.max(limit as usize / 4))
+    }
+}

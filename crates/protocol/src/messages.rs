@@ -1,0 +1,211 @@
+//! The messages of one connection. Rows, keys and arguments are `muster_plan` encoded rows.
+
+use bytes::Bytes;
+use muster_plan::DefinitionId;
+use serde::{Deserialize, Serialize};
+
+use crate::{DeviceId, Digest, Position, StreamId, SubscriptionId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientMessage {
+    /// The first message. Pushes follow it without waiting for a reply.
+    Hello(Hello),
+    Subscribe(Vec<Subscription>),
+    Unsubscribe(Vec<SubscriptionId>),
+    Push(Push),
+    /// Answers [`ServerMessage::RequestSummary`] with the short hash of each stored entry.
+    Summary {
+        id: SubscriptionId,
+        short_hashes: Vec<u32>,
+    },
+    /// One checkpoint was received. A node bounds the checkpoints that are not acknowledged.
+    AcknowledgeCheckpoint,
+    /// Replaces the token with one that has the same subject and claims.
+    RefreshToken(String),
+    Heartbeat,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub token: String,
+    pub device_id: DeviceId,
+    pub catalog: CatalogRequest,
+    /// The streams whose sequence the checkpoints report, oldest first, the open one last.
+    pub streams: Vec<StreamState>,
+    pub subscriptions: Vec<Subscription>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CatalogRequest {
+    /// The application bundles its plans.
+    Bundled,
+    /// Send the newest catalog unless it has this id.
+    Newest(Option<DefinitionId>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamState {
+    pub stream_id: StreamId,
+    /// The device has stored the verdicts up to this sequence.
+    pub decided_sequence: u64,
+    /// The last mutation that the device has. The first checkpoint waits briefly for it.
+    pub last_sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Subscription {
+    pub id: SubscriptionId,
+    pub definition: DefinitionId,
+    /// The values of the parameters that are not claims, in plan order.
+    pub arguments: Bytes,
+    /// The digest of the membership that the device has, if any.
+    pub digest: Option<Digest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamCursor {
+    pub stream_id: StreamId,
+    pub sequence: u64,
+}
+
+/// Consecutive mutations of one stream. Sequences start at 1.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Push {
+    pub stream_id: StreamId,
+    /// The mutation before this stream's first one. The server must have reached it.
+    pub previous: Option<StreamCursor>,
+    pub first_sequence: u64,
+    pub mutations: Vec<PushedMutation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PushedMutation {
+    /// `parameters` has every parameter in plan order, with the claims as they were when the
+    /// mutation was made. The node rejects the mutation if the token's claims differ.
+    Run { definition: DefinitionId, parameters: Bytes },
+    /// Only advances the sequence, in a replay after a database restore.
+    Tombstone,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServerMessage {
+    /// The token is valid. `urls` are the nodes for this device's next connections, best first.
+    Welcome {
+        urls: Vec<String>,
+    },
+    /// The newest catalog, as JSON.
+    Catalog(Bytes),
+    Checkpoint(Checkpoint),
+    /// The node does not know the membership that the subscription's digest names.
+    RequestSummary(Vec<SubscriptionId>),
+    /// The subscription has ended. The device keeps its membership and subscribes again later.
+    SubscriptionError {
+        id: SubscriptionId,
+        error: WireError,
+    },
+    /// Flow control only: one reply per push. It retires nothing.
+    PushReply(PushReply),
+    /// The node still follows the change stream.
+    Heartbeat,
+    /// The node closes the connection. If `urls` is not empty, the device tries those next.
+    Close {
+        error: WireError,
+        urls: Vec<String>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PushReply {
+    Committed(StreamCursor),
+    /// The push left a gap: the server has this stream only up to this sequence.
+    Behind(StreamCursor),
+    /// Nothing was decided. The device pushes again after `retry_after_ms`.
+    Retry(WireError),
+}
+
+/// One atomic step. The first checkpoint of a connection includes every commit made before its
+/// `Hello`, so positions never move backwards between connections or nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub position: Position,
+    /// The sequence at `position` of each of [`Hello::streams`], in that order; 0 if it has none.
+    pub sequences: Vec<u64>,
+    /// The rejections up to those sequences that the device does not have yet.
+    pub rejections: Vec<Rejection>,
+    pub updates: Vec<MembershipUpdate>,
+    /// Ready subscriptions that advance to `position` with the membership that they have.
+    pub unchanged: Vec<SubscriptionId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rejection {
+    pub stream_id: StreamId,
+    pub sequence: u64,
+    /// A SQLSTATE, or one of Muster's own codes such as `no_row` and `claims_changed`.
+    pub code: String,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MembershipUpdate {
+    pub id: SubscriptionId,
+    pub change: MembershipChange,
+    /// No row matches beyond the last entry. Otherwise the last entry is the window's boundary.
+    pub is_exhaustive: bool,
+    /// The digest after the change.
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MembershipChange {
+    /// The whole membership. With no entries, the view is ready and empty.
+    Replace(Vec<Bytes>),
+    Delta {
+        base: Digest,
+        changes: Vec<EntryChange>,
+    },
+    /// Relative to the device's summary: the indexes to remove from it, and the entries to add.
+    Reconcile {
+        removed_indexes: Vec<u32>,
+        entries: Vec<Bytes>,
+    },
+}
+
+/// A change to one entry. A key is the encoded row of the entry's key fields.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum EntryChange {
+    Put(Bytes),
+    /// Only the values that changed; see `create_patch`.
+    Patch {
+        key: Bytes,
+        patch: Bytes,
+    },
+    Delete(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct WireError {
+    pub code: ErrorCode,
+    pub message: String,
+    pub retry_after_ms: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorCode {
+    UnsupportedVersion,
+    MalformedMessage,
+    InvalidToken,
+    TokenExpired,
+    /// The device wipes its confirmed data.
+    Revoked,
+    UnknownDefinition,
+    InvalidArguments,
+    LimitExceeded,
+    Overloaded,
+    /// The node is starting, is draining or has lost the change stream.
+    Unavailable,
+    /// Another node or shard serves this device.
+    Redirect,
+    QueryFailed,
+}

@@ -1,0 +1,52 @@
+//! Reads that the engine asks the database for.
+
+use std::sync::Arc;
+
+use muster_plan::{QueryPlan, SortKey, Value};
+
+use crate::Snapshot;
+
+/// Rows of one source, for several views or link values at once, in one snapshot.
+///
+/// Each slice is `SELECT columns FROM table WHERE filter AND lookup_columns = lookup_values
+/// [ORDER BY order] [LIMIT row_limit]`. A request with no slices only takes a snapshot.
+#[derive(Clone, Debug)]
+pub struct FetchRequest {
+    pub id: u64,
+    pub plan: Arc<QueryPlan>,
+    /// Index into `plan.sources`.
+    pub source: usize,
+    /// Indexes into the source's columns.
+    pub lookup_columns: Vec<usize>,
+    /// Sort keys whose `index` names a field of `plan` that reads only this source. Empty: any order.
+    pub order: Vec<SortKey>,
+    pub row_limit: Option<usize>,
+    pub slices: Vec<SliceRequest>,
+}
+
+#[derive(Clone, Debug)]
+pub struct SliceRequest {
+    /// Every parameter of the plan.
+    pub parameters: Arc<[Value]>,
+    pub lookup_values: Vec<Value>,
+}
+
+#[derive(Clone, Debug)]
+pub struct FetchResult {
+    /// The epoch of the server that took the snapshot.
+    pub epoch: u64,
+    pub snapshot: Snapshot,
+    /// For each slice, its rows with the source's columns.
+    pub slices: Vec<Vec<Vec<Value>>>,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum FetchError {
+    /// A lost connection, a timeout or a lack of resources. The engine asks again.
+    #[error("{0}")]
+    Transient(String),
+    /// The statement failed, for example on a dropped column or a division by zero. The engine
+    /// retries the slices one at a time and fails only the views that cause it.
+    #[error("{0}")]
+    Query(String),
+}
