@@ -1,0 +1,43 @@
+//! The settings of a client.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use muster_device::Faults;
+use muster_plan::Catalog;
+use rustls::pki_types::CertificateDer;
+
+use crate::{Connector, TcpConnector};
+
+#[derive(Clone)]
+pub struct Options {
+    /// The write queue's file. Other files whose names start with this one are created beside it.
+    pub store_path: PathBuf,
+    /// The `ws://` or `wss://` URLs of one or more nodes.
+    pub urls: Vec<String>,
+    /// Without one, the device works offline with its stored claims until `set_token`.
+    pub token: Option<String>,
+    /// The plans bundled with the application. Without them, the node sends its newest catalog.
+    pub catalog: Option<Catalog>,
+    /// The certificates that TLS trusts. If empty, it trusts Mozilla's root certificates.
+    pub root_certificates: Vec<CertificateDer<'static>>,
+    pub connector: Arc<dyn Connector>,
+    /// If false, nothing is dialled until `set_online(true)`.
+    pub is_online: bool,
+    pub faults: Faults,
+}
+
+impl Options {
+    pub fn new(store_path: impl Into<PathBuf>, urls: Vec<String>, token: Option<String>) -> Self {
+        Self {
+            store_path: store_path.into(),
+            urls,
+            token,
+            catalog: None,
+            root_certificates: Vec::new(),
+            connector: Arc::new(TcpConnector),
+            is_online: true,
+            faults: Faults::default(),
+        }
+    }
+}
