@@ -1,0 +1,60 @@
+//! The input and the output of a check.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckInput {
+    /// Holds `queries.sql` and `mutations.sql`.
+    pub app_directory: PathBuf,
+    /// Searched with [`crate::log::find_logs`]: one directory per device host, or one for all.
+    pub log_directories: Vec<PathBuf>,
+    /// Indexed by [`crate::log::Start::shard`].
+    pub shards: Vec<ShardInput>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardInput {
+    /// The primary after the run. Nothing writes to the application's tables any more.
+    pub database_url: String,
+    /// A private copy of the database as it was before the run. The checker may change it.
+    pub replay_database_url: String,
+    /// The transactions that were committed during the run.
+    pub history_path: PathBuf,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CheckReport {
+    pub results_shown: u64,
+    pub results_checked: u64,
+    /// The number of violations of each promise.
+    pub violation_counts: BTreeMap<Promise, u64>,
+    /// The first violations of each promise.
+    pub examples: Vec<Violation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Promise {
+    P1,
+    P2,
+    P3,
+    P4,
+    P5,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub device: u32,
+    /// The [`crate::log::Record::time_us`] of the record that shows the violation.
+    pub time_us: u64,
+    pub message: String,
+}
+
+impl CheckReport {
+    pub fn count_violations(&self) -> u64 {
+        self.violation_counts.values().sum()
+    }
+}
