@@ -1,0 +1,35 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use muster_server::DevelopmentCredentials;
+use serde_json::Value;
+
+/// Print a token for a development cluster.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The data directory of `muster dev`.
+    #[arg(long, value_name = "DIR")]
+    data_directory: PathBuf,
+    /// The `sub` claim, which owns the device store.
+    #[arg(long)]
+    subject: String,
+    /// `--claim depot_id=3` binds `:auth_depot_id`. VALUE is JSON, or else a string.
+    #[arg(long = "claim", value_name = "NAME=VALUE", num_args = 1.., value_parser = parse_claim)]
+    claims: Vec<(String, Value)>,
+    /// Seconds until the token expires.
+    #[arg(long, default_value_t = 30 * 24 * 3600)]
+    lifetime_s: u64,
+}
+
+fn parse_claim(text: &str) -> Result<(String, Value), String> {
+    let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
+    Ok((name.to_owned(), serde_json::from_str(value).unwrap_or_else(|_| value.into())))
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let credentials = DevelopmentCredentials::load(&arguments.data_directory)?;
+    let claims = arguments.claims.into_iter().collect();
+    let lifetime = Duration::from_secs(arguments.lifetime_s);
+    println!("{}", credentials.create_token(&arguments.subject, &claims, lifetime)?);
+    Ok(())
+}

@@ -1,0 +1,194 @@
+//! A node's settings: a TOML file, overridden by `MUSTER_*` environment variables.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use figment::Figment;
+use figment::providers::{Env, Format, Toml};
+use jsonwebtoken::{Algorithm, AlgorithmFamily};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The shard's PostgreSQL servers. With several hosts, the node finds the primary.
+    pub database_url: String,
+    /// The address for devices.
+    pub listen: SocketAddr,
+    /// The URL at which devices reach this node. Defaults to `listen` if that is one address.
+    pub public_url: Option<String>,
+    /// The address for metrics, health checks and operator commands. It has no encryption.
+    pub admin_listen: Option<SocketAddr>,
+    /// Holds caches only; the node rebuilds them if they are lost.
+    pub data_directory: Option<PathBuf>,
+    /// Allows plaintext on an address other than loopback.
+    #[serde(default)]
+    pub is_behind_tls_proxy: bool,
+    pub tls: Option<TlsConfig>,
+    pub auth: AuthConfig,
+    #[serde(default)]
+    pub routing: RoutingConfig,
+    #[serde(default)]
+    pub limits: Limits,
+    #[cfg(feature = "test-faults")]
+    #[serde(skip)]
+    pub faults: Faults,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    /// The certificate chain, in PEM.
+    pub certificate_file: PathBuf,
+    /// The private key, in PEM.
+    pub key_file: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AuthConfig {
+    /// The required `iss` claim.
+    pub issuer: String,
+    /// The required `aud` claim.
+    pub audience: String,
+    /// The accepted signature algorithms. HMAC is refused.
+    pub algorithms: Vec<Algorithm>,
+    /// The issuer's public keys. Exactly one of `jwks_url` and `jwks_file` is set.
+    pub jwks_url: Option<String>,
+    pub jwks_file: Option<PathBuf>,
+    #[serde(default = "AuthConfig::get_default_jwks_refresh_s")]
+    pub jwks_refresh_s: u64,
+    /// The clock difference that `exp` and `nbf` tolerate.
+    #[serde(default = "AuthConfig::get_default_leeway_s")]
+    pub leeway_s: u64,
+}
+
+impl AuthConfig {
+    pub(crate) fn get_default_jwks_refresh_s() -> u64 {
+        300
+    }
+
+    pub(crate) fn get_default_leeway_s() -> u64 {
+        5
+    }
+}
+
+/// Each claim is named as in the token, without the `auth_` prefix.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RoutingConfig {
+    /// Devices with equal values prefer the same nodes. Defaults to the subject.
+    pub affinity_claim: Option<String>,
+    /// Pushes with equal values run one transaction at a time. Defaults to the subject.
+    pub contention_claim: Option<String>,
+    /// The claim that the shard map assigns to shards. Without it there is one shard.
+    pub shard_claim: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub connection_count_max: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { connection_count_max: 100_000 }
+    }
+}
+
+/// Deliberate bugs, which prove that the promise checker can fail.
+#[cfg(feature = "test-faults")]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Faults {
+    pub send_unready_view_as_empty: bool,
+    pub skip_deduplication: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read the configuration file {path}: {error}")]
+    Read { path: PathBuf, error: std::io::Error },
+    #[error("invalid configuration: {0}")]
+    Parse(Box<figment::Error>),
+    #[error("invalid configuration: {0}")]
+    Invalid(String),
+}
+
+impl Config {
+    /// The top-level keys. Other `MUSTER_*` variables belong to other commands.
+    const KEYS: [&str; 10] = [
+        "database_url",
+        "listen",
+        "public_url",
+        "admin_listen",
+        "data_directory",
+        "is_behind_tls_proxy",
+        "tls",
+        "auth",
+        "routing",
+        "limits",
+    ];
+
+    /// Reads `path`, then the environment: `MUSTER_AUTH__ISSUER` overrides `auth.issuer`.
+    pub fn load(path: Option<&Path>) -> Result<Self, ConfigError> {
+        let mut figment = Figment::new();
+        if let Some(path) = path {
+            let text = std::fs::read_to_string(path)
+                .map_err(|error| ConfigError::Read { path: path.to_owned(), error })?;
+            figment = figment.merge(Toml::string(&text));
+        }
+        let environment = Env::prefixed("MUSTER_").split("__").filter(|key| {
+            let table = key.as_str().split('.').next().unwrap_or_default();
+            Self::KEYS.iter().any(|known| known.eq_ignore_ascii_case(table))
+        });
+        let config: Self =
+            figment.merge(environment).extract().map_err(|e| ConfigError::Parse(e.into()))?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// The text of a file that [`Config::load`] accepts.
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+
+    /// Refuses settings that would expose tokens or accept forged ones.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let refuse = |message: String| Err(ConfigError::Invalid(message));
+        let Self { listen, auth, .. } = self;
+        if self.tls.is_none() && !self.is_behind_tls_proxy && !listen.ip().is_loopback() {
+            return refuse(format!(
+                "listen = \"{listen}\" would send tokens in plaintext; add a [tls] table, or set \
+                 is_behind_tls_proxy = true"
+            ));
+        }
+        if self.public_url.is_none() && (listen.ip().is_unspecified() || self.is_behind_tls_proxy) {
+            return refuse(format!(
+                "devices cannot connect to listen = \"{listen}\" directly; set public_url"
+            ));
+        }
+        if let Some(url) = &self.public_url
+            && !url.starts_with("wss://")
+            && !url.starts_with("ws://")
+        {
+            return refuse(format!("public_url = \"{url}\" must start with wss:// or ws://"));
+        }
+        if auth.jwks_url.is_some() == auth.jwks_file.is_some() {
+            return refuse("set exactly one of auth.jwks_url and auth.jwks_file".to_owned());
+        }
+        if auth.issuer.is_empty() || auth.audience.is_empty() || auth.algorithms.is_empty() {
+            return refuse(
+                "auth.issuer, auth.audience and auth.algorithms must not be empty".to_owned(),
+            );
+        }
+        let hmac_algorithms = AlgorithmFamily::Hmac.algorithms();
+        if let Some(algorithm) = auth.algorithms.iter().find(|a| hmac_algorithms.contains(a)) {
+            return refuse(format!(
+                "auth.algorithms contains {algorithm:?}, whose key can also sign tokens; use \
+                 EdDSA, ES256 or RS256"
+            ));
+        }
+        Ok(())
+    }
+}
