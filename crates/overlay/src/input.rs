@@ -1,0 +1,148 @@
+//! What the device gives to the overlay.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use muster_plan::{MutationPlan, Name, QualifiedName, QueryPlan, Value};
+
+/// Orders a store's mutations across its write streams. Ids start at 1; watermark 0 reflects none.
+pub type MutationId = u64;
+
+/// Chosen by the caller; names one query with bound parameters.
+pub type QueryId = u64;
+
+#[derive(Clone, Debug, Default)]
+pub struct OverlayOptions {
+    #[cfg(feature = "test-faults")]
+    pub faults: Faults,
+}
+
+/// Each switch disables one display rule.
+#[cfg(feature = "test-faults")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Faults {
+    /// Every matching row that a mutation wrote enters a result, stale copies included.
+    pub skip_admission: bool,
+    /// No checkpoint is held.
+    pub skip_hold: bool,
+    /// Every query uses the highest watermark.
+    pub skip_query_watermark: bool,
+    /// A rejection leaves every query's overlay at once.
+    pub skip_query_rollback: bool,
+    /// Stored images keep the effects of rejected mutations.
+    pub skip_rebase: bool,
+    /// A mutation stores only the rows that its assignments read.
+    pub skip_dependency_images: bool,
+    /// A non-member enters when its predicate is `Unknown`.
+    pub admit_unknown: bool,
+}
+
+/// A mutation with its arguments.
+#[derive(Clone, Debug)]
+pub struct Mutation {
+    pub id: MutationId,
+    pub plan: Arc<MutationPlan>,
+    /// Every parameter in plan order, claims included.
+    pub parameters: Vec<Value>,
+}
+
+/// How far a membership has advanced. The store keeps it with the membership.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The last mutation that the membership reflects.
+    pub watermark: MutationId,
+    /// Rejected mutations up to this id have left the query's overlay. It is the highest watermark
+    /// that the query has had, or the argument of [`crate::Overlay::roll_back_query`] if higher.
+    pub rolled_back_id: MutationId,
+    /// The [`Checkpoint::ordinal`] that last advanced the query. Higher means newer rows.
+    pub ordinal: u64,
+}
+
+/// A whole membership, read from the store.
+#[derive(Clone, Debug, Default)]
+pub struct Membership {
+    /// Encoded entries, in any order.
+    pub entries: Vec<Bytes>,
+    pub is_exhaustive: bool,
+    pub progress: Progress,
+}
+
+/// A verified checkpoint, or several merged ones.
+#[derive(Clone, Debug, Default)]
+pub struct Checkpoint {
+    /// Counts the store's checkpoints; it never decreases, even when `watermark` does.
+    pub ordinal: u64,
+    pub watermark: MutationId,
+    /// Mutations up to `watermark` that the server rejected. Repeating one is harmless.
+    pub rejected_ids: Vec<MutationId>,
+    /// Every query that advances, once each, unchanged ones included.
+    pub updates: Vec<QueryUpdate>,
+}
+
+#[derive(Clone, Debug)]
+pub struct QueryUpdate {
+    pub query: QueryId,
+    pub change: EntriesChange,
+}
+
+/// A change relative to the membership that the overlay holds.
+#[derive(Clone, Debug)]
+pub enum EntriesChange {
+    Unchanged,
+    /// Entries that equal the current ones keep their result rows.
+    Replace {
+        entries: Vec<Bytes>,
+        is_exhaustive: bool,
+    },
+    /// Deletes `deleted_keys` (absent ones are ignored), then inserts or replaces `entries`.
+    Delta {
+        deleted_keys: Vec<Bytes>,
+        entries: Vec<Bytes>,
+        is_exhaustive: bool,
+    },
+}
+
+/// Finds confirmed rows that are not in memory, such as those of large sets.
+pub trait RowLookup {
+    /// Returns the entry with primary key `key` of each single-table query on `table` that has
+    /// one. `encode_row(key)` is its entry key. A row that is not returned counts as unknown.
+    fn find_entries(&self, table: &QualifiedName, key: &[Value]) -> Vec<StoredEntry>;
+}
+
+/// The [`RowLookup`] of a device that has every membership in memory.
+pub struct NoStoredRows;
+
+impl RowLookup for NoStoredRows {
+    fn find_entries(&self, _: &QualifiedName, _: &[Value]) -> Vec<StoredEntry> {
+        Vec::new()
+    }
+}
+
+/// A single-table query whose membership is not in memory.
+#[derive(Clone, Debug)]
+pub struct StoredQuery {
+    pub plan: Arc<QueryPlan>,
+    /// Every parameter in plan order, claims included.
+    pub parameters: Vec<Value>,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoredEntry {
+    pub query: StoredQuery,
+    pub entry: Bytes,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OverlayError {
+    #[error("query {0} is not registered")]
+    UnknownQuery(QueryId),
+    #[error("query {0} has no membership, so only a whole membership can advance it")]
+    NoMembership(QueryId),
+    #[error("an entry of query {query} is malformed: {reason}")]
+    MalformedEntry { query: Name, reason: String },
+    #[error("the stored images of a mutation are malformed: {0}")]
+    MalformedImages(String),
+    #[error("{definition} has {expected} parameters, but {actual} were given")]
+    ParameterCount { definition: Name, expected: usize, actual: usize },
+}
