@@ -1,0 +1,28 @@
+//! Starts and controls PostgreSQL servers and node processes on this machine, for tests, the
+//! simulator and `muster dev`.
+//!
+//! Every call blocks; from an async task, use `spawn_blocking`. No process that this crate starts
+//! outlives its parent, even if the parent is killed with SIGKILL. The crate depends on no other
+//! Muster crate, so that all of them can use it in their tests.
+
+mod account;
+mod command;
+mod directory;
+mod error;
+mod installation;
+mod port;
+mod process;
+mod process_tree;
+mod psql;
+mod server;
+mod test_database;
+mod watchdog;
+
+pub use command::wait_until;
+pub use directory::{TemporaryDirectory, copy_directory};
+pub use error::{Error, Result};
+pub use installation::{Installation, POSTGRES_DIRECTORY_VARIABLE};
+pub use port::PortReservation;
+pub use process::{ProcessOptions, SupervisedProcess};
+pub use psql::Psql;
+pub use test_database::TestDatabase;

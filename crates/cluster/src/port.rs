@@ -1,0 +1,36 @@
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+
+use crate::error::{Error, Result};
+
+/// Below the ephemeral range, so that no outgoing connection takes a stopped server's port.
+const PORT_RANGE: std::ops::Range<u16> = 12_000..32_000;
+const ATTEMPT_COUNT_MAX: usize = 1_000;
+
+/// A free TCP port for a server that another process runs.
+///
+/// Invariant: the UDP port with the same number stays bound, so no other reservation on this
+/// machine gets this port, even while its server is down.
+#[derive(Debug)]
+pub struct PortReservation {
+    port: u16,
+    _socket: UdpSocket,
+}
+
+impl PortReservation {
+    pub fn reserve() -> Result<Self> {
+        (0..ATTEMPT_COUNT_MAX)
+            .find_map(|_| Self::reserve_port(rand::random_range(PORT_RANGE)))
+            .ok_or_else(|| Error::InvalidRequest(format!("no TCP port in {PORT_RANGE:?} is free")))
+    }
+
+    /// Returns `None` if `port` is in use or reserved.
+    pub fn reserve_port(port: u16) -> Option<Self> {
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        Some(Self { port, _socket: socket })
+    }
+
+    pub fn get_port(&self) -> u16 {
+        self.port
+    }
+}
