@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MutationPlan, Name, QueryPlan, Type};
+use crate::{CatalogError, MutationPlan, Name, QueryPlan, Type};
 
 /// A hash of a definition's name and plan, or of a catalog's definitions. It is the same in every
 /// database that has the same schema.
@@ -32,6 +32,21 @@ pub struct Parameter {
 
 impl Catalog {
     pub const FORMAT_VERSION: u32 = 1;
+
+    pub fn from_json(json: &[u8]) -> Result<Catalog, CatalogError> {
+        #[derive(Deserialize)]
+        struct Header {
+            format_version: u32,
+        }
+        match serde_json::from_slice::<Header>(json)?.format_version {
+            Self::FORMAT_VERSION => Ok(serde_json::from_slice(json)?),
+            version => Err(CatalogError::UnsupportedVersion(version)),
+        }
+    }
+
+    pub fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("a catalog has no map and no fallible serializer")
+    }
 
     pub fn find_query(&self, name: &str) -> Option<&Arc<QueryPlan>> {
         self.queries.iter().find(|plan| &*plan.name == name)

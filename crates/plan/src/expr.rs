@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Collation, Type, Value};
+use crate::{Collation, Function, Type, Value};
 
 /// A column of one source of a plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -74,21 +74,58 @@ pub enum CompareOperator {
     IsDistinctFrom,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Function {
-    Add,
-    Subtract,
-    Coalesce,
-    Greatest,
-    Least,
-    /// `ARRAY[...]`.
-    MakeArray,
-}
-
 /// The values that an expression reads.
 pub trait Scope {
     fn get_column(&self, column: ColumnRef) -> Value;
     fn get_parameter(&self, index: usize) -> Value;
     /// `Bool`, or `Unknown`, for [`Expr::Exists`].
     fn has_witness(&self, source: usize) -> Value;
+}
+
+/// The scope of expressions that read one row. What it lacks is `Unknown`.
+#[derive(Clone, Copy, Debug)]
+pub struct RowScope<'a> {
+    pub row: &'a [Value],
+    pub parameters: &'a [Value],
+}
+
+impl Scope for RowScope<'_> {
+    fn get_column(&self, column: ColumnRef) -> Value {
+        self.row.get(column.column).cloned().unwrap_or(Value::Unknown)
+    }
+
+    fn get_parameter(&self, index: usize) -> Value {
+        self.parameters.get(index).cloned().unwrap_or(Value::Unknown)
+    }
+
+    fn has_witness(&self, _source: usize) -> Value {
+        Value::Unknown
+    }
+}
+
+impl Expr {
+    /// Calls `visitor` on this expression and then on every expression inside it.
+    pub fn visit(&self, visitor: &mut impl FnMut(&Expr)) {
+        visitor(self);
+        match self {
+            Expr::Literal(..) | Expr::Parameter(_) | Expr::Column(_) | Expr::Exists(_) => {}
+            Expr::Not(operand) | Expr::IsNull(operand) | Expr::Cast { operand, .. } => {
+                operand.visit(visitor);
+            }
+            Expr::And(operands) | Expr::Or(operands) | Expr::Call { arguments: operands, .. } => {
+                operands.iter().for_each(|operand| operand.visit(visitor));
+            }
+            Expr::Compare { left, right, .. } | Expr::CompareArray { left, array: right, .. } => {
+                left.visit(visitor);
+                right.visit(visitor);
+            }
+            Expr::Case { branches, otherwise } => {
+                for (condition, result) in branches {
+                    condition.visit(visitor);
+                    result.visit(visitor);
+                }
+                otherwise.visit(visitor);
+            }
+        }
+    }
 }

@@ -8,8 +8,11 @@
 //! values followed by the witness lists of its own subqueries.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::{Collation, DefinitionId, Expr, Name, Parameter, QualifiedName, Type};
+use crate::{
+    Collation, DecodeError, DefinitionId, Expr, Name, Parameter, QualifiedName, Type, split_row,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct QueryPlan {
@@ -133,6 +136,39 @@ pub enum GroupValue {
 }
 
 impl QueryPlan {
+    /// The encoded row of the key fields of an encoded entry.
+    pub fn get_entry_key(&self, entry: &[u8]) -> Result<Vec<u8>, DecodeError> {
+        let field_count = self.key_fields.iter().max().map_or(0, |index| index + 1);
+        let fields: SmallVec<[&[u8]; 16]> =
+            split_row(entry).take(field_count).collect::<Result<_, _>>()?;
+        if fields.len() < field_count {
+            return Err(DecodeError::Invalid("the entry lacks a key field"));
+        }
+        let key: SmallVec<[&[u8]; 4]> =
+            self.key_fields.iter().map(|&index| fields[index]).collect();
+        Ok(key.concat())
+    }
+
+    /// The names and types of a result row's columns.
+    pub fn get_output_columns(&self) -> Vec<(Name, Type)> {
+        match &self.output {
+            Output::Rows { column_count } => self.fields[..*column_count]
+                .iter()
+                .map(|field| (field.name.clone(), field.value_type.clone()))
+                .collect(),
+            Output::Groups { columns, .. } => columns
+                .iter()
+                .map(|column| {
+                    let value_type = match column.value {
+                        GroupValue::Field(index) => self.fields[index].value_type.clone(),
+                        GroupValue::Count | GroupValue::CountIf(_) => Type::Int8,
+                    };
+                    (column.name.clone(), value_type)
+                })
+                .collect(),
+        }
+    }
+
     /// The most entries that a membership holds: the limit and the spare rows after it.
     pub fn get_window_size(&self) -> Option<usize> {
         const SPARE_COUNT_MIN: usize = 25;

@@ -1,7 +1,13 @@
 //! What devices and nodes send each other. No I/O; builds for wasm.
 
+mod digest;
+mod frame;
 mod identifiers;
 mod messages;
+mod patch;
 
+pub use digest::*;
+pub use frame::*;
 pub use identifiers::*;
 pub use messages::*;
+pub use patch::*;

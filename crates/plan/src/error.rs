@@ -1,0 +1,77 @@
+//! The errors of decoding, parsing and evaluation.
+
+use crate::{Name, Type};
+
+/// Bytes that are not a valid encoded row, patch or PostgreSQL binary value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("the encoded value is truncated")]
+    Truncated,
+    #[error("the encoded value has the unknown tag {0}")]
+    UnknownTag(u8),
+    #[error("arrays are nested more than {} levels deep", crate::ARRAY_DEPTH_MAX)]
+    TooDeep,
+    #[error("the encoded value is invalid: {0}")]
+    Invalid(&'static str),
+    /// A valid PostgreSQL value that [`crate::Value`] cannot represent.
+    #[error("only one-dimensional arrays with lower bound 1 are supported")]
+    UnsupportedArray,
+}
+
+/// Text, JSON or a value that does not belong to the expected type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct ValueError(Box<str>);
+
+impl ValueError {
+    pub(crate) fn new(value_type: &Type, input: &str, expected: &str) -> Self {
+        const CHARACTER_COUNT_MAX: usize = 80;
+        let excerpt: String = input.chars().take(CHARACTER_COUNT_MAX).collect();
+        let type_name = value_type.to_sql();
+        Self(format!("invalid {type_name} value {excerpt:?}: expected {expected}").into())
+    }
+}
+
+/// An expression failed, as it does in PostgreSQL.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EvaluationError {
+    #[error("division by zero")]
+    DivisionByZero,
+    #[error("{0} out of range")]
+    OutOfRange(&'static str),
+    #[error("{0}")]
+    InvalidArgument(&'static str),
+    #[error(transparent)]
+    InvalidValue(#[from] ValueError),
+    #[error("the ICU locale \"{0}\" is not supported for this operation")]
+    UnsupportedLocale(Name),
+    /// The plan does not describe the values, for example after a column changed its type.
+    #[error("a value does not have the type that the plan declares")]
+    TypeMismatch,
+}
+
+/// The arguments or claims do not fit a definition's parameters.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ArgumentError {
+    #[error("argument \"{0}\" is missing")]
+    Missing(Name),
+    #[error("argument {0:?} is not a parameter of this definition")]
+    Unexpected(String),
+    #[error("argument \"{name}\": {source}")]
+    Invalid { name: Name, source: ValueError },
+    #[error("expected {expected} arguments, received {actual}")]
+    WrongCount { expected: usize, actual: usize },
+    #[error("the token has no claim \"{0}\"")]
+    MissingClaim(Name),
+    #[error("claim \"{name}\": {source}")]
+    InvalidClaim { name: Name, source: ValueError },
+}
+
+/// Bytes that are not a catalog of this version.
+#[derive(Debug, thiserror::Error)]
+pub enum CatalogError {
+    #[error("the catalog is not valid: {0}")]
+    Json(#[from] serde_json::Error),
+    #[error("the catalog has format version {0}, expected {expected}", expected = crate::Catalog::FORMAT_VERSION)]
+    UnsupportedVersion(u32),
+}
