@@ -1,5 +1,6 @@
 //! The errors of decoding, parsing and evaluation.
 
+use crate::validation::describe_input;
 use crate::{Name, Type};
 
 /// Bytes that are not a valid encoded row, patch or PostgreSQL binary value.
@@ -24,11 +25,28 @@ pub enum DecodeError {
 pub struct ValueError(Box<str>);
 
 impl ValueError {
-    pub(crate) fn new(value_type: &Type, input: &str, expected: &str) -> Self {
+    pub(crate) fn new(value_type: &Type, input: &str) -> Self {
         const CHARACTER_COUNT_MAX: usize = 80;
         let excerpt: String = input.chars().take(CHARACTER_COUNT_MAX).collect();
-        let type_name = value_type.to_sql();
-        Self(format!("invalid {type_name} value {excerpt:?}: expected {expected}").into())
+        Self::from_description(value_type, &format!("{excerpt:?}"))
+    }
+
+    /// The JSON value is of the wrong kind, whatever its content.
+    pub(crate) fn from_json_kind(value_type: &Type, json: &serde_json::Value) -> Self {
+        let kind = match json {
+            serde_json::Value::Null => "null",
+            serde_json::Value::Bool(_) => "boolean",
+            serde_json::Value::Number(_) => "number",
+            serde_json::Value::String(_) => "string",
+            serde_json::Value::Array(_) => "array",
+            serde_json::Value::Object(_) => "object",
+        };
+        Self::from_description(value_type, &format!("a JSON {kind}"))
+    }
+
+    fn from_description(value_type: &Type, input: &str) -> Self {
+        let (type_name, expected) = (value_type.to_sql(), describe_input(value_type));
+        Self(format!("{input} is not a valid {type_name}: expected {expected}").into())
     }
 }
 

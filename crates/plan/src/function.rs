@@ -105,10 +105,12 @@ pub fn resolve_function(name: &str, argument_types: &[Option<Type>]) -> Option<S
         ("*", [left, right]) => resolve_arithmetic(Multiply, left, right),
         ("/", [left, right]) => resolve_arithmetic(Divide, left, right),
         ("%" | "mod", [left, right]) => resolve_arithmetic(Modulo, left, right),
-        ("-", [Some(operand)]) if is_number(operand) || *operand == Type::Interval => {
+        ("-", [Some(operand)]) if operand.is_number() || *operand == Type::Interval => {
             create_signature(Negate, [operand], operand)
         }
-        ("abs", [Some(operand)]) if is_number(operand) => create_signature(Abs, [operand], operand),
+        ("abs", [Some(operand)]) if operand.is_number() => {
+            create_signature(Abs, [operand], operand)
+        }
         ("round", [_, _]) => resolve_fixed(Round, &[NUMERIC, Type::Int4], NUMERIC),
         ("trunc", [_, _]) => resolve_fixed(Truncate, &[NUMERIC, Type::Int4], NUMERIC),
         (name @ ("round" | "trunc" | "floor" | "ceil" | "ceiling"), [Some(operand)]) => {
@@ -209,17 +211,13 @@ fn get_number_rank(value_type: &Type) -> Option<u8> {
     }
 }
 
-pub(crate) fn is_number(value_type: &Type) -> bool {
-    get_number_rank(value_type).is_some()
-}
-
 /// Whether an implicit cast exists that does not depend on the session.
 fn is_coercible(from: &Option<Type>, to: &Type) -> bool {
     match (from, to) {
         (None, _) | (Some(Type::Date), Type::Timestamp) => true,
         (Some(Type::Array(from)), Type::Array(to)) => is_coercible(&Some((**from).clone()), to),
         (Some(from), to) => {
-            from == to || (is_number(from) && get_number_rank(from) < get_number_rank(to))
+            from == to || (from.is_number() && get_number_rank(from) < get_number_rank(to))
         }
     }
 }
@@ -255,7 +253,7 @@ fn resolve_arithmetic(
 ) -> Option<Signature> {
     use Function::{Add, Modulo, Subtract};
     use Type::{Date, Int2, Int4, Interval, Time, Timestamp, TimestampTz};
-    if let Some(common) = find_comparison_type(left, right).filter(is_number) {
+    if let Some(common) = find_comparison_type(left, right).filter(Type::is_number) {
         return (function != Modulo || !common.is_float())
             .then(|| create_signature(function, [&common, &common], &common))?;
     }

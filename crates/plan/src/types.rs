@@ -128,6 +128,10 @@ impl Type {
         matches!(self, Type::Int2 | Type::Int4 | Type::Int8)
     }
 
+    pub fn is_number(&self) -> bool {
+        self.is_integer() || self.is_float() || matches!(self, Type::Numeric(_))
+    }
+
     pub fn is_float(&self) -> bool {
         matches!(self, Type::Float4 | Type::Float8)
     }

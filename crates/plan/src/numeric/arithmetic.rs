@@ -30,7 +30,7 @@ impl Numeric {
     }
 
     /// The order of the classes: negative infinity, finite, infinity, NaN.
-    fn get_rank(&self) -> u8 {
+    pub(crate) fn get_rank(&self) -> u8 {
         match self.0 {
             Repr::Infinity { is_negative: true } => 0,
             Repr::Small { .. } | Repr::Big { .. } => 1,

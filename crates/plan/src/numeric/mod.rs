@@ -164,8 +164,7 @@ impl FromStr for Numeric {
     type Err = ValueError;
 
     fn from_str(text: &str) -> Result<Self, ValueError> {
-        let expected = "a decimal with at most 131072 digits before the point and 16383 after it";
-        Self::parse(text).ok_or_else(|| ValueError::new(&Type::Numeric(None), text, expected))
+        Self::parse(text).ok_or_else(|| ValueError::new(&Type::Numeric(None), text))
     }
 }
 

@@ -1,0 +1,53 @@
+//! Binds an application's arguments and a token's claims to a definition's parameters.
+
+use crate::{ArgumentError, Parameter, Value};
+
+pub type JsonObject = serde_json::Map<String, serde_json::Value>;
+
+/// The values of the parameters that are not claims, in plan order.
+pub fn parse_arguments(
+    parameters: &[Parameter],
+    arguments: &JsonObject,
+) -> Result<Vec<Value>, ArgumentError> {
+    let parameters = parameters.iter().filter(|parameter| !parameter.is_claim);
+    let is_unexpected =
+        |name: &&String| !parameters.clone().any(|parameter| *parameter.name == ***name);
+    if let Some(name) = arguments.keys().find(is_unexpected) {
+        return Err(ArgumentError::Unexpected(name.clone()));
+    }
+    parameters
+        .map(|Parameter { name, value_type, .. }| {
+            let json =
+                arguments.get(&**name).ok_or_else(|| ArgumentError::Missing(name.clone()))?;
+            Value::from_json(value_type, json)
+                .map_err(|source| ArgumentError::Invalid { name: name.clone(), source })
+        })
+        .collect()
+}
+
+/// The values of all parameters. `arguments` may come from a device, so each one is checked.
+pub fn bind_parameters(
+    parameters: &[Parameter],
+    arguments: Vec<Value>,
+    claims: &JsonObject,
+) -> Result<Vec<Value>, ArgumentError> {
+    let expected = parameters.iter().filter(|parameter| !parameter.is_claim).count();
+    if arguments.len() != expected {
+        return Err(ArgumentError::WrongCount { expected, actual: arguments.len() });
+    }
+    let mut values = arguments;
+    for (index, Parameter { name, value_type, is_claim }) in parameters.iter().enumerate() {
+        if *is_claim {
+            let json =
+                claims.get(&**name).ok_or_else(|| ArgumentError::MissingClaim(name.clone()))?;
+            let claim = Value::from_json(value_type, json)
+                .map_err(|source| ArgumentError::InvalidClaim { name: name.clone(), source })?;
+            values.insert(index, claim);
+        } else {
+            values[index]
+                .check_type(value_type)
+                .map_err(|source| ArgumentError::Invalid { name: name.clone(), source })?;
+        }
+    }
+    Ok(values)
+}

@@ -1,0 +1,7 @@
+//! Conversions between values and their external forms.
+
+mod binary;
+mod datetime;
+mod interval;
+mod json;
+mod text;

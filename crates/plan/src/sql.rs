@@ -1,0 +1,167 @@
+//! Prints expressions as SQL, for the statements that hydrate views.
+
+use crate::{
+    Collation, ColumnRef, CompareOperator, Comparison, Expr, Function, Type, quote_literal,
+};
+
+/// The SQL for the leaves of an expression. Each result must be typed, and usable as an operand
+/// without further parentheses.
+pub trait SqlNames {
+    fn get_column_sql(&self, column: ColumnRef) -> String;
+    fn get_parameter_sql(&self, index: usize) -> String;
+    fn get_exists_sql(&self, source: usize) -> String;
+}
+
+impl Expr {
+    /// SQL that is usable as an operand. `Unknown` is printed as NULL.
+    pub fn to_sql(&self, names: &impl SqlNames) -> String {
+        let print_all = |operands: &[Expr]| {
+            operands.iter().map(|operand| operand.to_sql(names)).collect::<Vec<_>>()
+        };
+        match self {
+            Expr::Literal(value, value_type) => {
+                let text = value
+                    .to_postgres_text(value_type)
+                    .map_or("NULL".to_owned(), |text| quote_literal(&text));
+                format!("CAST({text} AS {})", value_type.to_sql())
+            }
+            Expr::Parameter(index) => names.get_parameter_sql(*index),
+            Expr::Column(column) => names.get_column_sql(*column),
+            Expr::Exists(source) => names.get_exists_sql(*source),
+            Expr::Not(operand) => format!("(NOT {})", operand.to_sql(names)),
+            Expr::And(operands) if operands.is_empty() => "true".to_owned(),
+            Expr::Or(operands) if operands.is_empty() => "false".to_owned(),
+            Expr::And(operands) => format!("({})", print_all(operands).join(" AND ")),
+            Expr::Or(operands) => format!("({})", print_all(operands).join(" OR ")),
+            Expr::IsNull(operand) => format!("({} IS NULL)", operand.to_sql(names)),
+            Expr::Compare { comparison, left, right } => {
+                let (left, right) = print_operands(comparison, left, right, names);
+                format!("({left} {} {right})", comparison.operator.to_sql())
+            }
+            Expr::CompareArray { comparison, is_all, left, array } => {
+                let (left, array) = print_operands(comparison, left, array, names);
+                let quantifier = if *is_all { "ALL" } else { "ANY" };
+                format!("({left} {} {quantifier} ({array}))", comparison.operator.to_sql())
+            }
+            Expr::Cast { operand, to, .. } => {
+                format!("CAST({} AS {})", operand.to_sql(names), to.to_sql())
+            }
+            Expr::Case { branches, otherwise } if branches.is_empty() => otherwise.to_sql(names),
+            Expr::Case { branches, otherwise } => {
+                let print_branch = |(condition, result): &(Expr, Expr)| {
+                    format!("WHEN {} THEN {} ", condition.to_sql(names), result.to_sql(names))
+                };
+                let branches: String = branches.iter().map(print_branch).collect();
+                format!("CASE {branches}ELSE {} END", otherwise.to_sql(names))
+            }
+            Expr::Call { function, arguments, result_type, collation } => {
+                print_call(*function, print_all(arguments), result_type, collation)
+            }
+        }
+    }
+
+    fn has_column(&self) -> bool {
+        let mut has_column = false;
+        self.visit(&mut |expr| has_column |= matches!(expr, Expr::Column(_)));
+        has_column
+    }
+}
+
+impl CompareOperator {
+    pub fn to_sql(self) -> &'static str {
+        match self {
+            CompareOperator::Equal => "=",
+            CompareOperator::NotEqual => "<>",
+            CompareOperator::Less => "<",
+            CompareOperator::LessOrEqual => "<=",
+            CompareOperator::Greater => ">",
+            CompareOperator::GreaterOrEqual => ">=",
+            CompareOperator::IsDistinctFrom => "IS DISTINCT FROM",
+        }
+    }
+}
+
+fn add_collation(operand: &str, collation: &Collation) -> String {
+    format!("({operand} COLLATE {})", collation.to_sql())
+}
+
+fn print_operands(
+    comparison: &Comparison,
+    left: &Expr,
+    right: &Expr,
+    names: &impl SqlNames,
+) -> (String, String) {
+    use CompareOperator::{Equal, IsDistinctFrom, NotEqual};
+    // A COLLATE clause can exclude an index. Equality needs one only between two columns, whose
+    // collations may conflict.
+    let needs_collation = comparison.operand_type.is_collatable()
+        && (!matches!(comparison.operator, Equal | NotEqual | IsDistinctFrom)
+            || (left.has_column() && right.has_column()));
+    let print = |operand: &Expr| match operand.to_sql(names) {
+        sql if needs_collation => add_collation(&sql, &comparison.collation),
+        sql => sql,
+    };
+    (print(left), print(right))
+}
+
+fn print_call(
+    function: Function,
+    mut arguments: Vec<String>,
+    result_type: &Type,
+    collation: &Collation,
+) -> String {
+    use Function::*;
+    if matches!(function, Like | ILike | Lower | Upper | Position | StartsWith | Replace)
+        || (matches!(function, Greatest | Least | NullIf) && result_type.is_collatable())
+    {
+        arguments.iter_mut().for_each(|argument| *argument = add_collation(argument, collation));
+    }
+    let print_operator = |operator: &str| format!("({})", arguments.join(&format!(" {operator} ")));
+    let print_function = |name: &str| format!("{name}({})", arguments.join(", "));
+    match function {
+        Add => print_operator("+"),
+        Subtract => print_operator("-"),
+        Multiply => print_operator("*"),
+        Divide => print_operator("/"),
+        Modulo => print_operator("%"),
+        Concatenate => print_operator("||"),
+        Like => print_operator("LIKE"),
+        ILike => print_operator("ILIKE"),
+        Contains => print_operator("@>"),
+        ContainedBy => print_operator("<@"),
+        Overlaps => print_operator("&&"),
+        JsonGet => print_operator("->"),
+        JsonGetText => print_operator("->>"),
+        JsonHasKey => print_operator("?"),
+        Negate => format!("(- {})", arguments.concat()),
+        MakeArray => format!("CAST(ARRAY[{}] AS {})", arguments.join(", "), result_type.to_sql()),
+        Abs => print_function("abs"),
+        Round => print_function("round"),
+        Truncate => print_function("trunc"),
+        Floor => print_function("floor"),
+        Ceiling => print_function("ceil"),
+        Length => print_function("length"),
+        OctetLength => print_function("octet_length"),
+        Lower => print_function("lower"),
+        Upper => print_function("upper"),
+        Left => print_function("left"),
+        Right => print_function("right"),
+        Substring => print_function("substr"),
+        Trim => print_function("btrim"),
+        TrimLeft => print_function("ltrim"),
+        TrimRight => print_function("rtrim"),
+        Position => print_function("strpos"),
+        StartsWith => print_function("starts_with"),
+        Replace => print_function("replace"),
+        Coalesce => print_function("coalesce"),
+        NullIf => print_function("nullif"),
+        Greatest => print_function("greatest"),
+        Least => print_function("least"),
+        Cardinality => print_function("cardinality"),
+        ArrayLength => print_function("array_length"),
+        ArrayAppend => print_function("array_append"),
+        ArrayPrepend => print_function("array_prepend"),
+        ArrayConcatenate => print_function("array_cat"),
+        ArrayRemove => print_function("array_remove"),
+    }
+}
