@@ -1,7 +1,26 @@
-//! View maintenance and checkpoints. No I/O and no clock.
+//! View maintenance and checkpoints. No I/O and no clock; [`Engine`] is the entry point.
 
+mod barrier;
+mod buffer;
+mod engine;
+mod error;
 mod fetch;
+mod join;
+mod join_entry;
+mod maintainer;
+mod options;
+mod program;
+mod registry;
+mod router;
+mod row;
+mod scheduler;
+mod session;
 mod stream;
+mod verdicts;
+mod version;
+mod view;
 
+pub use engine::{Engine, Output, SessionId, Statistics};
 pub use fetch::*;
+pub use options::*;
 pub use stream::*;

@@ -1,0 +1,248 @@
+//! The interface of the view engine.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use muster_plan::{QueryPlan, Value};
+use muster_protocol::{DeviceId, Digest, Position, ServerMessage, StreamState, SubscriptionId};
+
+use crate::error::ViewError;
+use crate::maintainer::Maintainer;
+use crate::session::Session;
+use crate::verdicts::{VerdictPlans, Verdicts};
+use crate::{EngineOptions, FetchError, FetchRequest, FetchResult, StreamEvent};
+
+/// Chosen by the driver, and never reused.
+pub type SessionId = u64;
+
+#[derive(Debug)]
+pub enum Output {
+    /// Run it and pass exactly one result to [`Engine::handle_fetch_result`].
+    Fetch(FetchRequest),
+    /// Commit a barrier with this number or a higher one, until the stream carries it.
+    Barrier(u64),
+    Send(SessionId, ServerMessage),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Statistics {
+    pub view_count: usize,
+    pub session_count: usize,
+    /// An estimate of the views' memory.
+    pub memory_bytes: usize,
+    /// Slices that are queued or being fetched.
+    pub pending_fetch_count: usize,
+    /// `None` while the stream is interrupted.
+    pub position: Option<Position>,
+}
+
+/// Maintains a node's views and decides its devices' checkpoints.
+///
+/// Pass it any number of inputs, call [`Self::advance`], then drain [`Self::poll_output`]. Call
+/// `advance` again at [`Self::get_deadline`]. Inputs for a closed session are ignored.
+pub struct Engine {
+    options: EngineOptions,
+    maintainer: Maintainer,
+    verdict_plans: VerdictPlans,
+    sessions: HashMap<SessionId, Session>,
+    /// Sessions with the barrier that their first checkpoint follows, in barrier order.
+    opening_sessions: VecDeque<(u64, SessionId)>,
+    timers: BinaryHeap<Reverse<(Duration, SessionId)>>,
+    outputs: VecDeque<Output>,
+}
+
+impl Engine {
+    pub fn new(options: EngineOptions) -> Self {
+        let verdict_plans = VerdictPlans::new();
+        Self {
+            maintainer: Maintainer::new(options.clone(), verdict_plans.streams.clone()),
+            options,
+            verdict_plans,
+            sessions: HashMap::default(),
+            opening_sessions: VecDeque::new(),
+            timers: BinaryHeap::new(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn handle_stream_event(&mut self, event: StreamEvent) {
+        if matches!(event, StreamEvent::Reset(_) | StreamEvent::Resume(_)) {
+            self.maintainer.registry.woken_sessions.extend(self.sessions.keys());
+        }
+        self.maintainer.handle_stream_event(event);
+    }
+
+    pub fn handle_fetch_result(&mut self, id: u64, result: Result<FetchResult, FetchError>) {
+        self.maintainer.handle_fetch_result(id, result);
+    }
+
+    pub fn open_session(
+        &mut self,
+        session: SessionId,
+        subject: &str,
+        device_id: DeviceId,
+        streams: Vec<StreamState>,
+    ) {
+        let mut verdicts = Verdicts::new(subject, device_id, streams);
+        verdicts.subscribe(session, &self.verdict_plans, &mut self.maintainer.registry);
+        let barrier = self.maintainer.barriers.request();
+        self.opening_sessions.push_back((barrier, session));
+        self.sessions.insert(session, Session::new(verdicts, barrier));
+    }
+
+    /// `parameters` has every parameter of `plan`, with checked types.
+    pub fn subscribe(
+        &mut self,
+        session: SessionId,
+        id: SubscriptionId,
+        plan: Arc<QueryPlan>,
+        parameters: Vec<Value>,
+        digest: Option<Digest>,
+    ) {
+        let registry = &mut self.maintainer.registry;
+        let Some(state) = self.sessions.get_mut(&session) else { return };
+        state.remove_subscription(session, id, registry);
+        if registry.is_refused(&plan, &parameters) {
+            let error = ViewError::OutOfMemory.to_wire_error(&plan.name);
+            self.outputs
+                .push_back(Output::Send(session, ServerMessage::SubscriptionError { id, error }));
+            return;
+        }
+        let view = registry.subscribe(session, &plan, parameters);
+        state.add_subscription(id, view, digest, registry);
+        registry.woken_sessions.push(session);
+    }
+
+    pub fn unsubscribe(&mut self, session: SessionId, id: SubscriptionId) {
+        if let Some(state) = self.sessions.get_mut(&session) {
+            state.remove_subscription(session, id, &mut self.maintainer.registry);
+            self.maintainer.registry.woken_sessions.push(session);
+        }
+    }
+
+    pub fn handle_summary(
+        &mut self,
+        session: SessionId,
+        id: SubscriptionId,
+        short_hashes: Vec<u32>,
+    ) {
+        if let Some(state) = self.sessions.get_mut(&session) {
+            state.handle_summary(id, short_hashes);
+            self.maintainer.registry.woken_sessions.push(session);
+        }
+    }
+
+    pub fn handle_acknowledgement(&mut self, session: SessionId) {
+        if let Some(state) = self.sessions.get_mut(&session) {
+            state.handle_acknowledgement();
+            self.maintainer.registry.woken_sessions.push(session);
+        }
+    }
+
+    pub fn close_session(&mut self, session: SessionId) {
+        if let Some(state) = self.sessions.remove(&session) {
+            state.close(session, &mut self.maintainer.registry);
+        }
+    }
+
+    /// Turns the inputs so far into outputs. `now` is monotonic.
+    pub fn advance(&mut self, now: Duration) {
+        self.maintainer.registry.flush();
+        self.report_failures();
+        while let Some(request) = self.maintainer.poll_fetch(now) {
+            self.outputs.push_back(Output::Fetch(request));
+        }
+        self.outputs.extend(self.maintainer.barriers.issue().map(Output::Barrier));
+        for session in self.take_due_sessions(now) {
+            self.serve_session(session, now);
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let timer = self.timers.peek().map(|Reverse((deadline, _))| *deadline);
+        timer.into_iter().chain(self.maintainer.get_deadline()).min()
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        Statistics {
+            view_count: self.maintainer.registry.get_view_count(),
+            session_count: self.sessions.len(),
+            memory_bytes: self.maintainer.registry.get_memory_bytes(),
+            pending_fetch_count: self.maintainer.get_pending_slice_count(),
+            position: self.maintainer.position,
+        }
+    }
+
+    fn report_failures(&mut self) {
+        for (session, view, plan, error) in std::mem::take(&mut self.maintainer.registry.failures) {
+            let Some(state) = self.sessions.get_mut(&session) else { continue };
+            if state.verdicts.has_view(view) {
+                state.verdicts.subscribe(
+                    session,
+                    &self.verdict_plans,
+                    &mut self.maintainer.registry,
+                );
+                self.maintainer.delay_fetches();
+            }
+            for id in state.remove_view(view) {
+                let error = error.to_wire_error(&plan.name);
+                let message = ServerMessage::SubscriptionError { id, error };
+                self.outputs.push_back(Output::Send(session, message));
+            }
+            self.maintainer.registry.woken_sessions.push(session);
+        }
+    }
+
+    fn take_due_sessions(&mut self, now: Duration) -> Vec<SessionId> {
+        let mut due = std::mem::take(&mut self.maintainer.registry.woken_sessions);
+        let barriers = &self.maintainer.barriers;
+        while let Some((_, session)) =
+            self.opening_sessions.pop_front_if(|(barrier, _)| barriers.is_released(*barrier))
+        {
+            due.push(session);
+        }
+        while let Some(&Reverse((deadline, session))) = self.timers.peek()
+            && deadline <= now
+        {
+            self.timers.pop();
+            if let Some(state) = self.sessions.get_mut(&session)
+                && state.timer == Some(deadline)
+            {
+                state.timer = None;
+                due.push(session);
+            }
+        }
+        due.sort_unstable();
+        due.dedup();
+        due
+    }
+
+    fn serve_session(&mut self, session: SessionId, now: Duration) {
+        let Maintainer { registry, barriers, position, .. } = &mut self.maintainer;
+        let (Some(state), Some(position)) = (self.sessions.get_mut(&session), *position) else {
+            return;
+        };
+        let request = state.resolve_digests(registry);
+        self.outputs.extend(request.map(|message| Output::Send(session, message)));
+        if !barriers.is_released(state.barrier) {
+            return;
+        }
+        let (checkpoint, deadline) = state.poll_checkpoint(position, now, &self.options, registry);
+        if let Some(checkpoint) = checkpoint {
+            self.outputs.push_back(Output::Send(session, ServerMessage::Checkpoint(checkpoint)));
+        }
+        if let Some(deadline) = deadline
+            && state.timer.is_none_or(|timer| deadline < timer)
+        {
+            state.timer = Some(deadline);
+            self.timers.push(Reverse((deadline, session)));
+        }
+    }
+}

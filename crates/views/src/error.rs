@@ -1,0 +1,37 @@
+//! Why a view stops.
+
+use muster_plan::{DecodeError, EvaluationError};
+use muster_protocol::{ErrorCode, WireError};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum ViewError {
+    #[error("{0}")]
+    Query(String),
+    #[error("the query reads more than {0} rows; add a filter or a LIMIT")]
+    TooManyRows(usize),
+    #[error("the node's memory budget for views is used up")]
+    OutOfMemory,
+}
+
+impl From<EvaluationError> for ViewError {
+    fn from(error: EvaluationError) -> Self {
+        Self::Query(error.to_string())
+    }
+}
+
+impl From<DecodeError> for ViewError {
+    fn from(error: DecodeError) -> Self {
+        Self::Query(error.to_string())
+    }
+}
+
+impl ViewError {
+    pub fn to_wire_error(&self, query_name: &str) -> WireError {
+        let (code, retry_after_ms) = match self {
+            Self::Query(_) => (ErrorCode::QueryFailed, 5_000),
+            Self::TooManyRows(_) => (ErrorCode::LimitExceeded, 60_000),
+            Self::OutOfMemory => (ErrorCode::Overloaded, 2_000),
+        };
+        WireError { code, message: format!("query {query_name}: {self}"), retry_after_ms }
+    }
+}

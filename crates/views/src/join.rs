@@ -1,0 +1,254 @@
+//! The source rows of a view with joins or subqueries.
+
+use foldhash::HashMap;
+use muster_plan::{Value, decode_row, encode_value};
+
+use crate::error::ViewError;
+use crate::join_entry::create_entry;
+use crate::program::Program;
+use crate::row::{Key, KeyedRow, SortedRows, create_link_key};
+use crate::view::{SliceEvent, SliceState};
+
+/// Invariant: a source has one slice for each link value of its provider's rows. A slice lists the
+/// rows on both sides of its link, so a change finds the root rows that it affects without a scan.
+pub(crate) struct JoinState {
+    /// By source, then by link value. The anchor's map stays empty.
+    slices: Vec<HashMap<Key, Slice>>,
+    /// Slices that lost their last provider row. An update removes a row and adds it again, so
+    /// they are dropped only after the batch.
+    unused_slices: Vec<(usize, Key)>,
+    /// The root rows whose entries are outdated, by key; `None` for a removed row.
+    outdated_roots: HashMap<Key, Option<KeyedRow>>,
+    entries_by_root: HashMap<Key, KeyedRow>,
+    row_bytes: usize,
+}
+
+#[derive(Default)]
+struct Slice {
+    state: SliceState,
+    rows: SortedRows,
+    provider_rows: SortedRows,
+}
+
+impl JoinState {
+    pub fn new(program: &Program) -> Self {
+        Self {
+            slices: program.sources.iter().map(|_| HashMap::default()).collect(),
+            unused_slices: Vec::new(),
+            outdated_roots: HashMap::default(),
+            entries_by_root: HashMap::default(),
+            row_bytes: 0,
+        }
+    }
+
+    pub fn clear(&mut self, events: &mut Vec<SliceEvent>) {
+        for (source, slices) in self.slices.iter_mut().enumerate() {
+            let links = std::mem::take(slices).into_keys();
+            events.extend(links.map(|link| SliceEvent::Removed { source, link }));
+        }
+        self.unused_slices.clear();
+        self.outdated_roots = HashMap::default();
+        self.entries_by_root = HashMap::default();
+        self.row_bytes = 0;
+    }
+
+    pub fn get_slice_state(&mut self, source: usize, link: &[u8]) -> Option<&mut SliceState> {
+        self.slices[source].get_mut(link).map(|slice| &mut slice.state)
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        // A slice also has an element in the router's map.
+        const SLICE_BYTES: usize = 220;
+        const ROOT_BYTES: usize = 60;
+        self.row_bytes
+            + self.slices.iter().map(|slices| slices.len() * SLICE_BYTES).sum::<usize>()
+            + self.entries_by_root.len() * ROOT_BYTES
+    }
+
+    /// Returns the number of slices that the rows made the view request.
+    pub fn add_rows(
+        &mut self,
+        program: &Program,
+        source: usize,
+        rows: &[impl AsRef<[Value]>],
+        events: &mut Vec<SliceEvent>,
+    ) -> Result<usize, ViewError> {
+        let mut rows: Vec<(KeyedRow, &[Value])> = (rows.iter().map(AsRef::as_ref))
+            .map(|values| (encode_source_row(program, source, values), values))
+            .collect();
+        // In key order, each insertion into a sorted list is an append.
+        rows.sort_unstable_by(|left, right| left.0.get_key().cmp(right.0.get_key()));
+        let mut requested_count = 0;
+        for (row, values) in rows {
+            self.row_bytes += row.get_memory_bytes();
+            if let Some(slice) = self.find_own_slice(program, source, values) {
+                slice.rows.insert(row.clone());
+            }
+            for &dependent in &program.sources[source].dependents {
+                let access = &program.sources[dependent];
+                let Some(link) = create_link_key(values, &access.provider_columns) else {
+                    continue;
+                };
+                let slice = self.slices[dependent].entry(link).or_insert_with_key(|link| {
+                    requested_count += 1;
+                    let columns = access.provider_columns.iter();
+                    events.push(SliceEvent::Added {
+                        source: dependent,
+                        link: link.clone(),
+                        lookup_values: columns.map(|&column| values[column].clone()).collect(),
+                    });
+                    Slice::default()
+                });
+                slice.provider_rows.insert(row.clone());
+            }
+            if source == 0 {
+                self.outdated_roots.insert(row.get_key().into(), Some(row));
+            } else {
+                self.mark_ancestors(program, source, values)?;
+            }
+        }
+        Ok(requested_count)
+    }
+
+    pub fn remove_row(
+        &mut self,
+        program: &Program,
+        source: usize,
+        values: &[Value],
+    ) -> Result<(), ViewError> {
+        let row = encode_source_row(program, source, values);
+        self.row_bytes = self.row_bytes.saturating_sub(row.get_memory_bytes());
+        if source == 0 {
+            self.outdated_roots.insert(row.get_key().into(), None);
+        } else {
+            self.mark_ancestors(program, source, values)?;
+        }
+        if let Some(slice) = self.find_own_slice(program, source, values) {
+            slice.rows.remove(row.get_key());
+        }
+        for &dependent in &program.sources[source].dependents {
+            if let Some(link) =
+                create_link_key(values, &program.sources[dependent].provider_columns)
+                && let Some(slice) = self.slices[dependent].get_mut(&link)
+            {
+                slice.provider_rows.remove(row.get_key());
+                if slice.provider_rows.is_empty() {
+                    self.unused_slices.push((dependent, link));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns how many of the removed slices were not ready.
+    pub fn remove_unused_slices(
+        &mut self,
+        program: &Program,
+        events: &mut Vec<SliceEvent>,
+    ) -> Result<usize, ViewError> {
+        use std::collections::hash_map::Entry;
+        let mut unready_count = 0;
+        while let Some((source, link)) = self.unused_slices.pop() {
+            let Entry::Occupied(entry) = self.slices[source].entry(link) else { continue };
+            if !entry.get().provider_rows.is_empty() {
+                continue;
+            }
+            let (link, slice) = entry.remove_entry();
+            unready_count += usize::from(!matches!(slice.state, SliceState::Ready));
+            events.push(SliceEvent::Removed { source, link });
+            for row in slice.rows.iter() {
+                self.remove_row(program, source, &decode_row(row.get_row())?)?;
+            }
+        }
+        Ok(unready_count)
+    }
+
+    /// Evaluates the outdated entries again. Returns whether one of them changed.
+    pub fn update_entries(
+        &mut self,
+        program: &Program,
+        parameters: &[Value],
+        entries: &mut SortedRows,
+    ) -> Result<bool, ViewError> {
+        let (mut removed, mut added) = (Vec::new(), Vec::new());
+        for (key, root) in std::mem::take(&mut self.outdated_roots) {
+            let entry = match root {
+                Some(root) => create_entry(self, program, parameters, &root)?,
+                None => None,
+            };
+            match (entry, self.entries_by_root.get(&key)) {
+                (Some(entry), Some(old)) if entry.is_same(old) => {}
+                (Some(entry), _) => {
+                    added.push(entry.clone());
+                    removed.extend(self.entries_by_root.insert(key, entry));
+                }
+                (None, _) => removed.extend(self.entries_by_root.remove(&key)),
+            }
+        }
+        let has_changes = !removed.is_empty() || !added.is_empty();
+        entries.replace_many(removed, added);
+        Ok(has_changes)
+    }
+
+    /// The rows of `target` that are linked to `row` of its neighbour `source`.
+    pub fn get_linked_rows(
+        &self,
+        program: &Program,
+        source: usize,
+        row: &[Value],
+        target: usize,
+    ) -> &[KeyedRow] {
+        let find_slice = |dependent: usize, columns: &[usize]| {
+            self.slices[dependent].get(&create_link_key(row, columns)?)
+        };
+        if program.sources[target].provider == Some(source) {
+            find_slice(target, &program.sources[target].provider_columns).map(|slice| &*slice.rows)
+        } else {
+            find_slice(source, &program.sources[source].lookup_columns)
+                .map(|slice| &*slice.provider_rows)
+        }
+        .unwrap_or_default()
+    }
+
+    fn find_own_slice(
+        &mut self,
+        program: &Program,
+        source: usize,
+        values: &[Value],
+    ) -> Option<&mut Slice> {
+        let access = &program.sources[source];
+        access.provider?;
+        self.slices[source].get_mut(&create_link_key(values, &access.lookup_columns)?)
+    }
+
+    /// Marks the root rows that reach this row of a source other than the root as outdated.
+    fn mark_ancestors(
+        &mut self,
+        program: &Program,
+        source: usize,
+        values: &[Value],
+    ) -> Result<(), ViewError> {
+        let Some(link) = &program.plan.sources[source].link else { return Ok(()) };
+        for parent in self.get_linked_rows(program, source, values, link.parent).to_vec() {
+            if link.parent == 0 {
+                self.outdated_roots.insert(parent.get_key().into(), Some(parent));
+            } else {
+                self.mark_ancestors(program, link.parent, &decode_row(parent.get_row())?)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A source row keyed by its primary key and its lookup columns. A merging slice can be ahead of
+/// the others, so a row that moves between two slices is briefly in both.
+fn encode_source_row(program: &Program, source: usize, values: &[Value]) -> KeyedRow {
+    let mut bytes = Vec::with_capacity(256);
+    let primary_key = &program.plan.sources[source].table.key;
+    for &column in primary_key.iter().chain(&program.sources[source].lookup_columns) {
+        encode_value(&values[column], &mut bytes);
+    }
+    let key_length = bytes.len();
+    values.iter().for_each(|value| encode_value(value, &mut bytes));
+    KeyedRow::new(key_length, &bytes)
+}

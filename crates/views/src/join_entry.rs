@@ -1,0 +1,132 @@
+//! Evaluates the entry of one root row from the source rows that a view holds.
+
+use muster_plan::{ColumnRef, LinkKind, Scope, Value, decode_row};
+
+use crate::error::ViewError;
+use crate::join::JoinState;
+use crate::program::{Program, is_true};
+use crate::row::KeyedRow;
+
+/// The entry of `root`, or `None` if the row is not a member.
+pub(crate) fn create_entry(
+    state: &JoinState,
+    program: &Program,
+    parameters: &[Value],
+    root: &KeyedRow,
+) -> Result<Option<KeyedRow>, ViewError> {
+    let sources = &program.plan.sources;
+    let mut joined_rows = vec![None; sources.len()];
+    joined_rows[0] = Some(decode_row(root.get_row())?);
+    let mut scope = JoinScope { state, program, parameters, rows: joined_rows };
+    let mut subqueries = Vec::new();
+    for (index, source) in sources.iter().enumerate() {
+        let Some(link) = &source.link else { continue };
+        if link.kind == LinkKind::Subquery {
+            if !scope.is_subquery(link.parent) {
+                subqueries.push(index);
+            }
+            continue;
+        }
+        if let Some(partner) = scope.get_children(index).first() {
+            scope.rows[index] = Some(decode_row(partner.get_row())?);
+            if !is_true(&source.residual, &scope)? {
+                scope.rows[index] = None;
+            }
+        }
+        if scope.rows[index].is_none() && link.kind == LinkKind::InnerJoin {
+            return Ok(None);
+        }
+    }
+    let witness_lists: Vec<Value> = (subqueries.iter())
+        .map(|&subquery| scope.create_witness_list(subquery))
+        .collect::<Result<_, _>>()?;
+    let scope = EvaluatedScope { scope, subqueries: &subqueries, witness_lists: &witness_lists };
+    if !is_true(&sources[0].residual, &scope)? {
+        return Ok(None);
+    }
+    program.create_entry(&scope, &witness_lists).map(Some)
+}
+
+#[derive(Clone)]
+struct JoinScope<'a> {
+    state: &'a JoinState,
+    program: &'a Program,
+    parameters: &'a [Value],
+    /// The current row of each source; `None` reads as NULLs.
+    rows: Vec<Option<Vec<Value>>>,
+}
+
+impl<'a> JoinScope<'a> {
+    fn is_subquery(&self, source: usize) -> bool {
+        let link = &self.program.plan.sources[source].link;
+        link.as_ref().is_some_and(|link| link.kind == LinkKind::Subquery)
+    }
+
+    /// The rows of `source` that are linked to the current row of its parent.
+    fn get_children(&self, source: usize) -> &'a [KeyedRow] {
+        let Some(link) = &self.program.plan.sources[source].link else { return &[] };
+        let Some(parent) = &self.rows[link.parent] else { return &[] };
+        self.state.get_linked_rows(self.program, link.parent, parent, source)
+    }
+
+    fn create_witness_list(&mut self, subquery: usize) -> Result<Value, ViewError> {
+        let sources = &self.program.plan.sources;
+        let mut witnesses = Vec::new();
+        for row in self.get_children(subquery) {
+            self.rows[subquery] = Some(decode_row(row.get_row())?);
+            if !is_true(&sources[subquery].residual, self)? {
+                continue;
+            }
+            let mut witness = decode_row(row.get_key())?;
+            witness.truncate(sources[subquery].table.key.len());
+            for (nested, source) in sources.iter().enumerate() {
+                if source.link.as_ref().is_some_and(|link| link.parent == subquery) {
+                    witness.push(self.create_witness_list(nested)?);
+                }
+            }
+            witnesses.push(Value::Array(witness.into()));
+        }
+        self.rows[subquery] = None;
+        Ok(Value::Array(witnesses.into()))
+    }
+}
+
+impl Scope for JoinScope<'_> {
+    fn get_column(&self, column: ColumnRef) -> Value {
+        self.rows[column.source].as_ref().map_or(Value::Null, |row| row[column.column].clone())
+    }
+
+    fn get_parameter(&self, index: usize) -> Value {
+        self.parameters[index].clone()
+    }
+
+    fn has_witness(&self, source: usize) -> Value {
+        self.clone().create_witness_list(source).map_or(Value::Unknown, |list| is_nonempty(&list))
+    }
+}
+
+/// A root row's scope with its witness lists already evaluated.
+struct EvaluatedScope<'a> {
+    scope: JoinScope<'a>,
+    subqueries: &'a [usize],
+    witness_lists: &'a [Value],
+}
+
+impl Scope for EvaluatedScope<'_> {
+    fn get_column(&self, column: ColumnRef) -> Value {
+        self.scope.get_column(column)
+    }
+
+    fn get_parameter(&self, index: usize) -> Value {
+        self.scope.get_parameter(index)
+    }
+
+    fn has_witness(&self, source: usize) -> Value {
+        let index = self.subqueries.iter().position(|&subquery| subquery == source);
+        index.map_or(Value::Unknown, |index| is_nonempty(&self.witness_lists[index]))
+    }
+}
+
+fn is_nonempty(witness_list: &Value) -> Value {
+    Value::Bool(matches!(witness_list, Value::Array(witnesses) if !witnesses.is_empty()))
+}

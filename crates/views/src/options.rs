@@ -1,0 +1,52 @@
+//! Limits and timeouts of the engine.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct EngineOptions {
+    /// Views without subscribers are evicted, least recently used first, to stay below this
+    /// estimate. Above it, subscriptions that need a new view are refused.
+    pub memory_bytes_max: usize,
+    /// A view with more rows from one fetch fails.
+    pub view_row_count_max: usize,
+    /// Fetches in flight.
+    pub fetch_count_max: usize,
+    /// Changes kept for replay onto fetch results. Beyond it, a fetch that needs them is repeated.
+    pub buffered_change_count_max: usize,
+    /// Checkpoints that one device may leave unacknowledged. Later changes merge into the next.
+    pub unacknowledged_count_max: usize,
+    /// The average interval between one device's checkpoints, after a burst of `checkpoint_burst`.
+    pub checkpoint_interval: Duration,
+    pub checkpoint_burst: u32,
+    /// How long a checkpoint waits for a view that the device already shows, and how long a
+    /// connection's first checkpoint waits for the device's backlog.
+    pub checkpoint_timeout: Duration,
+    /// How long a connection's first checkpoint waits for a view that the device has never had.
+    pub first_hydration_timeout: Duration,
+    #[cfg(feature = "test-faults")]
+    pub faults: Faults,
+}
+
+#[cfg(feature = "test-faults")]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Faults {
+    pub send_unready_view_as_empty: bool,
+}
+
+impl Default for EngineOptions {
+    fn default() -> Self {
+        Self {
+            memory_bytes_max: 4 << 30,
+            view_row_count_max: 2_000_000,
+            fetch_count_max: 8,
+            buffered_change_count_max: 500_000,
+            unacknowledged_count_max: 4,
+            checkpoint_interval: Duration::from_millis(150),
+            checkpoint_burst: 4,
+            checkpoint_timeout: Duration::from_secs(1),
+            first_hydration_timeout: Duration::from_millis(250),
+            #[cfg(feature = "test-faults")]
+            faults: Faults::default(),
+        }
+    }
+}

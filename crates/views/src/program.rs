@@ -1,0 +1,183 @@
+//! How a node maintains the views of one query plan.
+//!
+//! The rows of the *anchor* source are found from the parameters. Every other source has a
+//! *provider*, its neighbour towards the anchor, and holds only the rows that the provider's rows
+//! link to. The anchor need not be the root: for `tasks WHERE job_id IN (SELECT id FROM jobs WHERE
+//! technician_id = :me)` it is `jobs`.
+
+use std::sync::Arc;
+
+use muster_plan::{
+    CompareOperator, Expr, LinkKind, QueryPlan, RowScope, Scope, Truth, Value, encode_sort_key,
+    encode_value, evaluate_conjuncts,
+};
+
+use crate::error::ViewError;
+use crate::row::KeyedRow;
+
+pub(crate) struct Program {
+    pub plan: Arc<QueryPlan>,
+    pub anchor: usize,
+    pub sources: Vec<SourceAccess>,
+    /// The anchor is the root and alone decides the order, so rows beyond a boundary are not held.
+    pub is_windowed: bool,
+    /// The router's index of `sources[0]`; the other sources follow it.
+    pub first_route: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct SourceAccess {
+    /// `column = expression of parameters` conjuncts. Changes are routed to views by them.
+    pub equalities: Vec<(usize, Expr)>,
+    /// `None` for the anchor.
+    pub provider: Option<usize>,
+    /// The columns of this source that equal `provider_columns` of its provider.
+    pub lookup_columns: Vec<usize>,
+    pub provider_columns: Vec<usize>,
+    /// The sources whose provider this is.
+    pub dependents: Vec<usize>,
+}
+
+impl Program {
+    pub fn new(plan: Arc<QueryPlan>, first_route: usize) -> Self {
+        let mut sources: Vec<SourceAccess> = (plan.sources.iter())
+            .map(|source| SourceAccess {
+                equalities: source.filter.iter().filter_map(match_equality).collect(),
+                ..SourceAccess::default()
+            })
+            .collect();
+        let anchor = choose_anchor(&plan, &sources);
+        let path_to_root: Vec<usize> = get_path_to_root(&plan, anchor).collect();
+        for (child, source) in plan.sources.iter().enumerate() {
+            let Some(link) = &source.link else { continue };
+            let (parent_columns, child_columns) = link.columns.iter().copied().unzip();
+            let (provider, provider_columns, dependent, lookup_columns) =
+                if path_to_root.contains(&child) {
+                    (child, child_columns, link.parent, parent_columns)
+                } else {
+                    (link.parent, parent_columns, child, child_columns)
+                };
+            sources[provider].dependents.push(dependent);
+            let access = &mut sources[dependent];
+            access.provider = Some(provider);
+            access.provider_columns = provider_columns;
+            access.lookup_columns = lookup_columns;
+        }
+        let is_windowed = plan.limit.is_some()
+            && anchor == 0
+            && plan.order.iter().all(|key| {
+                !contains(&plan.fields[key.index].expr, |expr| match expr {
+                    Expr::Column(column) => column.source != 0,
+                    _ => matches!(expr, Expr::Exists(_)),
+                })
+            });
+        Self { plan, anchor, sources, is_windowed, first_route }
+    }
+
+    pub fn matches_filter(
+        &self,
+        source: usize,
+        row: &[Value],
+        parameters: &[Value],
+    ) -> Result<bool, ViewError> {
+        is_true(&self.plan.sources[source].filter, &RowScope { row, parameters })
+    }
+
+    /// The sort key of a root row. Only for plans whose order reads no other source.
+    pub fn create_root_sort_key(
+        &self,
+        row: &[Value],
+        parameters: &[Value],
+    ) -> Result<Vec<u8>, ViewError> {
+        let scope = RowScope { row, parameters };
+        let mut fields = vec![Value::Null; self.plan.fields.len()];
+        for key in &self.plan.order {
+            fields[key.index] = self.plan.fields[key.index].expr.evaluate(&scope)?;
+        }
+        let mut sort_key = Vec::with_capacity(64);
+        encode_sort_key(&self.plan.order, &fields, &mut sort_key)?;
+        Ok(sort_key)
+    }
+
+    /// An entry keyed by its sort key.
+    pub fn create_entry(
+        &self,
+        scope: &impl Scope,
+        witness_lists: &[Value],
+    ) -> Result<KeyedRow, ViewError> {
+        let mut fields = Vec::with_capacity(self.plan.fields.len());
+        for field in &self.plan.fields {
+            fields.push(field.expr.evaluate(scope)?);
+        }
+        let mut bytes = Vec::with_capacity(512);
+        encode_sort_key(&self.plan.order, &fields, &mut bytes)?;
+        let key_length = bytes.len();
+        fields.iter().chain(witness_lists).for_each(|value| encode_value(value, &mut bytes));
+        Ok(KeyedRow::new(key_length, &bytes))
+    }
+}
+
+/// A node knows every value, so an unknown verdict means that an evaluation failed.
+pub(crate) fn is_true(conjuncts: &[Expr], scope: &impl Scope) -> Result<bool, ViewError> {
+    match evaluate_conjuncts(conjuncts, scope)? {
+        Truth::True => Ok(true),
+        Truth::NotTrue => Ok(false),
+        Truth::Unknown => Err(ViewError::Query("a condition could not be evaluated".into())),
+    }
+}
+
+fn contains(expr: &Expr, predicate: impl Fn(&Expr) -> bool) -> bool {
+    let mut is_found = false;
+    expr.visit(&mut |node: &Expr| is_found |= predicate(node));
+    is_found
+}
+
+fn match_equality(conjunct: &Expr) -> Option<(usize, Expr)> {
+    let Expr::Compare { comparison, left, right } = conjunct else { return None };
+    if comparison.operator != CompareOperator::Equal {
+        return None;
+    }
+    [(left, right), (right, left)].into_iter().find_map(|(column, value)| match **column {
+        Expr::Column(column)
+            if contains(value, |expr| matches!(expr, Expr::Parameter(_)))
+                && !contains(value, |expr| matches!(expr, Expr::Column(_))) =>
+        {
+            Some((column.column, (**value).clone()))
+        }
+        _ => None,
+    })
+}
+
+/// `source` and its ancestors, the root included.
+fn get_path_to_root(plan: &QueryPlan, source: usize) -> impl Iterator<Item = usize> {
+    std::iter::successors(Some(source), |&index| Some(plan.sources[index].link.as_ref()?.parent))
+}
+
+/// Whether a parent row without a linked row of `source` contributes to no entry.
+fn is_required(plan: &QueryPlan, source: usize) -> bool {
+    let Some(link) = &plan.sources[source].link else { return true };
+    let parent = &plan.sources[link.parent];
+    !link.columns.is_empty()
+        && match link.kind {
+            LinkKind::InnerJoin => true,
+            LinkKind::LeftJoin => false,
+            LinkKind::Subquery => {
+                let is_nested = parent.link.as_ref().is_some_and(|l| l.kind == LinkKind::Subquery);
+                let owner = if is_nested { parent } else { &plan.sources[0] };
+                owner.residual.contains(&Expr::Exists(source))
+            }
+        }
+}
+
+/// The required source that the parameters restrict most; the earliest one on a tie.
+fn choose_anchor(plan: &QueryPlan, sources: &[SourceAccess]) -> usize {
+    let get_rank = |index: usize| {
+        let equalities = &sources[index].equalities;
+        let is_bound = |column: &usize| equalities.iter().any(|(bound, _)| bound == column);
+        (plan.sources[index].table.key.iter().all(is_bound), !equalities.is_empty())
+    };
+    (0..sources.len())
+        .filter(|&index| get_path_to_root(plan, index).all(|step| is_required(plan, step)))
+        .min_by_key(|&index| std::cmp::Reverse(get_rank(index)))
+        .unwrap_or(0)
+}

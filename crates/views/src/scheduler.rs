@@ -1,0 +1,86 @@
+//! Batches the slices that views request into a bounded number of fetches.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use foldhash::HashMap;
+use muster_plan::Value;
+
+use crate::row::Key;
+use crate::view::ViewId;
+
+/// The rows that one fetch should return: enough to amortise a statement, few enough to keep the
+/// engine's thread responsive while it installs them.
+const BATCH_ROW_COUNT: usize = 4_000;
+/// The sizes of anchors vary far more than those of lookups, so fewer share a fetch.
+const ANCHOR_COUNT_MAX: usize = 128;
+
+/// What the slices of one fetch have in common.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BatchKey {
+    pub priority: Priority,
+    pub route: usize,
+    pub is_anchor: bool,
+    /// The window's row count, or `None` for every row.
+    pub row_count: Option<usize>,
+    /// Set after a batch failed, so that each view's slices are tried on their own.
+    pub isolated_view: Option<ViewId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// A connected device shows the view, and its checkpoints wait.
+    Update,
+    Hydration,
+}
+
+pub(crate) struct QueuedSlice {
+    pub view: ViewId,
+    pub link: Key,
+    pub lookup_values: Vec<Value>,
+    /// Queues are served in the order of their first slice's ticket.
+    pub ticket: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct FetchScheduler {
+    queues: BTreeMap<BatchKey, VecDeque<QueuedSlice>>,
+    /// By route, the rows per slice of its last fetch.
+    rows_per_slice: HashMap<usize, usize>,
+}
+
+impl FetchScheduler {
+    pub fn push(&mut self, key: BatchKey, slice: QueuedSlice) {
+        self.queues.entry(key).or_default().push_back(slice);
+    }
+
+    pub fn clear(&mut self) {
+        self.queues.clear();
+    }
+
+    pub fn get_slice_count(&self) -> usize {
+        self.queues.values().map(VecDeque::len).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn record_result(&mut self, route: usize, slice_count: usize, row_count: usize) {
+        self.rows_per_slice.insert(route, row_count / slice_count.max(1) + 1);
+    }
+
+    pub fn pop_batch(&mut self) -> Option<(BatchKey, Vec<QueuedSlice>)> {
+        let (&key, queue) = (self.queues.iter_mut())
+            .min_by_key(|(key, queue)| (key.priority, queue.front().map(|slice| slice.ticket)))?;
+        // A route's first fetch has one slice, because that slice may have a million rows.
+        let rows_per_slice = self.rows_per_slice.get(&key.route).copied().or(key.row_count);
+        let slice_count = rows_per_slice.map_or(1, |row_count| BATCH_ROW_COUNT / row_count);
+        let slice_count_max = if key.is_anchor { ANCHOR_COUNT_MAX } else { BATCH_ROW_COUNT };
+        let slice_count = slice_count.clamp(1, slice_count_max).min(queue.len());
+        let slices = queue.drain(..slice_count).collect();
+        if queue.is_empty() {
+            self.queues.remove(&key);
+        }
+        Some((key, slices))
+    }
+}

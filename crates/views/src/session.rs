@@ -1,0 +1,335 @@
+//! One connected device: what it has, and when it gets its next checkpoint.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_plan::QualifiedName;
+use muster_protocol::{
+    Checkpoint, Digest, MembershipUpdate, Position, ServerMessage, SubscriptionId,
+};
+
+use crate::registry::Registry;
+use crate::verdicts::Verdicts;
+use crate::version::Version;
+use crate::view::ViewId;
+use crate::{EngineOptions, SessionId};
+
+pub(crate) struct Session {
+    pub verdicts: Verdicts,
+    /// The first checkpoint follows this barrier, so it has every commit before the connection.
+    pub barrier: u64,
+    /// The deadline that is in the engine's timer queue.
+    pub timer: Option<Duration>,
+    subscriptions: Vec<Subscription>,
+    /// For each unacknowledged checkpoint, the versions that it replaced. The device may still
+    /// resume from them.
+    unacknowledged: VecDeque<Vec<(ViewId, Arc<Version>)>>,
+    has_sent_checkpoint: bool,
+    /// Since when a checkpoint has been waiting for a view or for the backlog.
+    waiting_since: Option<Duration>,
+    /// The time at which the checkpoints so far would have been sent without bursts.
+    paced_until: Duration,
+}
+
+struct Subscription {
+    id: SubscriptionId,
+    view: ViewId,
+    base: Base,
+    /// A checkpoint of this connection has named it.
+    is_confirmed: bool,
+    /// The last checkpoint did not name it.
+    is_behind: bool,
+}
+
+/// What the device has of a view.
+enum Base {
+    Absent,
+    /// A membership that the view has not been compared with yet.
+    Digest(Digest),
+    SummaryRequested,
+    Summary(Vec<u32>),
+    Version(Arc<Version>),
+}
+
+impl Session {
+    pub fn new(verdicts: Verdicts, barrier: u64) -> Self {
+        Self {
+            verdicts,
+            barrier,
+            timer: None,
+            subscriptions: Vec::new(),
+            unacknowledged: VecDeque::new(),
+            has_sent_checkpoint: false,
+            waiting_since: None,
+            paced_until: Duration::ZERO,
+        }
+    }
+
+    pub fn add_subscription(
+        &mut self,
+        id: SubscriptionId,
+        view: ViewId,
+        digest: Option<Digest>,
+        registry: &mut Registry,
+    ) {
+        let version = digest.and_then(|digest| registry.get_view(view)?.versions.resume(digest));
+        let base = version.map(Base::Version).or(digest.map(Base::Digest)).unwrap_or(Base::Absent);
+        self.subscriptions.push(Subscription {
+            id,
+            view,
+            base,
+            is_confirmed: false,
+            is_behind: true,
+        });
+    }
+
+    pub fn remove_subscription(
+        &mut self,
+        session: SessionId,
+        id: SubscriptionId,
+        registry: &mut Registry,
+    ) {
+        for subscription in self.subscriptions.extract_if(.., |subscription| subscription.id == id)
+        {
+            subscription.release(session, registry);
+        }
+    }
+
+    /// Removes the subscriptions to a view that no longer exists, and returns their ids.
+    pub fn remove_view(&mut self, view: ViewId) -> Vec<SubscriptionId> {
+        let removed = self.subscriptions.extract_if(.., |subscription| subscription.view == view);
+        removed.map(|subscription| subscription.id).collect()
+    }
+
+    pub fn close(self, session: SessionId, registry: &mut Registry) {
+        self.verdicts.unsubscribe(session, registry);
+        for (view, version) in self.unacknowledged.into_iter().flatten() {
+            registry.retain_version(view, version);
+        }
+        for subscription in self.subscriptions {
+            subscription.release(session, registry);
+        }
+    }
+
+    pub fn handle_summary(&mut self, id: SubscriptionId, short_hashes: Vec<u32>) {
+        if let Some(subscription) = self.subscriptions.iter_mut().find(|other| other.id == id)
+            && matches!(subscription.base, Base::SummaryRequested)
+        {
+            subscription.base = Base::Summary(short_hashes);
+        }
+    }
+
+    pub fn handle_acknowledgement(&mut self) {
+        self.unacknowledged.pop_front();
+    }
+
+    /// Compares the device's digests with the views that have become ready, and asks for a summary
+    /// of the memberships that this node does not know.
+    pub fn resolve_digests(&mut self, registry: &mut Registry) -> Option<ServerMessage> {
+        let mut ids = Vec::new();
+        for subscription in &mut self.subscriptions {
+            if let Base::Digest(digest) = subscription.base
+                && let Some(version) = registry.publish(subscription.view)
+            {
+                subscription.base = if version.digest == digest {
+                    Base::Version(version)
+                } else if version.is_small() {
+                    Base::Absent
+                } else {
+                    ids.push(subscription.id);
+                    Base::SummaryRequested
+                };
+            }
+        }
+        (!ids.is_empty()).then_some(ServerMessage::RequestSummary(ids))
+    }
+
+    /// Returns the checkpoint that is due, if any, and the time at which to call again even if no
+    /// view has changed.
+    pub fn poll_checkpoint(
+        &mut self,
+        position: Position,
+        now: Duration,
+        options: &EngineOptions,
+        registry: &mut Registry,
+    ) -> (Option<Checkpoint>, Option<Duration>) {
+        if self.unacknowledged.len() >= options.unacknowledged_count_max {
+            return (None, None);
+        }
+        let Some(rejection_version) = self.verdicts.refresh(registry) else { return (None, None) };
+        #[cfg(feature = "test-faults")]
+        if options.faults.send_unready_view_as_empty
+            && let Some(checkpoint) =
+                self.empty_unready_views(position, &rejection_version, registry)
+        {
+            return (Some(checkpoint), Some(now));
+        }
+        let is_ready: Vec<bool> = self.subscriptions.iter().map(|s| s.is_ready(registry)).collect();
+        let paced_at =
+            self.paced_until.saturating_sub(options.checkpoint_interval * options.checkpoint_burst);
+        if now < paced_at && !self.is_urgent(&is_ready) {
+            return (None, Some(paced_at));
+        }
+        match self.get_timeout(&is_ready, options) {
+            Some(timeout) => {
+                let deadline = *self.waiting_since.get_or_insert(now) + timeout;
+                if now < deadline {
+                    return (None, Some(deadline));
+                }
+            }
+            None => self.waiting_since = None,
+        }
+        let checkpoint = self.create_checkpoint(position, &is_ready, &rejection_version, registry);
+        if checkpoint.is_some() {
+            self.paced_until = self.paced_until.max(now) + options.checkpoint_interval;
+            self.paced_until = (self.paced_until)
+                .min(now + options.checkpoint_interval * (options.checkpoint_burst + 1));
+            if is_ready.iter().all(|&is_ready| is_ready) {
+                self.waiting_since = None;
+            }
+        }
+        (checkpoint, None)
+    }
+
+    /// Whether the user is waiting for this checkpoint, so that pacing does not apply.
+    fn is_urgent(&self, is_ready: &[bool]) -> bool {
+        (self.verdicts.has_changes() && self.verdicts.is_backlog_decided())
+            || self.subscriptions.iter().zip(is_ready).any(|(s, &is_ready)| is_ready && s.is_behind)
+    }
+
+    /// How long the checkpoint waits for what is missing, so that the lists move together.
+    fn get_timeout(&self, is_ready: &[bool], options: &EngineOptions) -> Option<Duration> {
+        if !self.has_sent_checkpoint && !self.verdicts.is_backlog_decided() {
+            return Some(options.checkpoint_timeout);
+        }
+        let has_confirmed = self.subscriptions.iter().any(|subscription| subscription.is_confirmed);
+        let unready = self.subscriptions.iter().zip(is_ready).filter(|(_, is_ready)| !**is_ready);
+        let timeouts = unready.filter_map(|(subscription, _)| match subscription.base {
+            _ if has_confirmed && !subscription.is_confirmed => None,
+            Base::Absent => Some(options.first_hydration_timeout),
+            _ => Some(options.checkpoint_timeout),
+        });
+        timeouts.max()
+    }
+
+    fn create_checkpoint(
+        &mut self,
+        position: Position,
+        is_ready: &[bool],
+        rejection_version: &Version,
+        registry: &mut Registry,
+    ) -> Option<Checkpoint> {
+        let delayed_tables = self.get_delayed_tables(is_ready, registry);
+        let versions: Vec<Option<Arc<Version>>> = (self.subscriptions.iter().zip(is_ready))
+            .map(|(subscription, &is_ready)| {
+                let sources = &registry.get_view(subscription.view)?.program.plan.sources;
+                let is_delayed = !delayed_tables.is_empty()
+                    && matches!(subscription.base, Base::Version(_))
+                    && sources.iter().any(|source| delayed_tables.contains(&source.table.name));
+                (is_ready && !is_delayed).then(|| registry.publish(subscription.view))?
+            })
+            .collect();
+        let has_news = self.subscriptions.iter().zip(&versions).any(|(subscription, version)| {
+            version.as_ref().is_some_and(|v| subscription.is_behind || !subscription.has_version(v))
+        });
+        if self.has_sent_checkpoint && !has_news && !self.verdicts.has_changes() {
+            return None;
+        }
+        let (sequences, rejections) = self.verdicts.take_changes(rejection_version);
+        let (mut updates, mut unchanged, mut replaced) = (Vec::new(), Vec::new(), Vec::new());
+        for (subscription, version) in self.subscriptions.iter_mut().zip(versions) {
+            subscription.is_behind = version.is_none();
+            let Some(version) = version else { continue };
+            subscription.is_confirmed = true;
+            if subscription.has_version(&version) {
+                unchanged.push(subscription.id);
+            } else {
+                updates.push(subscription.create_update(&version, registry));
+            }
+            if let Base::Version(base) =
+                std::mem::replace(&mut subscription.base, Base::Version(version.clone()))
+                && base.digest != version.digest
+            {
+                replaced.push((subscription.view, base));
+            }
+        }
+        self.unacknowledged.push_back(replaced);
+        self.has_sent_checkpoint = true;
+        Some(Checkpoint { position, sequences, rejections, updates, unchanged })
+    }
+
+    /// The tables of the shown views that are waiting for a fetch. Views that share one of them
+    /// stay behind too, so that a job never appears in one list before its details in another.
+    fn get_delayed_tables(&self, is_ready: &[bool], registry: &mut Registry) -> Vec<QualifiedName> {
+        let mut tables = Vec::new();
+        for (subscription, &is_ready) in self.subscriptions.iter().zip(is_ready) {
+            if !is_ready
+                && matches!(subscription.base, Base::Version(_))
+                && (subscription.is_confirmed || !self.has_sent_checkpoint)
+                && let Some(view) = registry.get_view(subscription.view)
+            {
+                tables.extend(view.program.plan.sources.iter().map(|s| s.table.name.clone()));
+            }
+        }
+        tables
+    }
+
+    #[cfg(feature = "test-faults")]
+    fn empty_unready_views(
+        &mut self,
+        position: Position,
+        rejection_version: &Version,
+        registry: &mut Registry,
+    ) -> Option<Checkpoint> {
+        let empty = crate::version::VersionStore::default().update(&[], true);
+        let mut updates = Vec::new();
+        for subscription in &mut self.subscriptions {
+            if !subscription.is_ready(registry) && !subscription.has_version(&empty) {
+                subscription.base = Base::Absent;
+                updates.push(subscription.create_update(&empty, registry));
+                subscription.base = Base::Version(empty.clone());
+            }
+        }
+        if updates.is_empty() {
+            return None;
+        }
+        let (sequences, rejections) = self.verdicts.take_changes(rejection_version);
+        self.subscriptions.iter_mut().for_each(|subscription| subscription.is_behind = true);
+        self.unacknowledged.push_back(Vec::new());
+        Some(Checkpoint { position, sequences, rejections, updates, unchanged: Vec::new() })
+    }
+}
+
+impl Subscription {
+    fn is_ready(&self, registry: &mut Registry) -> bool {
+        !matches!(self.base, Base::Digest(_) | Base::SummaryRequested)
+            && registry.get_view(self.view).is_some_and(|view| view.is_ready())
+    }
+
+    fn has_version(&self, version: &Version) -> bool {
+        matches!(&self.base, Base::Version(base) if base.digest == version.digest)
+    }
+
+    /// `version` is the latest version of the subscription's view.
+    fn create_update(&self, version: &Version, registry: &mut Registry) -> MembershipUpdate {
+        let change = match &self.base {
+            Base::Version(base) => registry.create_delta(self.view, base, version),
+            Base::Summary(short_hashes) => Some(version.create_reconciliation(short_hashes)),
+            Base::Absent | Base::Digest(_) | Base::SummaryRequested => None,
+        };
+        MembershipUpdate {
+            id: self.id,
+            change: change.unwrap_or_else(|| version.create_replacement()),
+            is_exhaustive: version.is_exhaustive,
+            digest: version.digest,
+        }
+    }
+
+    fn release(self, session: SessionId, registry: &mut Registry) {
+        if let Base::Version(version) = self.base {
+            registry.retain_version(self.view, version);
+        }
+        registry.unsubscribe(session, self.view);
+    }
+}

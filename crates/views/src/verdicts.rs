@@ -1,0 +1,213 @@
+//! A device's stream sequences and rejections.
+//!
+//! Both are ordinary views on tables of the `muster` schema, which a push writes in the same
+//! transaction as its effects. A watermark therefore cannot disagree with a membership.
+
+use std::sync::Arc;
+
+use muster_plan::{
+    Collation, Column, ColumnRef, CompareOperator, Comparison, DefinitionId, Expr, Field, Output,
+    Parameter, QualifiedName, QueryPlan, SortKey, Source, Table, Type, Value, decode_row,
+};
+use muster_protocol::{DeviceId, Rejection, StreamId, StreamState};
+
+use crate::SessionId;
+use crate::registry::Registry;
+use crate::version::Version;
+use crate::view::ViewId;
+
+pub(crate) struct VerdictPlans {
+    pub streams: Arc<QueryPlan>,
+    rejections: Arc<QueryPlan>,
+}
+
+impl VerdictPlans {
+    pub fn new() -> Self {
+        let text_columns = [("code", Type::Text(None)), ("reason", Type::Text(None))];
+        Self {
+            streams: create_plan(*b"streams\0", "write_streams", 1, &[]),
+            rejections: create_plan(*b"rejects\0", "rejections", 2, &text_columns),
+        }
+    }
+}
+
+/// `SELECT stream_id, sequence, extra_columns FROM muster.TABLE WHERE subject = $1 AND device_id = $2`,
+/// keyed and ordered by its first `key_field_count` fields.
+fn create_plan(
+    id: [u8; 8],
+    table_name: &str,
+    key_field_count: usize,
+    extra_columns: &[(&str, Type)],
+) -> Arc<QueryPlan> {
+    let common_columns = [
+        ("subject", Type::Text(None)),
+        ("device_id", Type::Uuid),
+        ("stream_id", Type::Uuid),
+        ("sequence", Type::Int8),
+    ];
+    let columns: Vec<Column> = (common_columns.iter().chain(extra_columns))
+        .map(|(name, value_type)| Column {
+            name: (*name).into(),
+            value_type: value_type.clone(),
+            is_nullable: false,
+        })
+        .collect();
+    let read_column = |column| Expr::Column(ColumnRef { source: 0, column });
+    let (parameters, filter) = (columns.iter().take(2).enumerate())
+        .map(|(index, Column { name, value_type, .. })| {
+            let comparison = Comparison {
+                operator: CompareOperator::Equal,
+                operand_type: value_type.clone(),
+                collation: Collation::C,
+            };
+            let (left, right) = (read_column(index).into(), Expr::Parameter(index).into());
+            (
+                Parameter { name: name.clone(), value_type: value_type.clone(), is_claim: true },
+                Expr::Compare { comparison, left, right },
+            )
+        })
+        .unzip();
+    let fields: Vec<Field> = (columns.iter().enumerate().skip(2))
+        .map(|(index, column)| Field {
+            name: column.name.clone(),
+            expr: read_column(index),
+            value_type: column.value_type.clone(),
+            is_nullable: false,
+        })
+        .collect();
+    let order = (fields.iter().take(key_field_count).enumerate())
+        .map(|(index, field)| SortKey {
+            index,
+            value_type: field.value_type.clone(),
+            collation: Collation::C,
+            is_descending: false,
+            nulls_first: false,
+        })
+        .collect();
+    let table = Table {
+        name: QualifiedName::new("muster", table_name),
+        columns,
+        key: (0..2 + key_field_count).collect(),
+    };
+    Arc::new(QueryPlan {
+        id: DefinitionId(id),
+        name: table_name.into(),
+        parameters,
+        sources: vec![Source { table, link: None, filter, residual: Vec::new() }],
+        key_fields: (0..key_field_count).collect(),
+        output: Output::Rows { column_count: fields.len() },
+        fields,
+        order,
+        limit: None,
+        parent: None,
+    })
+}
+
+/// What one session has told its device about its mutations.
+pub(crate) struct Verdicts {
+    parameters: Vec<Value>,
+    /// `decided_sequence` is the sequence of the last checkpoint.
+    streams: Vec<StreamState>,
+    stream_view: ViewId,
+    rejection_view: ViewId,
+    /// The stream view's version that was read last, and its sequence of each of `streams`.
+    sequences: Option<(Arc<Version>, Vec<u64>)>,
+}
+
+impl Verdicts {
+    pub fn new(subject: &str, device_id: DeviceId, streams: Vec<StreamState>) -> Self {
+        Self {
+            parameters: vec![Value::Text(subject.into()), Value::Uuid(device_id.0)],
+            streams,
+            stream_view: ViewId::default(),
+            rejection_view: ViewId::default(),
+            sequences: None,
+        }
+    }
+
+    /// Subscribes to each of the two views that does not exist, at first or after a failure.
+    pub fn subscribe(&mut self, session: SessionId, plans: &VerdictPlans, registry: &mut Registry) {
+        let views = [
+            (&mut self.stream_view, &plans.streams),
+            (&mut self.rejection_view, &plans.rejections),
+        ];
+        for (view, plan) in views {
+            if registry.get_view(*view).is_none() {
+                *view = registry.subscribe(session, plan, self.parameters.clone());
+            }
+        }
+    }
+
+    pub fn unsubscribe(&self, session: SessionId, registry: &mut Registry) {
+        registry.unsubscribe(session, self.stream_view);
+        registry.unsubscribe(session, self.rejection_view);
+    }
+
+    pub fn has_view(&self, view: ViewId) -> bool {
+        view == self.stream_view || view == self.rejection_view
+    }
+
+    /// Reads the sequences at the released position. Returns the rejections' version, or `None` if
+    /// one of the views is not ready.
+    pub fn refresh(&mut self, registry: &mut Registry) -> Option<Arc<Version>> {
+        let version = registry.publish(self.stream_view)?;
+        if self.sequences.as_ref().is_none_or(|(known, _)| !Arc::ptr_eq(known, &version)) {
+            let mut sequences = vec![0; self.streams.len()];
+            for (index, sequence, _) in self.decode_rows(&version) {
+                sequences[index] = sequence;
+            }
+            self.sequences = Some((version, sequences));
+        }
+        registry.publish(self.rejection_view)
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.pair_sequences().any(|(stream, sequence)| sequence != stream.decided_sequence)
+    }
+
+    /// Whether every mutation that the device had when it connected is decided.
+    pub fn is_backlog_decided(&self) -> bool {
+        self.pair_sequences().all(|(stream, sequence)| sequence >= stream.last_sequence)
+    }
+
+    /// The sequences for a checkpoint, and the rejections after those of the previous one.
+    pub fn take_changes(&mut self, rejection_version: &Version) -> (Vec<u64>, Vec<Rejection>) {
+        let sequences: Vec<u64> = self.pair_sequences().map(|(_, sequence)| sequence).collect();
+        let mut rejections = Vec::new();
+        if self.has_changes() {
+            for (index, sequence, values) in self.decode_rows(rejection_version) {
+                let stream = &self.streams[index];
+                if let [_, _, Value::Text(code), Value::Text(reason)] = &values[..]
+                    && sequence > stream.decided_sequence
+                {
+                    let (code, reason) = (code.to_string(), reason.to_string());
+                    rejections.push(Rejection {
+                        stream_id: stream.stream_id,
+                        sequence,
+                        code,
+                        reason,
+                    });
+                }
+            }
+        }
+        for (stream, &sequence) in self.streams.iter_mut().zip(&sequences) {
+            stream.decided_sequence = sequence;
+        }
+        (sequences, rejections)
+    }
+
+    fn pair_sequences(&self) -> impl Iterator<Item = (&StreamState, u64)> {
+        let sequences = self.sequences.iter().flat_map(|(_, sequences)| sequences);
+        self.streams.iter().zip(sequences.copied())
+    }
+
+    /// The rows of this session's streams, as (stream index, sequence, values).
+    fn decode_rows(&self, version: &Version) -> impl Iterator<Item = (usize, u64, Vec<Value>)> {
+        version.entries.iter().filter_map(|entry| {
+            let values = decode_row(entry.get_row()).ok()?;
+            let [Value::Uuid(id), Value::Int(sequence), ..] = values[..] else { return None };
+            let index = self.streams.iter().position(|stream| stream.stream_id == StreamId(id))?;
+            Some((index, sequence.cast_unsigned(), values))
+        })
+    }
+}

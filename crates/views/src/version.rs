@@ -1,0 +1,203 @@
+//! Published memberships, and the changes between them.
+//!
+//! A version is an immutable list of pointers to entries. A delta is the difference between two
+//! versions, so a view keeps no change log, and a row that changed a thousand times while a device
+//! was away costs one change.
+
+use std::cmp::Ordering;
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use bytes::{Bytes, BytesMut};
+use foldhash::HashMap;
+use muster_plan::{DecodeError, QueryPlan};
+use muster_protocol::{Digest, EntryChange, MembershipChange, create_patch, get_short_hash};
+
+use crate::row::KeyedRow;
+
+/// The membership of a ready view. Only [`crate::view::View::publish`] creates one, and only
+/// versions can be encoded into a checkpoint.
+pub(crate) struct Version {
+    pub entries: Box<[KeyedRow]>,
+    pub is_exhaustive: bool,
+    pub digest: Digest,
+}
+
+#[derive(Default)]
+pub(crate) struct VersionStore {
+    latest: Option<Arc<Version>>,
+    /// Earlier versions, which live while a session or `retained` holds them.
+    earlier: Vec<Weak<Version>>,
+    /// One element per disconnected device that may resume from that version, oldest first.
+    retained: VecDeque<Arc<Version>>,
+    /// The changes from one base to `latest`, shared by the subscribers that have that base.
+    cached_delta: Option<(Digest, Vec<EntryChange>)>,
+}
+
+impl VersionStore {
+    pub fn get_latest(&self) -> Option<&Arc<Version>> {
+        self.latest.as_ref()
+    }
+
+    /// Makes `entries` the latest version, unless they already are.
+    pub fn update(&mut self, entries: &[KeyedRow], is_exhaustive: bool) -> Arc<Version> {
+        let (previous, was_exhaustive, mut digest) = match &self.latest {
+            Some(latest) => (&*latest.entries, latest.is_exhaustive, latest.digest),
+            None => (&[][..], is_exhaustive, Digest::new(is_exhaustive)),
+        };
+        let (removed, added) = compare_entries(previous, entries);
+        if let Some(latest) = &self.latest
+            && removed.is_empty()
+            && added.is_empty()
+            && was_exhaustive == is_exhaustive
+        {
+            return latest.clone();
+        }
+        removed.iter().for_each(|entry| digest.remove_entry(entry));
+        added.iter().for_each(|entry| digest.add_entry(entry));
+        digest.change_exhaustive(was_exhaustive, is_exhaustive);
+        let version = Arc::new(Version { entries: entries.into(), is_exhaustive, digest });
+        if let Some(previous) = self.latest.replace(version.clone()) {
+            self.earlier.retain(|version| version.strong_count() > 0);
+            self.earlier.push(Arc::downgrade(&previous));
+        }
+        self.cached_delta = None;
+        version
+    }
+
+    /// Finds the version that a reconnecting device has, and ends its retention for that device.
+    pub fn resume(&mut self, digest: Digest) -> Option<Arc<Version>> {
+        if let Some(index) = self.retained.iter().position(|version| version.digest == digest) {
+            return self.retained.remove(index);
+        }
+        let earlier = self.earlier.iter().filter_map(Weak::upgrade);
+        self.latest.clone().into_iter().chain(earlier).find(|version| version.digest == digest)
+    }
+
+    /// Keeps `version` for a device that disconnected, among at most `count_max` others.
+    pub fn retain(&mut self, version: Arc<Version>, count_max: usize) {
+        self.retained.reserve_exact(1);
+        self.retained.push_back(version);
+        if self.retained.len() > count_max {
+            self.retained.pop_front();
+        }
+    }
+
+    /// An estimate that assumes an eighth of each earlier version's entries to be outdated.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.earlier.len() * self.latest.as_ref().map_or(0, |latest| latest.entries.len() * 32)
+    }
+
+    /// The change from `base` to `latest`, which is this store's latest version.
+    pub fn create_delta(
+        &mut self,
+        plan: &QueryPlan,
+        base: &Version,
+        latest: &Version,
+        is_shared: bool,
+    ) -> Result<MembershipChange, DecodeError> {
+        let changes = match &self.cached_delta {
+            Some((digest, changes)) if *digest == base.digest => changes.clone(),
+            _ => {
+                let changes = create_changes(plan, base, latest)?;
+                self.cached_delta = is_shared.then(|| (base.digest, changes.clone()));
+                changes
+            }
+        };
+        Ok(MembershipChange::Delta { base: base.digest, changes })
+    }
+}
+
+impl Version {
+    /// Whether sending every entry costs less than a round trip for the device's summary.
+    pub fn is_small(&self) -> bool {
+        const BYTE_COUNT_MAX: usize = 512;
+        let mut byte_count = 0;
+        self.entries.iter().all(|entry| {
+            byte_count += entry.get_row().len();
+            byte_count <= BYTE_COUNT_MAX
+        })
+    }
+
+    pub fn create_replacement(&self) -> MembershipChange {
+        MembershipChange::Replace(copy_rows(self.entries.iter().map(KeyedRow::get_row)))
+    }
+
+    /// The change from the entries that have `short_hashes`. A hash collision yields a digest
+    /// mismatch on the device, which then asks for a replacement.
+    pub fn create_reconciliation(&self, short_hashes: &[u32]) -> MembershipChange {
+        let indexes: HashMap<u32, usize> = short_hashes.iter().copied().zip(0..).collect();
+        let mut is_kept = vec![false; short_hashes.len()];
+        let mut missing = Vec::new();
+        for row in self.entries.iter().map(KeyedRow::get_row) {
+            match indexes.get(&get_short_hash(row)) {
+                Some(&index) if !is_kept[index] => is_kept[index] = true,
+                _ => missing.push(row),
+            }
+        }
+        MembershipChange::Reconcile {
+            removed_indexes: (0..)
+                .zip(is_kept)
+                .filter(|(_, is_kept)| !is_kept)
+                .map(|(i, _)| i)
+                .collect(),
+            entries: copy_rows(missing.into_iter()),
+        }
+    }
+}
+
+/// Copies the rows into one allocation.
+fn copy_rows<'a>(rows: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<Bytes> {
+    let mut buffer = BytesMut::with_capacity(rows.clone().map(<[u8]>::len).sum());
+    rows.map(|row| {
+        buffer.extend_from_slice(row);
+        buffer.split().freeze()
+    })
+    .collect()
+}
+
+/// The encoded entries that are only in `old`, and those that are only in `new`.
+fn compare_entries<'a>(
+    mut old: &'a [KeyedRow],
+    mut new: &'a [KeyedRow],
+) -> (Vec<&'a [u8]>, Vec<&'a [u8]>) {
+    let (mut removed, mut added) = (Vec::new(), Vec::new());
+    while let ([left, old_rest @ ..], [right, new_rest @ ..]) = (old, new) {
+        if left.is_same(right) {
+            (old, new) = (old_rest, new_rest);
+        } else if left.get_key().cmp(right.get_key()) == Ordering::Greater {
+            added.push(right.get_row());
+            new = new_rest;
+        } else {
+            removed.push(left.get_row());
+            old = old_rest;
+        }
+    }
+    removed.extend(old.iter().map(KeyedRow::get_row));
+    added.extend(new.iter().map(KeyedRow::get_row));
+    (removed, added)
+}
+
+fn create_changes(
+    plan: &QueryPlan,
+    base: &Version,
+    target: &Version,
+) -> Result<Vec<EntryChange>, DecodeError> {
+    let (removed, added) = compare_entries(&base.entries, &target.entries);
+    let mut removed_by_key = std::collections::BTreeMap::new();
+    for entry in removed {
+        removed_by_key.insert(plan.get_entry_key(entry)?, entry);
+    }
+    let mut changes = Vec::with_capacity(added.len() + removed_by_key.len());
+    for entry in added {
+        let key = plan.get_entry_key(entry)?;
+        changes.push(match removed_by_key.remove(&key) {
+            Some(old) => {
+                EntryChange::Patch { key: key.into(), patch: create_patch(old, entry)?.into() }
+            }
+            None => EntryChange::Put(Bytes::copy_from_slice(entry)),
+        });
+    }
+    changes.extend(removed_by_key.into_keys().map(|key| EntryChange::Delete(key.into())));
+    Ok(changes)
+}

@@ -1,0 +1,276 @@
+//! One query with bound parameters.
+//!
+//! A view's state is a set of *slices*: the rows of one source that pass its filter and have one
+//! link value. A slice is a plain filter on one table, so a snapshot plus the transactions that the
+//! snapshot does not see always gives its exact content. The view is ready when all its slices are.
+
+use std::sync::Arc;
+
+use muster_plan::{RowScope, Value};
+
+use crate::Snapshot;
+use crate::error::ViewError;
+use crate::join::JoinState;
+use crate::program::Program;
+use crate::row::{Key, SortedRows};
+use crate::version::{Version, VersionStore};
+
+slotmap::new_key_type! { pub(crate) struct ViewId; }
+
+/// Rows fetched beyond the window, so that a few removals need no fetch.
+const RESERVE_ROW_COUNT: usize = 10;
+
+#[derive(Clone, Default)]
+pub(crate) enum SliceState {
+    /// It has no rows yet, and ignores the stream.
+    #[default]
+    Requested,
+    /// It has the snapshot's rows, which may be ahead of the released position or not yet durable.
+    /// It applies the transactions that the snapshot does not see.
+    Merging(Arc<Snapshot>),
+    Ready,
+}
+
+/// Which slices a transaction is applied to.
+#[derive(Clone, Copy)]
+pub(crate) enum Delivery<'a> {
+    Release {
+        xid: u32,
+    },
+    /// A buffered transaction, for the slices of the fetch that took this snapshot.
+    Replay(&'a Arc<Snapshot>),
+}
+
+impl SliceState {
+    pub fn accepts(&self, delivery: Delivery<'_>) -> bool {
+        match (self, delivery) {
+            (Self::Ready, Delivery::Release { .. }) => true,
+            (Self::Merging(snapshot), Delivery::Release { xid }) => !snapshot.is_visible(xid),
+            (_, Delivery::Replay(snapshot)) => self.is_merging(snapshot),
+            (Self::Requested, _) => false,
+        }
+    }
+
+    pub fn is_merging(&self, expected: &Arc<Snapshot>) -> bool {
+        matches!(self, Self::Merging(snapshot) if Arc::ptr_eq(snapshot, expected))
+    }
+}
+
+/// A slice that a view now needs or no longer needs. The anchor's has an empty link.
+pub(crate) enum SliceEvent {
+    Added { source: usize, link: Key, lookup_values: Vec<Value> },
+    Removed { source: usize, link: Key },
+}
+
+pub(crate) struct View {
+    pub program: Arc<Program>,
+    pub parameters: Arc<[Value]>,
+    pub versions: VersionStore,
+    /// `None` until the view is loaded, and after it is cleared.
+    anchor: Option<SliceState>,
+    /// In result order. If the view is windowed, only those up to `boundary`.
+    entries: SortedRows,
+    /// The sort key of the last root row that the view follows; `None` if it follows all.
+    boundary: Option<Box<[u8]>>,
+    /// How many root rows a windowed view fetches.
+    pub fetch_row_count: Option<usize>,
+    /// `None` for a single table, whose rows become entries directly.
+    join: Option<Box<JoinState>>,
+    unready_slice_count: usize,
+    /// The membership may have changed after the latest version was published.
+    has_changes: bool,
+}
+
+impl View {
+    pub fn new(program: Arc<Program>, parameters: Arc<[Value]>) -> Self {
+        let window_size = program.plan.get_window_size().filter(|_| program.is_windowed);
+        Self {
+            join: (program.sources.len() > 1).then(|| Box::new(JoinState::new(&program))),
+            program,
+            parameters,
+            versions: VersionStore::default(),
+            anchor: None,
+            entries: SortedRows::default(),
+            boundary: None,
+            fetch_row_count: window_size.map(|size| size + RESERVE_ROW_COUNT),
+            unready_slice_count: 0,
+            has_changes: true,
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.anchor.is_some() && self.unready_slice_count == 0
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.has_changes
+    }
+
+    /// Requests the anchor's rows unless the view is loaded.
+    pub fn load(&mut self, events: &mut Vec<SliceEvent>) {
+        if self.anchor.is_none() {
+            self.anchor = Some(SliceState::Requested);
+            self.unready_slice_count = 1;
+            let source = self.program.anchor;
+            events.push(SliceEvent::Added { source, link: Key::new(), lookup_values: Vec::new() });
+        }
+    }
+
+    /// Forgets every row. Published versions stay, so devices still get deltas afterwards.
+    pub fn clear(&mut self, events: &mut Vec<SliceEvent>) {
+        if self.anchor.take().is_some() {
+            events.push(SliceEvent::Removed { source: self.program.anchor, link: Key::new() });
+        }
+        if let Some(join) = &mut self.join {
+            join.clear(events);
+        }
+        self.entries = SortedRows::default();
+        self.boundary = None;
+        self.has_changes = true;
+    }
+
+    pub fn get_slice_state(&mut self, source: usize, link: &[u8]) -> Option<&mut SliceState> {
+        match &mut self.join {
+            Some(join) if source != self.program.anchor => join.get_slice_state(source, link),
+            _ => self.anchor.as_mut(),
+        }
+    }
+
+    /// Gives a requested slice its rows. `is_truncated`: they are the first rows of a window.
+    pub fn install_slice(
+        &mut self,
+        (source, link): (usize, &[u8]),
+        snapshot: &Arc<Snapshot>,
+        rows: &[Vec<Value>],
+        is_truncated: bool,
+        events: &mut Vec<SliceEvent>,
+    ) -> Result<(), ViewError> {
+        let Some(state @ SliceState::Requested) = self.get_slice_state(source, link) else {
+            return Ok(());
+        };
+        *state = SliceState::Merging(snapshot.clone());
+        let (program, parameters) = (&*self.program, &*self.parameters);
+        if is_truncated && let Some(last) = rows.last() {
+            self.boundary = Some(program.create_root_sort_key(last, parameters)?.into());
+        }
+        if let Some(join) = &mut self.join {
+            self.unready_slice_count += join.add_rows(program, source, rows, events)?;
+        } else {
+            let entries =
+                rows.iter().map(|row| program.create_entry(&RowScope { row, parameters }, &[]));
+            self.entries.replace_many(Vec::new(), entries.collect::<Result<_, _>>()?);
+        }
+        Ok(())
+    }
+
+    /// The released position has passed every commit that `snapshot` sees.
+    pub fn complete_slice(&mut self, source: usize, link: &[u8], snapshot: &Arc<Snapshot>) {
+        if let Some(state) = self.get_slice_state(source, link)
+            && state.is_merging(snapshot)
+        {
+            *state = SliceState::Ready;
+            self.unready_slice_count -= 1;
+        }
+    }
+
+    /// Applies the old or the new image of a changed row. Returns whether the view holds that image.
+    pub fn apply_row(
+        &mut self,
+        (source, link): (usize, &[u8]),
+        row: &[Value],
+        is_insertion: bool,
+        delivery: Delivery<'_>,
+        events: &mut Vec<SliceEvent>,
+    ) -> Result<bool, ViewError> {
+        if !self.get_slice_state(source, link).is_some_and(|state| state.accepts(delivery)) {
+            return Ok(false);
+        }
+        let (program, parameters) = (&*self.program, &*self.parameters);
+        if !program.matches_filter(source, row, parameters)? {
+            return Ok(false);
+        }
+        let boundary = self.boundary.as_deref().filter(|_| source == 0);
+        let is_beyond = |sort_key: &[u8]| boundary.is_some_and(|boundary| sort_key > boundary);
+        if let Some(join) = &mut self.join {
+            if boundary.is_some() && is_beyond(&program.create_root_sort_key(row, parameters)?) {
+                return Ok(false);
+            }
+            if is_insertion {
+                self.unready_slice_count += join.add_rows(program, source, &[row], events)?;
+            } else {
+                join.remove_row(program, source, row)?;
+            }
+        } else if is_insertion {
+            let entry = program.create_entry(&RowScope { row, parameters }, &[])?;
+            if is_beyond(entry.get_key()) {
+                return Ok(false);
+            }
+            self.entries.insert(entry);
+            self.has_changes = true;
+        } else {
+            let sort_key = program.create_root_sort_key(row, parameters)?;
+            self.has_changes |= self.entries.remove(&sort_key).is_some();
+        }
+        Ok(true)
+    }
+
+    /// Does the work that a batch of changes left: drops unused slices, evaluates the affected
+    /// entries, and trims or extends the window. It must run before [`Self::publish`].
+    pub fn flush(&mut self, events: &mut Vec<SliceEvent>) -> Result<(), ViewError> {
+        if let Some(join) = &mut self.join {
+            self.unready_slice_count -= join.remove_unused_slices(&self.program, events)?;
+        }
+        if !self.is_ready() {
+            // Subscribers that wait for the view must be woken even if no entry changes.
+            self.has_changes = true;
+            return Ok(());
+        }
+        if let Some(join) = &mut self.join {
+            self.has_changes |=
+                join.update_entries(&self.program, &self.parameters, &mut self.entries)?;
+        }
+        let (Some(row_count), Some(window_size)) =
+            (self.fetch_row_count, self.program.plan.get_window_size())
+        else {
+            return Ok(());
+        };
+        // One entry beyond the window proves that the membership is not exhaustive.
+        if self.boundary.is_some() && self.entries.len() <= window_size {
+            // A join can discard any number of root rows, so its fetches grow without a bound.
+            let row_count_max = if self.join.is_some() { usize::MAX } else { window_size * 4 };
+            self.fetch_row_count = Some((row_count * 2).min(row_count_max));
+            self.clear(events);
+            self.load(events);
+        } else if self.entries.len() > row_count * 2 {
+            if self.join.is_some() {
+                self.clear(events);
+                self.load(events);
+            } else {
+                self.entries.truncate(row_count);
+                self.boundary = self.entries.last().map(|entry| entry.get_key().into());
+            }
+        }
+        Ok(())
+    }
+
+    /// The membership at the released position, or `None` if the view is not ready.
+    pub fn publish(&mut self) -> Option<Arc<Version>> {
+        if !self.is_ready() {
+            return None;
+        }
+        if !std::mem::take(&mut self.has_changes) {
+            return self.versions.get_latest().cloned();
+        }
+        let size = self.program.plan.get_window_size().unwrap_or(usize::MAX);
+        let window = &self.entries[..self.entries.len().min(size)];
+        Some(self.versions.update(window, self.entries.len() <= size))
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        const FIXED_BYTES: usize = 600;
+        FIXED_BYTES
+            + self.entries.get_memory_bytes()
+            + self.versions.get_memory_bytes()
+            + self.join.as_ref().map_or(0, |join| join.get_memory_bytes())
+    }
+}
