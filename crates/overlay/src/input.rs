@@ -14,27 +14,7 @@ pub type QueryId = u64;
 #[derive(Clone, Debug, Default)]
 pub struct OverlayOptions {
     #[cfg(feature = "test-faults")]
-    pub faults: Faults,
-}
-
-/// Each switch disables one display rule.
-#[cfg(feature = "test-faults")]
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Faults {
-    /// Every matching row that a mutation wrote enters a result, stale copies included.
-    pub skip_admission: bool,
-    /// No checkpoint is held.
-    pub skip_hold: bool,
-    /// Every query uses the highest watermark.
-    pub skip_query_watermark: bool,
-    /// A rejection leaves every query's overlay at once.
-    pub skip_query_rollback: bool,
-    /// Stored images keep the effects of rejected mutations.
-    pub skip_rebase: bool,
-    /// A mutation stores only the rows that its assignments read.
-    pub skip_dependency_images: bool,
-    /// A non-member enters when its predicate is `Unknown`.
-    pub admit_unknown: bool,
+    pub faults: crate::Faults,
 }
 
 /// A mutation with its arguments.
@@ -145,4 +125,21 @@ pub enum OverlayError {
     MalformedImages(String),
     #[error("{definition} has {expected} parameters, but {actual} were given")]
     ParameterCount { definition: Name, expected: usize, actual: usize },
+}
+
+impl OverlayError {
+    pub(crate) fn check_parameter_count(
+        definition: &Name,
+        expected: usize,
+        actual: usize,
+    ) -> Result<(), Self> {
+        if expected == actual {
+            return Ok(());
+        }
+        Err(Self::ParameterCount { definition: definition.clone(), expected, actual })
+    }
+
+    pub(crate) fn for_entry(plan: &QueryPlan, reason: impl ToString) -> Self {
+        Self::MalformedEntry { query: plan.name.clone(), reason: reason.to_string() }
+    }
 }

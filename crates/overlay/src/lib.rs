@@ -2,10 +2,34 @@
 //!
 //! Pure and in memory; `docs/display-rules.md` states the rules. [`Overlay`] gives the call order.
 
+mod affected_roots;
+mod capture;
+mod checkpoint;
+mod compiled;
+mod derived;
+mod entry;
+mod evaluator;
+mod faults;
+mod groups;
+mod images;
 mod input;
+mod local_rows;
+mod log;
+mod members;
+mod mutation;
 mod overlay;
+mod query;
+mod query_rows;
+mod rebase;
 mod result;
+mod row_state;
+mod tables;
 
+pub use checkpoint::PreparedCheckpoint;
+pub use derived::DerivedQuery;
+#[cfg(feature = "test-faults")]
+pub use faults::Faults;
+pub use images::MutationImages;
 pub use input::*;
-pub use overlay::*;
-pub use result::*;
+pub use overlay::Overlay;
+pub use result::{PendingRow, QueryResult, Row};

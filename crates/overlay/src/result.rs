@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use muster_plan::Value;
+use muster_plan::{Output, QueryPlan, SortKey, Value, decode_row, encode_sort_key, encode_value};
+
+use crate::OverlayError;
+use crate::entry::check_entry_shape;
 
 /// One result row. A row that did not change keeps its `Arc` from one result to the next.
 #[derive(Debug, PartialEq)]
@@ -17,6 +20,68 @@ pub struct Row {
 }
 
 impl Row {
+    /// Decodes a stored entry into the row that it shows when no write is pending.
+    pub fn from_entry(plan: &QueryPlan, entry: &[u8]) -> Result<Row, OverlayError> {
+        let values = decode_row(entry).map_err(|error| OverlayError::for_entry(plan, error))?;
+        check_entry_shape(plan, &values)?;
+        Ok(Self::from_fields(plan, values, &[], false))
+    }
+
+    /// `key_suffix` distinguishes rows whose primary key is `Unknown`.
+    pub(crate) fn from_fields(
+        plan: &QueryPlan,
+        values: Vec<Value>,
+        key_suffix: &[u8],
+        has_pending_writes: bool,
+    ) -> Row {
+        let mut key = Vec::with_capacity(96);
+        plan.key_fields.iter().for_each(|&field| encode_value(&values[field], &mut key));
+        key.extend_from_slice(key_suffix);
+        let column_count = match plan.output {
+            Output::Rows { column_count } => column_count,
+            Output::Groups { .. } => plan.fields.len(),
+        };
+        Self::new(key, &plan.order, values, column_count, has_pending_writes)
+    }
+
+    pub(crate) fn new(
+        mut keys: Vec<u8>,
+        order: &[SortKey],
+        values: Vec<Value>,
+        column_count: usize,
+        has_pending_writes: bool,
+    ) -> Row {
+        let key_length = keys.len();
+        for sort_key in order {
+            let length = keys.len();
+            if encode_sort_key(std::slice::from_ref(sort_key), &values, &mut keys).is_err() {
+                // A value without a position, such as an enum label newer than the plan, sorts last.
+                keys.truncate(length);
+                keys.push(u8::MAX);
+            }
+        }
+        // The key breaks the ties that `Unknown` values and partially ordered groups leave.
+        keys.extend_from_within(..key_length);
+        Row {
+            keys: keys.as_slice().into(),
+            values: values.into(),
+            key_length: key_length as u32,
+            column_count: column_count as u16,
+            has_pending_writes,
+        }
+    }
+
+    /// Returns every field, then a confirmed entry's witness lists.
+    pub(crate) fn get_fields(&self) -> &[Value] {
+        &self.values
+    }
+
+    fn is_displayed_like(&self, other: &Row) -> bool {
+        self.keys == other.keys
+            && self.has_pending_writes == other.has_pending_writes
+            && self.get_values() == other.get_values()
+    }
+
     /// Identifies the row in its result: the encoded primary key, or the group's values.
     pub fn get_key(&self) -> &[u8] {
         &self.keys[..self.key_length as usize]
@@ -42,6 +107,34 @@ pub struct QueryResult {
     pub rows: Vec<Arc<Row>>,
     /// False when pending writes have used up the spare rows, so rows may be missing at the end.
     pub is_complete: bool,
+}
+
+impl QueryResult {
+    /// Shares with `previous` every row that did not change, or the whole result if none did.
+    pub(crate) fn share_with(mut self, previous: Option<&Arc<QueryResult>>) -> Arc<QueryResult> {
+        let Some(previous) = previous else { return Arc::new(self) };
+        let mut previous_rows = previous.rows.iter().peekable();
+        let mut shared_count = 0;
+        for row in &mut self.rows {
+            while previous_rows
+                .next_if(|old| !Arc::ptr_eq(old, row) && old.get_sort_key() < row.get_sort_key())
+                .is_some()
+            {}
+            if let Some(old) =
+                previous_rows.next_if(|old| Arc::ptr_eq(old, row) || old.is_displayed_like(row))
+            {
+                if !Arc::ptr_eq(old, row) {
+                    *row = old.clone();
+                }
+                shared_count += 1;
+            }
+        }
+        let has_same_rows = shared_count == self.rows.len() && shared_count == previous.rows.len();
+        if has_same_rows && self.is_complete == previous.is_complete {
+            return previous.clone();
+        }
+        Arc::new(self)
+    }
 }
 
 /// What pending writes do to one key of a membership that is not in memory.

@@ -1,0 +1,281 @@
+//! Chooses the rows that a new mutation stores: those that its assignments and admissions read.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use muster_plan::{Action, Expr, RowScope, Truth, Value, evaluate_conjuncts};
+
+use crate::compiled::{CompiledQuery, Reads};
+use crate::images::StoredImage;
+use crate::local_rows::LocalRows;
+use crate::members::Members;
+use crate::mutation::{BoundMutation, Write};
+use crate::tables::{BoundTable, Image, Presence, RowId, encode_key, encode_lookup_key};
+use crate::{Mutation, MutationImages, OverlayError};
+
+/// Above this many affected roots, those that are members are not stored. If one later leaves the
+/// membership while the mutation is pending, the checkpoint is held.
+const STORED_MEMBER_COUNT_MAX: usize = 64;
+
+pub(crate) struct Capture<'a> {
+    local: LocalRows<'a>,
+    writes: Vec<Write>,
+    /// The key values and the stored part of each row.
+    images: HashMap<RowId, (Vec<Value>, Image)>,
+    complete_lookups: BTreeSet<u64>,
+    /// The `(source, row)` pairs that the current query has visited in the current direction.
+    visited: HashSet<(usize, RowId)>,
+}
+
+/// A row before and after the new mutation.
+#[derive(Clone)]
+struct LocalRow {
+    id: RowId,
+    before: Rc<Image>,
+    after: Rc<Image>,
+}
+
+impl LocalRow {
+    /// The distinct values of `columns` in the two phases.
+    fn get_distinct_values(&self, columns: &[usize]) -> Vec<Vec<Value>> {
+        let mut values = vec![self.before.get_values(columns), self.after.get_values(columns)];
+        values.dedup();
+        values
+    }
+}
+
+fn test_filter(query: &CompiledQuery, source: usize, image: &Image) -> Truth {
+    if image.presence == Presence::Absent {
+        return Truth::NotTrue;
+    }
+    let scope = RowScope {
+        row: &image.get_values(&query.sources[source].table.columns),
+        parameters: &query.parameters,
+    };
+    evaluate_conjuncts(&query.plan.sources[source].filter, &scope).unwrap_or(Truth::Unknown)
+}
+
+/// Whether `write` assigns a column that links, residuals, computed fields or the window read.
+fn changes_structure(query: &CompiledQuery, source: usize, write: &Write) -> bool {
+    let (plan, compiled) = (&query.plan, &query.sources[source]);
+    let is_assigned =
+        |column: &usize| write.assignments.iter().any(|(assigned, _)| assigned == column);
+    let is_read = |reads: &Reads| {
+        reads
+            .columns
+            .iter()
+            .any(|&column| column.source == source && is_assigned(&query.get_column_number(column)))
+    };
+    let orders_window =
+        |field: usize| plan.limit.is_some() && plan.order.iter().any(|key| key.index == field);
+    write.action != Action::Update
+        || compiled.link_columns.iter().any(is_assigned)
+        || compiled
+            .children
+            .iter()
+            .any(|&child| query.sources[child].parent_link_columns.iter().any(is_assigned))
+        || query.sources.iter().flat_map(|source| &source.residual_reads).any(is_read)
+        || query.field_reads.iter().enumerate().any(|(field, reads)| {
+            is_read(reads)
+                && (orders_window(field) || !matches!(plan.fields[field].expr, Expr::Column(_)))
+        })
+}
+
+impl<'a> Capture<'a> {
+    /// Resolves the mutation's writes and stores the rows that its statements read.
+    pub fn new(local: LocalRows<'a>, mutation: &Mutation, plan: &Arc<BoundMutation>) -> Self {
+        let mut capture = Self {
+            local,
+            writes: Vec::new(),
+            images: HashMap::default(),
+            complete_lookups: BTreeSet::new(),
+            visited: HashSet::default(),
+        };
+        capture.writes = plan.resolve_writes(
+            mutation.id,
+            &mutation.parameters.as_slice().into(),
+            |table, row, key_values, is_target| {
+                let image = capture.local.get_image(table, row, Some(key_values));
+                // A query that is registered later may need any column of the target.
+                let columns = if is_target {
+                    image.iter_known().map(|(column, _)| column).collect()
+                } else {
+                    table.columns.clone()
+                };
+                capture.store_image(row, key_values.to_vec(), &image, &columns);
+                Image::clone(&image)
+            },
+        );
+        capture
+    }
+
+    fn store_image(
+        &mut self,
+        row: &RowId,
+        key_values: Vec<Value>,
+        image: &Image,
+        columns: &[usize],
+    ) {
+        if image.presence != Presence::Unknown && encode_key(&key_values) == row.key {
+            let (_, stored) = self
+                .images
+                .entry(row.clone())
+                .or_insert_with(|| (key_values, Image::new(image.presence)));
+            columns
+                .iter()
+                .for_each(|&column| stored.set_value(column, image.get_value(column).clone()));
+        }
+    }
+
+    fn create_row(&self, id: RowId, before: Rc<Image>) -> LocalRow {
+        let mut after = before.clone();
+        self.writes
+            .iter()
+            .filter(|write| write.row == id)
+            .for_each(|write| write.apply_to_image(Rc::make_mut(&mut after)));
+        LocalRow { id, before, after }
+    }
+
+    /// The existing rows whose `columns` have one of `value_lists` in either phase.
+    fn find_rows(
+        &mut self,
+        table: &BoundTable,
+        columns: &[usize],
+        value_lists: &[Vec<Value>],
+    ) -> Vec<LocalRow> {
+        let mut rows = Vec::new();
+        for values in value_lists {
+            let Some(key) = encode_lookup_key(values) else { continue };
+            let found = self.local.find_rows(table, columns, values);
+            rows.extend(found.into_iter().map(|(id, image)| self.create_row(id, image)).filter(
+                |row| {
+                    row.before.presence == Presence::Absent
+                        || [&row.before, &row.after]
+                            .iter()
+                            .any(|image| image.get_lookup_key(columns).as_ref() == Some(&key))
+                },
+            ));
+        }
+        rows
+    }
+
+    /// Stores the rows around each write from which `query` could admit, keep or project an entry.
+    pub fn add_query(&mut self, query: &CompiledQuery, members: Option<&Members>) {
+        if query.sources.len() == 1 {
+            return;
+        }
+        let mut roots = Vec::new();
+        self.visited.clear();
+        for index in 0..self.writes.len() {
+            let (id, key_values) =
+                (self.writes[index].row.clone(), self.writes[index].key_values.clone());
+            for source in query.iter_sources(id.table) {
+                let image =
+                    self.local.get_image(&query.sources[source].table, &id, Some(&key_values));
+                let row = self.create_row(id.clone(), image);
+                let needs_other_rows = match (
+                    test_filter(query, source, &row.before),
+                    test_filter(query, source, &row.after),
+                ) {
+                    (Truth::NotTrue, Truth::NotTrue) => false,
+                    (_, Truth::NotTrue) => !query.sources[source].is_monotone,
+                    (before, after) => {
+                        before != after || changes_structure(query, source, &self.writes[index])
+                    }
+                };
+                if needs_other_rows {
+                    self.find_roots(query, source, row, &mut roots);
+                }
+            }
+        }
+        if let Some(members) = members.filter(|_| roots.len() > STORED_MEMBER_COUNT_MAX) {
+            roots.retain(|root| members.get_row(&root.id.key).is_none());
+        }
+        self.visited.clear();
+        roots.iter().for_each(|root| self.store_subtree(query, 0, root));
+    }
+
+    fn find_roots(
+        &mut self,
+        query: &CompiledQuery,
+        source: usize,
+        row: LocalRow,
+        roots: &mut Vec<LocalRow>,
+    ) {
+        if !self.visited.insert((source, row.id.clone())) {
+            return;
+        }
+        if source == 0 {
+            return roots.push(row);
+        }
+        let compiled = &query.sources[source];
+        let value_lists = row.get_distinct_values(&compiled.link_columns);
+        for parent in self.find_rows(
+            &query.sources[compiled.parent].table,
+            &compiled.parent_link_columns,
+            &value_lists,
+        ) {
+            if test_filter(query, compiled.parent, &parent.after) != Truth::NotTrue {
+                self.find_roots(query, compiled.parent, parent, roots);
+            }
+        }
+    }
+
+    fn store_subtree(&mut self, query: &CompiledQuery, source: usize, row: &LocalRow) {
+        if !self.visited.insert((source, row.id.clone())) {
+            return;
+        }
+        let table = &query.sources[source].table;
+        self.store_image(&row.id, row.before.get_values(&table.key), &row.before, &table.columns);
+        for &child in &query.sources[source].children {
+            let compiled = &query.sources[child];
+            let value_lists = row.get_distinct_values(&compiled.parent_link_columns);
+            let is_key_link =
+                compiled.table.extract_key(&compiled.link_columns, &value_lists[0]).is_some();
+            for child_row in self.find_rows(&compiled.table, &compiled.link_columns, &value_lists) {
+                // A row that fails the filter still matters if it is the only candidate, or if the
+                // rejection of an earlier mutation could make it pass.
+                if is_key_link
+                    || [&child_row.before, &child_row.after]
+                        .iter()
+                        .any(|image| test_filter(query, child, image) != Truth::NotTrue)
+                    || self
+                        .local
+                        .log
+                        .is_written(&child_row.id, &self.local.get_range(self.local.decided_id))
+                {
+                    self.store_subtree(query, child, &child_row);
+                }
+            }
+            for values in value_lists.iter().filter(|values| {
+                !compiled.is_monotone && !is_key_link && encode_lookup_key(*values).is_some()
+            }) {
+                if self.local.is_lookup_complete(query, child, values) {
+                    self.complete_lookups.insert(query.get_lookup_fingerprint(child, values));
+                }
+            }
+        }
+    }
+
+    pub fn into_images(self) -> Result<MutationImages, OverlayError> {
+        if let Some(error) = self.local.error {
+            return Err(error);
+        }
+        let mut images = Vec::from_iter(self.images);
+        images.sort_unstable_by(|(left, _), (right, _)| {
+            (left.table, &left.key).cmp(&(right.table, &right.key))
+        });
+        Ok(MutationImages {
+            decided_id: self.local.decided_id,
+            rows: images
+                .into_iter()
+                .map(|(row, (key_values, image))| {
+                    StoredImage::new(self.local.tables, &row, key_values, &image)
+                })
+                .collect(),
+            complete_lookups: self.complete_lookups.into_iter().collect(),
+        })
+    }
+}

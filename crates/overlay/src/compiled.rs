@@ -1,0 +1,298 @@
+//! What the overlay derives once from a query plan and its parameters.
+
+use std::sync::Arc;
+
+use muster_plan::{
+    ColumnRef, CompareOperator, Expr, LinkKind, QueryPlan, RowScope, SqlNames, Type, Value,
+    cast_value, encode_row,
+};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use crate::OverlayError;
+use crate::entry::get_list_index;
+use crate::mutation::evaluate_or_unknown;
+use crate::tables::{BoundTable, TableId, Tables, encode_key};
+
+pub(crate) struct CompiledQuery {
+    pub plan: Arc<QueryPlan>,
+    pub parameters: Vec<Value>,
+    pub sources: Vec<CompiledSource>,
+    pub field_reads: Vec<Reads>,
+}
+
+pub(crate) struct CompiledSource {
+    pub table: BoundTable,
+    /// 0 for the root itself.
+    pub parent: usize,
+    /// `None` for the root.
+    pub kind: Option<LinkKind>,
+    pub children: Vec<usize>,
+    /// The column numbers of the link's two sides.
+    pub parent_link_columns: Vec<usize>,
+    pub link_columns: Vec<usize>,
+    pub filter_reads: Vec<Reads>,
+    pub residual_reads: Vec<Reads>,
+    /// What this source's residual and those of its subqueries read from other sources.
+    pub outer_reads: Reads,
+    /// Where an entry has each column of the plan's table, link equalities aside.
+    pub origins: Vec<Origin>,
+    /// The index of a subquery's witness list in the entry or in its parent's witness.
+    pub list_index: usize,
+    /// Losing a row of this source can only remove entries.
+    pub is_monotone: bool,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum Origin {
+    Missing,
+    Field(usize),
+    WitnessKey(usize),
+    /// The filter allows one value only.
+    Constant(Value),
+}
+
+/// The inputs of an expression.
+#[derive(Default)]
+pub(crate) struct Reads {
+    pub columns: Vec<ColumnRef>,
+    pub subqueries: Vec<usize>,
+}
+
+impl Reads {
+    pub fn new<'a>(expressions: impl IntoIterator<Item = &'a Expr>) -> Self {
+        let mut reads = Self::default();
+        for expr in expressions {
+            expr.visit(&mut |expr| match expr {
+                Expr::Column(column) => reads.columns.push(*column),
+                Expr::Exists(source) => reads.subqueries.push(*source),
+                _ => {}
+            });
+        }
+        reads
+    }
+}
+
+impl CompiledQuery {
+    pub fn new(
+        plan: Arc<QueryPlan>,
+        parameters: Vec<Value>,
+        tables: &mut Tables,
+    ) -> Result<Self, OverlayError> {
+        OverlayError::check_parameter_count(&plan.name, plan.parameters.len(), parameters.len())?;
+        let get_reads =
+            |conjuncts: &[Expr]| conjuncts.iter().map(|expr| Reads::new([expr])).collect();
+        let mut sources: Vec<CompiledSource> = Vec::with_capacity(plan.sources.len());
+        for (index, source) in plan.sources.iter().enumerate() {
+            let table = tables.bind_table(&source.table);
+            let parent = source.link.as_ref().map_or(0, |link| link.parent);
+            let kind = source.link.as_ref().map(|link| link.kind);
+            let mut pairs: Vec<(usize, usize)> = source
+                .link
+                .iter()
+                .flat_map(|link| &link.columns)
+                .map(|&(parent_column, column)| {
+                    (sources[parent].table.columns[parent_column], table.columns[column])
+                })
+                .collect();
+            pairs.sort_by_key(|(_, column)| {
+                table.key.iter().position(|key_column| key_column == column)
+            });
+            let (parent_link_columns, link_columns) = pairs.into_iter().unzip();
+            let is_monotone = match kind {
+                None => true,
+                Some(LinkKind::LeftJoin) => false,
+                Some(LinkKind::InnerJoin) => sources[parent].is_monotone,
+                Some(LinkKind::Subquery) => {
+                    sources[parent].is_monotone && is_tested_positively(&plan, index)
+                }
+            };
+            if index > 0 {
+                sources[parent].children.push(index);
+            }
+            sources.push(CompiledSource {
+                table,
+                parent,
+                kind,
+                children: Vec::new(),
+                parent_link_columns,
+                link_columns,
+                filter_reads: get_reads(&source.filter),
+                residual_reads: get_reads(&source.residual),
+                outer_reads: find_outer_reads(&plan, index),
+                origins: find_origins(&plan, index, &parameters),
+                list_index: get_list_index(&plan, index),
+                is_monotone,
+            });
+        }
+        let field_reads = plan.fields.iter().map(|field| Reads::new([&field.expr])).collect();
+        Ok(Self { plan, parameters, sources, field_reads })
+    }
+
+    pub fn iter_sources(&self, table: TableId) -> impl Iterator<Item = usize> {
+        (0..self.sources.len()).filter(move |&source| self.sources[source].table.id == table)
+    }
+
+    pub fn reads_table(&self, table: TableId) -> bool {
+        self.iter_sources(table).next().is_some()
+    }
+
+    pub fn get_column_number(&self, column: ColumnRef) -> usize {
+        self.sources[column.source].table.columns[column.column]
+    }
+
+    /// Whether an entry always has the values by which its rows find their children.
+    pub fn has_known_links(&self) -> bool {
+        self.plan.sources.iter().enumerate().all(|(index, source)| {
+            source.link.iter().all(|link| {
+                link.columns.iter().all(|&(parent_column, column)| {
+                    self.sources[link.parent].origins[parent_column] != Origin::Missing
+                        || link.kind == LinkKind::InnerJoin
+                            && self.sources[index].origins[column] != Origin::Missing
+                })
+            })
+        })
+    }
+
+    /// Equal for equal filter conjuncts of any two queries on the same table.
+    pub fn get_filter_fingerprints(&self, source: usize) -> Vec<u64> {
+        self.plan.sources[source]
+            .filter
+            .iter()
+            .map(|expr| xxh3_64(expr.to_sql(self).as_bytes()))
+            .collect()
+    }
+
+    /// Identifies the set of rows that pass the filter of `source` and have these link values.
+    pub fn get_lookup_fingerprint(&self, source: usize, link_values: &[Value]) -> u64 {
+        let (table, compiled) = (&self.plan.sources[source].table, &self.sources[source]);
+        let mut hasher = Xxh3Default::new();
+        hasher.update(table.name.to_sql().as_bytes());
+        for column in compiled
+            .link_columns
+            .iter()
+            .filter_map(|&number| compiled.table.find_plan_column(number))
+        {
+            hasher.update(self.get_column_sql(ColumnRef { source, column }).as_bytes());
+        }
+        self.get_filter_fingerprints(source)
+            .iter()
+            .for_each(|fingerprint| hasher.update(&fingerprint.to_le_bytes()));
+        hasher.update(&encode_key(link_values));
+        hasher.digest()
+    }
+}
+
+impl SqlNames for CompiledQuery {
+    fn get_column_sql(&self, column: ColumnRef) -> String {
+        muster_plan::quote_identifier(
+            &self.plan.sources[column.source].table.columns[column.column].name,
+        )
+    }
+
+    fn get_parameter_sql(&self, index: usize) -> String {
+        format!("{:?}", encode_row(&self.parameters[index..=index]))
+    }
+
+    fn get_exists_sql(&self, source: usize) -> String {
+        source.to_string()
+    }
+}
+
+/// Whether a witness of `subquery` can only make conjuncts true, and affects no field or left join.
+fn is_tested_positively(plan: &QueryPlan, subquery: usize) -> bool {
+    fn is_positive(expr: &Expr, subquery: usize) -> bool {
+        match expr {
+            Expr::Exists(_) => true,
+            Expr::And(operands) | Expr::Or(operands) => {
+                operands.iter().all(|operand| is_positive(operand, subquery))
+            }
+            _ => !Reads::new([expr]).subqueries.contains(&subquery),
+        }
+    }
+    let is_unread = |expr| !Reads::new([expr]).subqueries.contains(&subquery);
+    plan.fields.iter().all(|field| is_unread(&field.expr))
+        && plan.sources.iter().all(|source| {
+            let is_left_join =
+                source.link.as_ref().is_some_and(|link| link.kind == LinkKind::LeftJoin);
+            source.residual.iter().all(|expr| {
+                if is_left_join { is_unread(expr) } else { is_positive(expr, subquery) }
+            })
+        })
+}
+
+fn find_outer_reads(plan: &QueryPlan, index: usize) -> Reads {
+    let mut inner_sources = vec![index];
+    for (other, source) in plan.sources.iter().enumerate().skip(index + 1) {
+        if source.link.as_ref().is_some_and(|link| {
+            link.kind == LinkKind::Subquery && inner_sources.contains(&link.parent)
+        }) {
+            inner_sources.push(other);
+        }
+    }
+    let mut reads =
+        Reads::new(inner_sources.iter().flat_map(|&source| &plan.sources[source].residual));
+    reads.columns.retain(|column| !inner_sources.contains(&column.source));
+    reads.subqueries.retain(|source| !inner_sources.contains(source));
+    reads
+}
+
+fn find_origins(plan: &QueryPlan, index: usize, parameters: &[Value]) -> Vec<Origin> {
+    let source = &plan.sources[index];
+    let mut origins = vec![Origin::Missing; source.table.columns.len()];
+    for (column, value) in
+        source.filter.iter().filter_map(|conjunct| find_implied_value(conjunct, parameters))
+    {
+        // The cast gives a numeric the scale that the column stores.
+        let value = match &source.table.columns[column].value_type {
+            column_type @ Type::Numeric(Some(_)) => {
+                cast_value(value, &Type::Numeric(None), column_type).unwrap_or(Value::Unknown)
+            }
+            _ => value,
+        };
+        origins[column] = Origin::Constant(value);
+    }
+    if source.link.as_ref().is_some_and(|link| link.kind == LinkKind::Subquery) {
+        for (position, &column) in source.table.key.iter().enumerate() {
+            origins[column] = Origin::WitnessKey(position);
+        }
+    }
+    for (position, field) in plan.fields.iter().enumerate() {
+        if let Expr::Column(column) = field.expr
+            && column.source == index
+        {
+            origins[column.column] = Origin::Field(position);
+        }
+    }
+    origins
+}
+
+/// Returns the column and the only value for which `conjunct` is true.
+fn find_implied_value(conjunct: &Expr, parameters: &[Value]) -> Option<(usize, Value)> {
+    match conjunct {
+        Expr::Column(column) => Some((column.column, Value::Bool(true))),
+        Expr::Not(operand) => Some((find_column(operand)?, Value::Bool(false))),
+        Expr::IsNull(operand) => Some((find_column(operand)?, Value::Null)),
+        Expr::Compare { comparison, left, right }
+            if comparison.operator == CompareOperator::Equal =>
+        {
+            [(left, right), (right, left)].into_iter().find_map(|(column, constant)| {
+                let column =
+                    find_column(column).filter(|_| Reads::new([&**constant]).columns.is_empty())?;
+                Some((column, evaluate_or_unknown(constant, &RowScope { row: &[], parameters })))
+            })
+        }
+        _ => None,
+    }
+}
+
+/// Looks through the casts that keep a value's representation.
+fn find_column(expr: &Expr) -> Option<usize> {
+    match expr {
+        Expr::Column(column) => Some(column.column),
+        Expr::Cast { operand, from: Type::Text(_), to: Type::Text(None) }
+        | Expr::Cast { operand, from: Type::Int2 | Type::Int4, to: Type::Int4 | Type::Int8 } => {
+            find_column(operand)
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,284 @@
+//! Finds the join partner or the witnesses of a bound parent row.
+
+use std::rc::Rc;
+
+use foldhash::HashSet;
+use muster_plan::{LinkKind, Truth, Value};
+
+use super::{Binding, Evaluator, Verdict};
+use crate::row_state::{Phase, RowState};
+use crate::tables::{Image, Key, Presence, RowId, encode_key, is_unknown};
+
+const PHASES: [Phase; 2] = [Phase::Before, Phase::After];
+
+/// The rows of one source that are linked to the parent in some phase.
+struct Matches<'a> {
+    rows: Vec<(Binding<'a>, Verdict)>,
+    /// Whether any row matches, those that the device does not have included.
+    verdict: Verdict,
+}
+
+/// The parent's side of a link.
+struct ParentLink {
+    /// The values in each of [`PHASES`].
+    values: [Vec<Value>; 2],
+    is_unchanged: bool,
+    /// The parent's entry lists every row that matched before.
+    is_confirmed: bool,
+}
+
+fn compare_link(parent_values: &[Value], values: &[Value]) -> Truth {
+    let mut truth = Truth::True;
+    for (left, right) in parent_values.iter().zip(values) {
+        match (left, right) {
+            (Value::Null, _) | (_, Value::Null) => return Truth::NotTrue,
+            (Value::Unknown, _) | (_, Value::Unknown) => truth = Truth::Unknown,
+            _ if left != right && encode_key([left]) != encode_key([right]) => {
+                return Truth::NotTrue;
+            }
+            _ => {}
+        }
+    }
+    truth
+}
+
+impl<'a> Evaluator<'a> {
+    pub(super) fn test_subquery(&mut self, source: usize) -> Verdict {
+        self.find_matches(source).verdict
+    }
+
+    /// Binds the partner of a join, and returns whether there is one.
+    pub(super) fn bind_partner(&mut self, source: usize) -> Verdict {
+        let Matches { rows, verdict } = self.find_matches(source);
+        let is_required = self.rows.query.sources[source].kind == Some(LinkKind::InnerJoin);
+        let unknown_row = Rc::new(RowState::default());
+        let [before, after] = PHASES.map(|phase| {
+            let find_row = |truth, is_eligible: &dyn Fn(&Binding) -> bool| {
+                let row = rows.iter().find(|(binding, verdict)| {
+                    verdict.get_truth(phase) == truth && is_eligible(binding)
+                });
+                row.and_then(|(binding, _)| binding.after.clone())
+            };
+            match verdict.get_truth(phase) {
+                Truth::True => find_row(Truth::True, &|_| true),
+                // A confirmed partner stays, like a member. Otherwise a left join may have none.
+                Truth::Unknown => {
+                    find_row(Truth::Unknown, &|binding| is_required || binding.confirmed.is_some())
+                        .or(Some(unknown_row.clone()))
+                }
+                Truth::NotTrue => None,
+            }
+        });
+        let confirmed = rows.into_iter().find_map(|(binding, _)| binding.confirmed);
+        self.bind_row(source, Binding { before, after, confirmed });
+        verdict
+    }
+
+    fn bind_row(&mut self, source: usize, binding: Binding<'a>) {
+        self.bindings[source] = binding;
+        for &child in &self.rows.query.sources[source].children {
+            self.witnesses[child] = None;
+        }
+    }
+
+    fn get_parent_link(&self, source: usize) -> ParentLink {
+        let compiled = &self.rows.query.sources[source];
+        let (parent, columns) = (&self.bindings[compiled.parent], &compiled.parent_link_columns);
+        ParentLink {
+            values: PHASES.map(|phase| match parent.get_state(phase) {
+                Some(state) => state.get_values(columns, phase),
+                None => vec![Value::Null; columns.len()],
+            }),
+            is_unchanged: !columns.iter().any(|&column| parent.is_changed(column)),
+            is_confirmed: parent.confirmed.is_some(),
+        }
+    }
+
+    fn find_matches(&mut self, source: usize) -> Matches<'a> {
+        let (rows, compiled) = (self.rows, &self.rows.query.sources[source]);
+        let link = self.get_parent_link(source);
+        // The confirmed list then lacks only rows that changed themselves or through a subquery.
+        let is_list_valid =
+            link.is_confirmed && link.is_unchanged && !self.is_changed(&compiled.outer_reads);
+        let needs_written_rows_only = is_list_valid
+            && compiled.kind == Some(LinkKind::Subquery)
+            && compiled.children.is_empty();
+        let mut matches = Matches { rows: Vec::new(), verdict: Verdict::NOT_TRUE };
+
+        let mut seen_keys = HashSet::default();
+        let parent_path = self.bindings[compiled.parent].confirmed.clone();
+        for path in parent_path.iter().flat_map(|path| path.iter_children(source)) {
+            let row = RowId { table: compiled.table.id, key: path.get_key(source) };
+            if needs_written_rows_only && !rows.log.is_written(&row, rows.range) {
+                matches.verdict = Verdict::TRUE;
+            } else {
+                self.test_row(
+                    source,
+                    &link,
+                    Some(&row),
+                    Binding::new(rows.get_state(&row), Some(path)),
+                    &mut matches,
+                );
+            }
+            seen_keys.insert(row.key);
+        }
+
+        let mut keys: Vec<Key> = Vec::new();
+        rows.find_keys(&compiled.table, &compiled.link_columns, &link.values[1], &mut keys);
+        if !link.is_confirmed && !link.is_unchanged {
+            rows.find_keys(&compiled.table, &compiled.link_columns, &link.values[0], &mut keys);
+        }
+        keys.sort_unstable();
+        for key in keys.into_iter().filter(|key| seen_keys.insert(key.clone())) {
+            let row = RowId { table: compiled.table.id, key };
+            if !needs_written_rows_only || rows.log.is_written(&row, rows.range) {
+                self.test_row(
+                    source,
+                    &link,
+                    Some(&row),
+                    Binding::new(rows.get_state(&row), None),
+                    &mut matches,
+                );
+            }
+        }
+        self.add_missing_rows(source, &link, [link.is_confirmed, is_list_valid], &mut matches);
+        matches
+    }
+
+    /// Adds a row to `matches` if it is linked to the parent. `row` is `None` for a guaranteed partner.
+    fn test_row(
+        &mut self,
+        source: usize,
+        link: &ParentLink,
+        row: Option<&RowId>,
+        binding: Binding<'a>,
+        matches: &mut Matches<'a>,
+    ) {
+        let Some(state) = binding.after.clone() else { return };
+        let columns = &self.rows.query.sources[source].link_columns;
+        let is_listed = binding.confirmed.is_some();
+        let is_changed =
+            !link.is_unchanged || columns.iter().any(|&column| state.is_changed(column));
+        let compare = |index: usize| {
+            compare_link(&link.values[index], &state.get_values(columns, PHASES[index]))
+        };
+        let before = if is_listed { Truth::True } else { compare(0) };
+        let linked =
+            Verdict { before, after: if is_changed { compare(1) } else { before }, is_changed };
+        let is_missing = !is_listed && state.presence_after == Presence::Unknown;
+        if is_missing || linked.before != Truth::True && linked.after != Truth::True {
+            return;
+        }
+        self.written_rows.extend(row.filter(|_| state.is_written).cloned());
+        self.bind_row(source, binding.clone());
+        let mut verdict = Verdict::from_presence(&state)
+            .and(linked)
+            .and(self.test_filter(source, state.confirmed_sources.contains(&source)))
+            .and(self.test_residual(source, is_listed));
+        if link.is_confirmed && !is_listed {
+            // Admission: the server left the row out, so only a write can make it a match.
+            if link.is_unchanged && (verdict.before == Truth::True || !verdict.is_changed) {
+                verdict.after = Truth::NotTrue;
+            }
+            verdict.before = Truth::NotTrue;
+        }
+        matches.verdict = matches.verdict.or(verdict);
+        matches.rows.push((binding, verdict));
+    }
+
+    /// Accounts for the rows that the device does not have, in each phase without a valid list.
+    fn add_missing_rows(
+        &mut self,
+        source: usize,
+        link: &ParentLink,
+        has_list: [bool; 2],
+        matches: &mut Matches<'a>,
+    ) {
+        let query = self.rows.query;
+        let compiled = &query.sources[source];
+        let has_foreign_key =
+            query.plan.sources[source].link.as_ref().is_some_and(|link| link.has_foreign_key);
+        for (index, values) in link.values.iter().enumerate() {
+            if has_list[index]
+                || matches.verdict.get_truth(PHASES[index]) == Truth::True
+                || self.has_every_row(source, values, PHASES[index], matches)
+            {
+                continue;
+            }
+            let mut verdict =
+                Verdict { before: Truth::Unknown, after: Truth::Unknown, is_changed: false };
+            if has_foreign_key && self.is_link_not_null(source, values) {
+                let mut image = Image::new(Presence::Present);
+                compiled
+                    .link_columns
+                    .iter()
+                    .zip(values)
+                    .for_each(|(&column, value)| image.set_value(column, value.clone()));
+                let binding = Binding::new(Rc::new(RowState::new(image)), None);
+                self.bind_row(source, binding.clone());
+                verdict = self.test_filter(source, false).and(self.test_residual(source, false));
+                matches.rows.push((binding, verdict.restrict_to(PHASES[index])));
+            }
+            matches.verdict = matches.verdict.or(verdict.restrict_to(PHASES[index]));
+        }
+    }
+
+    fn is_link_not_null(&self, source: usize, values: &[Value]) -> bool {
+        let query = self.rows.query;
+        let (compiled, parent) = (&query.sources[source], query.sources[source].parent);
+        let has_parent_row = self.bindings[parent]
+            .after
+            .as_ref()
+            .is_some_and(|state| state.presence_after == Presence::Present);
+        compiled.parent_link_columns.iter().zip(values).all(|(&number, value)| {
+            let column = query.sources[parent].table.find_plan_column(number);
+            !is_unknown(value)
+                || has_parent_row
+                    && column.is_some_and(|column| {
+                        !query.plan.sources[parent].table.columns[column].is_nullable
+                    })
+        })
+    }
+
+    /// Whether no row other than those in `matches` can have the link values `values`.
+    fn has_every_row(
+        &self,
+        source: usize,
+        values: &[Value],
+        phase: Phase,
+        matches: &Matches,
+    ) -> bool {
+        let (rows, compiled) = (self.rows, &self.rows.query.sources[source]);
+        if values.contains(&Value::Null) {
+            return true;
+        }
+        let parent = self.bindings[compiled.parent].get_state(phase);
+        // No existing row refers to the key of a parent that a pending mutation inserts.
+        let is_new_parent = parent.is_some_and(|parent| parent.presence_before == Presence::Absent);
+        let key_values = compiled.table.extract_key(&compiled.link_columns, values);
+        if is_new_parent
+            && key_values.is_none()
+            && rows.query.sources[compiled.parent]
+                .table
+                .extract_key(&compiled.parent_link_columns, values)
+                .is_some()
+        {
+            return true;
+        }
+        if values.iter().any(is_unknown) {
+            return false;
+        }
+        if let Some(key_values) = key_values {
+            let state =
+                rows.get_state(&RowId { table: compiled.table.id, key: encode_key(&key_values) });
+            let is_tested = matches.rows.iter().any(|(binding, _)| {
+                binding.after.as_ref().is_some_and(|row| Rc::ptr_eq(row, &state))
+            });
+            return Verdict::from_presence(&state).get_truth(phase) == Truth::NotTrue || is_tested;
+        }
+        !compiled.is_monotone
+            && rows
+                .log
+                .is_lookup_complete(rows.query.get_lookup_fingerprint(source, values), rows.range)
+    }
+}

@@ -1,0 +1,31 @@
+//! Switches for tests. Without the `test-faults` feature nothing can set them.
+
+use crate::OverlayOptions;
+
+/// Each switch disables one display rule.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Faults {
+    /// Every matching row that a mutation wrote enters a result, stale copies included.
+    pub skip_admission: bool,
+    /// No checkpoint is held.
+    pub skip_hold: bool,
+    /// Every query uses the highest watermark.
+    pub skip_query_watermark: bool,
+    /// A rejection leaves every query's overlay at once.
+    pub skip_query_rollback: bool,
+    /// Stored images keep the effects of rejected mutations.
+    pub skip_rebase: bool,
+    /// A mutation stores only the rows that its assignments read.
+    pub skip_dependency_images: bool,
+    /// A non-member enters when its predicate is `Unknown`.
+    pub admit_unknown: bool,
+}
+
+impl OverlayOptions {
+    pub(crate) fn get_faults(&self) -> Faults {
+        #[cfg(feature = "test-faults")]
+        return self.faults;
+        #[cfg(not(feature = "test-faults"))]
+        Faults::default()
+    }
+}

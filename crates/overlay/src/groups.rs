@@ -1,0 +1,92 @@
+//! Counts by group.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use muster_plan::{GroupValue, Output, QueryPlan, Value, encode_row};
+
+use crate::Row;
+use crate::tables::{Key, encode_key};
+
+/// The groups of a set of entries. Every method does nothing for a plan without groups.
+#[derive(Clone, Default)]
+pub(crate) struct Groups(HashMap<Key, Group>);
+
+#[derive(Clone)]
+struct Group {
+    /// The values of the group fields.
+    values: Vec<Value>,
+    entry_count: i64,
+    /// One per output column.
+    counts: Vec<i64>,
+    has_pending_writes: bool,
+}
+
+impl Groups {
+    /// Adds `weight`, which is 1 or -1, for the entry `row`.
+    pub fn count_row(&mut self, plan: &QueryPlan, row: &Row, weight: i64, is_pending: bool) {
+        let Output::Groups { group_fields, columns, .. } = &plan.output else { return };
+        let values = group_fields.iter().map(|&field| &row.get_fields()[field]);
+        let key = encode_key(values.clone());
+        let group = self.0.entry(key.clone()).or_insert_with(|| Group {
+            values: values.cloned().collect(),
+            entry_count: 0,
+            counts: vec![0; columns.len()],
+            has_pending_writes: false,
+        });
+        group.entry_count += weight;
+        group.has_pending_writes |= is_pending;
+        for (count, column) in group.counts.iter_mut().zip(columns) {
+            if !matches!(column.value, GroupValue::CountIf(field) if row.get_fields()[field] != Value::Bool(true))
+            {
+                *count += weight;
+            }
+        }
+        if group.entry_count == 0 && !is_pending {
+            self.0.remove(&key);
+        }
+    }
+
+    pub fn into_rows(self, plan: &QueryPlan) -> Vec<Arc<Row>> {
+        let Output::Groups { group_fields, columns, order, limit } = &plan.output else {
+            return Vec::new();
+        };
+        let mut groups: Vec<Group> = self
+            .0
+            .into_values()
+            .filter(|group| group.entry_count > 0 || group_fields.is_empty())
+            .collect();
+        if groups.is_empty() && group_fields.is_empty() {
+            groups.push(Group {
+                values: Vec::new(),
+                entry_count: 0,
+                counts: vec![0; columns.len()],
+                has_pending_writes: false,
+            });
+        }
+        let create_row = |group: Group| {
+            let values =
+                columns.iter().zip(&group.counts).map(|(column, &count)| match column.value {
+                    GroupValue::Field(field) => {
+                        let index = group_fields.iter().position(|&other| other == field);
+                        index.map_or(Value::Unknown, |index| group.values[index].clone())
+                    }
+                    GroupValue::Count | GroupValue::CountIf(_) => Value::Int(count),
+                });
+            Arc::new(Row::new(
+                encode_row(&group.values),
+                order,
+                values.collect(),
+                columns.len(),
+                group.has_pending_writes,
+            ))
+        };
+        sort_and_limit(groups.into_iter().map(create_row).collect(), *limit)
+    }
+}
+
+pub(crate) fn sort_and_limit(mut rows: Vec<Arc<Row>>, limit: Option<u32>) -> Vec<Arc<Row>> {
+    rows.sort_unstable_by(|left, right| left.get_sort_key().cmp(right.get_sort_key()));
+    rows.truncate(limit.map_or(usize::MAX, |limit| limit as usize));
+    rows
+}

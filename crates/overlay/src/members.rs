@@ -1,0 +1,229 @@
+//! One query's confirmed entries, in order and indexed by the base rows that they hold.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use muster_plan::Value;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Row;
+use crate::compiled::CompiledQuery;
+use crate::entry::EntryPath;
+use crate::tables::{Image, Key, RowId, TableId, encode_key};
+
+/// `order` and every index cover exactly the occupied slots.
+pub(crate) struct Members {
+    query: Arc<CompiledQuery>,
+    slots: Vec<Option<Arc<Row>>>,
+    free_slots: Vec<u32>,
+    /// Slots by sort key.
+    order: Vec<u32>,
+    /// Built on first use, so a query that no mutation reads has none.
+    indexes: RefCell<Vec<Index>>,
+    pub is_exhaustive: bool,
+}
+
+struct Index {
+    source: usize,
+    /// Indexes into the plan's table.
+    columns: Vec<usize>,
+    /// `(hash of the columns' values, slot)`.
+    postings: BTreeSet<(u32, u32)>,
+}
+
+/// For each root key, the new entry or `None` to delete it. Changes apply in order.
+pub(crate) type MemberChanges = Vec<(Key, Option<Arc<Row>>)>;
+
+fn hash_key(key: &[u8]) -> u32 {
+    xxh3_64(key) as u32
+}
+
+fn visit_hashes(
+    query: &CompiledQuery,
+    source: usize,
+    columns: &[usize],
+    row: &Row,
+    mut visitor: impl FnMut(u32),
+) {
+    let _ = EntryPath::new(query, row.get_fields()).visit_rows(source, &mut |path| {
+        path.get_lookup_key(source, columns).iter().for_each(|key| visitor(hash_key(key)));
+        ControlFlow::Continue(())
+    });
+}
+
+pub(crate) fn get_root_key(query: &CompiledQuery, row: &Row) -> Key {
+    encode_key(query.plan.key_fields.iter().map(|&field| &row.get_fields()[field]))
+}
+
+impl Members {
+    pub fn new(query: Arc<CompiledQuery>, mut rows: Vec<Arc<Row>>, is_exhaustive: bool) -> Self {
+        rows.sort_unstable_by(|left, right| left.get_sort_key().cmp(right.get_sort_key()));
+        rows.dedup_by(|left, right| left.get_sort_key() == right.get_sort_key());
+        Self {
+            query,
+            order: (0..rows.len() as u32).collect(),
+            slots: rows.into_iter().map(Some).collect(),
+            free_slots: Vec::new(),
+            indexes: RefCell::default(),
+            is_exhaustive,
+        }
+    }
+
+    fn get_slot(&self, slot: u32) -> &Arc<Row> {
+        self.slots[slot as usize]
+            .as_ref()
+            .expect("the order and the indexes hold only occupied slots")
+    }
+
+    pub fn iter_rows(&self) -> impl DoubleEndedIterator<Item = &Arc<Row>> + ExactSizeIterator {
+        self.order.iter().map(|&slot| self.get_slot(slot))
+    }
+
+    /// Whether the membership accounts for every matching row up to `sort_key`.
+    pub fn is_inside_window(&self, sort_key: &[u8]) -> bool {
+        self.is_exhaustive
+            || self
+                .iter_rows()
+                .next_back()
+                .is_some_and(|boundary| sort_key <= boundary.get_sort_key())
+    }
+
+    /// Visits the rows of `source` whose `columns` (of the plan's table) have the key `lookup_key`.
+    pub fn visit_matches<'a>(
+        &'a self,
+        source: usize,
+        columns: &[usize],
+        lookup_key: &[u8],
+        mut visitor: impl FnMut(u32, &EntryPath<'a>) -> ControlFlow<()>,
+    ) {
+        let mut indexes = self.indexes.borrow_mut();
+        let position = indexes
+            .iter()
+            .position(|index| index.source == source && index.columns == columns)
+            .unwrap_or_else(|| {
+                let mut postings = Vec::with_capacity(self.order.len());
+                for &slot in &self.order {
+                    visit_hashes(&self.query, source, columns, self.get_slot(slot), |hash| {
+                        postings.push((hash, slot))
+                    });
+                }
+                indexes.push(Index {
+                    source,
+                    columns: columns.to_vec(),
+                    postings: postings.into_iter().collect(),
+                });
+                indexes.len() - 1
+            });
+        let hash = hash_key(lookup_key);
+        let _ = indexes[position].postings.range((hash, 0)..=(hash, u32::MAX)).try_for_each(
+            |&(_, slot)| {
+                EntryPath::new(&self.query, self.get_slot(slot).get_fields()).visit_rows(
+                    source,
+                    &mut |path| match path.get_lookup_key(source, columns) {
+                        Some(key) if *key == *lookup_key => visitor(slot, path),
+                        _ => ControlFlow::Continue(()),
+                    },
+                )
+            },
+        );
+    }
+
+    pub fn find_first_match(
+        &self,
+        source: usize,
+        columns: &[usize],
+        lookup_key: &[u8],
+    ) -> Option<(u32, EntryPath<'_>)> {
+        let mut first = None;
+        self.visit_matches(source, columns, lookup_key, |slot, path| {
+            first = Some((slot, path.clone()));
+            ControlFlow::Break(())
+        });
+        first
+    }
+
+    fn find_holder(&self, source: usize, key: &[u8]) -> Option<(u32, EntryPath<'_>)> {
+        self.find_first_match(source, &self.query.plan.sources[source].table.key, key)
+    }
+
+    pub fn get_row(&self, root_key: &[u8]) -> Option<&Arc<Row>> {
+        self.find_holder(0, root_key).map(|(slot, _)| self.get_slot(slot))
+    }
+
+    /// Returns what the entries imply about a base row, and the sources at which they hold it.
+    pub fn get_image(&self, row: &RowId) -> (Option<Image>, Vec<usize>) {
+        let (mut merged, mut sources) = (None::<Image>, Vec::new());
+        for source in self.query.iter_sources(row.table) {
+            let Some((_, path)) = self.find_holder(source, &row.key) else { continue };
+            let image = path.get_image(source);
+            match &mut merged {
+                Some(merged) => merged.merge_older(&image),
+                None => merged = Some(image),
+            }
+            sources.push(source);
+        }
+        (merged, sources)
+    }
+
+    pub fn holds_row(&self, row: &RowId) -> bool {
+        self.query
+            .iter_sources(row.table)
+            .any(|source| self.find_holder(source, &row.key).is_some())
+    }
+
+    /// Appends the keys of the held rows of `table` whose `columns` (by number) have `values`.
+    pub fn find_keys(
+        &self,
+        table: TableId,
+        columns: &[usize],
+        values: &[Value],
+        keys: &mut Vec<Key>,
+    ) {
+        for source in self.query.iter_sources(table) {
+            let bound = &self.query.sources[source].table;
+            let Some(columns) = bound.find_plan_columns(columns) else { continue };
+            self.visit_matches(source, &columns, &encode_key(values), |_, path| {
+                keys.push(path.get_key(source));
+                ControlFlow::Continue(())
+            });
+        }
+    }
+
+    /// Sets or deletes the entry with `root_key`, and returns the previous one.
+    pub fn replace_row(&mut self, root_key: &[u8], row: Option<Arc<Row>>) -> Option<Arc<Row>> {
+        let previous = self.find_holder(0, root_key).map(|(slot, _)| slot).and_then(|slot| {
+            self.order.remove(self.get_position(self.get_slot(slot)));
+            self.update_indexes(slot, false);
+            self.free_slots.push(slot);
+            self.slots[slot as usize].take()
+        });
+        if let Some(row) = row {
+            let slot = self.free_slots.pop().unwrap_or_else(|| {
+                self.slots.push(None);
+                self.slots.len() as u32 - 1
+            });
+            self.order.insert(self.get_position(&row), slot);
+            self.slots[slot as usize] = Some(row);
+            self.update_indexes(slot, true);
+        }
+        previous
+    }
+
+    fn get_position(&self, row: &Row) -> usize {
+        self.order.partition_point(|&slot| self.get_slot(slot).get_sort_key() < row.get_sort_key())
+    }
+
+    fn update_indexes(&self, slot: u32, is_insertion: bool) {
+        for Index { source, columns, postings } in self.indexes.borrow_mut().iter_mut() {
+            visit_hashes(&self.query, *source, columns, self.get_slot(slot), |hash| {
+                if is_insertion {
+                    postings.insert((hash, slot));
+                } else {
+                    postings.remove(&(hash, slot));
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Removes the effects of rejected mutations from the images of later ones.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use muster_plan::Action;
+
+use crate::MutationId;
+use crate::mutation::LoggedMutation;
+use crate::tables::{Image, Presence, RowId};
+
+/// The log as it would be without some rejected mutations.
+#[derive(Default)]
+pub(crate) struct Rebase {
+    pub rolled_back_ids: BTreeSet<MutationId>,
+    /// The mutations whose images differ from the stored ones.
+    pub mutations: HashMap<MutationId, Arc<LoggedMutation>>,
+}
+
+/// The part of a row that a rolled-back mutation affected, directly or through later assignments.
+#[derive(Default)]
+struct Correction {
+    image: Image,
+    columns: BTreeSet<usize>,
+    replaces_row: bool,
+    rejected_id: MutationId,
+}
+
+impl Rebase {
+    /// `mutations` is the log in order, from the first of `rolled_back_ids`.
+    pub fn new<'a>(
+        rolled_back_ids: BTreeSet<MutationId>,
+        mutations: impl Iterator<Item = &'a Arc<LoggedMutation>>,
+    ) -> Self {
+        let mut rebase = Self { rolled_back_ids, mutations: HashMap::default() };
+        let mut corrections: HashMap<RowId, Correction> = HashMap::default();
+        for stored in mutations {
+            let mut images = None;
+            let mut rejected_id = 0;
+            for row in stored.iter_rows() {
+                let Some(correction) = corrections.get(row) else { continue };
+                if correction.rejected_id <= stored.decided_id {
+                    // The device knew of the rejection when it took this image and every later one.
+                    corrections.remove(row);
+                    continue;
+                }
+                rejected_id = rejected_id.max(correction.rejected_id);
+                correction.apply(
+                    images
+                        .get_or_insert_with(|| stored.images.clone())
+                        .entry(row.clone())
+                        .or_default(),
+                );
+            }
+            let rebased = images.map(|images| Arc::new(stored.with_images(images)));
+            let is_rolled_back = rebase.rolled_back_ids.contains(&stored.id);
+            if is_rolled_back {
+                record_corrections(
+                    &mut corrections,
+                    rebased.as_ref().unwrap_or(stored),
+                    stored.id,
+                    true,
+                );
+            } else if let Some(rebased) = rebased {
+                record_corrections(&mut corrections, &rebased, rejected_id, false);
+                rebase.mutations.insert(stored.id, rebased);
+            }
+        }
+        rebase
+    }
+}
+
+fn record_corrections(
+    corrections: &mut HashMap<RowId, Correction>,
+    mutation: &LoggedMutation,
+    rejected_id: MutationId,
+    is_rolled_back: bool,
+) {
+    for row in mutation.iter_written_rows() {
+        let correction = corrections.entry(row.clone()).or_default();
+        correction.image = mutation.images.get(row).cloned().unwrap_or_default();
+        correction.rejected_id = correction.rejected_id.max(rejected_id);
+    }
+    for write in &mutation.writes {
+        let correction = corrections.entry(write.row.clone()).or_default();
+        correction.columns.extend(write.assignments.iter().map(|(column, _)| column));
+        correction.replaces_row |= write.action != Action::Update;
+        if !is_rolled_back {
+            write.apply_to_image(&mut correction.image);
+        } else if write.action == Action::Insert && correction.image.presence == Presence::Unknown {
+            correction.image.presence = Presence::Absent;
+        }
+    }
+}
+
+impl Correction {
+    fn apply(&self, image: &mut Image) {
+        if self.replaces_row {
+            *image = self.image.clone();
+        } else {
+            for &column in &self.columns {
+                image.set_value(column, self.image.get_value(column).clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Base rows, named independently of any plan.
+
+use foldhash::HashMap;
+use muster_plan::{Name, QualifiedName, Table, Value, encode_equality_key};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+pub(crate) type TableId = usize;
+
+/// The equality encoding of a list of values: SQL-equal lists have equal keys.
+pub(crate) type Key = SmallVec<[u8; 24]>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct RowId {
+    pub table: TableId,
+    pub key: Key,
+}
+
+pub(crate) fn encode_key<'a>(values: impl IntoIterator<Item = &'a Value>) -> Key {
+    let mut bytes = Vec::with_capacity(32);
+    values.into_iter().for_each(|value| encode_equality_key(value, &mut bytes));
+    Key::from_slice(&bytes)
+}
+
+/// Returns the key of `values`, unless one is NULL or `Unknown` and so equals nothing.
+pub(crate) fn encode_lookup_key<'a>(
+    values: impl IntoIterator<Item = &'a Value> + Clone,
+) -> Option<Key> {
+    let is_comparable = |value: &Value| !matches!(value, Value::Null | Value::Unknown);
+    values.clone().into_iter().all(is_comparable).then(|| encode_key(values))
+}
+
+pub(crate) fn is_unknown(value: &Value) -> bool {
+    matches!(value, Value::Unknown)
+}
+
+/// Numbers the tables and columns that any plan has named. Numbers are never stored.
+#[derive(Default)]
+pub(crate) struct Tables {
+    ids: HashMap<QualifiedName, TableId>,
+    names: Vec<(QualifiedName, Vec<Name>)>,
+}
+
+/// A plan's table with the numbers of [`Tables`].
+#[derive(Clone, Debug)]
+pub(crate) struct BoundTable {
+    pub id: TableId,
+    /// The column number of each column of the plan's table.
+    pub columns: Vec<usize>,
+    /// The column numbers of the primary key.
+    pub key: Vec<usize>,
+}
+
+impl Tables {
+    pub fn bind_table(&mut self, table: &Table) -> BoundTable {
+        let id = self.intern_table(&table.name);
+        let columns: Vec<usize> =
+            table.columns.iter().map(|column| self.intern_column(id, &column.name)).collect();
+        let key = table.key.iter().map(|&index| columns[index]).collect();
+        BoundTable { id, columns, key }
+    }
+
+    pub fn intern_table(&mut self, name: &QualifiedName) -> TableId {
+        if let Some(&id) = self.ids.get(name) {
+            return id;
+        }
+        self.ids.insert(name.clone(), self.names.len());
+        self.names.push((name.clone(), Vec::new()));
+        self.names.len() - 1
+    }
+
+    pub fn intern_column(&mut self, table: TableId, name: &Name) -> usize {
+        let columns = &mut self.names[table].1;
+        columns.iter().position(|column| column == name).unwrap_or_else(|| {
+            columns.push(name.clone());
+            columns.len() - 1
+        })
+    }
+
+    pub fn get_table_name(&self, table: TableId) -> &QualifiedName {
+        &self.names[table].0
+    }
+
+    pub fn get_column_name(&self, table: TableId, column: usize) -> &Name {
+        &self.names[table].1[column]
+    }
+}
+
+/// Whether a row exists. The order of the variants is a stored format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Presence {
+    #[default]
+    Unknown,
+    Present,
+    Absent,
+}
+
+/// What is known of one base row, by column number. Other columns are `Unknown`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Image {
+    pub presence: Presence,
+    values: Vec<Value>,
+}
+
+impl Image {
+    pub fn new(presence: Presence) -> Self {
+        Self { presence, values: Vec::new() }
+    }
+
+    pub fn from_values(presence: Presence, values: Vec<Value>) -> Self {
+        Self { presence, values }
+    }
+
+    pub fn into_values(self) -> Vec<Value> {
+        self.values
+    }
+
+    pub fn get_value(&self, column: usize) -> &Value {
+        self.values.get(column).unwrap_or(&Value::Unknown)
+    }
+
+    pub fn set_value(&mut self, column: usize, value: Value) {
+        if column >= self.values.len() {
+            self.values.resize(column + 1, Value::Unknown);
+        }
+        self.values[column] = value;
+    }
+
+    pub fn get_values(&self, columns: &[usize]) -> Vec<Value> {
+        columns.iter().map(|&column| self.get_value(column).clone()).collect()
+    }
+
+    pub fn get_lookup_key(&self, columns: &[usize]) -> Option<Key> {
+        encode_lookup_key(columns.iter().map(|&column| self.get_value(column)))
+    }
+
+    pub fn iter_known(&self) -> impl Iterator<Item = (usize, &Value)> {
+        self.values.iter().enumerate().filter(|(_, value)| !is_unknown(value))
+    }
+
+    /// Takes from `older` what this image does not know.
+    pub fn merge_older(&mut self, older: &Image) {
+        if self.presence == Presence::Unknown {
+            self.presence = older.presence;
+        }
+        if self.presence == Presence::Present && older.presence == Presence::Present {
+            for (column, value) in older.iter_known() {
+                if is_unknown(self.get_value(column)) {
+                    self.set_value(column, value.clone());
+                }
+            }
+        }
+    }
+}
+
+impl BoundTable {
+    /// Returns the index in the plan's table of the column with this number.
+    pub fn find_plan_column(&self, number: usize) -> Option<usize> {
+        self.columns.iter().position(|&column| column == number)
+    }
+
+    pub fn find_plan_columns(&self, numbers: &[usize]) -> Option<Vec<usize>> {
+        numbers.iter().map(|&number| self.find_plan_column(number)).collect()
+    }
+
+    /// Returns the primary key that `values` give, if `columns` cover it.
+    pub fn extract_key(&self, columns: &[usize], values: &[Value]) -> Option<Vec<Value>> {
+        self.key
+            .iter()
+            .map(|key_column| {
+                Some(values[columns.iter().position(|column| column == key_column)?].clone())
+            })
+            .collect()
+    }
+}
