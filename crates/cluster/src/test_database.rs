@@ -6,8 +6,8 @@ use crate::port::PortReservation;
 use crate::psql::{Psql, format_url};
 use crate::server::{Server, create_settings, initialize_data_directory, read_password};
 
-/// A private PostgreSQL server for a test: `wal_level = logical`, UTF8, locale C, time zone UTC and
-/// no fsync, on a free loopback port. It is stopped and deleted on drop, or when this process exits.
+/// A private PostgreSQL server for a test: `wal_level = logical`, UTF8, locale C and time zone UTC,
+/// on a free loopback port. It is stopped and deleted on drop, or when this process exits.
 ///
 /// The methods panic on failure, which fails the test.
 pub struct TestDatabase {
@@ -37,7 +37,7 @@ impl TestDatabase {
         let password = read_password(&data_directory)?;
         let psql = Psql::new(&installation, "127.0.0.1", port.get_port(), &password);
         let mut server = Server::new(&installation, &data_directory, psql, None);
-        server.write_settings(&create_settings(&[&[("fsync", "off")], settings].concat()))?;
+        server.write_settings(&create_settings(settings))?;
         server.restart()?;
         let major_version = installation.get_major_version();
         Ok(Self { server, major_version, _port: port, _directory: directory })

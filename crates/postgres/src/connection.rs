@@ -1,0 +1,255 @@
+//! Connection URLs, TLS, and finding the primary among several hosts.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use pgwire_replication::tls::rustls::maybe_upgrade_to_tls;
+use pgwire_replication::{ReplicationConfig, SslMode, TlsConfig};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpStream, UnixStream};
+use tokio::time::Instant;
+use tokio_postgres::config::Host;
+use tokio_postgres::{Client, NoTls};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::error::{Error, run_with_timeout};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the other hosts may take to answer after one has claimed to be the primary.
+const PROBE_GRACE_PERIOD: Duration = Duration::from_millis(250);
+const DEFAULT_PORT: u16 = 5432;
+const APPLICATION_NAME: &str = "muster";
+
+/// Connects to the primary among the hosts of `url`.
+pub async fn connect(url: &str) -> Result<Client, Error> {
+    Ok(Connector::parse(url)?.find_primary().await?.connection.into_client())
+}
+
+/// One server: a host name, an address or a Unix socket directory, and a port.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Endpoint {
+    host: String,
+    port: u16,
+}
+
+impl std::fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}:{}", self.host, self.port)
+    }
+}
+
+/// A client whose socket closes when it is dropped, even while a statement is unanswered.
+pub(crate) struct Connection {
+    pub client: Client,
+    task: AbortOnDropHandle<()>,
+}
+
+impl Connection {
+    pub fn into_client(self) -> Client {
+        self.task.detach();
+        self.client
+    }
+}
+
+/// A server that is not in recovery.
+pub(crate) struct Candidate {
+    pub endpoint: Endpoint,
+    pub timeline: u32,
+    pub connection: Connection,
+}
+
+/// A parsed connection URL.
+pub(crate) struct Connector {
+    config: tokio_postgres::Config,
+    tls: TlsConfig,
+    pub endpoints: Vec<Endpoint>,
+}
+
+impl Connector {
+    pub fn parse(url: &str) -> Result<Self, Error> {
+        let (url, tls) = extract_tls_parameters(url)?;
+        let mut config: tokio_postgres::Config =
+            url.parse().map_err(|error| Error::InvalidUrl(Error::from(error).to_string()))?;
+        // `open` negotiates TLS itself, with the same code as the replication connection.
+        config.ssl_mode(tokio_postgres::config::SslMode::Disable);
+        if config.get_application_name().is_none() {
+            config.application_name(APPLICATION_NAME);
+        }
+        if config.get_user().is_none() {
+            return Err(Error::InvalidUrl("it has no user: use postgres://USER@HOST/DB".into()));
+        }
+        let ports = config.get_ports();
+        let endpoints: Vec<_> = (config.get_hosts().iter().enumerate())
+            .map(|(index, host)| Endpoint {
+                host: match host {
+                    Host::Tcp(name) => name.clone(),
+                    Host::Unix(directory) => directory.to_string_lossy().into_owned(),
+                },
+                port: ports.get(index).or(ports.first()).copied().unwrap_or(DEFAULT_PORT),
+            })
+            .collect();
+        if endpoints.is_empty() {
+            return Err(Error::InvalidUrl("it has no host: use postgres://USER@HOST/DB".into()));
+        }
+        Ok(Self { config, tls, endpoints })
+    }
+
+    pub async fn open(&self, endpoint: &Endpoint) -> Result<Connection, Error> {
+        run_with_timeout("connecting to PostgreSQL", CONNECT_TIMEOUT, async {
+            let Endpoint { host, port } = endpoint;
+            if host.starts_with('/') {
+                let socket = UnixStream::connect(format!("{host}/.s.PGSQL.{port}")).await?;
+                return self.authenticate(socket).await;
+            }
+            let socket = TcpStream::connect((host.as_str(), *port)).await?;
+            socket.set_nodelay(true)?;
+            let tls = self.get_tls_config(endpoint);
+            self.authenticate(maybe_upgrade_to_tls(socket, &tls, host).await?).await
+        })
+        .await
+    }
+
+    async fn authenticate(
+        &self,
+        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> Result<Connection, Error> {
+        let (client, connection) = self.config.connect_raw(socket, NoTls).await?;
+        let task = tokio::spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(error = %Error::from(error), "a database connection ended");
+            }
+        });
+        Ok(Connection { client, task: AbortOnDropHandle::new(task) })
+    }
+
+    fn get_tls_config(&self, endpoint: &Endpoint) -> TlsConfig {
+        if endpoint.host.starts_with('/') {
+            return TlsConfig::disabled();
+        }
+        self.tls.clone().with_sni_hostname(&endpoint.host)
+    }
+
+    /// Asks every host. A deposed primary may still answer, so the highest timeline wins.
+    pub async fn find_primary(&self) -> Result<Candidate, Error> {
+        let mut probes: FuturesUnordered<_> = (self.endpoints.iter())
+            .map(|endpoint| async move { (endpoint, self.probe(endpoint).await) })
+            .collect();
+        let mut best: Option<Candidate> = None;
+        let mut failures = Vec::new();
+        let mut deadline = Instant::now() + 3 * CONNECT_TIMEOUT;
+        while let Ok(Some((endpoint, result))) =
+            tokio::time::timeout_at(deadline, probes.next()).await
+        {
+            match result {
+                Ok(Some(candidate)) => {
+                    deadline = deadline.min(Instant::now() + PROBE_GRACE_PERIOD);
+                    if best.as_ref().is_none_or(|best| candidate.timeline > best.timeline) {
+                        best = Some(candidate);
+                    }
+                }
+                Ok(None) => failures.push(format!("{endpoint} is a standby")),
+                Err(error) => failures.push(format!("{endpoint}: {error}")),
+            }
+        }
+        best.ok_or_else(|| Error::NoPrimary(failures.join("; ")))
+    }
+
+    /// Returns `None` for a standby.
+    pub async fn probe(&self, endpoint: &Endpoint) -> Result<Option<Candidate>, Error> {
+        const TIMELINE_SQL: &str = "SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))
+            ::bit(32)::bigint::oid WHERE NOT pg_is_in_recovery()";
+        let connection = self.open(endpoint).await?;
+        let query = connection.client.query_typed(TIMELINE_SQL, &[]);
+        let rows = run_with_timeout("reading the timeline", CONNECT_TIMEOUT, query).await?;
+        let timeline = rows.first().map(|row| row.get(0));
+        Ok(timeline.map(|timeline| Candidate { endpoint: endpoint.clone(), timeline, connection }))
+    }
+
+    pub fn create_replication_config(
+        &self,
+        endpoint: &Endpoint,
+        slot: &str,
+        publication: &str,
+    ) -> ReplicationConfig {
+        let user = self.config.get_user().unwrap_or_default();
+        let password = String::from_utf8_lossy(self.config.get_password().unwrap_or_default());
+        let database = self.config.get_dbname().unwrap_or(user);
+        let mut config =
+            ReplicationConfig::new(&endpoint.host, user, password, database, slot, publication)
+                .with_port(endpoint.port)
+                .with_tls(self.get_tls_config(endpoint));
+        // Not the URL's name, which could be listed in `synchronous_standby_names`.
+        config.application_name = Some(format!("{APPLICATION_NAME}_stream"));
+        config
+    }
+}
+
+/// Removes libpq's TLS parameters from `url`; `tokio_postgres` knows only some of them.
+fn extract_tls_parameters(url: &str) -> Result<(String, TlsConfig), Error> {
+    if !url.starts_with("postgres://") && !url.starts_with("postgresql://") {
+        return Err(Error::InvalidUrl("it must start with postgres:// or postgresql://".into()));
+    }
+    let mut tls = TlsConfig { mode: SslMode::Prefer, ..TlsConfig::default() };
+    let Some((base, query)) = url.split_once('?') else { return Ok((url.to_owned(), tls)) };
+    let mut other_parameters = Vec::new();
+    for parameter in query.split('&') {
+        let (name, value) = parameter.split_once('=').unwrap_or((parameter, ""));
+        let value = percent_encoding::percent_decode_str(value).decode_utf8_lossy();
+        match name {
+            "sslmode" => tls.mode = parse_ssl_mode(&value)?,
+            "sslrootcert" => tls.ca_pem_path = (value != "system").then(|| (*value).into()),
+            "sslcert" => tls.client_cert_pem_path = Some((*value).into()),
+            "sslkey" => tls.client_key_pem_path = Some((*value).into()),
+            _ => other_parameters.push(parameter),
+        }
+    }
+    // libpq verifies the certificate under `require` whenever it has a root certificate.
+    if tls.mode == SslMode::Require && tls.ca_pem_path.is_some() {
+        tls.mode = SslMode::VerifyCa;
+    }
+    Ok((format!("{base}?{}", other_parameters.join("&")), tls))
+}
+
+fn parse_ssl_mode(text: &str) -> Result<SslMode, Error> {
+    match text {
+        "disable" => Ok(SslMode::Disable),
+        "prefer" => Ok(SslMode::Prefer),
+        "require" => Ok(SslMode::Require),
+        "verify-ca" => Ok(SslMode::VerifyCa),
+        "verify-full" => Ok(SslMode::VerifyFull),
+        _ => Err(Error::InvalidUrl(format!(
+            "sslmode is {text:?}; expected disable, prefer, require, verify-ca or verify-full"
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn url_yields_hosts_and_tls_parameters() {
+        let connector = Connector::parse(
+            "postgres://u:p@a:1,b/db?sslmode=verify-full&connect_timeout=3&sslrootcert=%2Fca.pem",
+        )
+        .unwrap();
+        let endpoints: Vec<_> = connector.endpoints.iter().map(Endpoint::to_string).collect();
+        assert_eq!(endpoints, ["a:1", "b:5432"]);
+        assert_eq!(connector.tls, TlsConfig::verify_full(Some("/ca.pem".into())));
+    }
+
+    #[test]
+    fn invalid_url_names_the_cause() {
+        for (url, expected) in [
+            ("mysql://u@a/db", "must start with"),
+            ("postgres://a/db", "no user"),
+            ("postgres://u@/db", "no host"),
+            ("postgres://u@a/db?sslmode=always", "sslmode"),
+            ("postgres://u@a/db?colour=red", "colour"),
+        ] {
+            let message = Connector::parse(url).err().unwrap().to_string();
+            assert!(message.contains(expected), "{url}: {message}");
+        }
+    }
+}

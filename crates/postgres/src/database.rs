@@ -1,0 +1,99 @@
+//! The handle through which a node uses its shard.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_plan::Catalog;
+use muster_views::{FetchError, FetchRequest, FetchResult, StreamEvent};
+use tokio::sync::{mpsc, watch};
+use tokio_postgres::Client;
+
+use crate::connection::Connector;
+use crate::fetch::Fetcher;
+use crate::pool::{Primary, Session};
+use crate::push::Pusher;
+use crate::settings::check_settings;
+use crate::stream::ChangeStream;
+use crate::{Error, Options, PushOutcome, PushRequest, load_catalogs, migrate};
+
+#[derive(Clone, Debug, Default)]
+pub struct Statistics {
+    /// The time that the last heartbeat took from its commit to its release.
+    pub stream_lag: Duration,
+    pub queued_mutation_count: usize,
+}
+
+/// One node's connections to a shard. Clones share them.
+#[derive(Clone)]
+pub struct Database {
+    inner: Arc<Inner>,
+}
+
+struct Inner {
+    connector: Arc<Connector>,
+    primary: watch::Receiver<Primary>,
+    catalogs: watch::Receiver<Vec<Arc<Catalog>>>,
+    stream: ChangeStream,
+    fetcher: Fetcher,
+    pusher: Pusher,
+}
+
+impl Database {
+    /// Connects, refuses unsafe settings, migrates and starts the change stream, whose first event
+    /// is `Reset`. The stream reconnects by itself.
+    pub async fn open(options: Options) -> Result<(Self, mpsc::Receiver<StreamEvent>), Error> {
+        let connector = Arc::new(Connector::parse(&options.url)?);
+        let mut candidate = connector.find_primary().await?;
+        let client = &mut candidate.connection.client;
+        check_settings(client, connector.endpoints.len()).await?;
+        migrate(client).await?;
+        let (catalog_sender, catalogs) = watch::channel(load_catalogs(client).await?);
+        let epoch = Session::new(candidate.connection, "").await?.epoch;
+        let (primary_sender, primary) =
+            watch::channel(Primary { endpoint: candidate.endpoint, epoch });
+        let (stream, events) =
+            ChangeStream::start(connector.clone(), &options, primary_sender, catalog_sender);
+        let fetcher = Fetcher::new(connector.clone(), primary.clone(), &options);
+        let pusher = Pusher::start(connector.clone(), primary.clone(), &options);
+        let inner = Inner { connector, primary, catalogs, stream, fetcher, pusher };
+        Ok((Self { inner: Arc::new(inner) }, events))
+    }
+
+    /// Opens a connection to the server that the change stream follows.
+    pub async fn connect(&self) -> Result<Client, Error> {
+        let endpoint = self.inner.primary.borrow().endpoint.clone();
+        Ok(self.inner.connector.open(&endpoint).await?.into_client())
+    }
+
+    /// The deployed catalogs, oldest first. The value changes within a second of a deployment.
+    pub fn watch_catalogs(&self) -> watch::Receiver<Vec<Arc<Catalog>>> {
+        self.inner.catalogs.clone()
+    }
+
+    /// Commits a barrier with this number or a higher one, retrying until the stream carries it.
+    pub fn request_barrier(&self, number: u64) {
+        self.inner.stream.request_barrier(number);
+    }
+
+    pub async fn fetch(&self, request: FetchRequest) -> Result<FetchResult, FetchError> {
+        self.inner.fetcher.fetch(request).await
+    }
+
+    /// Queues `request` before it returns, so pushes of one device run in call order and the caller
+    /// need not await one before it submits the next. Dropping the future does not cancel the push.
+    pub fn push(&self, request: PushRequest) -> impl Future<Output = PushOutcome> + Send + use<> {
+        self.inner.pusher.push(request)
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        Statistics {
+            stream_lag: self.inner.stream.get_lag(),
+            queued_mutation_count: self.inner.pusher.get_queued_mutation_count(),
+        }
+    }
+
+    /// Stops the change stream and drops its replication slot.
+    pub async fn close(&self) {
+        self.inner.stream.close().await;
+    }
+}

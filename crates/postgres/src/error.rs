@@ -1,0 +1,74 @@
+//! The errors of this crate.
+
+use std::time::Duration;
+
+use pgwire_replication::PgWireError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("invalid database URL: {0}")]
+    InvalidUrl(String),
+    /// No host of the URL is a reachable primary. The text has each host's failure.
+    #[error("no PostgreSQL primary is reachable: {0}")]
+    NoPrimary(String),
+    #[error("{}", describe_postgres_error(.0))]
+    Postgres(tokio_postgres::Error),
+    #[error(transparent)]
+    Replication(#[from] PgWireError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error("{operation} did not finish within {timeout:?}")]
+    Timeout { operation: &'static str, timeout: Duration },
+    /// The database is configured so that a guarantee would not hold.
+    #[error("{problem}. Fix: {fix}")]
+    Setting { problem: String, fix: String },
+    #[error("table {table} cannot be replicated: {problem}")]
+    UnsupportedTable { table: String, problem: String },
+    #[error(
+        "the muster schema has version {found}, but this program supports versions up to \
+         {supported}; upgrade this program"
+    )]
+    SchemaTooNew { found: usize, supported: usize },
+    #[error("invalid catalog in muster.catalogs: {0}")]
+    InvalidCatalog(String),
+    /// The connection no longer leads to the primary, or the replication stream is unusable.
+    #[error("{0}")]
+    Interrupted(String),
+}
+
+impl From<tokio_postgres::Error> for Error {
+    fn from(error: tokio_postgres::Error) -> Self {
+        Self::Postgres(error)
+    }
+}
+
+impl Error {
+    /// The SQLSTATE, if the server reported this error.
+    pub(crate) fn get_code(&self) -> Option<&tokio_postgres::error::SqlState> {
+        match self {
+            Self::Postgres(error) => error.code(),
+            _ => None,
+        }
+    }
+}
+
+/// `tokio_postgres::Error` displays only its kind; the server's message is in its source.
+fn describe_postgres_error(error: &tokio_postgres::Error) -> String {
+    match (error.as_db_error(), std::error::Error::source(error)) {
+        (Some(error), _) => format!("{} (SQLSTATE {})", error.message(), error.code().code()),
+        (None, Some(source)) => format!("{error}: {source}"),
+        (None, None) => error.to_string(),
+    }
+}
+
+/// Runs `future`, and fails with an error that names `operation` after `timeout`.
+pub(crate) async fn run_with_timeout<T, E: Into<Error>>(
+    operation: &'static str,
+    timeout: Duration,
+    future: impl Future<Output = Result<T, E>>,
+) -> Result<T, Error> {
+    match tokio::time::timeout(timeout, future).await {
+        Ok(result) => result.map_err(Into::into),
+        Err(_) => Err(Error::Timeout { operation, timeout }),
+    }
+}

@@ -1,0 +1,272 @@
+//! Runs a [`FetchRequest`] as one statement, which also returns its snapshot.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::TryStreamExt;
+use muster_plan::{
+    Column, ColumnRef, SqlNames, Table, Type, Value, quote_identifier, quote_literal,
+};
+use muster_views::{FetchError, FetchRequest, FetchResult, Snapshot};
+use tokio::sync::watch;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::types::{self as postgres_types, FromSql, Kind};
+
+use crate::Options;
+use crate::connection::Connector;
+use crate::error::Error;
+use crate::pool::{Pool, Primary, Session};
+
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
+/// A fetch that waits for DDL gives its connection back to the other tables' fetches.
+const SETTINGS: &str = "SET lock_timeout = '2s'";
+/// The result columns before those of the table: slice number, snapshot, and the table's problem.
+const HEADER_COLUMN_COUNT: usize = 3;
+
+pub(crate) struct Fetcher {
+    pool: Pool,
+}
+
+impl Fetcher {
+    pub fn new(
+        connector: Arc<Connector>,
+        primary: watch::Receiver<Primary>,
+        options: &Options,
+    ) -> Self {
+        let size = options.fetch_connection_count;
+        Self { pool: Pool::new(connector, primary, size, STATEMENT_TIMEOUT, SETTINGS) }
+    }
+
+    pub async fn fetch(&self, request: FetchRequest) -> Result<FetchResult, FetchError> {
+        let operation = async move |session: &mut Session| {
+            if request.slices.is_empty() {
+                let snapshot = take_snapshot(session).await?;
+                return Ok(Ok(FetchResult { epoch: session.epoch, snapshot, slices: Vec::new() }));
+            }
+            let (sql, arrays) = create_statement(&request);
+            let result = read_slices(session, &request, &sql, &arrays).await;
+            match result.as_ref().map_err(Error::get_code) {
+                // A column's type has changed since the statement was prepared.
+                Err(Some(&SqlState::FEATURE_NOT_SUPPORTED)) => {
+                    session.discard_statement(&sql);
+                    Ok(classify_result(read_slices(session, &request, &sql, &arrays).await))
+                }
+                _ => Ok(classify_result(result)),
+            }
+        };
+        let result = self.pool.run(operation).await;
+        result.unwrap_or_else(|error| Err(FetchError::Transient(error.to_string())))
+    }
+}
+
+fn classify_result(result: Result<FetchResult, Error>) -> Result<FetchResult, FetchError> {
+    /// Connection, rollback, resources, locks and intervention, and system errors.
+    const TRANSIENT_CLASSES: [&str; 6] = ["08", "40", "53", "55", "57", "58"];
+    result.map_err(|error| {
+        let is_transient = match error.get_code() {
+            Some(state) => TRANSIENT_CLASSES.iter().any(|class| state.code().starts_with(class)),
+            None => !matches!(error, Error::UnsupportedTable { .. }),
+        };
+        match is_transient {
+            true => FetchError::Transient(error.to_string()),
+            false => FetchError::Query(error.to_string()),
+        }
+    })
+}
+
+pub(crate) async fn take_snapshot(session: &mut Session) -> Result<Snapshot, Error> {
+    let statement = session.prepare("SELECT pg_current_snapshot()::text").await?;
+    parse_snapshot(session.get_client().query_one(&statement, &[]).await?.get(0))
+}
+
+/// Parses `xmin:xmax:xid,xid`, whose numbers have 64 bits.
+fn parse_snapshot(text: &str) -> Result<Snapshot, Error> {
+    let xids: Result<Vec<u32>, _> = (text.split([':', ',']).skip(1))
+        .filter(|number| !number.is_empty())
+        .map(|number| number.parse::<u64>().map(|xid| xid as u32))
+        .collect();
+    match xids.as_deref() {
+        Ok([xmax, in_progress @ ..]) => {
+            Ok(Snapshot { xmax: *xmax, in_progress: in_progress.to_vec() })
+        }
+        _ => Err(Error::Interrupted(format!("invalid snapshot {text:?}"))),
+    }
+}
+
+struct Names<'a>(&'a Table);
+
+impl SqlNames for Names<'_> {
+    fn get_column_sql(&self, column: ColumnRef) -> String {
+        format!("t.{}", quote_identifier(&self.0.columns[column.column].name))
+    }
+
+    fn get_parameter_sql(&self, index: usize) -> String {
+        format!("s.p{index}")
+    }
+
+    fn get_exists_sql(&self, _source: usize) -> String {
+        unreachable!("a source's filter and sort keys contain no subquery")
+    }
+}
+
+/// Returns the SQL and its parameters: a text array per input, with one element per slice.
+fn create_statement(request: &FetchRequest) -> (String, Vec<Vec<Option<String>>>) {
+    let source = &request.plan.sources[request.source];
+    let table = &source.table;
+    let names = Names(table);
+    let get_column_sql = |column| names.get_column_sql(ColumnRef { source: 0, column });
+    let slices = || request.slices.iter();
+
+    // The first input is a placeholder, so that a query without any other has one row per slice.
+    let mut arrays = vec![vec![None; request.slices.len()]];
+    let mut inputs = vec!["u.number".to_owned()];
+    let mut add_input = |name: String, value_type: &Type, values: Vec<&Value>| {
+        inputs.push(format!("u.a{}::{} AS {name}", arrays.len(), value_type.to_sql()));
+        arrays.push(values.iter().map(|value| value.to_postgres_text(value_type)).collect());
+    };
+    for (index, parameter) in request.plan.parameters.iter().enumerate() {
+        let values = slices().map(|slice| &slice.parameters[index]).collect();
+        add_input(format!("p{index}"), &parameter.value_type.strip_modifier(), values);
+    }
+    let mut conditions: Vec<_> =
+        source.filter.iter().map(|filter| format!("({})", filter.to_sql(&names))).collect();
+    for (index, &column) in request.lookup_columns.iter().enumerate() {
+        let value_type = match table.columns[column].value_type.strip_modifier() {
+            // The value may come from a wider column.
+            Type::Int2 | Type::Int4 => Type::Int8,
+            Type::Float4 => Type::Float8,
+            value_type => value_type,
+        };
+        let values = slices().map(|slice| &slice.lookup_values[index]).collect();
+        add_input(format!("k{index}"), &value_type, values);
+        conditions.push(format!("{} = s.k{index}", get_column_sql(column)));
+    }
+
+    let columns = join(0..table.columns.len(), get_column_sql);
+    let mut lookup = format!("SELECT {columns} FROM {} AS t", table.name.to_sql());
+    if !conditions.is_empty() {
+        lookup += &format!(" WHERE {}", conditions.join(" AND "));
+    }
+    if !request.order.is_empty() {
+        lookup += " ORDER BY ";
+        lookup += &join(&request.order, |key| {
+            let mut sql = format!("({})", request.plan.fields[key.index].expr.to_sql(&names));
+            if key.value_type.is_collatable() {
+                sql += &format!(" COLLATE {}", key.collation.to_sql());
+            }
+            let direction = if key.is_descending { "DESC" } else { "ASC" };
+            format!("{sql} {direction} NULLS {}", if key.nulls_first { "FIRST" } else { "LAST" })
+        });
+    }
+    if let Some(row_limit) = request.row_limit {
+        lookup += &format!(" LIMIT {row_limit}");
+    }
+
+    // OFFSET 0 keeps the planner from merging the subqueries: each input is cast once per slice,
+    // and each slice is one index lookup whatever the number of slices.
+    let sql = format!(
+        "SELECT s.number, NULL, NULL, r.* \
+         FROM (SELECT {inputs} FROM unnest({array_parameters}) \
+               WITH ORDINALITY AS u ({array_names}, number) OFFSET 0) AS s, \
+              LATERAL ({lookup} OFFSET 0) AS r \
+         UNION ALL SELECT 0, pg_current_snapshot()::text, \
+             (SELECT coalesce(problem, '') FROM muster.tables \
+              WHERE schema_name = {schema_name} AND table_name = {table_name}), {nulls}",
+        inputs = inputs.join(", "),
+        array_parameters = join(1..=arrays.len(), |number| format!("${number}::text[]")),
+        array_names = join(0..arrays.len(), |index| format!("a{index}")),
+        schema_name = quote_literal(&table.name.schema),
+        table_name = quote_literal(&table.name.name),
+        nulls = join(&table.columns, |_| "NULL".to_owned()),
+    );
+    (sql, arrays)
+}
+
+async fn read_slices(
+    session: &mut Session,
+    request: &FetchRequest,
+    sql: &str,
+    arrays: &[Vec<Option<String>>],
+) -> Result<FetchResult, Error> {
+    let table = &request.plan.sources[request.source].table;
+    let create_error =
+        |problem: String| Error::UnsupportedTable { table: table.name.to_string(), problem };
+    let statement = session.prepare(sql).await?;
+    let result_columns = &statement.columns()[HEADER_COLUMN_COUNT..];
+    let types: Result<Vec<_>, _> = (table.columns.iter().zip(result_columns))
+        .map(|(column, result_column)| get_decoding_type(column, result_column.type_()))
+        .collect();
+    let types = types.inspect_err(|_| session.discard_statement(sql)).map_err(create_error)?;
+
+    let mut rows = std::pin::pin!(session.get_client().query_raw(&statement, arrays).await?);
+    let mut slices = vec![Vec::new(); request.slices.len()];
+    let mut snapshot = Snapshot::default();
+    while let Some(row) = rows.try_next().await? {
+        let Some(slice_index) = (row.get::<_, i64>(0) as usize).checked_sub(1) else {
+            snapshot = parse_snapshot(row.get(1))?;
+            match row.get(2) {
+                Some("") => continue,
+                problem => return Err(create_error(problem.unwrap_or("not deployed").into())),
+            }
+        };
+        let mut values = Vec::with_capacity(types.len());
+        for (index, value_type) in types.iter().enumerate() {
+            values.push(match row.get(HEADER_COLUMN_COUNT + index) {
+                None => Value::Null,
+                Some(Binary(bytes)) => {
+                    Value::from_postgres_binary(value_type, bytes).map_err(|error| {
+                        create_error(format!("column {}: {error}", table.columns[index].name))
+                    })?
+                }
+            });
+        }
+        slices[slice_index].push(values);
+    }
+    Ok(FetchResult { epoch: session.epoch, snapshot, slices })
+}
+
+/// The type of `column`'s values in a result, which must still be the one that the plan expects,
+/// apart from its modifier and an integer's width.
+fn get_decoding_type(column: &Column, actual: &postgres_types::Type) -> Result<Type, String> {
+    fn resolve(expected: &Type, actual: &postgres_types::Type) -> Option<Type> {
+        match (expected, actual.kind()) {
+            (_, Kind::Domain(base)) => resolve(expected, base),
+            (Type::Enum(_), Kind::Enum(_)) => Some(expected.clone()),
+            (Type::Array(expected), Kind::Array(actual)) => {
+                Some(Type::Array(Arc::new(resolve(expected, actual)?)))
+            }
+            _ => Type::from_oid(actual.oid(), -1).filter(|actual| {
+                *actual == expected.strip_modifier()
+                    || (actual.is_integer() && expected.is_integer())
+            }),
+        }
+    }
+    resolve(&column.value_type, actual).ok_or_else(|| {
+        format!(
+            "column {} has type {actual}, but the query was compiled for {}",
+            column.name,
+            column.value_type.to_sql()
+        )
+    })
+}
+
+/// Formats each item and separates the results with commas.
+pub(crate) fn join<T>(items: impl IntoIterator<Item = T>, format: impl Fn(T) -> String) -> String {
+    items.into_iter().map(format).collect::<Vec<_>>().join(", ")
+}
+
+/// A value of any type in PostgreSQL's binary format.
+struct Binary<'a>(&'a [u8]);
+
+impl<'a> FromSql<'a> for Binary<'a> {
+    fn from_sql(
+        _: &postgres_types::Type,
+        bytes: &'a [u8],
+    ) -> Result<Self, Box<dyn std::error::Error + Sync + Send>> {
+        Ok(Self(bytes))
+    }
+
+    fn accepts(_: &postgres_types::Type) -> bool {
+        true
+    }
+}

@@ -1,0 +1,42 @@
+//! The configuration of a [`crate::Database`].
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// A connection URL with one or more hosts.
+    pub url: String,
+    pub fetch_connection_count: usize,
+    pub push_connection_count: usize,
+    /// A push that would make the queue longer than this is answered with `Retry`.
+    pub queued_mutation_count_max: usize,
+    /// The memory that one transaction's decoded rows may take. Beyond it, the transaction's
+    /// largest tables are reported as `Change::Invalidate`.
+    pub transaction_bytes_max: usize,
+    /// Another node's replication slot is dropped after it has been unused for this long.
+    pub abandoned_slot_timeout: Duration,
+    #[cfg(feature = "test-faults")]
+    pub faults: Faults,
+}
+
+#[cfg(feature = "test-faults")]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Faults {
+    /// Runs a pushed mutation again although its sequence was already decided.
+    pub skip_deduplication: bool,
+}
+
+impl Options {
+    pub fn new(url: &str) -> Self {
+        Self {
+            url: url.to_owned(),
+            fetch_connection_count: 8,
+            push_connection_count: 8,
+            queued_mutation_count_max: 500_000,
+            transaction_bytes_max: 256 << 20,
+            abandoned_slot_timeout: Duration::from_secs(120),
+            #[cfg(feature = "test-faults")]
+            faults: Faults::default(),
+        }
+    }
+}

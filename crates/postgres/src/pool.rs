@@ -1,0 +1,149 @@
+//! Connections that follow the primary.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tokio::sync::{Semaphore, watch};
+use tokio_postgres::{Client, Statement};
+
+use crate::connection::{Connection, Connector, Endpoint};
+use crate::error::{Error, run_with_timeout};
+
+/// The timeout of statements that do no real work; only a hung server or link exceeds it.
+pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(15);
+/// The statement cache of a connection is emptied when it reaches this size.
+const STATEMENT_COUNT_MAX: usize = 1024;
+
+/// Settings that the SQL of this crate depends on, whatever the database's defaults are.
+const SESSION_SETTINGS: &str = "
+    SET default_transaction_isolation = 'read committed';
+    SET standard_conforming_strings = on;
+    SET array_nulls = on;
+    SET idle_session_timeout = 0;
+    SET statement_timeout = 0;
+    SET lock_timeout = 0;
+    SET jit = off;
+    SET max_parallel_workers_per_gather = 0;
+    SET plan_cache_mode = force_generic_plan;";
+
+/// The server that the change stream follows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Primary {
+    pub endpoint: Endpoint,
+    pub epoch: u64,
+}
+
+/// A connection to a primary. The epoch cannot change while it is open: a restart closes it, and
+/// a standby is never accepted.
+pub(crate) struct Session {
+    connection: Connection,
+    pub epoch: u64,
+    statements: HashMap<String, Statement>,
+}
+
+impl Session {
+    pub async fn new(connection: Connection, settings: &str) -> Result<Self, Error> {
+        let client = &connection.client;
+        let row = run_with_timeout("reading the epoch", CONTROL_TIMEOUT, async {
+            client.batch_execute(&format!("{SESSION_SETTINGS}{settings}")).await?;
+            client.query_one("SELECT muster.get_epoch()", &[]).await
+        });
+        let epoch = row.await?.get::<_, i64>(0).cast_unsigned();
+        Ok(Self { connection, epoch, statements: HashMap::default() })
+    }
+
+    /// Fails unless the server at `primary.endpoint` is still in `primary.epoch`.
+    pub async fn open(
+        connector: &Connector,
+        primary: &Primary,
+        settings: &str,
+    ) -> Result<Self, Error> {
+        let session = Self::new(connector.open(&primary.endpoint).await?, settings).await?;
+        if session.epoch != primary.epoch {
+            return Err(Error::Interrupted(format!("{} has restarted", primary.endpoint)));
+        }
+        Ok(session)
+    }
+
+    pub fn get_client(&self) -> &Client {
+        &self.connection.client
+    }
+
+    /// Prepares `sql` once per connection.
+    pub async fn prepare(&mut self, sql: &str) -> Result<Statement, Error> {
+        if let Some(statement) = self.statements.get(sql) {
+            return Ok(statement.clone());
+        }
+        if self.statements.len() >= STATEMENT_COUNT_MAX {
+            self.statements.clear();
+        }
+        let statement = self.connection.client.prepare(sql).await?;
+        self.statements.insert(sql.to_owned(), statement.clone());
+        Ok(statement)
+    }
+
+    pub fn discard_statement(&mut self, sql: &str) {
+        self.statements.remove(sql);
+    }
+}
+
+/// A bounded set of sessions, opened on demand.
+pub(crate) struct Pool {
+    connector: Arc<Connector>,
+    primary: watch::Receiver<Primary>,
+    settings: String,
+    /// Longer than the `statement_timeout` of `settings`.
+    timeout: Duration,
+    permits: Semaphore,
+    idle_sessions: Mutex<Vec<Session>>,
+}
+
+impl Pool {
+    pub fn new(
+        connector: Arc<Connector>,
+        primary: watch::Receiver<Primary>,
+        size: usize,
+        statement_timeout: Duration,
+        settings: &str,
+    ) -> Self {
+        let timeout_ms = statement_timeout.as_millis();
+        Self {
+            connector,
+            primary,
+            settings: format!("SET statement_timeout = {timeout_ms}; {settings}"),
+            timeout: statement_timeout + CONTROL_TIMEOUT,
+            permits: Semaphore::new(size.max(1)),
+            idle_sessions: Mutex::default(),
+        }
+    }
+
+    /// Waits for a session and runs `operation` on it. A change of primary cancels the operation.
+    pub async fn run<T>(
+        &self,
+        operation: impl AsyncFnOnce(&mut Session) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let _permit = self.permits.acquire().await;
+        let mut changes = self.primary.clone();
+        let primary = changes.borrow_and_update().clone();
+        let work = async {
+            let mut session = match self.take_idle_session(primary.epoch) {
+                Some(session) => session,
+                None => Session::open(&self.connector, &primary, &self.settings).await?,
+            };
+            let result = operation(&mut session).await;
+            self.idle_sessions.lock().unwrap().push(session);
+            result
+        };
+        tokio::select! {
+            result = run_with_timeout("a statement", self.timeout, work) => result,
+            _ = changes.changed() => Err(Error::Interrupted("the primary has changed".into())),
+        }
+    }
+
+    fn take_idle_session(&self, epoch: u64) -> Option<Session> {
+        let mut sessions = self.idle_sessions.lock().unwrap();
+        sessions.retain(|session| session.epoch == epoch && !session.get_client().is_closed());
+        sessions.pop()
+    }
+}

@@ -1,0 +1,144 @@
+CREATE OR REPLACE FUNCTION muster.raise_row_count(mutation text, statement integer, row_count bigint)
+RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE 'statement % of % affected % rows instead of 1', statement, mutation, row_count
+        USING ERRCODE = CASE row_count WHEN 0 THEN 'MU000' ELSE 'MU001' END;
+END $$;
+
+-- The code to record for a failed mutation, or NULL if the mutation is not at fault and must be
+-- retried. The rejections are errors of cardinality (21), data (22), constraints (23, 44), an
+-- oversized value (54000) and RAISE (P0, and any class that PostgreSQL does not define).
+CREATE OR REPLACE FUNCTION muster.get_rejection_code(state text) RETURNS text
+LANGUAGE sql IMMUTABLE RETURN CASE
+    WHEN state = 'MU000' THEN 'no_row'
+    WHEN state = 'MU001' THEN 'many_rows'
+    WHEN state = '54000' OR left(state, 2) NOT IN (
+        '03', '08', '09', '0A', '0B', '0F', '0L', '0P', '0Z', '10', '20', '24', '25', '26', '27',
+        '28', '2B', '2D', '2F', '34', '38', '39', '3B', '3D', '3F', '40', '42', '53', '54', '55',
+        '57', '58', '72', 'F0', 'HV', 'XX') THEN state
+END;
+
+-- Applies pushes in order. The first seven arrays have an element per push, and the others one per
+-- mutation, except `arguments`, which has every mutation's values after its argument offset. A
+-- mutation with a code is rejected without being run; one without an id is a tombstone.
+-- A status is `committed`, `behind` or `previous_behind`, with the sequence of that stream.
+CREATE OR REPLACE FUNCTION muster.apply_pushes(
+    subjects text[], device_ids uuid[], stream_ids uuid[], previous_stream_ids uuid[],
+    previous_sequences bigint[], first_sequences bigint[], mutation_counts integer[],
+    mutation_ids bigint[], argument_offsets integer[], arguments text[], codes text[],
+    reasons text[], OUT statuses text[], OUT sequences bigint[])
+LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
+DECLARE
+    push_subject text;
+    push_device_id uuid;
+    push_stream_id uuid;
+    first_sequence bigint;
+    last_sequence bigint;
+    decided_sequence bigint;
+    mutation_offset integer := 0;
+    mutation_index integer;
+    rejection_code text;
+    rejection_reason text;
+    is_applied boolean;
+    has_deferred_constraints boolean;
+    immediate_constraints text;
+BEGIN
+    SELECT bool_or(condeferred),
+           string_agg(format('%s.%I', connamespace::regnamespace, conname), ', ')
+               FILTER (WHERE NOT condeferred AND has_schema_privilege(connamespace, 'USAGE'))
+    INTO has_deferred_constraints, immediate_constraints
+    FROM pg_constraint WHERE condeferrable;
+
+    FOR push_index IN 1 .. cardinality(subjects) LOOP
+        push_subject := subjects[push_index];
+        push_device_id := device_ids[push_index];
+        push_stream_id := stream_ids[push_index];
+        first_sequence := first_sequences[push_index];
+        last_sequence := first_sequence + mutation_counts[push_index] - 1;
+        statuses[push_index] := 'committed';
+
+        -- The row lock fences every other attempt to apply these mutations.
+        LOOP
+            SELECT sequence INTO decided_sequence FROM muster.write_streams
+            WHERE subject = push_subject AND device_id = push_device_id
+              AND stream_id = push_stream_id FOR NO KEY UPDATE;
+            EXIT WHEN FOUND;
+            IF previous_sequences[push_index] > 0 THEN
+                SELECT sequence INTO decided_sequence FROM muster.write_streams
+                WHERE subject = push_subject AND device_id = push_device_id
+                  AND stream_id = previous_stream_ids[push_index];
+                decided_sequence := coalesce(decided_sequence, 0);
+                IF decided_sequence < previous_sequences[push_index] THEN
+                    statuses[push_index] := 'previous_behind';
+                    EXIT;
+                END IF;
+            END IF;
+            decided_sequence := 0;
+            EXIT WHEN first_sequence > 1 OR last_sequence = 0;
+            INSERT INTO muster.write_streams (subject, device_id, stream_id, sequence)
+            VALUES (push_subject, push_device_id, push_stream_id, last_sequence)
+            ON CONFLICT DO NOTHING;
+            EXIT WHEN FOUND;
+        END LOOP;
+        IF statuses[push_index] = 'committed' AND decided_sequence < first_sequence - 1 THEN
+            statuses[push_index] := 'behind';
+        END IF;
+        sequences[push_index] := decided_sequence;
+
+        IF statuses[push_index] = 'committed' AND decided_sequence < last_sequence THEN
+            sequences[push_index] := last_sequence;
+            UPDATE muster.write_streams SET sequence = last_sequence, updated_at = now()
+            WHERE subject = push_subject AND device_id = push_device_id
+              AND stream_id = push_stream_id AND sequence < last_sequence;
+            FOR number IN decided_sequence - first_sequence + 2 .. mutation_counts[push_index] LOOP
+                mutation_index := mutation_offset + number;
+                rejection_code := codes[mutation_index];
+                rejection_reason := reasons[mutation_index];
+                IF rejection_code IS NULL AND mutation_ids[mutation_index] IS NOT NULL THEN
+                    BEGIN
+                        is_applied := muster.run_mutation(mutation_ids[mutation_index], arguments,
+                                                          argument_offsets[mutation_index]);
+                        -- Check what the mutation's own commit would, then restore the modes.
+                        IF has_deferred_constraints THEN
+                            SET CONSTRAINTS ALL IMMEDIATE;
+                            SET CONSTRAINTS ALL DEFERRED;
+                            IF immediate_constraints IS NOT NULL THEN
+                                EXECUTE 'SET CONSTRAINTS ' || immediate_constraints || ' IMMEDIATE';
+                            END IF;
+                        END IF;
+                    EXCEPTION WHEN OTHERS OR assert_failure THEN
+                        rejection_code := muster.get_rejection_code(SQLSTATE);
+                        IF rejection_code IS NULL THEN
+                            RAISE;
+                        END IF;
+                        -- Not the detail, which can quote columns that the device may not read.
+                        rejection_reason := left(SQLERRM, 1000);
+                    END;
+                END IF;
+                IF rejection_code IS NOT NULL THEN
+                    INSERT INTO muster.rejections
+                    SELECT push_subject, push_device_id, push_stream_id,
+                           first_sequence + number - 1, rejection_code, rejection_reason, m.name,
+                           jsonb_object(m.parameter_names, arguments[
+                               argument_offsets[mutation_index] + 1 :
+                               argument_offsets[mutation_index] + cardinality(m.parameter_names)])
+                    FROM (SELECT) AS one_row
+                    LEFT JOIN muster.mutations AS m ON m.id = mutation_ids[mutation_index];
+                END IF;
+            END LOOP;
+        END IF;
+        mutation_offset := mutation_offset + mutation_counts[push_index];
+    END LOOP;
+END $$;
+
+-- Commits by itself: an implicit transaction would wait for the client's Sync message, with its
+-- locks held and no timeout running.
+CREATE OR REPLACE PROCEDURE muster.push(
+    text[], uuid[], uuid[], uuid[], bigint[], bigint[], integer[], bigint[], integer[], text[],
+    text[], text[], OUT statuses text[], OUT sequences bigint[])
+LANGUAGE plpgsql AS $$
+BEGIN
+    SELECT * INTO statuses, sequences
+    FROM muster.apply_pushes($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12);
+    COMMIT;
+END $$;

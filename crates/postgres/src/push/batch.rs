@@ -1,0 +1,162 @@
+//! The arguments and results of one call of `muster.push`.
+
+use std::ops::Range;
+
+use muster_protocol::{StreamCursor, StreamId};
+use tokio_postgres::types::ToSql;
+use uuid::Uuid;
+
+use super::functions::get_mutation_id;
+use super::{Mutation, PushOutcome, PushRequest};
+use crate::Options;
+use crate::error::Error;
+use crate::pool::Session;
+
+const PARAMETERS_SQL: &str = "$1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12";
+
+/// The pushes of one transaction, as the parallel arrays that `apply_pushes.sql` describes.
+#[derive(Default)]
+pub(super) struct Batch {
+    subjects: Vec<String>,
+    device_ids: Vec<Uuid>,
+    stream_ids: Vec<Uuid>,
+    previous_stream_ids: Vec<Uuid>,
+    previous_sequences: Vec<i64>,
+    first_sequences: Vec<i64>,
+    mutation_counts: Vec<i32>,
+    mutation_ids: Vec<Option<i64>>,
+    argument_offsets: Vec<i32>,
+    arguments: Vec<Option<String>>,
+    codes: Vec<Option<String>>,
+    reasons: Vec<Option<String>>,
+    #[cfg(feature = "test-faults")]
+    faults: crate::Faults,
+}
+
+impl Batch {
+    pub fn new(_options: &Options) -> Self {
+        Self {
+            #[cfg(feature = "test-faults")]
+            faults: _options.faults,
+            ..Self::default()
+        }
+    }
+
+    /// Adds the mutations of `request` with the indexes in `range`.
+    pub fn add_push(&mut self, request: &PushRequest, range: Range<usize>) {
+        let previous = request
+            .previous
+            .unwrap_or(StreamCursor { stream_id: StreamId::default(), sequence: 0 });
+        self.subjects.push(request.subject.to_string());
+        self.device_ids.push(Uuid::from_bytes(request.device_id.0));
+        self.stream_ids.push(Uuid::from_bytes(request.stream_id.0));
+        self.previous_stream_ids.push(Uuid::from_bytes(previous.stream_id.0));
+        self.previous_sequences.push(previous.sequence.try_into().unwrap_or(i64::MAX));
+        self.first_sequences.push(request.first_sequence as i64 + range.start as i64);
+        self.mutation_counts.push(range.len() as i32);
+        for mutation in &request.mutations[range] {
+            self.add_mutation(mutation);
+        }
+    }
+
+    fn add_mutation(&mut self, mutation: &Mutation) {
+        let (call, mut rejection) = match mutation {
+            Mutation::Run { plan, parameters } => (Some((plan, parameters)), None),
+            Mutation::Reject { code, reason, call } => (
+                call.as_ref().map(|(plan, parameters)| (plan, parameters)),
+                Some((code.clone(), escape_nul(reason))),
+            ),
+            Mutation::Tombstone => (None, None),
+        };
+        self.mutation_ids.push(call.map(|(plan, _)| get_mutation_id(plan)));
+        self.argument_offsets.push(self.arguments.len() as i32);
+        if let Some((plan, values)) = call {
+            for (index, parameter) in plan.parameters.iter().enumerate() {
+                let value = values.get(index);
+                let mut text =
+                    value.and_then(|value| value.to_postgres_text(&parameter.value_type));
+                // PostgreSQL would refuse the whole batch.
+                if let Some(text) = text.as_mut().filter(|text| text.contains('\0')) {
+                    *text = escape_nul(text);
+                    let reason = format!("argument {} contains a NUL character", parameter.name);
+                    rejection.get_or_insert(("22021".to_owned(), reason));
+                }
+                self.arguments.push(text);
+            }
+        }
+        let (code, reason) = rejection.unzip();
+        self.codes.push(code);
+        self.reasons.push(reason);
+    }
+
+    /// Commits the batch and returns the outcome of each push.
+    pub async fn apply(&self, session: &mut Session) -> Result<Vec<PushOutcome>, Error> {
+        let parameters: [&(dyn ToSql + Sync); 12] = [
+            &self.subjects,
+            &self.device_ids,
+            &self.stream_ids,
+            &self.previous_stream_ids,
+            &self.previous_sequences,
+            &self.first_sequences,
+            &self.mutation_counts,
+            &self.mutation_ids,
+            &self.argument_offsets,
+            &self.arguments,
+            &self.codes,
+            &self.reasons,
+        ];
+        #[cfg(feature = "test-faults")]
+        if self.faults.skip_deduplication {
+            return self.apply_without_deduplication(session, &parameters).await;
+        }
+        let sql = format!("CALL muster.push({PARAMETERS_SQL}, NULL, NULL)");
+        let statement = session.prepare(&sql).await?;
+        Ok(self.read_outcomes(&session.get_client().query_one(&statement, &parameters).await?))
+    }
+
+    /// Moves each stream back to just before its push, in the transaction that applies the batch.
+    #[cfg(feature = "test-faults")]
+    async fn apply_without_deduplication(
+        &self,
+        session: &Session,
+        parameters: &[&(dyn ToSql + Sync)],
+    ) -> Result<Vec<PushOutcome>, Error> {
+        const REWIND_SQL: &str = "
+            WITH pushes AS (SELECT * FROM unnest($1::uuid[], $2::bigint[]) AS p (id, first)),
+            deletion AS (DELETE FROM muster.rejections USING pushes
+                         WHERE stream_id = id AND sequence >= first)
+            UPDATE muster.write_streams SET sequence = first - 1 FROM pushes
+            WHERE stream_id = id AND sequence >= first";
+        let client = session.get_client();
+        client.batch_execute("BEGIN").await?;
+        let result = async {
+            client.execute(REWIND_SQL, &[&self.stream_ids, &self.first_sequences]).await?;
+            let sql = format!("SELECT * FROM muster.apply_pushes({PARAMETERS_SQL})");
+            client.query_one(&sql, parameters).await
+        }
+        .await;
+        client.batch_execute("COMMIT").await?;
+        Ok(self.read_outcomes(&result?))
+    }
+
+    fn read_outcomes(&self, row: &tokio_postgres::Row) -> Vec<PushOutcome> {
+        let (statuses, sequences): (Vec<&str>, Vec<i64>) = (row.get(0), row.get(1));
+        (statuses.into_iter().zip(sequences).enumerate())
+            .map(|(index, (status, sequence))| {
+                let create_cursor = |ids: &[Uuid]| StreamCursor {
+                    stream_id: StreamId(ids[index].into_bytes()),
+                    sequence: sequence as u64,
+                };
+                match status {
+                    "committed" => PushOutcome::Committed(create_cursor(&self.stream_ids)),
+                    "behind" => PushOutcome::Behind(create_cursor(&self.stream_ids)),
+                    _ => PushOutcome::Behind(create_cursor(&self.previous_stream_ids)),
+                }
+            })
+            .collect()
+    }
+}
+
+fn escape_nul(text: &str) -> String {
+    text.replace('\0', "\\0")
+}

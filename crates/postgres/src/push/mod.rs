@@ -1,0 +1,130 @@
+//! Applies devices' mutations exactly once and in order.
+
+mod batch;
+mod functions;
+mod queue;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use muster_plan::{MutationPlan, Value};
+use muster_protocol::{DeviceId, StreamCursor, StreamId};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::task::JoinSet;
+
+use self::batch::Batch;
+pub(crate) use self::functions::create_push_functions;
+use self::queue::{Job, Queue};
+use crate::Options;
+use crate::connection::Connector;
+use crate::pool::{Pool, Primary, Session};
+
+/// The deadline of a push transaction. The database enforces it and commits without waiting for
+/// the node, so a paused node holds no lock.
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The lock timeout is below PostgreSQL's default `deadlock_timeout`, so that in a deadlock the
+/// push, which is retried, gives way to the application's own transaction.
+const SETTINGS: &str = "SET synchronous_commit = on; SET lock_timeout = '500ms'";
+
+/// Consecutive mutations of one write stream, any number of them.
+#[derive(Clone, Debug)]
+pub struct PushRequest {
+    pub subject: Arc<str>,
+    pub device_id: DeviceId,
+    /// Pushes with equal keys tend to lock the same rows, so one node runs them one at a time.
+    pub contention_key: u64,
+    pub stream_id: StreamId,
+    pub previous: Option<StreamCursor>,
+    pub first_sequence: u64,
+    pub mutations: Vec<Mutation>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Mutation {
+    /// `parameters` has every parameter of `plan`, type-checked.
+    Run { plan: Arc<MutationPlan>, parameters: Vec<Value> },
+    /// The node has decided to reject it. `call` is recorded with the rejection if it is known.
+    Reject { code: String, reason: String, call: Option<(Arc<MutationPlan>, Vec<Value>)> },
+    /// Only advances the sequence.
+    Tombstone,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PushOutcome {
+    /// Every mutation is decided; the stream is at this sequence or later.
+    Committed(StreamCursor),
+    /// The push left a gap in its own stream or the previous one, which is only at this sequence.
+    Behind(StreamCursor),
+    /// A prefix of the push may be decided. Pushing it again is safe.
+    Retry(String),
+}
+
+pub(crate) struct Pusher {
+    shared: Arc<Shared>,
+    _workers: JoinSet<()>,
+}
+
+struct Shared {
+    options: Options,
+    pool: Pool,
+    queue: Mutex<Queue>,
+    work_available: Notify,
+}
+
+impl Pusher {
+    pub fn start(
+        connector: Arc<Connector>,
+        primary: watch::Receiver<Primary>,
+        options: &Options,
+    ) -> Self {
+        let worker_count = options.push_connection_count.max(1);
+        let shared = Arc::new(Shared {
+            options: options.clone(),
+            pool: Pool::new(connector, primary, worker_count, STATEMENT_TIMEOUT, SETTINGS),
+            queue: Mutex::default(),
+            work_available: Notify::new(),
+        });
+        let workers = (0..worker_count).map(|_| run_worker(shared.clone())).collect();
+        Self { shared, _workers: workers }
+    }
+
+    pub fn push(&self, request: PushRequest) -> impl Future<Output = PushOutcome> + Send + use<> {
+        let (reply, outcome) = oneshot::channel();
+        let mut queue = self.shared.queue.lock().unwrap();
+        let count_max = self.shared.options.queued_mutation_count_max;
+        let end_sequence = request.first_sequence.checked_add(request.mutations.len() as u64);
+        let refusal = if request.first_sequence == 0
+            || end_sequence.is_none_or(|sequence| sequence > i64::MAX as u64)
+        {
+            format!("first_sequence {} is out of range", request.first_sequence)
+        } else if queue.get_mutation_count() >= count_max {
+            format!("the push queue is full: it holds {count_max} mutations or more")
+        } else {
+            queue.add_job(Job::new(request, reply));
+            self.shared.work_available.notify_one();
+            "the database handle is closed".to_owned()
+        };
+        async move { outcome.await.unwrap_or(PushOutcome::Retry(refusal)) }
+    }
+
+    pub fn get_queued_mutation_count(&self) -> usize {
+        self.shared.queue.lock().unwrap().get_mutation_count()
+    }
+}
+
+async fn run_worker(shared: Arc<Shared>) {
+    loop {
+        let Some(job) = shared.queue.lock().unwrap().take_job() else {
+            shared.work_available.notified().await;
+            continue;
+        };
+        // Another worker may find work too.
+        shared.work_available.notify_one();
+        let mut batch = Batch::new(&shared.options);
+        batch.add_push(&job.request, job.get_next_range());
+        let result =
+            shared.pool.run(async move |session: &mut Session| batch.apply(session).await).await;
+        let outcome = result.map(|mut outcomes| outcomes.remove(0));
+        shared.queue.lock().unwrap().finish_job(job, outcome);
+    }
+}

@@ -1,0 +1,173 @@
+CREATE TABLE muster.catalogs (
+    id          bytea PRIMARY KEY,
+    deployment  bigint NOT NULL UNIQUE,  -- the highest is the newest catalog
+    deployed_at timestamptz NOT NULL,
+    content     text NOT NULL
+);
+
+CREATE TABLE muster.mutations (
+    id              bigint PRIMARY KEY,
+    name            text NOT NULL,
+    parameter_names text[] NOT NULL,
+    call_sql        text NOT NULL  -- this mutation's branch of muster.run_mutation
+);
+
+CREATE TABLE muster.write_streams (
+    subject    text COLLATE "C" NOT NULL,
+    device_id  uuid NOT NULL,
+    stream_id  uuid NOT NULL,
+    sequence   bigint NOT NULL,
+    updated_at timestamptz NOT NULL DEFAULT now(),
+    PRIMARY KEY (subject, device_id, stream_id)
+) WITH (fillfactor = 80);
+
+CREATE TABLE muster.rejections (
+    subject     text COLLATE "C" NOT NULL,
+    device_id   uuid NOT NULL,
+    stream_id   uuid NOT NULL,
+    sequence    bigint NOT NULL,
+    code        text NOT NULL,
+    reason      text NOT NULL,
+    mutation    text,
+    arguments   jsonb,
+    rejected_at timestamptz NOT NULL DEFAULT now(),
+    PRIMARY KEY (subject, device_id, stream_id, sequence)
+);
+
+-- Epochs ----------------------------------------------------------------------------------------
+
+-- Crash recovery and promotion empty an unlogged table, and a clean restart changes the start
+-- time, so each of the three begins a new epoch.
+CREATE UNLOGGED TABLE muster.epochs (
+    started_at timestamptz PRIMARY KEY,
+    epoch      bigint NOT NULL
+);
+
+CREATE FUNCTION muster.get_epoch() RETURNS bigint LANGUAGE sql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    INSERT INTO muster.epochs
+    VALUES (pg_postmaster_start_time(), ('x' || left(md5(gen_random_uuid()::text), 13))::bit(52)::bigint)
+    ON CONFLICT DO NOTHING;
+    SELECT epoch FROM muster.epochs WHERE started_at = pg_postmaster_start_time();
+$$;
+
+-- Changes without row events --------------------------------------------------------------------
+
+-- The tables that queries read. This table is in the change stream: a node discards its views of
+-- a table whenever that table's row changes.
+CREATE TABLE muster.tables (
+    schema_name text COLLATE "C" NOT NULL,
+    table_name  text COLLATE "C" NOT NULL,
+    version     text NOT NULL DEFAULT '',  -- changes with the storage, the columns and their types
+    problem     text,                      -- why the change stream does not cover the table
+    previous_identity text,                -- the REPLICA IDENTITY clause that removal restores
+    PRIMARY KEY (schema_name, table_name)
+);
+
+-- Each table with its partitions. pg_partition_tree would lock them.
+CREATE VIEW muster.table_members AS
+WITH RECURSIVE members AS (
+    SELECT t.schema_name, t.table_name, c.oid AS root_id, c.oid AS member_id
+    FROM muster.tables AS t
+    JOIN pg_namespace AS n ON n.nspname = t.schema_name::name
+    JOIN pg_class AS c ON c.relnamespace = n.oid AND c.relname = t.table_name::name
+    UNION ALL
+    SELECT schema_name, table_name, root_id, inhrelid
+    FROM members JOIN pg_inherits ON inhparent = member_id
+)
+SELECT * FROM members;
+
+CREATE VIEW muster.table_states AS
+SELECT t.schema_name, t.table_name,
+    encode(sha256(textsend(concat(storage.version, columns.version))), 'hex') AS version,
+    CASE
+        WHEN root.oid IS NULL THEN 'it does not exist'
+        WHEN NOT storage.is_logged THEN 'it or a partition is not an ordinary logged table'
+        WHEN storage.has_inheritance THEN 'it has inheritance children; use partitions instead'
+        WHEN root.relrowsecurity THEN 'it has row-level security'
+        WHEN columns.has_virtual THEN 'it has a virtual generated column; make it STORED'
+        WHEN root.relispartition AND EXISTS (
+            SELECT FROM muster.table_members WHERE member_id = root.oid AND root_id <> root.oid)
+            THEN 'a query also reads its partitioned parent; read only the parent'
+        WHEN NOT storage.has_full_identity
+            THEN 'it or a partition lacks REPLICA IDENTITY FULL; run muster deploy'
+        WHEN publication.oid IS NULL THEN 'it is not wholly in publication muster; run muster deploy'
+    END AS problem
+FROM muster.tables AS t
+LEFT JOIN (
+    SELECT schema_name, table_name, root_id,
+        string_agg(concat_ws(' ', c.oid, c.relfilenode, inheritance.inhdetachpending), ','
+                   ORDER BY c.oid) AS version,
+        bool_and(c.relkind IN ('r', 'p') AND c.relpersistence = 'p') AS is_logged,
+        bool_or(c.oid <> root_id AND NOT c.relispartition) AS has_inheritance,
+        bool_and(c.relreplident = 'f') AS has_full_identity
+    FROM muster.table_members
+    JOIN pg_class AS c ON c.oid = member_id
+    LEFT JOIN pg_inherits AS inheritance ON inhrelid = c.oid AND inhseqno = 1
+    GROUP BY schema_name, table_name, root_id
+) AS storage USING (schema_name, table_name)
+LEFT JOIN pg_class AS root ON root.oid = storage.root_id
+LEFT JOIN LATERAL (
+    SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod, attcollation,
+            (SELECT array_agg(enumlabel ORDER BY enumsortorder)
+             FROM pg_type AS column_type
+             JOIN pg_enum ON enumtypid IN (column_type.oid, typelem, typbasetype)
+             WHERE column_type.oid = atttypid)), ',' ORDER BY attnum) AS version,
+        bool_or(attgenerated = 'v') AS has_virtual
+    FROM pg_attribute WHERE attrelid = root.oid AND attnum > 0 AND NOT attisdropped
+) AS columns ON true
+LEFT JOIN LATERAL (
+    SELECT r.oid FROM pg_publication AS p JOIN pg_publication_rel AS r ON r.prpubid = p.oid
+    WHERE p.pubname = 'muster' AND r.prrelid = root.oid AND r.prqual IS NULL AND r.prattrs IS NULL
+      AND p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate AND p.pubviaroot
+) AS publication ON true;
+
+-- Runs in the transaction of each DDL statement where the event trigger exists, and once a second
+-- from each node for the changes that no trigger sees.
+CREATE FUNCTION muster.record_table_states() RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    UPDATE muster.tables AS t SET version = s.version, problem = s.problem
+    FROM muster.table_states AS s
+    WHERE (t.schema_name, t.table_name) = (s.schema_name, s.table_name)
+      AND (t.version, t.problem) IS DISTINCT FROM (s.version, s.problem);
+END $$;
+
+-- The stream omits the truncation of a single partition.
+CREATE FUNCTION muster.handle_truncation() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM muster.record_table_states();
+    RETURN NULL;
+END $$;
+
+-- A partition inherits neither the replica identity nor statement triggers.
+CREATE FUNCTION muster.prepare_partitions() RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    partition_id regclass;
+BEGIN
+    FOR partition_id IN
+        SELECT DISTINCT c.oid FROM muster.table_members JOIN pg_class AS c ON c.oid = member_id
+        WHERE c.oid <> root_id AND c.relispartition AND c.relkind IN ('r', 'p')
+          AND (c.relreplident <> 'f' OR NOT EXISTS (
+              SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'muster_truncation'))
+    LOOP
+        EXECUTE format('CREATE OR REPLACE TRIGGER muster_truncation AFTER TRUNCATE ON %s
+                        EXECUTE FUNCTION muster.handle_truncation()', partition_id);
+        EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', partition_id);
+    END LOOP;
+END $$;
+
+CREATE FUNCTION muster.handle_ddl() RETURNS event_trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    -- The statements of prepare_partitions fire this trigger again.
+    IF current_setting('muster.is_handling_ddl', true) = 'on' THEN
+        RETURN;
+    END IF;
+    PERFORM set_config('muster.is_handling_ddl', 'on', true);
+    PERFORM muster.prepare_partitions();
+    PERFORM muster.record_table_states();
+    PERFORM set_config('muster.is_handling_ddl', 'off', true);
+END $$;

@@ -1,0 +1,104 @@
+//! The `muster` schema: its migrations, the deployed catalogs, privileges and removal.
+
+mod deploy;
+
+pub use deploy::{deploy_catalog, load_catalogs};
+use muster_plan::quote_identifier;
+use tokio_postgres::{Client, GenericClient, Transaction};
+
+use crate::error::Error;
+use crate::stream::drop_unused_slots;
+
+/// The schema's version is the number of these that have run. A released one never changes.
+const MIGRATIONS: &[&str] = &[include_str!("migrations/01_initial.sql")];
+/// The advisory lock that serializes migrations and deployments: "muster" in ASCII.
+const SCHEMA_LOCK_KEY: i64 = 0x6d75_7374_6572;
+pub(crate) const PUBLICATION: &str = "muster";
+
+/// Creates or upgrades the `muster` schema. Concurrent calls are safe, and a call that finds the
+/// schema up to date needs no privilege beyond reading it.
+pub async fn migrate(client: &mut Client) -> Result<(), Error> {
+    if read_version(client).await? == MIGRATIONS.len() {
+        return Ok(());
+    }
+    let transaction = begin_schema_change(client).await?;
+    let version = read_version(&transaction).await?;
+    if version == 0 {
+        let sql = "CREATE SCHEMA IF NOT EXISTS muster;
+            CREATE TABLE muster.migrations (
+                version integer PRIMARY KEY, applied_at timestamptz NOT NULL DEFAULT now())";
+        transaction.batch_execute(sql).await?;
+    }
+    for (number, sql) in (1i32..).zip(MIGRATIONS).skip(version) {
+        transaction.batch_execute(sql).await?;
+        transaction.execute("INSERT INTO muster.migrations VALUES ($1)", &[&number]).await?;
+    }
+    if version == 0 {
+        deploy::publish_tables(&transaction, []).await?;
+    }
+    Ok(transaction.commit().await?)
+}
+
+async fn read_version(client: &impl GenericClient) -> Result<usize, Error> {
+    // `to_regclass` can answer from a cache that predates the wait for the schema lock.
+    let sql = "SELECT FROM pg_tables WHERE schemaname = 'muster' AND tablename = 'migrations'";
+    if client.query_opt(sql, &[]).await?.is_none() {
+        return Ok(0);
+    }
+    let found = client.query("SELECT FROM muster.migrations", &[]).await?.len();
+    if found > MIGRATIONS.len() {
+        return Err(Error::SchemaTooNew { found, supported: MIGRATIONS.len() });
+    }
+    Ok(found)
+}
+
+async fn begin_schema_change(client: &mut Client) -> Result<Transaction<'_>, Error> {
+    let level = tokio_postgres::IsolationLevel::ReadCommitted;
+    let transaction = client.build_transaction().isolation_level(level).start().await?;
+    // The idle timeout releases the locks of a paused process. The event trigger is bypassed
+    // because the transaction records the tables' states itself.
+    let sql = format!(
+        "SET LOCAL idle_in_transaction_session_timeout = '30s';
+         SET LOCAL standard_conforming_strings = on;
+         SET LOCAL muster.is_handling_ddl = on;
+         SELECT pg_advisory_xact_lock({SCHEMA_LOCK_KEY})"
+    );
+    transaction.batch_execute(&sql).await?;
+    Ok(transaction)
+}
+
+/// The statements that give `role` what a node needs for the deployed catalogs, and no more. An
+/// administrator runs them after each deployment that uses a new table.
+pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Error> {
+    let role = quote_identifier(role);
+    let mut statements = vec![
+        format!("ALTER ROLE {role} REPLICATION"),
+        format!("GRANT pg_read_all_stats TO {role}"),
+        format!("GRANT USAGE ON SCHEMA muster TO {role}"),
+        format!("GRANT SELECT ON ALL TABLES IN SCHEMA muster TO {role}"),
+        format!("GRANT INSERT, UPDATE ON muster.write_streams TO {role}"),
+        format!("GRANT INSERT ON muster.rejections TO {role}"),
+    ];
+    for (table, privileges) in deploy::list_privileges(&load_catalogs(client).await?) {
+        let schema_grant =
+            format!("GRANT USAGE ON SCHEMA {} TO {role}", quote_identifier(&table.schema));
+        if !statements.contains(&schema_grant) {
+            statements.push(schema_grant);
+        }
+        let privileges = Vec::from_iter(privileges).join(", ");
+        statements.push(format!("GRANT {privileges} ON {} TO {role}", table.to_sql()));
+    }
+    Ok(statements.join(";\n") + ";\n")
+}
+
+/// Removes the slots, the publication, the triggers and the `muster` schema, with the record of
+/// which mutations were applied, and restores each table's replica identity. Fails while a node
+/// is connected.
+pub async fn uninstall(client: &mut Client) -> Result<(), Error> {
+    drop_unused_slots(client).await?;
+    let transaction = begin_schema_change(client).await?;
+    if read_version(&transaction).await? > 0 {
+        transaction.batch_execute(include_str!("uninstall.sql")).await?;
+    }
+    Ok(transaction.commit().await?)
+}

@@ -1,0 +1,136 @@
+//! The server settings that the guarantees depend on.
+
+use tokio_postgres::Client;
+
+use crate::error::Error;
+
+const VERSION_MIN: i32 = 150_000;
+
+const SETTINGS_SQL: &str = "
+    SELECT current_setting('server_version_num')::integer AS version,
+           current_setting('wal_level') AS wal_level,
+           current_setting('server_encoding') AS encoding,
+           current_setting('fsync')::boolean AS has_fsync,
+           current_setting('synchronous_standby_names') AS standby_names,
+           current_setting('max_replication_slots')::integer AS slot_count_max,
+           current_setting('max_slot_wal_keep_size') <> '-1' AS has_wal_limit,
+           current_setting('synchronized_standby_slots', true) AS synchronized_slots,
+           quote_ident(rolname) AS role,
+           rolsuper OR rolreplication AS can_replicate,
+           pg_has_role('pg_read_all_stats', 'USAGE') AS can_read_statistics
+    FROM pg_roles WHERE rolname = current_user";
+
+/// The kind of replication slot that is safe on a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SlotKind {
+    /// Ends with its connection. Used when nothing would limit the WAL of an abandoned slot.
+    Temporary,
+    Persistent,
+    /// Persistent, and copied to the standbys by PostgreSQL 17 and later.
+    Failover,
+}
+
+/// Fails on a setting that would break a guarantee. `host_count` is that of the URL.
+pub(crate) async fn check_settings(client: &Client, host_count: usize) -> Result<SlotKind, Error> {
+    let row = client.query_one(SETTINGS_SQL, &[]).await?;
+    let get_text = |name| row.get::<_, &str>(name);
+    let get_flag = |name| row.get::<_, bool>(name);
+    let (version, role) = (row.get::<_, i32>("version"), get_text("role"));
+    let (encoding, wal_level) = (get_text("encoding"), get_text("wal_level"));
+    let slot_count_max = row.get::<_, i32>("slot_count_max");
+    require(
+        version >= VERSION_MIN,
+        format!("PostgreSQL {} is not supported", version / 10_000),
+        "upgrade to PostgreSQL 15 or later",
+    )?;
+    require(
+        encoding == "UTF8",
+        format!("the database's encoding is {encoding}, whose text order differs from a device's"),
+        "use a database created with ENCODING 'UTF8'",
+    )?;
+    require(
+        wal_level == "logical",
+        format!("wal_level is {wal_level}, so there is no change stream"),
+        "ALTER SYSTEM SET wal_level = logical, then restart PostgreSQL",
+    )?;
+    require(
+        get_flag("has_fsync"),
+        "fsync is off, so a power failure can lose confirmed writes",
+        "ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf()",
+    )?;
+    require(
+        slot_count_max >= 2,
+        format!("max_replication_slots is {slot_count_max}, and a starting node needs 2"),
+        "ALTER SYSTEM SET max_replication_slots = 20, then restart PostgreSQL",
+    )?;
+    require(
+        get_flag("can_replicate"),
+        format!("role {role} cannot read the change stream"),
+        format!("ALTER ROLE {role} REPLICATION"),
+    )?;
+    let quorum_size = parse_quorum_size(get_text("standby_names"), host_count)?;
+    require(
+        quorum_size == 0 || get_flag("can_read_statistics"),
+        format!("role {role} cannot see which commits the standbys have flushed"),
+        format!("GRANT pg_read_all_stats TO {role}"),
+    )?;
+    // With `synchronized_standby_slots`, a failover slot stalls while any listed standby is down.
+    Ok(match (get_flag("has_wal_limit"), row.get::<_, Option<&str>>("synchronized_slots")) {
+        (false, _) => SlotKind::Temporary,
+        (true, Some("")) => SlotKind::Failover,
+        (true, _) => SlotKind::Persistent,
+    })
+}
+
+/// The number of standbys that must flush a commit under `synchronous_standby_names`.
+pub(crate) fn parse_quorum_size(standby_names: &str, host_count: usize) -> Result<usize, Error> {
+    const FIX: &str = "list the standbys: synchronous_standby_names = 'ANY 1 (NAME_1, NAME_2)'";
+    let standby_names = standby_names.trim();
+    require(
+        !standby_names.is_empty() || host_count == 1,
+        format!(
+            "the URL has {host_count} hosts but synchronous_standby_names is empty, so a \
+             failover can lose confirmed writes"
+        ),
+        FIX,
+    )?;
+    require(
+        !standby_names.contains('*'),
+        "synchronous_standby_names contains *, so PostgreSQL would count a node as a standby",
+        FIX,
+    )?;
+    if standby_names.is_empty() {
+        return Ok(0);
+    }
+    // `[FIRST | ANY] count (names)`, or only the names, which means `FIRST 1`.
+    let count = standby_names
+        .split_once('(')
+        .and_then(|(prefix, _)| prefix.split_whitespace().last()?.parse().ok());
+    Ok(count.unwrap_or(1))
+}
+
+fn require(is_met: bool, problem: impl Into<String>, fix: impl Into<String>) -> Result<(), Error> {
+    if is_met { Ok(()) } else { Err(Error::Setting { problem: problem.into(), fix: fix.into() }) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quorum_size_follows_the_grammar() {
+        for (standby_names, expected) in [
+            ("", 0),
+            ("a", 1),
+            ("a, b", 1),
+            ("2 (a, b, c)", 2),
+            ("first 3(a,b,c)", 3),
+            ("ANY 2 (\"a-1\", b)", 2),
+            ("\"a (1)\"", 1),
+        ] {
+            assert_eq!(parse_quorum_size(standby_names, 1).unwrap(), expected, "{standby_names}");
+        }
+        assert!(parse_quorum_size("", 2).is_err());
+        assert!(parse_quorum_size("ANY 1 (*)", 1).is_err());
+    }
+}

@@ -1,0 +1,201 @@
+//! Turns pgoutput's messages into the changes of a transaction.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use muster_plan::{QualifiedName, Value};
+use muster_views::{Change, Relation};
+use tokio_postgres::Client;
+
+use super::pgoutput::{Datum, Message, RelationMessage, Tuple, parse_message};
+use super::types::{Resolution, resolve_type};
+use crate::error::Error;
+
+struct TableState {
+    message: RelationMessage,
+    relation: Option<Arc<Relation>>,
+    /// `relation` matches `message` and the current definitions of its types.
+    is_resolved: bool,
+    /// The memory that the table's rows take in the current transaction.
+    size_bytes: usize,
+}
+
+/// Invariant: `changes` has no row of a table in `invalid_tables`, and its rows take no more than
+/// `size_bytes_max`.
+pub(super) struct Decoder {
+    tables: HashMap<u32, TableState>,
+    changes: Vec<Change>,
+    invalid_tables: Vec<QualifiedName>,
+    size_bytes: usize,
+    size_bytes_max: usize,
+}
+
+impl Decoder {
+    pub fn new(size_bytes_max: usize) -> Self {
+        Self {
+            tables: HashMap::default(),
+            changes: Vec::new(),
+            invalid_tables: Vec::new(),
+            size_bytes: 0,
+            size_bytes_max,
+        }
+    }
+
+    /// `client` reads the definitions of enums and domains.
+    pub async fn handle_message(&mut self, bytes: &[u8], client: &Client) -> Result<(), Error> {
+        let message = parse_message(bytes)
+            .ok_or_else(|| Error::Interrupted("malformed pgoutput message".into()))?;
+        match message {
+            Message::Relation(id, message) => {
+                let previous = self.tables.remove(&id);
+                let size_bytes = previous.as_ref().map_or(0, |table| table.size_bytes);
+                let relation = previous.and_then(|table| table.relation);
+                self.tables
+                    .insert(id, TableState { message, relation, is_resolved: false, size_bytes });
+            }
+            Message::Row { relation_id, is_insert, old, new } => {
+                let table = get_table(&mut self.tables, relation_id)?;
+                if self.invalid_tables.contains(&table.message.name) {
+                    return Ok(());
+                }
+                if !table.is_resolved {
+                    table.resolve_types(client).await?;
+                }
+                match table.decode_change(is_insert, old, new) {
+                    Some(change) => self.add_change(relation_id, change, bytes.len())?,
+                    None => {
+                        let name = table.message.name.clone();
+                        self.invalidate_table(name);
+                    }
+                }
+            }
+            Message::Truncate(relation_ids) => {
+                for relation_id in relation_ids {
+                    let name = get_table(&mut self.tables, relation_id)?.message.name.clone();
+                    self.invalidate_table(name);
+                }
+            }
+            Message::Other => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the transaction's changes, invalidations first, and the memory that they take.
+    pub fn finish_transaction(&mut self) -> (Vec<Change>, usize) {
+        let mut changes = std::mem::take(&mut self.changes);
+        changes.splice(0..0, self.invalid_tables.drain(..).map(Change::Invalidate));
+        self.tables.values_mut().for_each(|table| table.size_bytes = 0);
+        (changes, std::mem::take(&mut self.size_bytes))
+    }
+
+    fn add_change(&mut self, id: u32, change: Change, wire_bytes: usize) -> Result<(), Error> {
+        let Change::Row { relation, old, new } = &change else { return Ok(()) };
+        if &*relation.name.schema == "muster" && &*relation.name.name == "tables" {
+            if let Some([Value::Text(schema), Value::Text(name), ..]) = new.as_deref() {
+                self.invalidate_table(QualifiedName::new(schema, name));
+            }
+            return Ok(());
+        }
+        let value_count: usize = old.iter().chain(new).map(Vec::len).sum();
+        let size_bytes = size_of::<Change>() + value_count * size_of::<Value>() + wire_bytes;
+        get_table(&mut self.tables, id)?.size_bytes += size_bytes;
+        self.size_bytes += size_bytes;
+        self.changes.push(change);
+        while self.size_bytes > self.size_bytes_max
+            && let Some(largest) = self.tables.values().max_by_key(|table| table.size_bytes)
+        {
+            let name = largest.message.name.clone();
+            tracing::warn!(table = %name, "a transaction exceeds transaction_bytes_max");
+            self.invalidate_table(name);
+        }
+        Ok(())
+    }
+
+    fn invalidate_table(&mut self, name: QualifiedName) {
+        for table in self.tables.values_mut().filter(|table| table.message.name == name) {
+            table.is_resolved = false;
+            self.size_bytes -= std::mem::take(&mut table.size_bytes);
+        }
+        if !self.invalid_tables.contains(&name) {
+            self.changes.retain(
+                |change| !matches!(change, Change::Row { relation, .. } if relation.name == name),
+            );
+            self.invalid_tables.push(name);
+        }
+    }
+}
+
+fn get_table(tables: &mut HashMap<u32, TableState>, id: u32) -> Result<&mut TableState, Error> {
+    (tables.get_mut(&id))
+        .ok_or_else(|| Error::Interrupted(format!("pgoutput did not describe relation {id}")))
+}
+
+impl TableState {
+    async fn resolve_types(&mut self, client: &Client) -> Result<(), Error> {
+        let mut columns = Vec::new();
+        for column in &self.message.columns {
+            let value_type =
+                match resolve_type(client, column.type_id, column.type_modifier).await? {
+                    Resolution::Supported(value_type) => Some(value_type),
+                    Resolution::Unsupported => None,
+                    Resolution::Missing => return Ok(()),
+                };
+            columns.push((column.name.clone(), value_type));
+        }
+        let relation = Relation { name: self.message.name.clone(), columns };
+        if self.relation.as_deref() != Some(&relation) {
+            self.relation = Some(Arc::new(relation));
+        }
+        self.is_resolved = true;
+        Ok(())
+    }
+
+    /// Returns `None` if the message does not give both rows exactly.
+    fn decode_change(
+        &self,
+        is_insert: bool,
+        old_tuple: Option<Tuple>,
+        new_tuple: Option<Tuple>,
+    ) -> Option<Change> {
+        let relation = self.relation.clone().filter(|_| self.is_resolved)?;
+        let old = match &old_tuple {
+            Some(tuple) => Some(decode_row(&relation, tuple, None)?),
+            None if is_insert => None,
+            None => return None,
+        };
+        let previous = old_tuple.as_deref().zip(old.as_deref());
+        let new = match &new_tuple {
+            Some(tuple) => Some(decode_row(&relation, tuple, previous)?),
+            None => None,
+        };
+        Some(Change::Row { relation, old, new })
+    }
+}
+
+/// `previous` is the old row of an update, which has the values that did not change.
+fn decode_row(
+    relation: &Relation,
+    tuple: &[Datum],
+    previous: Option<(&[Datum], &[Value])>,
+) -> Option<Vec<Value>> {
+    if tuple.len() != relation.columns.len() {
+        return None;
+    }
+    let mut row = Vec::with_capacity(tuple.len());
+    for (index, (datum, (_, value_type))) in tuple.iter().zip(&relation.columns).enumerate() {
+        row.push(match (datum, value_type, previous) {
+            (_, None, _) => Value::Unknown,
+            (Datum::Null, ..) => Value::Null,
+            (_, _, Some((old_tuple, old_row)))
+                if *datum == Datum::Unchanged || *datum == old_tuple[index] =>
+            {
+                old_row[index].clone()
+            }
+            (Datum::Binary(bytes), Some(value_type), _) => {
+                Value::from_postgres_binary(value_type, bytes).ok()?
+            }
+            (Datum::Unchanged | Datum::Text, ..) => return None,
+        });
+    }
+    Some(row)
+}

@@ -1,0 +1,104 @@
+//! The durability gate: PostgreSQL streams a commit before the synchronous standbys have it, and a
+//! failover can still lose it.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::{Instant, timeout_at};
+use tokio_postgres::types::PgLsn;
+
+use super::barrier::HEARTBEAT_INTERVAL;
+use super::output::{DecodedTransaction, Output};
+use crate::error::{Error, run_with_timeout};
+use crate::pool::{CONTROL_TIMEOUT, Session};
+use crate::settings::parse_quorum_size;
+
+/// Without a release for this long the stream is lost. The margin below 5 s is for the node to
+/// tell its devices.
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(4500);
+const POLL_DELAY_MAX: Duration = Duration::from_millis(50);
+
+/// `pg_stat_replication` also reads `pg_stat_activity`, which costs more than this whole query.
+const FLUSH_SQL: &str = "
+    SELECT current_setting('synchronous_standby_names'),
+           ARRAY(SELECT flush_lsn FROM pg_stat_get_wal_senders()
+                 WHERE sync_state IN ('sync', 'quorum') AND flush_lsn IS NOT NULL
+                 ORDER BY flush_lsn DESC)";
+
+/// A transaction with its share of the memory budget of the gate's queue.
+pub(super) type QueuedTransaction = (DecodedTransaction, OwnedSemaphorePermit);
+
+pub(super) struct Gate {
+    session: Session,
+    host_count: usize,
+    /// The standby quorum has flushed the WAL up to here.
+    durable_lsn: u64,
+    /// The server has no synchronous standbys, so until this time its own flush is enough.
+    standalone_until: Option<Instant>,
+}
+
+impl Gate {
+    pub fn new(session: Session, host_count: usize) -> Self {
+        Self { session, host_count, durable_lsn: 0, standalone_until: None }
+    }
+
+    pub async fn release_transactions(
+        mut self,
+        mut queue: mpsc::Receiver<QueuedTransaction>,
+        output: &mut Output,
+    ) -> Result<Infallible, Error> {
+        loop {
+            let mut next = std::pin::pin!(async {
+                let Some(queued) = queue.recv().await else {
+                    // The reader has ended, and the session ends with its error.
+                    return std::future::pending().await;
+                };
+                self.wait_until_durable(queued.0.end_lsn).await?;
+                Ok::<_, Error>(queued)
+            });
+            let (transaction, _permit) =
+                match timeout_at(Instant::now() + RELEASE_TIMEOUT, &mut next).await {
+                    Ok(result) => result?,
+                    Err(_) => {
+                        if output.interrupt().await {
+                            tracing::warn!("no heartbeat was released for {RELEASE_TIMEOUT:?}");
+                        }
+                        next.await?
+                    }
+                };
+            output.release(transaction).await;
+        }
+    }
+
+    async fn wait_until_durable(&mut self, lsn: u64) -> Result<(), Error> {
+        let start_time = Instant::now();
+        let mut poll_count = 0;
+        while lsn > self.durable_lsn && self.standalone_until.is_none_or(|time| time < start_time) {
+            // A standby's flush takes about as long as two polls, and a timer at least 1 ms.
+            if poll_count > 3 {
+                tokio::time::sleep((start_time.elapsed() / 8).min(POLL_DELAY_MAX)).await;
+            }
+            poll_count += 1;
+            run_with_timeout(
+                "reading the standbys' flush LSNs",
+                CONTROL_TIMEOUT,
+                self.poll_flush(),
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    async fn poll_flush(&mut self) -> Result<(), Error> {
+        let statement = self.session.prepare(FLUSH_SQL).await?;
+        let row = self.session.get_client().query_one(&statement, &[]).await?;
+        let quorum_size = parse_quorum_size(row.get(0), self.host_count)?;
+        self.standalone_until = (quorum_size == 0).then(|| Instant::now() + HEARTBEAT_INTERVAL);
+        let flush_lsns: Vec<PgLsn> = row.get(1);
+        if let Some(&lsn) = quorum_size.checked_sub(1).and_then(|index| flush_lsns.get(index)) {
+            self.durable_lsn = self.durable_lsn.max(lsn.into());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! The periodic work of a replication session.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::select_all;
+
+use super::Context;
+use super::barrier::HEARTBEAT_INTERVAL;
+use crate::connection::Endpoint;
+use crate::error::{Error, run_with_timeout};
+use crate::fetch::take_snapshot;
+use crate::load_catalogs;
+use crate::pool::{CONTROL_TIMEOUT, Session};
+
+/// The other hosts are asked for a newer primary while nothing has been released for this long.
+const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) const SESSION_SETTINGS: &str = "SET synchronous_commit = local; SET lock_timeout = '1s'";
+
+const STATE_SQL: &str = "
+    SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND active),
+           ARRAY(SELECT id FROM muster.catalogs ORDER BY deployment)";
+
+/// Once a second: advances the LSN to acknowledge, records DDL that no trigger saw, loads new
+/// catalogs, and notices a replication connection that the server has given up.
+pub(super) async fn run_maintenance(
+    context: Arc<Context>,
+    mut session: Session,
+    slot_name: String,
+) -> Result<Infallible, Error> {
+    loop {
+        let round = run_round(&context, &mut session, &slot_name);
+        match run_with_timeout("stream maintenance", CONTROL_TIMEOUT, round).await {
+            // The stream itself is intact, and a lost connection fails the next round.
+            Err(error)
+                if error.get_code().is_some() || matches!(error, Error::InvalidCatalog(_)) =>
+            {
+                tracing::warn!(%error, "stream maintenance failed");
+            }
+            result => result?,
+        }
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+    }
+}
+
+async fn run_round(context: &Context, session: &mut Session, slot_name: &str) -> Result<(), Error> {
+    let snapshot = take_snapshot(session).await?;
+    context.progress.lock().unwrap().handle_snapshot(&snapshot);
+
+    let statement = session.prepare(STATE_SQL).await?;
+    let client = session.get_client();
+    let row = client.query_one(&statement, &[&slot_name]).await?;
+    if !row.get::<_, bool>(0) {
+        return Err(Error::Interrupted(format!("replication slot {slot_name} is not active")));
+    }
+    client.batch_execute("SELECT muster.record_table_states()").await?;
+
+    let deployed_ids: Vec<&[u8]> = row.get(1);
+    let is_current =
+        context.catalogs.borrow().iter().map(|catalog| &catalog.id.0[..]).eq(deployed_ids);
+    if !is_current {
+        context.catalogs.send_replace(load_catalogs(client).await?);
+    }
+    Ok(())
+}
+
+/// Fails when another host has been promoted. A deposed primary can keep its connections open.
+pub(super) async fn watch_for_promotion(
+    context: Arc<Context>,
+    current: Endpoint,
+    timeline: u32,
+) -> Result<Infallible, Error> {
+    let watch_host = async |endpoint: &Endpoint| loop {
+        tokio::time::sleep(PROBE_INTERVAL).await;
+        if context.progress.lock().unwrap().last_release_time.elapsed() > STALL_TIMEOUT
+            && let Ok(Ok(Some(candidate))) =
+                tokio::time::timeout(PROBE_TIMEOUT, context.connector.probe(endpoint)).await
+            && candidate.timeline > timeline
+        {
+            return Error::Interrupted(format!("{endpoint} has been promoted"));
+        }
+    };
+    let mut watches = Vec::new();
+    for endpoint in context.connector.endpoints.iter().filter(|endpoint| **endpoint != current) {
+        watches.push(Box::pin(watch_host(endpoint)));
+    }
+    if watches.is_empty() {
+        return std::future::pending().await;
+    }
+    Err(select_all(watches).await.0)
+}

@@ -1,0 +1,138 @@
+//! The change stream: one replication slot per node, followed across restarts and failovers.
+//!
+//! A *replication session* lasts as long as its connections to one primary. Within it, the reader
+//! decodes transactions, the gate releases those that are durable, the barrier writer commits
+//! heartbeats, and maintenance acknowledges WAL and looks for DDL and deployments.
+
+mod barrier;
+mod decoder;
+mod gate;
+mod maintenance;
+mod output;
+mod pgoutput;
+mod session;
+mod slot;
+mod types;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use muster_plan::Catalog;
+use muster_views::StreamEvent;
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::output::{Output, Progress};
+use self::session::Follower;
+pub(crate) use self::slot::drop_unused_slots;
+use crate::Options;
+use crate::connection::Connector;
+use crate::error::run_with_timeout;
+use crate::pool::Primary;
+
+const EVENT_COUNT_MAX: usize = 256;
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What the tasks of the stream share.
+struct Context {
+    connector: Arc<Connector>,
+    options: Options,
+    /// Random; it tells this node's barriers from those of other nodes.
+    node_id: u64,
+    start_time: Instant,
+    barrier_number: watch::Sender<u64>,
+    primary: watch::Sender<Primary>,
+    catalogs: watch::Sender<Vec<Arc<Catalog>>>,
+    progress: Mutex<Progress>,
+    lag_microseconds: AtomicU64,
+}
+
+pub(crate) struct ChangeStream {
+    context: Arc<Context>,
+    stop: CancellationToken,
+    task: tokio::sync::Mutex<Option<AbortOnDropHandle<()>>>,
+}
+
+impl ChangeStream {
+    pub fn start(
+        connector: Arc<Connector>,
+        options: &Options,
+        primary: watch::Sender<Primary>,
+        catalogs: watch::Sender<Vec<Arc<Catalog>>>,
+    ) -> (Self, mpsc::Receiver<StreamEvent>) {
+        let context = Arc::new(Context {
+            connector,
+            options: options.clone(),
+            node_id: rand::random(),
+            start_time: Instant::now(),
+            barrier_number: watch::Sender::new(0),
+            primary,
+            catalogs,
+            progress: Mutex::new(Progress::new()),
+            lag_microseconds: AtomicU64::new(0),
+        });
+        let (sender, events) = mpsc::channel(EVENT_COUNT_MAX);
+        let stop = CancellationToken::new();
+        let task = tokio::spawn(follow_primary(context.clone(), sender, stop.clone()));
+        (Self { context, stop, task: Some(AbortOnDropHandle::new(task)).into() }, events)
+    }
+
+    pub fn request_barrier(&self, number: u64) {
+        self.context.barrier_number.send_if_modified(|highest| {
+            let is_higher = number > *highest;
+            *highest = number.max(*highest);
+            is_higher
+        });
+    }
+
+    pub fn get_lag(&self) -> Duration {
+        Duration::from_micros(self.context.lag_microseconds.load(Ordering::Relaxed))
+    }
+
+    pub async fn close(&self) {
+        self.stop.cancel();
+        if let Some(task) = self.task.lock().await.take()
+            && let Err(error) = task.await
+        {
+            tracing::error!(%error, "the change stream's task failed");
+        }
+    }
+}
+
+async fn follow_primary(
+    context: Arc<Context>,
+    sender: mpsc::Sender<StreamEvent>,
+    stop: CancellationToken,
+) {
+    let mut follower = Follower::new(context.clone(), Output::new(context.clone(), sender));
+    stop.run_until_cancelled(async {
+        let (mut delay, mut last_message) = (RETRY_DELAY_MIN, String::new());
+        loop {
+            let Err(error) = follower.run_session().await;
+            let message = error.to_string();
+            if follower.output.interrupt().await {
+                (delay, last_message) = (RETRY_DELAY_MIN, String::new());
+            }
+            if message != last_message {
+                tracing::warn!(error = %message, "the change stream is reconnecting");
+                last_message = message;
+            }
+            tokio::time::sleep(delay).await;
+            delay = (2 * delay).min(RETRY_DELAY_MAX);
+        }
+    })
+    .await;
+    let Some(slot_name) = follower.slot_name else { return };
+    let endpoint = context.primary.borrow().endpoint.clone();
+    let result = run_with_timeout("dropping the replication slot", CLOSE_TIMEOUT, async {
+        slot::drop_own_slot(&context.connector.open(&endpoint).await?.client, &slot_name).await
+    });
+    if let Err(error) = result.await {
+        tracing::warn!(%error, slot_name, "the replication slot is left for other nodes to drop");
+    }
+}

@@ -1,0 +1,140 @@
+//! The events that the engine receives, and how far they have got.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use muster_protocol::Position;
+use muster_views::{Change, Snapshot, StreamEvent, Transaction};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::Context;
+use super::barrier::Barrier;
+
+/// A transaction above this size is the only event in the channel, which bounds its memory.
+const LARGE_TRANSACTION_BYTES: usize = 1 << 20;
+
+/// Identifies a commit. Another history may reuse its LSN and xid, but not also its time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Commit {
+    /// The start of the commit record. A stream that starts here sends this transaction first.
+    pub lsn: u64,
+    pub xid: u32,
+    pub time_microseconds: i64,
+}
+
+pub(super) struct DecodedTransaction {
+    pub commit: Commit,
+    pub end_lsn: u64,
+    pub changes: Vec<Change>,
+    pub size_bytes: usize,
+    /// This node's barrier, if the transaction is one.
+    pub barrier: Option<Barrier>,
+}
+
+/// Invariant: every commit before `acknowledged_lsn` is durable, and visible to every later
+/// snapshot. Any node can therefore start from a copy of this node's slot.
+pub(super) struct Progress {
+    pub last_commit: Option<Commit>,
+    pub last_release_time: Instant,
+    /// The released commits that no snapshot of this node has seen, in commit order.
+    invisible_commits: Vec<Commit>,
+    pub acknowledged_lsn: u64,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        Self {
+            last_commit: None,
+            last_release_time: Instant::now(),
+            invisible_commits: Vec::new(),
+            acknowledged_lsn: 0,
+        }
+    }
+
+    pub fn handle_snapshot(&mut self, snapshot: &Snapshot) {
+        self.invisible_commits.retain(|commit| !snapshot.is_visible(commit.xid));
+        // The last commit stays in the slot so that the next session can recognize its history.
+        if let Some(commit) = self.invisible_commits.first().or(self.last_commit.as_ref()) {
+            self.acknowledged_lsn = commit.lsn;
+        }
+    }
+}
+
+/// Invariant: a transaction is sent only while the stream is live, that is after a `Reset` or a
+/// `Resume` with no `Interrupted` since. Both wait for a release, which proves that the server
+/// has its quorum.
+pub(super) struct Output {
+    context: Arc<Context>,
+    sender: mpsc::Sender<StreamEvent>,
+    position: Position,
+    needs_reset: bool,
+    is_live: bool,
+    pub release_count: u64,
+}
+
+impl Output {
+    pub fn new(context: Arc<Context>, sender: mpsc::Sender<StreamEvent>) -> Self {
+        let position = Position::default();
+        Self { context, sender, position, needs_reset: true, is_live: false, release_count: 0 }
+    }
+
+    /// Begins a stream that does not continue the previous one.
+    pub fn reset(&mut self, position: Position) {
+        *self.context.progress.lock().unwrap() = Progress::new();
+        (self.position, self.needs_reset) = (position, true);
+    }
+
+    /// Continues after the last released transaction, in `epoch`.
+    pub fn resume(&mut self, epoch: u64) {
+        self.position.epoch = epoch;
+    }
+
+    /// Returns whether the stream was live.
+    pub async fn interrupt(&mut self) -> bool {
+        let was_live = self.is_live;
+        if was_live {
+            self.send(StreamEvent::Interrupted).await;
+            self.is_live = false;
+        }
+        was_live
+    }
+
+    /// Cancelling this future is safe: the transaction is either sent and recorded, or neither.
+    pub async fn release(&mut self, transaction: DecodedTransaction) {
+        let DecodedTransaction { commit, end_lsn, changes, size_bytes, barrier } = transaction;
+        if !self.is_live {
+            let create_event =
+                if self.needs_reset { StreamEvent::Reset } else { StreamEvent::Resume };
+            self.send(create_event(self.position)).await;
+            tracing::info!(is_reset = self.needs_reset, "the change stream is live");
+            (self.is_live, self.needs_reset) = (true, false);
+        }
+        let position = Position { lsn: end_lsn, ..self.position };
+        if size_bytes > LARGE_TRANSACTION_BYTES {
+            drop(self.sender.reserve_many(self.sender.max_capacity()).await);
+        }
+        if !changes.is_empty() || barrier.is_some() {
+            let barrier = barrier.map(|barrier| barrier.number);
+            let transaction = Transaction { xid: commit.xid, position, changes, barrier };
+            self.send(StreamEvent::Transaction(Arc::new(transaction))).await;
+        }
+        self.position = position;
+        self.release_count += 1;
+        if let Some(barrier) = barrier {
+            let now = self.context.start_time.elapsed();
+            let lag = now.saturating_sub(Duration::from_micros(barrier.sent_microseconds));
+            self.context.lag_microseconds.store(lag.as_micros() as u64, Ordering::Relaxed);
+        }
+        let mut progress = self.context.progress.lock().unwrap();
+        progress.last_commit = Some(commit);
+        progress.last_release_time = Instant::now();
+        progress.invisible_commits.push(commit);
+    }
+
+    async fn send(&self, event: StreamEvent) {
+        // Without a receiver the stream still acknowledges WAL, until the database is closed.
+        let _ = self.sender.send(event).await;
+    }
+}
