@@ -121,7 +121,7 @@ fn decode_frame<Message: DeserializeOwned>(
 }
 
 /// The first `size_max` decompressed bytes. The size that `compressed` declares is not trusted.
-fn decompress(compressed: &[u8], size_max: usize) -> std::io::Result<Vec<u8>> {
+pub(crate) fn decompress(compressed: &[u8], size_max: usize) -> std::io::Result<Vec<u8>> {
     DECOMPRESSOR.with_borrow_mut(|context| {
         context
             .reset(ResetDirective::SessionOnly)

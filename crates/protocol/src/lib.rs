@@ -5,9 +5,11 @@ mod frame;
 mod identifiers;
 mod messages;
 mod patch;
+mod sets;
 
 pub use digest::*;
 pub use frame::*;
 pub use identifiers::*;
 pub use messages::*;
 pub use patch::*;
+pub use sets::*;

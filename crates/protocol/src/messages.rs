@@ -4,7 +4,7 @@ use bytes::Bytes;
 use muster_plan::DefinitionId;
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceId, Digest, Position, StreamId, SubscriptionId};
+use crate::{DeviceId, Digest, Position, SetRequest, StreamId, SubscriptionId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClientMessage {
@@ -23,6 +23,7 @@ pub enum ClientMessage {
     /// Replaces the token with one that has the same subject and claims.
     RefreshToken(String),
     Heartbeat,
+    Set(SetRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,6 +61,9 @@ pub struct Subscription {
     pub arguments: Bytes,
     /// The digest of the membership that the device has, if any.
     pub digest: Option<Digest>,
+    /// The device stores the membership as a large set, so it is served as one whatever its size.
+    /// Otherwise the node decides by size, and a set message tells the device that it is large.
+    pub is_large_set: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +116,8 @@ pub enum ServerMessage {
         error: WireError,
         urls: Vec<String>,
     },
+    /// The next piece of the connection's stream of [`crate::SetMessage`]s.
+    SetData(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
