@@ -241,7 +241,8 @@ pub fn find_comparison_type(left: &Option<Type>, right: &Option<Type>) -> Option
         [left, right].into_iter().flatten().any(|operand| operand.strip_modifier() != common);
     match common {
         Type::Float4 if is_mixed => Some(Type::Float8),
-        Type::Array(_) if is_mixed => None,
+        // PostgreSQL compares a date with a timestamp without the cast, which can overflow.
+        Type::Array(_) | Type::Timestamp if is_mixed => None,
         _ => common.has_equality().then_some(common),
     }
 }

@@ -111,14 +111,15 @@ fn print_call(
     collation: &Collation,
 ) -> String {
     use Function::*;
-    if matches!(function, Like | ILike | Lower | Upper | Position | StartsWith | Replace)
-        || (matches!(function, Greatest | Least | NullIf) && result_type.is_collatable())
-    {
+    let has_collation =
+        matches!(function, Like | ILike | Lower | Upper | Position | StartsWith | Replace)
+            || (matches!(function, Greatest | Least | NullIf) && result_type.is_collatable());
+    if has_collation {
         arguments.iter_mut().for_each(|argument| *argument = add_collation(argument, collation));
     }
     let print_operator = |operator: &str| format!("({})", arguments.join(&format!(" {operator} ")));
     let print_function = |name: &str| format!("{name}({})", arguments.join(", "));
-    match function {
+    let sql = match function {
         Add => print_operator("+"),
         Subtract => print_operator("-"),
         Multiply => print_operator("*"),
@@ -163,5 +164,11 @@ fn print_call(
         ArrayPrepend => print_function("array_prepend"),
         ArrayConcatenate => print_function("array_cat"),
         ArrayRemove => print_function("array_remove"),
+    };
+    // An explicit collation passes to the result, and two different ones cannot meet.
+    if has_collation && result_type.is_collatable() {
+        format!("({sql} COLLATE \"default\")")
+    } else {
+        sql
     }
 }

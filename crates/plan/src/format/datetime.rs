@@ -88,7 +88,8 @@ fn parse_day(text: &str) -> Option<(i64, Option<&str>)> {
     let year =
         parse_digits(fields.next().filter(|year| year.len() >= 4)?).filter(|year| *year > 0)?;
     let year = if is_before_christ { 1 - year } else { year };
-    let (month, day) = (parse_digits(fields.next()?)?, parse_digits(fields.next()?)?);
+    let mut parse_field = || parse_digits(fields.next().filter(|field| field.len() <= 2)?);
+    let (month, day) = (parse_field()?, parse_field()?);
     ((1..=12).contains(&month) && (1..=get_month_length(year, month)).contains(&day))
         .then(|| (join_date(year, month, day), time))
 }
@@ -98,7 +99,8 @@ fn parse_offset(zone: &str) -> Option<i64> {
     let offset = match unsigned.len() {
         _ if unsigned.contains(':') => parse_time(unsigned)?,
         4 => parse_time(&format!("{}:{}", &unsigned[..2], &unsigned[2..]))?,
-        _ => parse_time(&format!("{unsigned}:00"))?,
+        1 | 2 => parse_time(&format!("{unsigned}:00"))?,
+        _ => return None,
     };
     (offset < 16 * 3600 * MICROSECONDS_PER_SECOND).then_some(if zone.starts_with('-') {
         -offset
