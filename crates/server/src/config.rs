@@ -1,6 +1,7 @@
 //! A node's settings: a TOML file, overridden by `MUSTER_*` environment variables.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use figment::Figment;
@@ -17,7 +18,7 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The URL at which devices reach this node. Defaults to `listen` if that is one address.
     pub public_url: Option<String>,
-    /// The address for metrics, health checks and operator commands. It has no encryption.
+    /// The address for metrics and health checks. It has no encryption or authentication.
     pub admin_listen: Option<SocketAddr>,
     /// Holds caches only; the node rebuilds them if they are lost.
     pub data_directory: Option<PathBuf>,
@@ -74,26 +75,60 @@ impl AuthConfig {
 }
 
 /// Each claim is named as in the token, without the `auth_` prefix.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RoutingConfig {
     /// Devices with equal values prefer the same nodes. Defaults to the subject.
     pub affinity_claim: Option<String>,
     /// Pushes with equal values run one transaction at a time. Defaults to the subject.
     pub contention_claim: Option<String>,
-    /// The claim that the shard map assigns to shards. Without it there is one shard.
+    /// The claim whose values are assigned to shards. Without it there is one shard.
     pub shard_claim: Option<String>,
+    /// The `database_url` of every shard. It may include this node's own.
+    pub shard_database_urls: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     pub connection_count_max: usize,
+    /// Sessions that have not had their first checkpoint. Four times as many may wait for a turn.
+    pub opening_count_max: usize,
+    /// The memory of the views.
+    pub view_memory_mb: usize,
+    pub view_row_count_max: usize,
+    /// The memory of the pushes that are not answered yet.
+    pub push_memory_mb: usize,
+    /// Long backlogs wait while the change stream lags more; short ones, four times as much.
+    pub stream_lag_ms_max: u64,
+    pub fetch_connection_count: usize,
+    pub push_connection_count: usize,
+    /// The limits of one token subject on one node. A rate allows a burst of 20 seconds' worth.
+    pub subject_connection_count_max: usize,
+    pub subject_subscriptions_per_s: NonZeroU32,
+    pub subject_mutations_per_s: NonZeroU32,
+    pub subject_messages_per_s: NonZeroU32,
+    /// The interval between two audits of a random view against PostgreSQL; 0 disables them.
+    pub audit_interval_ms: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { connection_count_max: 100_000 }
+        Self {
+            connection_count_max: 100_000,
+            opening_count_max: 512,
+            view_memory_mb: 4096,
+            view_row_count_max: 2_000_000,
+            push_memory_mb: 512,
+            stream_lag_ms_max: 500,
+            fetch_connection_count: 8,
+            push_connection_count: 8,
+            subject_connection_count_max: 32,
+            subject_subscriptions_per_s: const { NonZeroU32::new(200).unwrap() },
+            subject_mutations_per_s: const { NonZeroU32::new(2000).unwrap() },
+            subject_messages_per_s: const { NonZeroU32::new(1000).unwrap() },
+            audit_interval_ms: 10_000,
+        }
     }
 }
 
@@ -177,6 +212,32 @@ impl Config {
         if auth.jwks_url.is_some() == auth.jwks_file.is_some() {
             return refuse("set exactly one of auth.jwks_url and auth.jwks_file".to_owned());
         }
+        if let Some(url) = &auth.jwks_url
+            && !is_secure_url(url)
+        {
+            return refuse(format!("auth.jwks_url = \"{url}\" must be an https:// URL"));
+        }
+        if self.routing.shard_claim.is_some() == self.routing.shard_database_urls.is_empty() {
+            return refuse(
+                "set both or neither of routing.shard_claim and routing.shard_database_urls"
+                    .to_owned(),
+            );
+        }
+        let limits = &self.limits;
+        for (name, value, minimum) in [
+            ("connection_count_max", limits.connection_count_max, 1),
+            ("opening_count_max", limits.opening_count_max, 1),
+            ("view_memory_mb", limits.view_memory_mb, 1),
+            ("view_row_count_max", limits.view_row_count_max, 1),
+            ("push_memory_mb", limits.push_memory_mb, 16),
+            ("fetch_connection_count", limits.fetch_connection_count, 1),
+            ("push_connection_count", limits.push_connection_count, 1),
+            ("subject_connection_count_max", limits.subject_connection_count_max, 1),
+        ] {
+            if !(minimum..=1 << 30).contains(&value) {
+                return refuse(format!("limits.{name} = {value} must be from {minimum} to 2^30"));
+            }
+        }
         if auth.issuer.is_empty() || auth.audience.is_empty() || auth.algorithms.is_empty() {
             return refuse(
                 "auth.issuer, auth.audience and auth.algorithms must not be empty".to_owned(),
@@ -191,4 +252,11 @@ impl Config {
         }
         Ok(())
     }
+}
+
+/// Whether nobody on the network can replace the response.
+fn is_secure_url(text: &str) -> bool {
+    let Ok(url) = reqwest::Url::parse(text) else { return false };
+    let is_loopback = matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"));
+    url.scheme() == "https" || (url.scheme() == "http" && is_loopback)
 }

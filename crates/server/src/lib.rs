@@ -1,21 +1,32 @@
 //! The node: it connects devices to the view engine and to PostgreSQL.
 
+mod admin;
+mod admission;
+mod auth;
 mod config;
+mod connection;
+mod control;
+mod definitions;
 mod development;
+mod engine_thread;
+mod error;
+mod jwks;
+mod lifecycle;
+mod listener;
+mod metrics;
+mod node;
+mod operations;
+mod pushes;
+mod registry;
+mod routing;
+mod session;
+mod shards;
+mod tls;
+mod transport;
 
 pub use config::*;
 pub use development::*;
-
-#[derive(Debug, thiserror::Error)]
-pub enum ServerError {
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-    #[error("this build cannot serve devices yet")]
-    Unimplemented,
-}
-
-/// Serves devices until `shutdown` completes, then drains the connections.
-pub async fn run(config: Config, _shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
-    config.validate()?;
-    Err(ServerError::Unimplemented)
-}
+pub use error::ServerError;
+pub use lifecycle::run;
+pub use operations::*;
+pub use registry::NodeStatus;

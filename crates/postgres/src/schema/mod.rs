@@ -10,7 +10,8 @@ use crate::error::Error;
 use crate::stream::drop_unused_slots;
 
 /// The schema's version is the number of these that have run. A released one never changes.
-const MIGRATIONS: &[&str] = &[include_str!("migrations/01_initial.sql")];
+const MIGRATIONS: &[&str] =
+    &[include_str!("migrations/01_initial.sql"), include_str!("migrations/02_cluster.sql")];
 /// The advisory lock that serializes migrations and deployments: "muster" in ASCII.
 const SCHEMA_LOCK_KEY: i64 = 0x6d75_7374_6572;
 pub(crate) const PUBLICATION: &str = "muster";
@@ -78,6 +79,11 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT SELECT ON ALL TABLES IN SCHEMA muster TO {role}"),
         format!("GRANT INSERT, UPDATE ON muster.write_streams TO {role}"),
         format!("GRANT INSERT ON muster.rejections TO {role}"),
+        format!("GRANT INSERT, UPDATE, DELETE ON muster.nodes TO {role}"),
+        format!(
+            "GRANT INSERT, UPDATE ON muster.node_replies, muster.definition_usage, \
+             muster.shard_devices TO {role}"
+        ),
     ];
     for (table, privileges) in deploy::list_privileges(&load_catalogs(client).await?) {
         let schema_grant =

@@ -1,0 +1,151 @@
+//! JWT verification.
+
+use std::sync::Arc;
+
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::{Header, Validation};
+use muster_plan::JsonObject;
+use muster_protocol::{ErrorCode, WireError};
+use serde_json::Value;
+
+use crate::error::create_error;
+use crate::jwks::{KeySet, VerificationKey};
+use crate::{AuthConfig, ServerError};
+
+const TOKEN_SIZE_MAX: usize = 16 << 10;
+/// The subject is part of a primary key, and an index entry holds about 2,700 bytes.
+const SUBJECT_SIZE_MAX: usize = 1024;
+
+/// A token with a valid signature, issuer and audience. It may have expired.
+pub(crate) struct Token {
+    pub subject: Arc<str>,
+    pub claims: JsonObject,
+    pub expires_at_s: u64,
+    key: Arc<VerificationKey>,
+}
+
+impl Token {
+    /// A claim as routing uses it: the number 3 and the string "3" are equal.
+    pub fn get_claim_text(&self, name: &str) -> Option<String> {
+        match self.claims.get(name)? {
+            Value::Null => None,
+            Value::String(text) => Some(text.clone()),
+            other => Some(other.to_string()),
+        }
+    }
+
+    /// A hash of the claim, or of the subject without it. It is equal on every node.
+    pub fn hash_claim(&self, name: Option<&str>) -> u64 {
+        let text = name.and_then(|name| self.get_claim_text(name));
+        xxhash_rust::xxh3::xxh3_64(text.as_deref().unwrap_or(&self.subject).as_bytes())
+    }
+}
+
+pub(crate) struct Verifier {
+    config: AuthConfig,
+    pub key_set: KeySet,
+}
+
+fn refuse_token(reason: impl std::fmt::Display) -> WireError {
+    create_error(ErrorCode::InvalidToken, format!("invalid token: {reason}"))
+}
+
+impl Verifier {
+    pub async fn load(config: &AuthConfig) -> Result<Self, ServerError> {
+        Ok(Self { config: config.clone(), key_set: KeySet::load(config).await? })
+    }
+
+    /// Checks everything except the expiry, so that a revoked device with an expired token still
+    /// learns of its revocation. [`Self::check_validity`] must follow.
+    pub async fn verify_token(&self, text: &str) -> Result<Token, WireError> {
+        if text.len() > TOKEN_SIZE_MAX {
+            return Err(refuse_token(format_args!("it exceeds {TOKEN_SIZE_MAX} bytes")));
+        }
+        let header = jsonwebtoken::decode_header(text)
+            .map_err(|_| refuse_token("its header is not that of a signed JWT"))?;
+        if !self.config.algorithms.contains(&header.alg) {
+            return Err(refuse_token(format_args!("algorithm {:?} is not accepted", header.alg)));
+        }
+        if header.crit.is_some() {
+            return Err(refuse_token("its header has critical extensions"));
+        }
+        if let Some(result) = self.decode_token(text, &header) {
+            return result;
+        }
+        self.key_set.reload().await.map_err(|_| {
+            create_error(ErrorCode::Unavailable, "the node cannot load the token issuer's keys")
+        })?;
+        self.decode_token(text, &header)
+            .unwrap_or_else(|| Err(refuse_token("no key of the issuer verifies its signature")))
+    }
+
+    /// Fails once the token has expired or the issuer has withdrawn its key.
+    pub fn check_validity(&self, token: &Token, now_s: u64) -> Result<(), WireError> {
+        if now_s >= token.expires_at_s.saturating_add(self.config.leeway_s) {
+            let message = format!("the token expired at {}", token.expires_at_s);
+            return Err(create_error(ErrorCode::TokenExpired, message));
+        }
+        if !self.key_set.get_keys().iter().any(|key| key.jwk == token.key.jwk) {
+            return Err(refuse_token("the issuer has withdrawn its signing key"));
+        }
+        Ok(())
+    }
+
+    /// `None` if the token's key may be newer than the loaded ones.
+    fn decode_token(&self, text: &str, header: &Header) -> Option<Result<Token, WireError>> {
+        let mut validation = Validation::new(header.alg);
+        validation.set_issuer(&[&self.config.issuer]);
+        validation.set_audience(&[&self.config.audience]);
+        validation.set_required_spec_claims(&["exp", "iss", "aud", "sub"]);
+        validation.validate_exp = false;
+        validation.validate_nbf = true;
+        validation.leeway = self.config.leeway_s;
+        let keys = self.key_set.get_keys();
+        let candidates = keys.iter().filter(|key| {
+            let common = &key.jwk.common;
+            (header.kid.is_none() || header.kid == common.key_id)
+                && key.decoding_key.family().algorithms().contains(&header.alg)
+                && common.key_algorithm.is_none_or(|algorithm| algorithm == header.alg.into())
+        });
+        for key in candidates {
+            match jsonwebtoken::decode::<JsonObject>(text, &key.decoding_key, &validation) {
+                Ok(data) => return Some(create_token(data.claims, key)),
+                Err(error)
+                    if header.kid.is_none() && *error.kind() == ErrorKind::InvalidSignature => {}
+                Err(error) => return Some(Err(self.describe_error(error.kind()))),
+            }
+        }
+        None
+    }
+
+    fn describe_error(&self, kind: &ErrorKind) -> WireError {
+        match kind {
+            ErrorKind::InvalidSignature => refuse_token("its signature is wrong"),
+            ErrorKind::InvalidIssuer => {
+                refuse_token(format_args!("its iss claim is not {:?}", self.config.issuer))
+            }
+            ErrorKind::InvalidAudience => {
+                refuse_token(format_args!("its aud claim is not {:?}", self.config.audience))
+            }
+            ErrorKind::MissingRequiredClaim(name) | ErrorKind::InvalidClaimFormat(name) => {
+                refuse_token(format_args!("its {name} claim is missing or has the wrong type"))
+            }
+            // The same token becomes valid later, so the device must keep trying.
+            ErrorKind::ImmatureSignature => {
+                create_error(ErrorCode::Unavailable, "the token's nbf claim is in the future")
+            }
+            _ => refuse_token("it is not a signed JWT"),
+        }
+    }
+}
+
+fn create_token(claims: JsonObject, key: &Arc<VerificationKey>) -> Result<Token, WireError> {
+    let subject = claims.get("sub").and_then(Value::as_str).unwrap_or_default();
+    if subject.is_empty() || subject.len() > SUBJECT_SIZE_MAX || subject.contains('\0') {
+        return Err(refuse_token(format_args!(
+            "its sub claim must have 1 to {SUBJECT_SIZE_MAX} bytes and no NUL character"
+        )));
+    }
+    let expires_at_s = claims.get("exp").and_then(Value::as_f64).unwrap_or_default() as u64;
+    Ok(Token { subject: subject.into(), expires_at_s, key: key.clone(), claims })
+}

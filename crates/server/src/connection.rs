@@ -1,0 +1,246 @@
+//! One device's connection, from its `Hello` to its end.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use muster_protocol::{ClientMessage, ErrorCode, Hello, ServerMessage, Subscription, WireError};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::definitions::BoundSubscription;
+use crate::engine_thread::Command;
+use crate::error::{Refusal, create_error};
+use crate::node::Node;
+use crate::pushes::PushQueue;
+use crate::session::{Session, lock};
+use crate::transport::{Disconnect, Reader, Writer};
+
+/// The first frame may carry a backlog over a slow link.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+const SUBSCRIPTION_COUNT_MAX: usize = 1000;
+const STREAM_COUNT_MAX: usize = 1000;
+const FRAME_MESSAGE_COUNT_MAX: usize = 256;
+
+type Outbox = mpsc::Receiver<Box<ServerMessage>>;
+
+/// Returns what the device must be told, unless it has left.
+pub(crate) async fn serve_connection(
+    node: &Arc<Node>,
+    reader: &mut Reader,
+    writer: &mut Writer,
+) -> Option<Refusal> {
+    match run_connection(node, reader, writer).await {
+        Err(Disconnect::Lost) => None,
+        Err(Disconnect::Refused(refusal)) => {
+            let WireError { code, message, .. } = &refusal.error;
+            tracing::debug!(?code, reason = message, "closing a connection");
+            Some(refusal)
+        }
+    }
+}
+
+async fn run_connection(
+    node: &Arc<Node>,
+    reader: &mut Reader,
+    writer: &mut Writer,
+) -> Result<Infallible, Disconnect> {
+    let first_frame = timeout(HELLO_TIMEOUT, reader.read_messages()).await;
+    let mut messages = first_frame.map_err(|_| Disconnect::Lost)??.into_iter();
+    let Some(ClientMessage::Hello(hello)) = messages.next() else {
+        return Err(create_error(ErrorCode::MalformedMessage, "expected Hello first").into());
+    };
+    let (connection, outbox) = Box::pin(Connection::open(node, hello)).await?;
+    let (pushes, answer_pushes) = PushQueue::new(node, &connection.session);
+    tokio::select! {
+        biased;
+        refusal = connection.session.wait_until_closed() => Err(refusal.into()),
+        result = connection.read_frames(reader, messages, &pushes) => result,
+        () = answer_pushes => Err(Disconnect::Lost),
+        result = connection.write_frames(writer, outbox) => result,
+    }
+}
+
+/// A session that is in the node's table. Dropping it removes it from there and from the engine.
+struct Connection {
+    node: Arc<Node>,
+    session: Arc<Session>,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.node.sessions.remove(&self.session);
+        self.node.metrics.sessions.dec();
+        let (engine, id) = (self.node.engine.clone(), self.session.id);
+        tokio::spawn(async move { engine.send_command(Command::Close(id)).await });
+    }
+}
+
+impl Connection {
+    /// The checks are ordered by cost, and none before admission touches the database.
+    async fn open(node: &Arc<Node>, hello: Hello) -> Result<(Self, Outbox), Refusal> {
+        let Hello { token, device_id, catalog, streams, subscriptions } = hello;
+        if streams.len() > STREAM_COUNT_MAX {
+            let message = format!("Hello has more than {STREAM_COUNT_MAX} streams");
+            return Err(create_error(ErrorCode::LimitExceeded, message).into());
+        }
+        let token = node.verifier.verify_token(&token).await?;
+        node.check_access(&token, device_id)?;
+        let shard_key = node.get_shard_key(&token)?;
+        node.check_shard(&token, shard_key.as_deref())?;
+        let is_new = subscriptions.iter().all(|subscription| subscription.digest.is_none());
+        let urls = node.route_device(&token, device_id, is_new)?;
+        let cost = 1 + streams.len() / 8 + subscriptions.len();
+        node.admission.subscription_rate.consume(&token.subject, cost)?;
+
+        let id = node.next_session_id.fetch_add(1, Ordering::Relaxed);
+        let (session, outbox) = Session::new(id, device_id, token, shard_key, streams);
+        node.sessions.insert(&session, node.config.limits.subject_connection_count_max)?;
+        node.metrics.sessions.inc();
+        let connection = Self { node: node.clone(), session: session.clone() };
+        let permit = node.admission.admit_session(&node.engine).await?;
+        if let (Some(shards), Some(shard_key)) = (&node.shards, &session.shard_key) {
+            let subject = session.token.load().subject.clone();
+            shards.acquire_device(&subject, device_id, shard_key).await?;
+        }
+
+        session.send_message(ServerMessage::Welcome { urls });
+        if let Some(json) = node.definitions.load().get_catalog(catalog) {
+            session.send_message(ServerMessage::Catalog(json));
+        }
+        let subscriptions = connection.bind_subscriptions(subscriptions)?;
+        node.engine.send_command(Command::Open { session, subscriptions, permit }).await;
+        Ok((connection, outbox))
+    }
+
+    async fn read_frames(
+        &self,
+        reader: &mut Reader,
+        mut messages: std::vec::IntoIter<ClientMessage>,
+        pushes: &PushQueue,
+    ) -> Result<Infallible, Disconnect> {
+        let subject = self.session.token.load().subject.clone();
+        loop {
+            self.node.admission.message_rate.consume(&subject, messages.len().max(1))?;
+            for message in messages {
+                Box::pin(self.handle_message(message, pushes)).await?;
+            }
+            messages = reader.read_messages().await?.into_iter();
+        }
+    }
+
+    async fn handle_message(
+        &self,
+        message: ClientMessage,
+        pushes: &PushQueue,
+    ) -> Result<(), WireError> {
+        let Self { node, session } = self;
+        let command = match message {
+            ClientMessage::Hello(_) => {
+                return Err(create_error(ErrorCode::MalformedMessage, "Hello was sent twice"));
+            }
+            ClientMessage::Push(push) => return pushes.enqueue_push(node, session, push).await,
+            ClientMessage::RefreshToken(token) => return self.refresh_token(&token).await,
+            ClientMessage::Heartbeat => return Ok(()),
+            ClientMessage::Subscribe(subscriptions) => {
+                let subject = &session.token.load().subject;
+                node.admission.subscription_rate.consume(subject, subscriptions.len())?;
+                Command::Subscribe(session.id, self.bind_subscriptions(subscriptions)?)
+            }
+            ClientMessage::Unsubscribe(mut ids) => {
+                let mut subscriptions = lock(&session.subscriptions);
+                ids.retain(|id| subscriptions.remove(id).is_some());
+                Command::Unsubscribe(session.id, ids)
+            }
+            ClientMessage::Summary { id, short_hashes } => {
+                Command::Summary(session.id, id, short_hashes)
+            }
+            ClientMessage::AcknowledgeCheckpoint => {
+                // Acknowledging in advance would let checkpoints pile up in the outbox.
+                let decrement = |count: u64| count.checked_sub(1);
+                let count = &session.unacknowledged_count;
+                count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement).map_err(
+                    |_| create_error(ErrorCode::MalformedMessage, "no checkpoint to acknowledge"),
+                )?;
+                Command::Acknowledge(session.id)
+            }
+        };
+        node.engine.send_command(command).await;
+        Ok(())
+    }
+
+    /// Sends an error for each subscription that cannot be bound, and returns the others.
+    fn bind_subscriptions(
+        &self,
+        subscriptions: Vec<Subscription>,
+    ) -> Result<Vec<BoundSubscription>, WireError> {
+        let (definitions, token) = (self.node.definitions.load(), self.session.token.load());
+        let mut bound_subscriptions = Vec::new();
+        for subscription in subscriptions {
+            let id = subscription.id;
+            let mut open = lock(&self.session.subscriptions);
+            if open.insert(id, subscription.definition).is_some() {
+                let message = format!("subscription id {id} is in use");
+                return Err(create_error(ErrorCode::MalformedMessage, message));
+            }
+            let result = if open.len() > SUBSCRIPTION_COUNT_MAX {
+                let message = format!("the device has {SUBSCRIPTION_COUNT_MAX} subscriptions");
+                Err(create_error(ErrorCode::LimitExceeded, message))
+            } else {
+                definitions.bind_subscription(&subscription, &token)
+            };
+            drop(open);
+            match result {
+                Ok(bound) => bound_subscriptions.push(bound),
+                Err(error) => {
+                    self.session.send_message(ServerMessage::SubscriptionError { id, error });
+                }
+            }
+        }
+        self.node.record_usage(bound_subscriptions.iter().map(|bound| bound.plan.id));
+        Ok(bound_subscriptions)
+    }
+
+    /// The views are bound to the old claims, so a token with other claims needs a new connection.
+    async fn refresh_token(&self, text: &str) -> Result<(), WireError> {
+        let Self { node, session } = self;
+        let old = session.token.load_full();
+        node.admission.subscription_rate.consume(&old.subject, 1)?;
+        let new = node.verifier.verify_token(text).await?;
+        node.check_access(&new, session.device_id)?;
+        let is_equivalent = new.subject == old.subject
+            && node.get_shard_key(&new)? == session.shard_key
+            && node.definitions.load().has_equal_claims(&old, &new);
+        if !is_equivalent {
+            return Err(create_error(ErrorCode::Unavailable, "the new token has other claims"));
+        }
+        session.token.store(new.into());
+        Ok(())
+    }
+
+    async fn write_frames(
+        &self,
+        writer: &mut Writer,
+        mut outbox: Outbox,
+    ) -> Result<Infallible, Disconnect> {
+        loop {
+            let mut queued = Vec::new();
+            let receive = outbox.recv_many(&mut queued, FRAME_MESSAGE_COUNT_MAX);
+            if timeout(HEARTBEAT_INTERVAL, receive).await.is_err() {
+                if !self.node.engine.is_stream_live() {
+                    continue;
+                }
+                queued.push(ServerMessage::Heartbeat.into());
+            }
+            let messages: Vec<_> = queued.into_iter().map(|message| *message).collect();
+            let checkpoint_count =
+                messages.iter().filter(|m| matches!(m, ServerMessage::Checkpoint(_))).count()
+                    as u64;
+            self.session.unacknowledged_count.fetch_add(checkpoint_count, Ordering::Relaxed);
+            self.node.metrics.checkpoints.inc_by(checkpoint_count);
+            writer.write_messages(messages).await?;
+        }
+    }
+}

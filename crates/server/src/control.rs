@@ -1,0 +1,73 @@
+//! A database connection for short statements about the cluster, reopened after a failure.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_postgres::Client;
+use tokio_postgres::Row;
+use tokio_postgres::types::{ToSql, Type};
+
+use crate::ServerError;
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+const SETTINGS: &str = "
+    SET default_transaction_isolation = 'read committed';
+    SET idle_session_timeout = 0;
+    SET statement_timeout = '4s';
+    SET jit = off;";
+
+pub(crate) type Parameters<'a> = [(&'a (dyn ToSql + Sync), Type)];
+
+#[derive(Clone, Copy)]
+pub(crate) enum Durability {
+    /// Commits do not wait for the disk or the standbys.
+    Disposable,
+    Replicated,
+}
+
+pub(crate) struct ControlConnection {
+    url: String,
+    durability: Durability,
+    client: tokio::sync::Mutex<Option<Arc<Client>>>,
+}
+
+impl ControlConnection {
+    pub fn new(url: &str, durability: Durability) -> Self {
+        Self { url: url.to_owned(), durability, client: None.into() }
+    }
+
+    /// Concurrent calls are pipelined, and each is a transaction of its own.
+    pub async fn query(
+        &self,
+        sql: &str,
+        parameters: &Parameters<'_>,
+    ) -> Result<Vec<Row>, ServerError> {
+        let query = async { Ok(self.get_client().await?.query_typed(sql, parameters).await?) };
+        let result = tokio::time::timeout(TIMEOUT, query).await;
+        result.unwrap_or_else(|_| {
+            self.disconnect();
+            Err(ServerError::DatabaseTimeout(TIMEOUT))
+        })
+    }
+
+    /// Makes the next statement look for the primary again.
+    pub fn disconnect(&self) {
+        if let Ok(mut client) = self.client.try_lock() {
+            *client = None;
+        }
+    }
+
+    async fn get_client(&self) -> Result<Arc<Client>, ServerError> {
+        let mut cached = self.client.lock().await;
+        if let Some(client) = cached.as_ref().filter(|client| !client.is_closed()) {
+            return Ok(client.clone());
+        }
+        let client = muster_postgres::connect(&self.url).await?;
+        let commit_mode = match self.durability {
+            Durability::Disposable => "off",
+            Durability::Replicated => "on",
+        };
+        client.batch_execute(&format!("{SETTINGS} SET synchronous_commit = {commit_mode}")).await?;
+        Ok(cached.insert(client.into()).clone())
+    }
+}

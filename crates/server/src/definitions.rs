@@ -1,0 +1,178 @@
+//! The deployed queries and mutations, and the binding of a device's arguments and claims to them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use muster_plan::{
+    Catalog, DefinitionId, MutationPlan, Name, QueryPlan, Value, bind_parameters, decode_row,
+    encode_row,
+};
+use muster_postgres::Mutation;
+use muster_protocol::{
+    CatalogRequest, Digest, ErrorCode, PushedMutation, Subscription, SubscriptionId, WireError,
+};
+
+use crate::auth::Token;
+use crate::error::create_error;
+
+const QUERY_ARGUMENTS_SIZE_MAX: usize = 64 << 10;
+const MUTATION_PARAMETERS_SIZE_MAX: usize = 1 << 20;
+
+/// The definitions of every catalog that is not retired.
+#[derive(Default)]
+pub(crate) struct Definitions {
+    queries: HashMap<DefinitionId, Arc<QueryPlan>>,
+    mutations: HashMap<DefinitionId, Arc<MutationPlan>>,
+    /// The definitions that only retired catalogs have.
+    retired_ids: HashSet<DefinitionId>,
+    /// The claims that some query reads.
+    claim_names: HashSet<Name>,
+    newest_catalog: Option<(DefinitionId, Bytes)>,
+}
+
+/// A subscription whose parameters are type-checked, with the claims taken from the token.
+pub(crate) struct BoundSubscription {
+    pub id: SubscriptionId,
+    pub plan: Arc<QueryPlan>,
+    pub parameters: Vec<Value>,
+    pub digest: Option<Digest>,
+}
+
+pub(crate) fn format_definition_id(id: DefinitionId) -> String {
+    format!("{:016x}", u64::from_be_bytes(id.0))
+}
+
+impl Definitions {
+    /// `catalogs` is oldest first.
+    pub fn new(catalogs: &[Arc<Catalog>], retired_catalog_ids: &[DefinitionId]) -> Self {
+        let (retired, active): (Vec<_>, Vec<_>) =
+            catalogs.iter().partition(|catalog| retired_catalog_ids.contains(&catalog.id));
+        let mut definitions = Self::default();
+        for catalog in retired {
+            definitions.retired_ids.extend(catalog.queries.iter().map(|plan| plan.id));
+            definitions.retired_ids.extend(catalog.mutations.iter().map(|plan| plan.id));
+        }
+        for catalog in &active {
+            for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
+                definitions.retired_ids.remove(&plan.id);
+                definitions.queries.insert(plan.id, plan.clone());
+                let claims = plan.parameters.iter().filter(|parameter| parameter.is_claim);
+                definitions.claim_names.extend(claims.map(|claim| claim.name.clone()));
+            }
+            for plan in &catalog.mutations {
+                definitions.retired_ids.remove(&plan.id);
+                definitions.mutations.insert(plan.id, plan.clone());
+            }
+        }
+        definitions.newest_catalog =
+            active.last().map(|catalog| (catalog.id, catalog.to_json().into()));
+        definitions
+    }
+
+    pub fn has_catalog(&self) -> bool {
+        self.newest_catalog.is_some()
+    }
+
+    pub fn is_retired(&self, id: DefinitionId) -> bool {
+        self.retired_ids.contains(&id)
+    }
+
+    /// Whether both tokens bind every query to the same view.
+    pub fn has_equal_claims(&self, first: &Token, second: &Token) -> bool {
+        self.claim_names.iter().all(|name| first.claims.get(&**name) == second.claims.get(&**name))
+    }
+
+    /// The newest catalog's JSON, if the device needs it.
+    pub fn get_catalog(&self, request: CatalogRequest) -> Option<Bytes> {
+        let (id, json) = self.newest_catalog.as_ref()?;
+        matches!(request, CatalogRequest::Newest(known) if known != Some(*id)).then(|| json.clone())
+    }
+
+    pub fn bind_subscription(
+        &self,
+        subscription: &Subscription,
+        token: &Token,
+    ) -> Result<BoundSubscription, WireError> {
+        let plan = self
+            .queries
+            .get(&subscription.definition)
+            .ok_or_else(|| self.describe_missing(subscription.definition))?;
+        if subscription.arguments.len() > QUERY_ARGUMENTS_SIZE_MAX {
+            let message =
+                format!("the arguments of {} exceed {QUERY_ARGUMENTS_SIZE_MAX} bytes", plan.name);
+            return Err(create_error(ErrorCode::LimitExceeded, message));
+        }
+        let refuse = |error: &dyn std::fmt::Display| {
+            create_error(ErrorCode::InvalidArguments, format!("{}: {error}", plan.name))
+        };
+        let arguments = decode_row(&subscription.arguments).map_err(|error| refuse(&error))?;
+        let parameters = bind_parameters(&plan.parameters, arguments, &token.claims)
+            .map_err(|error| refuse(&error))?;
+        let Subscription { id, digest, .. } = *subscription;
+        Ok(BoundSubscription { id, plan: plan.clone(), parameters, digest })
+    }
+
+    /// Fails only if a later attempt can succeed. What can never run becomes a rejection, so that
+    /// it does not block the device's queue.
+    pub fn bind_mutation(
+        &self,
+        mutation: &PushedMutation,
+        token: &Token,
+    ) -> Result<Mutation, WireError> {
+        let PushedMutation::Run { definition, parameters: encoded } = mutation else {
+            return Ok(Mutation::Tombstone);
+        };
+        let reject =
+            |code: &str, reason, call| Ok(Mutation::Reject { code: code.to_owned(), reason, call });
+        let Some(plan) = self.mutations.get(definition) else {
+            let error = self.describe_missing(*definition);
+            if self.is_retired(*definition) {
+                return reject("definition_retired", error.message, None);
+            }
+            return Err(error);
+        };
+        if encoded.len() > MUTATION_PARAMETERS_SIZE_MAX {
+            let reason = format!("the arguments exceed {MUTATION_PARAMETERS_SIZE_MAX} bytes");
+            return reject("limit_exceeded", reason, None);
+        }
+        let parameters = match decode_parameters(plan, encoded) {
+            Ok(parameters) => parameters,
+            Err(reason) => return reject("invalid_arguments", reason, None),
+        };
+        let changed_claim = plan.parameters.iter().zip(&parameters).find(|(parameter, value)| {
+            parameter.is_claim
+                && !bind_parameters(std::slice::from_ref(parameter), Vec::new(), &token.claims)
+                    .is_ok_and(|bound| {
+                        encode_row(&bound) == encode_row(std::slice::from_ref(value))
+                    })
+        });
+        if let Some((claim, _)) = changed_claim {
+            let reason = format!("the claim {} has changed since the write was made", claim.name);
+            return reject("claims_changed", reason, Some((plan.clone(), parameters)));
+        }
+        Ok(Mutation::Run { plan: plan.clone(), parameters })
+    }
+
+    fn describe_missing(&self, id: DefinitionId) -> WireError {
+        let state = match self.is_retired(id) {
+            true => "is retired; upgrade the application",
+            false => "is not deployed",
+        };
+        let message = format!("definition {} {state}", format_definition_id(id));
+        create_error(ErrorCode::UnknownDefinition, message)
+    }
+}
+
+fn decode_parameters(plan: &MutationPlan, encoded: &[u8]) -> Result<Vec<Value>, String> {
+    let values = decode_row(encoded).map_err(|error| error.to_string())?;
+    if values.len() != plan.parameters.len() {
+        let expected_count = plan.parameters.len();
+        return Err(format!("expected {expected_count} parameters, got {}", values.len()));
+    }
+    for (parameter, value) in plan.parameters.iter().zip(&values) {
+        let result = value.check_type(&parameter.value_type);
+        result.map_err(|error| format!("parameter {}: {error}", parameter.name))?;
+    }
+    Ok(values)
+}

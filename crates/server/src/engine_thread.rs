@@ -1,0 +1,246 @@
+//! The thread that runs the view engine, between the connections and the database.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use muster_postgres::Database;
+use muster_protocol::{ServerMessage, SubscriptionId};
+use muster_views::{
+    Engine, EngineOptions, FetchError, FetchResult, Output, Statistics, StreamEvent,
+};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::definitions::BoundSubscription;
+use crate::metrics::Metrics;
+use crate::session::{Session, lock};
+
+const COMMAND_QUEUE_SIZE: usize = 4096;
+/// The inputs of each kind that one step takes, so that none starves the others.
+const BATCH_SIZE: usize = 256;
+/// The stream carries a heartbeat every second, and nothing may be `current` 5 s after the last.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(4);
+const STATISTICS_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(crate) enum Command {
+    /// `permit` is released with the session's first checkpoint.
+    Open {
+        session: Arc<Session>,
+        subscriptions: Vec<BoundSubscription>,
+        permit: OwnedSemaphorePermit,
+    },
+    Subscribe(u64, Vec<BoundSubscription>),
+    Unsubscribe(u64, Vec<SubscriptionId>),
+    Summary(u64, SubscriptionId, Vec<u32>),
+    Acknowledge(u64),
+    Close(u64),
+    Call(Box<dyn FnOnce(&mut Engine) + Send>),
+}
+
+struct Shared {
+    started_at: Instant,
+    /// Milliseconds after `started_at` until which the stream counts as live.
+    live_until_ms: AtomicU64,
+    statistics: Mutex<Statistics>,
+}
+
+/// The thread stops when the last handle is dropped.
+#[derive(Clone)]
+pub(crate) struct EngineHandle {
+    commands: mpsc::Sender<Command>,
+    shared: Arc<Shared>,
+}
+
+impl EngineHandle {
+    pub fn start(
+        options: EngineOptions,
+        database: Database,
+        events: mpsc::Receiver<StreamEvent>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_SIZE);
+        let (fetch_results, fetch_receiver) = mpsc::channel(BATCH_SIZE);
+        let engine = Engine::new(options);
+        let shared = Arc::new(Shared {
+            started_at: Instant::now(),
+            live_until_ms: 0.into(),
+            statistics: engine.get_statistics().into(),
+        });
+        let runtime = Handle::current();
+        let driver = Driver {
+            engine,
+            database,
+            runtime: runtime.clone(),
+            fetch_results,
+            sessions: HashMap::default(),
+            shared: shared.clone(),
+            metrics,
+        };
+        std::thread::Builder::new()
+            .name("muster-engine".to_owned())
+            .spawn(move || runtime.block_on(driver.run(command_receiver, events, fetch_receiver)))
+            .expect("cannot start the engine thread");
+        Self { commands, shared }
+    }
+
+    /// Waits while the queue is full. A stopped engine stops the node, so that is not an error here.
+    pub async fn send_command(&self, command: Command) {
+        let _ = self.commands.send(command).await;
+    }
+
+    /// Runs `function` on the engine thread. `None` if the engine has stopped.
+    pub async fn call_engine<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Engine) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_command(Command::Call(Box::new(|engine| drop(sender.send(function(engine))))))
+            .await;
+        receiver.await.ok()
+    }
+
+    /// Whether the engine has recently applied a released transaction.
+    pub fn is_stream_live(&self) -> bool {
+        let live_until_ms = self.shared.live_until_ms.load(Ordering::Relaxed);
+        self.shared.started_at.elapsed() < Duration::from_millis(live_until_ms)
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        *lock(&self.shared.statistics)
+    }
+
+    /// Completes if the engine panics or the change stream ends.
+    pub async fn wait_until_stopped(&self) {
+        self.commands.closed().await;
+    }
+}
+
+type FetchCompletion = (u64, Result<FetchResult, FetchError>);
+
+struct OpenSession {
+    session: Arc<Session>,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+struct Driver {
+    engine: Engine,
+    database: Database,
+    runtime: Handle,
+    fetch_results: mpsc::Sender<FetchCompletion>,
+    sessions: HashMap<u64, OpenSession>,
+    shared: Arc<Shared>,
+    metrics: Arc<Metrics>,
+}
+
+impl Driver {
+    async fn run(
+        mut self,
+        mut commands: mpsc::Receiver<Command>,
+        mut events: mpsc::Receiver<StreamEvent>,
+        mut fetch_results: mpsc::Receiver<FetchCompletion>,
+    ) -> Option<()> {
+        let started_at = self.shared.started_at;
+        let mut statistics_at = started_at;
+        loop {
+            let deadline = self.engine.get_deadline().map(|deadline| started_at + deadline);
+            let (mut command, mut event, mut fetch_result) = (None, None, None);
+            tokio::select! {
+                received = commands.recv() => command = Some(received?),
+                received = events.recv() => event = Some(received?),
+                received = fetch_results.recv() => fetch_result = received,
+                () = tokio::time::sleep_until(deadline.unwrap_or(started_at)), if deadline.is_some() => {}
+            }
+            let step_started_at = Instant::now();
+            take_batch(event, &mut events).for_each(|event| self.handle_event(event));
+            for (id, result) in take_batch(fetch_result, &mut fetch_results) {
+                self.engine.handle_fetch_result(id, result);
+            }
+            take_batch(command, &mut commands).for_each(|command| self.handle_command(command));
+            self.engine.advance(started_at.elapsed());
+            while let Some(output) = self.engine.poll_output() {
+                self.handle_output(output);
+            }
+            if step_started_at >= statistics_at {
+                *lock(&self.shared.statistics) = self.engine.get_statistics();
+                statistics_at = step_started_at + STATISTICS_INTERVAL;
+            }
+            self.metrics.engine_busy_seconds.inc_by(step_started_at.elapsed().as_secs_f64());
+        }
+    }
+
+    fn handle_event(&mut self, event: StreamEvent) {
+        match &event {
+            StreamEvent::Transaction(transaction) => {
+                let live_until = self.shared.started_at.elapsed() + STREAM_TIMEOUT;
+                self.shared.live_until_ms.store(live_until.as_millis() as u64, Ordering::Relaxed);
+                self.metrics.stream_changes.inc_by(transaction.changes.len() as u64);
+            }
+            StreamEvent::Reset(_) => drop(self.metrics.stream_resets.inc()),
+            StreamEvent::Resume(_) | StreamEvent::Interrupted => {}
+        }
+        self.engine.handle_stream_event(event);
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Open { session, subscriptions, permit } => {
+                let (id, streams) = (session.id, session.streams.clone());
+                let token = session.token.load_full();
+                self.engine.open_session(id, &token.subject, session.device_id, streams);
+                self.sessions.insert(id, OpenSession { session, permit: Some(permit) });
+                self.handle_command(Command::Subscribe(id, subscriptions));
+            }
+            Command::Subscribe(session, subscriptions) => {
+                for BoundSubscription { id, plan, parameters, digest } in subscriptions {
+                    self.engine.subscribe(session, id, plan, parameters, digest);
+                }
+            }
+            Command::Unsubscribe(session, ids) => {
+                ids.into_iter().for_each(|id| self.engine.unsubscribe(session, id));
+            }
+            Command::Summary(session, id, short_hashes) => {
+                self.engine.handle_summary(session, id, short_hashes);
+            }
+            Command::Acknowledge(session) => self.engine.handle_acknowledgement(session),
+            Command::Close(session) => {
+                if self.sessions.remove(&session).is_some() {
+                    self.engine.close_session(session);
+                }
+            }
+            Command::Call(function) => function(&mut self.engine),
+        }
+    }
+
+    fn handle_output(&mut self, output: Output) {
+        match output {
+            Output::Fetch(request) => {
+                let (database, results) = (self.database.clone(), self.fetch_results.clone());
+                let fetch_seconds = self.metrics.fetch_seconds.clone();
+                self.runtime.spawn(async move {
+                    let (id, started_at) = (request.id, Instant::now());
+                    let result = database.fetch(request).await;
+                    fetch_seconds.observe(started_at.elapsed().as_secs_f64());
+                    let _ = results.send((id, result)).await;
+                });
+            }
+            Output::Barrier(number) => self.database.request_barrier(number),
+            Output::Send(id, message) => {
+                let Some(OpenSession { session, permit }) = self.sessions.get_mut(&id) else {
+                    return;
+                };
+                if matches!(message, ServerMessage::Checkpoint(_)) && permit.take().is_some() {
+                    let elapsed = session.opened_at.elapsed();
+                    self.metrics.first_checkpoint_seconds.observe(elapsed.as_secs_f64());
+                }
+                session.send_message(message);
+            }
+        }
+    }
+}
+
+fn take_batch<T>(first: Option<T>, receiver: &mut mpsc::Receiver<T>) -> impl Iterator<Item = T> {
+    first.into_iter().chain(std::iter::from_fn(|| receiver.try_recv().ok()).take(BATCH_SIZE))
+}

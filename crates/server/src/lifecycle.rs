@@ -1,0 +1,116 @@
+//! Starting a node, supervising its sessions, and draining it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_util::future::OptionFuture;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::admin::{NodeCell, serve_admin};
+use crate::auth::Verifier;
+use crate::listener::{accept_connections, bind_listener};
+use crate::node::Node;
+use crate::registry::{Registry, register_node, unregister_node};
+use crate::tls::load_tls;
+use crate::{Config, ServerError};
+
+const STREAM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const SESSION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Sessions leave a draining node at this pace, so that the other nodes see no storm.
+const DRAIN_INTERVAL: Duration = Duration::from_millis(1);
+const DRAIN_DURATION_MAX: Duration = Duration::from_secs(20);
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Serves devices until `shutdown` completes, then sends them to the other nodes.
+pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
+    config.validate()?;
+    let mut shutdown = pin!(shutdown);
+    let tls = config.tls.as_ref().map(load_tls).transpose()?;
+    let verifier = Verifier::load(&config.auth).await?;
+    let (mut tasks, node_cell) = (JoinSet::new(), NodeCell::default());
+    if let Some(address) = config.admin_listen {
+        tasks.spawn(serve_admin(bind_listener(address)?, node_cell.clone()));
+    }
+    let database = tokio::select! {
+        database = Node::open_database(&config) => database?,
+        () = &mut shutdown => return Ok(()),
+    };
+    let handle = database.0.clone();
+    let result = async {
+        let listener = bind_listener(config.listen)?;
+        let address = listener.local_addr().unwrap_or(config.listen);
+        let scheme = if tls.is_some() { "wss" } else { "ws" };
+        let url = config.public_url.clone().unwrap_or_else(|| format!("{scheme}://{address}"));
+        let node = Arc::new(Node::new(config, url, verifier, database));
+        let mut registry = Registry::load(&node).await?;
+        let _ = node_cell.set(node.clone());
+        tasks.spawn(accept_connections(node.clone(), listener, tls));
+        tasks.spawn(supervise_sessions(node.clone()));
+        tracing::info!(%address, url = node.url, "listening");
+        let refresh = async {
+            let shards = node.shards.as_ref().map(|shards| shards.refresh_periodically());
+            let key_set = node.verifier.key_set.reload_periodically();
+            tokio::join!(registry.refresh_periodically(), OptionFuture::from(shards), key_set)
+        };
+        let stop = async {
+            shutdown.await;
+            drain_sessions(&node).await;
+        };
+        tokio::select! {
+            _ = refresh => {}
+            () = stop => {}
+            () = node.engine.wait_until_stopped() => return Err(ServerError::EngineStopped),
+            Some(Err(error)) = tasks.join_next() => std::panic::resume_unwind(error.into_panic()),
+        }
+        let _ = timeout(STOP_TIMEOUT, unregister_node(&node)).await;
+        Ok(())
+    }
+    .await;
+    tasks.shutdown().await;
+    let _ = timeout(STOP_TIMEOUT, handle.close()).await;
+    result
+}
+
+/// Closes the sessions that may not continue, and all of them as soon as the stream is lost.
+async fn supervise_sessions(node: Arc<Node>) {
+    let (mut problem, mut checked_at) = (Some(""), Instant::now());
+    loop {
+        sleep(STREAM_CHECK_INTERVAL).await;
+        let previous_problem = std::mem::replace(&mut problem, node.find_problem());
+        if problem != previous_problem {
+            match problem {
+                Some(reason) => tracing::warn!(reason, "not accepting devices"),
+                None => tracing::info!("accepting devices"),
+            }
+        } else if checked_at.elapsed() < SESSION_CHECK_INTERVAL {
+            continue;
+        }
+        checked_at = Instant::now();
+        for session in node.sessions.list_sessions() {
+            if let Err(refusal) = node.check_session(&session) {
+                session.close(refusal);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+}
+
+async fn drain_sessions(node: &Node) {
+    node.is_draining.store(true, Ordering::Relaxed);
+    let _ = timeout(STOP_TIMEOUT, register_node(node, &node.get_status())).await;
+    let sessions = node.sessions.list_sessions();
+    tracing::info!(session_count = sessions.len(), "draining");
+    let interval = DRAIN_INTERVAL.min(DRAIN_DURATION_MAX / sessions.len().max(1) as u32);
+    let mut next_close_at = Instant::now();
+    for session in sessions {
+        session
+            .close(node.refuse_as_unavailable(&session.token.load(), "the node is shutting down"));
+        next_close_at += interval;
+        tokio::time::sleep_until(next_close_at).await;
+    }
+    // The last refusals have yet to be written.
+    sleep(STREAM_CHECK_INTERVAL).await;
+}

@@ -1,0 +1,214 @@
+//! The state that a node's tasks share, and the rules for whom it serves.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use foldhash::HashSet;
+use muster_plan::DefinitionId;
+use muster_postgres::Database;
+use muster_protocol::{DeviceId, ErrorCode, WireError};
+use muster_views::EngineOptions;
+
+use crate::admission::Admission;
+use crate::auth::{Token, Verifier};
+use crate::control::{ControlConnection, Durability};
+use crate::definitions::Definitions;
+use crate::engine_thread::EngineHandle;
+use crate::error::{Refusal, create_delayed_error, create_error};
+use crate::metrics::Metrics;
+use crate::registry::{NodeStatus, Revocations};
+use crate::routing::{Route, Router};
+use crate::session::{Session, SessionTable, lock};
+use crate::shards::Shards;
+use crate::{Config, ServerError};
+
+pub(crate) struct Node {
+    pub config: Config,
+    pub url: String,
+    pub database: Database,
+    pub control: ControlConnection,
+    pub engine: EngineHandle,
+    pub verifier: Verifier,
+    pub admission: Admission,
+    pub definitions: ArcSwap<Definitions>,
+    /// The definitions that devices have used since the last report.
+    pub used_definition_ids: Mutex<HashSet<DefinitionId>>,
+    pub revocations: ArcSwap<Revocations>,
+    pub router: Mutex<Router>,
+    pub shards: Option<Shards>,
+    pub sessions: SessionTable,
+    pub next_session_id: AtomicU64,
+    pub is_draining: AtomicBool,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Node {
+    pub fn new(
+        config: Config,
+        url: String,
+        verifier: Verifier,
+        (database, events): (Database, tokio::sync::mpsc::Receiver<muster_views::StreamEvent>),
+    ) -> Self {
+        let Config { limits, routing, database_url, .. } = &config;
+        let options = EngineOptions {
+            memory_bytes_max: limits.view_memory_mb << 20,
+            view_row_count_max: limits.view_row_count_max,
+            fetch_count_max: limits.fetch_connection_count,
+            #[cfg(feature = "test-faults")]
+            faults: muster_views::Faults {
+                send_unready_view_as_empty: config.faults.send_unready_view_as_empty,
+            },
+            ..EngineOptions::default()
+        };
+        let metrics = Arc::new(Metrics::new());
+        let create_shards = || Shards::new(database_url, &routing.shard_database_urls);
+        Self {
+            engine: EngineHandle::start(options, database.clone(), events, metrics.clone()),
+            control: ControlConnection::new(database_url, Durability::Disposable),
+            admission: Admission::new(limits),
+            definitions: ArcSwap::default(),
+            used_definition_ids: Mutex::default(),
+            revocations: ArcSwap::default(),
+            router: Router::new(url.clone()).into(),
+            shards: routing.shard_claim.is_some().then(create_shards),
+            sessions: SessionTable::default(),
+            next_session_id: 0.into(),
+            is_draining: false.into(),
+            config,
+            url,
+            database,
+            verifier,
+            metrics,
+        }
+    }
+
+    pub async fn open_database(
+        config: &Config,
+    ) -> Result<(Database, tokio::sync::mpsc::Receiver<muster_views::StreamEvent>), ServerError>
+    {
+        let mut options = muster_postgres::Options::new(&config.database_url);
+        options.fetch_connection_count = config.limits.fetch_connection_count;
+        options.push_connection_count = config.limits.push_connection_count;
+        #[cfg(feature = "test-faults")]
+        {
+            options.faults.skip_deduplication = config.faults.skip_deduplication;
+        }
+        loop {
+            match Database::open(options.clone()).await {
+                // A node may start during a failover.
+                Err(error @ muster_postgres::Error::NoPrimary(_)) => {
+                    tracing::warn!(%error, "waiting for the database");
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    /// Why the node refuses new sessions, if it does.
+    pub fn find_problem(&self) -> Option<&'static str> {
+        if self.is_draining.load(Ordering::Relaxed) {
+            Some("the node is shutting down")
+        } else if !self.engine.is_stream_live() {
+            Some("the node is not following the change stream")
+        } else if !self.definitions.load().has_catalog() {
+            Some("no catalog is deployed; run muster deploy")
+        } else {
+            None
+        }
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let (engine, database) = (self.engine.get_statistics(), self.database.get_statistics());
+        NodeStatus {
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            problem: self.find_problem().map(str::to_owned),
+            session_count: self.metrics.sessions.get() as usize,
+            view_count: engine.view_count,
+            view_memory_bytes: engine.memory_bytes,
+            pending_fetch_count: engine.pending_fetch_count,
+            queued_mutation_count: database.queued_mutation_count,
+            stream_lag_ms: database.stream_lag.as_millis() as u64,
+            subscription_counts: Default::default(),
+        }
+    }
+
+    /// Whether the token still entitles the device to read and write.
+    pub fn check_access(&self, token: &Token, device_id: DeviceId) -> Result<(), WireError> {
+        if self.revocations.load().is_revoked(&token.subject, device_id) {
+            return Err(create_error(ErrorCode::Revoked, "the device's access is revoked"));
+        }
+        self.verifier.check_validity(token, jsonwebtoken::get_current_timestamp())
+    }
+
+    pub fn get_shard_key(&self, token: &Token) -> Result<Option<String>, WireError> {
+        let Some(claim) = &self.config.routing.shard_claim else { return Ok(None) };
+        token.get_claim_text(claim).map(Some).ok_or_else(|| {
+            create_error(ErrorCode::InvalidToken, format!("invalid token: it has no {claim} claim"))
+        })
+    }
+
+    /// Fails, with the nodes to try instead, unless this node's shard serves `shard_key`.
+    pub fn check_shard(&self, token: &Token, shard_key: Option<&str>) -> Result<(), Refusal> {
+        let (Some(shards), Some(key)) = (&self.shards, shard_key) else { return Ok(()) };
+        if shards.is_own_key(key) {
+            return Ok(());
+        }
+        let urls = shards.find_urls(key, self.get_affinity(token));
+        let error = if urls.is_empty() {
+            let message = format!("no node serves the shard key {key:?} now");
+            create_delayed_error(ErrorCode::Unavailable, message, Duration::from_millis(500))
+        } else {
+            create_error(ErrorCode::Redirect, "another shard serves this device")
+        };
+        Err(Refusal { error, urls })
+    }
+
+    /// Returns the URLs for the device's next connections. Only a device without stored results is
+    /// redirected: its first download dwarfs the round trips, and a storm has few such devices.
+    pub fn route_device(
+        &self,
+        token: &Token,
+        device_id: DeviceId,
+        is_new: bool,
+    ) -> Result<Vec<String>, Refusal> {
+        if let Some(problem) = self.find_problem() {
+            return Err(self.refuse_as_unavailable(token, problem));
+        }
+        let is_movable = is_new && self.config.routing.affinity_claim.is_some();
+        match lock(&self.router).route_device(self.get_affinity(token), device_id, is_movable) {
+            Route::Serve(urls) => Ok(urls),
+            Route::Redirect(urls) => {
+                let error =
+                    create_error(ErrorCode::Redirect, "another node has this device's views");
+                Err(Refusal { error, urls })
+            }
+        }
+    }
+
+    pub fn refuse_as_unavailable(&self, token: &Token, reason: &str) -> Refusal {
+        let urls = lock(&self.router).get_other_urls(self.get_affinity(token));
+        Refusal { error: create_error(ErrorCode::Unavailable, reason), urls }
+    }
+
+    /// Whether an open session may continue.
+    pub fn check_session(&self, session: &Session) -> Result<(), Refusal> {
+        let token = session.token.load();
+        self.check_access(&token, session.device_id)?;
+        self.check_shard(&token, session.shard_key.as_deref())?;
+        if !self.engine.is_stream_live() {
+            return Err(self.refuse_as_unavailable(&token, "the node has lost the change stream"));
+        }
+        Ok(())
+    }
+
+    pub fn record_usage(&self, ids: impl IntoIterator<Item = DefinitionId>) {
+        lock(&self.used_definition_ids).extend(ids);
+    }
+
+    fn get_affinity(&self, token: &Token) -> u64 {
+        token.hash_claim(self.config.routing.affinity_claim.as_deref())
+    }
+}

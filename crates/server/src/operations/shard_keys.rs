@@ -1,0 +1,115 @@
+//! Assigning the values of the shard claim to shards, and moving them.
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt};
+use muster_postgres::{Client, connect};
+
+use crate::ServerError;
+use crate::shards::Shards;
+
+const TAKEOVER_CONCURRENCY: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct ShardKey {
+    pub key: String,
+    /// The index of the shard's URL.
+    pub shard_index: usize,
+    pub is_fenced: bool,
+    /// The devices that last connected with this key.
+    pub device_count: i64,
+}
+
+async fn connect_shards(urls: &[String]) -> Result<Vec<Client>, ServerError> {
+    try_join_all(urls.iter().map(async |url| {
+        let client = connect(url).await?;
+        let sql =
+            "SET default_transaction_isolation = 'read committed'; SET synchronous_commit = on";
+        client.batch_execute(sql).await?;
+        Ok(client)
+    }))
+    .await
+}
+
+async fn read_keys(clients: &[Client]) -> Result<Vec<ShardKey>, ServerError> {
+    let sql = "SELECT shard_key, is_fenced, count(device_id)
+        FROM muster.shard_keys LEFT JOIN muster.shard_devices USING (shard_key)
+        GROUP BY shard_key, is_fenced ORDER BY shard_key";
+    let mut keys = Vec::new();
+    for (shard_index, client) in clients.iter().enumerate() {
+        keys.extend(client.query(sql, &[]).await?.iter().map(|row| ShardKey {
+            key: row.get(0),
+            shard_index,
+            is_fenced: row.get(1),
+            device_count: row.get(2),
+        }));
+    }
+    Ok(keys)
+}
+
+pub async fn list_shard_keys(urls: &[String]) -> Result<Vec<ShardKey>, ServerError> {
+    read_keys(&connect_shards(urls).await?).await
+}
+
+/// Once this returns, no device with `key` can write on any shard until the key is assigned again.
+pub async fn fence_shard_key(urls: &[String], key: &str) -> Result<(), ServerError> {
+    let mut fenced_count = 0;
+    for mut client in connect_shards(urls).await? {
+        let transaction = client.transaction().await?;
+        let sql = "SELECT pg_advisory_xact_lock('muster.shard_keys'::regclass::oid::integer, 0)";
+        transaction.batch_execute(sql).await?;
+        let sql = "UPDATE muster.shard_keys SET is_fenced = true WHERE shard_key = $1";
+        fenced_count += transaction.execute(sql, &[&key]).await?;
+        let sql = "UPDATE muster.shard_devices SET is_owned = false WHERE shard_key = $1";
+        transaction.execute(sql, &[&key]).await?;
+        transaction.commit().await?;
+    }
+    if fenced_count == 0 {
+        return Err(ServerError::Operation(format!("no shard has the key {key:?}")));
+    }
+    Ok(())
+}
+
+/// Makes `urls[shard_index]` serve `key`, and moves the write streams and rejections of the key's
+/// devices there. Another shard that has the key must be fenced. Repeating the call is safe.
+pub async fn assign_shard_key(
+    urls: &[String],
+    key: &str,
+    shard_index: usize,
+) -> Result<(), ServerError> {
+    let clients = connect_shards(urls).await?;
+    let target = clients.get(shard_index).ok_or_else(|| {
+        ServerError::Operation(format!("shard {shard_index} is not among the {} URLs", urls.len()))
+    })?;
+    // The lock lasts as long as this connection, and serializes concurrent assignments.
+    let sql = "SELECT pg_advisory_lock('muster.shard_keys'::regclass::oid::integer, 1)";
+    clients[0].batch_execute(sql).await?;
+    for other in read_keys(&clients).await? {
+        if other.key == key && other.shard_index != shard_index && !other.is_fenced {
+            return Err(ServerError::Operation(format!(
+                "shard {} serves the key {key:?}; fence it and copy its rows first",
+                other.shard_index
+            )));
+        }
+    }
+    let sql = "CREATE OR REPLACE TRIGGER check_device_owner
+        BEFORE INSERT OR UPDATE ON muster.write_streams
+        FOR EACH ROW EXECUTE FUNCTION muster.check_device_owner()";
+    target.batch_execute(sql).await?;
+    let sql = "INSERT INTO muster.shard_keys VALUES ($1)
+        ON CONFLICT (shard_key) DO UPDATE SET is_fenced = false";
+    target.execute(sql, &[&key]).await?;
+
+    let shards = Shards::new(&urls[shard_index], urls);
+    for (_, source) in clients.iter().enumerate().filter(|(index, _)| *index != shard_index) {
+        let sql = "SELECT subject, device_id FROM muster.shard_devices WHERE shard_key = $1";
+        let takeovers = source.query(sql, &[&key]).await?.into_iter().map(|row| {
+            let shards = &shards;
+            async move { shards.take_ownership(row.get(0), row.get(1), key).await }
+        });
+        let takeovers =
+            futures_util::stream::iter(takeovers).buffer_unordered(TAKEOVER_CONCURRENCY);
+        takeovers.try_for_each(async |_| Ok(())).await?;
+        source.execute("DELETE FROM muster.shard_keys WHERE shard_key = $1", &[&key]).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,220 @@
+//! One connection's pushes, from the socket to the database and back, in order.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_util::future::{Either, ready};
+use futures_util::{FutureExt, StreamExt};
+use muster_postgres::{Mutation, PushOutcome, PushRequest};
+use muster_protocol::{ErrorCode, Push, PushReply, PushedMutation, ServerMessage, WireError};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::Instant;
+
+use crate::error::create_error;
+use crate::node::Node;
+use crate::session::{Session, lock};
+use crate::transport::FRAME_SIZE_MAX;
+
+const PUSH_MUTATION_COUNT_MAX: usize = 1000;
+/// The pushes of one connection that wait, and those in the database's queue.
+const PUSH_COUNT_MAX: usize = 64;
+/// What a mutation occupies beside its encoded parameters.
+const MUTATION_OVERHEAD_SIZE: usize = 256;
+const SHORT_BACKLOG_COUNT_MAX: usize = 100;
+const SHORT_BACKLOG_LAG_FACTOR: u32 = 4;
+const THROTTLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A push, with its share of the connection's and of the node's memory.
+pub(crate) struct QueuedPush {
+    push: Push,
+    deadline: Instant,
+    permits: [OwnedSemaphorePermit; 2],
+}
+
+/// A refusal is queued too, so that replies keep the order of the pushes.
+type QueueEntry = Result<Box<QueuedPush>, WireError>;
+
+pub(crate) struct PushQueue {
+    sender: mpsc::Sender<QueueEntry>,
+    memory: Arc<Semaphore>,
+}
+
+impl PushQueue {
+    /// The future answers the queued pushes. It completes only after the queue is dropped.
+    #[expect(clippy::async_yields_async, reason = "submissions are serial, replies concurrent")]
+    pub fn new<'a>(node: &'a Node, session: &'a Session) -> (Self, impl Future<Output = ()> + 'a) {
+        let (sender, mut receiver) = mpsc::channel::<QueueEntry>(PUSH_COUNT_MAX);
+        let answer_pushes =
+            futures_util::stream::poll_fn(move |context| receiver.poll_recv(context))
+                .then(move |entry| async move {
+                    match entry {
+                        Ok(queued) => Either::Left(submit_push(node, session, *queued).await),
+                        Err(error) => Either::Right(ready(PushReply::Retry(error))),
+                    }
+                })
+                .buffered(PUSH_COUNT_MAX)
+                .for_each(move |reply| {
+                    let (outcome, error) = match &reply {
+                        PushReply::Committed(_) => ("committed", None),
+                        PushReply::Behind(cursor) => {
+                            ("behind", Some(format!("the stream is only at {}", cursor.sequence)))
+                        }
+                        PushReply::Retry(error) => ("retry", Some(error.message.clone())),
+                    };
+                    node.metrics.pushes.get_or_create(&[("outcome", outcome)]).inc();
+                    *lock(&session.push_error) = error;
+                    session.send_message(ServerMessage::PushReply(reply));
+                    ready(())
+                });
+        (Self { sender, memory: Semaphore::new(FRAME_SIZE_MAX).into() }, answer_pushes)
+    }
+
+    /// Waits while this connection's queue is full, which stops the reading of its socket.
+    pub async fn enqueue_push(
+        &self,
+        node: &Node,
+        session: &Session,
+        push: Push,
+    ) -> Result<(), WireError> {
+        check_push(&push)?;
+        let mutation_count = push.mutations.len();
+        let get_size = |mutation: &PushedMutation| match mutation {
+            PushedMutation::Run { parameters, .. } => MUTATION_OVERHEAD_SIZE + parameters.len(),
+            PushedMutation::Tombstone => MUTATION_OVERHEAD_SIZE,
+        };
+        let size = push.mutations.iter().map(get_size).sum::<usize>().min(FRAME_SIZE_MAX) as u32;
+        let own_permit = self.memory.clone().acquire_many_owned(size).await;
+        let node_permit = node.admission.push_memory.clone().try_acquire_many_owned(size);
+        let subject = session.token.load().subject.clone();
+        let entry = match (own_permit, node_permit) {
+            (Ok(own_permit), Ok(node_permit)) => {
+                node.admission.mutation_rate.consume(&subject, mutation_count).map(|()| {
+                    session.queued_mutation_count.fetch_add(mutation_count, Ordering::Relaxed);
+                    let deadline = Instant::now() + THROTTLE_TIMEOUT;
+                    QueuedPush { push, deadline, permits: [own_permit, node_permit] }.into()
+                })
+            }
+            _ => Err(create_error(ErrorCode::Overloaded, "the node's push queue is full")),
+        };
+        let _ = self.sender.send(entry).await;
+        Ok(())
+    }
+}
+
+fn check_push(push: &Push) -> Result<(), WireError> {
+    let count = push.mutations.len();
+    if count > PUSH_MUTATION_COUNT_MAX {
+        let message = format!("a push has {count} mutations, more than {PUSH_MUTATION_COUNT_MAX}");
+        return Err(create_error(ErrorCode::LimitExceeded, message));
+    }
+    // Sequences are stored as bigint.
+    let sequence_max = i64::MAX as u64 - count as u64;
+    if !(1..=sequence_max).contains(&push.first_sequence)
+        || push.previous.is_some_and(|previous| previous.sequence > sequence_max)
+    {
+        let message = format!("a push has a sequence outside 1 to {sequence_max}");
+        return Err(create_error(ErrorCode::MalformedMessage, message));
+    }
+    Ok(())
+}
+
+/// Returns once the push is in the database's queue or refused, with the future of its reply.
+async fn submit_push<'a>(
+    node: &'a Node,
+    session: &'a Session,
+    queued: QueuedPush,
+) -> impl Future<Output = PushReply> + 'a {
+    let QueuedPush { push, deadline, permits } = queued;
+    let mutation_count = push.mutations.len();
+    let submitted = wait_for_stream(node, session, deadline)
+        .await
+        .and_then(|()| bind_push(node, session, push))
+        .map(|(request, unbound_error)| (node.database.push(request), unbound_error));
+    let started_at = Instant::now();
+    async move {
+        let (outcome, unbound_error) = submitted?;
+        let outcome = outcome.await;
+        node.metrics.push_seconds.observe(started_at.elapsed().as_secs_f64());
+        match outcome {
+            PushOutcome::Committed(cursor) => {
+                unbound_error.map_or(Ok(()), Err)?;
+                node.metrics.mutations.inc_by(mutation_count as u64);
+                Ok(PushReply::Committed(cursor))
+            }
+            PushOutcome::Behind(cursor) => Ok(PushReply::Behind(cursor)),
+            PushOutcome::Retry(reason) => {
+                let error = create_error(ErrorCode::Unavailable, reason);
+                // Only a new connection takes a device back from another shard.
+                if let Some(shards) = &node.shards
+                    && Box::pin(shards.has_lost_device(session)).await
+                {
+                    session.close(error.clone().into());
+                }
+                Err(error)
+            }
+        }
+    }
+    .map(move |result| {
+        drop(permits);
+        session.queued_mutation_count.fetch_sub(mutation_count, Ordering::Relaxed);
+        result.unwrap_or_else(PushReply::Retry)
+    })
+}
+
+/// Writes that outrun the change stream would only make every device's lists older.
+async fn wait_for_stream(
+    node: &Node,
+    session: &Session,
+    deadline: Instant,
+) -> Result<(), WireError> {
+    let mut lag_max = Duration::from_millis(node.config.limits.stream_lag_ms_max);
+    if session.queued_mutation_count.load(Ordering::Relaxed) <= SHORT_BACKLOG_COUNT_MAX {
+        lag_max *= SHORT_BACKLOG_LAG_FACTOR;
+    }
+    while node.database.get_statistics().stream_lag > lag_max {
+        if Instant::now() >= deadline {
+            let message = format!("the change stream lags by more than {lag_max:?}");
+            return Err(create_error(ErrorCode::Overloaded, message));
+        }
+        tokio::time::sleep(Duration::from_millis(rand::random_range(25..100))).await;
+    }
+    Ok(())
+}
+
+/// Binds the mutations before the first one whose definition is unknown, and returns its error.
+fn bind_push(
+    node: &Node,
+    session: &Session,
+    push: Push,
+) -> Result<(PushRequest, Option<WireError>), WireError> {
+    let token = session.token.load();
+    node.check_access(&token, session.device_id)?;
+    let definitions = node.definitions.load();
+    let mut mutations = Vec::with_capacity(push.mutations.len());
+    let mut unbound_error = None;
+    for pushed in &push.mutations {
+        match definitions.bind_mutation(pushed, &token) {
+            Ok(mutation) => mutations.push(mutation),
+            Err(error) if mutations.is_empty() => return Err(error),
+            Err(error) => {
+                unbound_error = Some(error);
+                break;
+            }
+        }
+    }
+    node.record_usage(mutations.iter().filter_map(|mutation| match mutation {
+        Mutation::Run { plan, .. } => Some(plan.id),
+        _ => None,
+    }));
+    let request = PushRequest {
+        subject: token.subject.clone(),
+        device_id: session.device_id,
+        contention_key: token.hash_claim(node.config.routing.contention_claim.as_deref()),
+        stream_id: push.stream_id,
+        previous: push.previous,
+        first_sequence: push.first_sequence,
+        mutations,
+    };
+    Ok((request, unbound_error))
+}

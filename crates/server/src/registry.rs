@@ -1,0 +1,210 @@
+//! What the nodes of a shard share through its database: their loads, the revocations, and the
+//! catalogs with their usage.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use muster_plan::{Catalog, DefinitionId};
+use muster_protocol::{DeviceId, ErrorCode};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use tokio_postgres::types::{Json, Type};
+use uuid::Uuid;
+
+use crate::ServerError;
+use crate::control::ControlConnection;
+use crate::definitions::{Definitions, format_definition_id};
+use crate::error::create_error;
+use crate::node::Node;
+use crate::routing::Peer;
+use crate::session::lock;
+
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const USAGE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What a node publishes about itself. Other versions may add or omit fields.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeStatus {
+    pub version: String,
+    /// Why the node refuses devices, if it does.
+    pub problem: Option<String>,
+    pub session_count: usize,
+    pub view_count: usize,
+    pub view_memory_bytes: usize,
+    pub pending_fetch_count: usize,
+    pub queued_mutation_count: usize,
+    pub stream_lag_ms: u64,
+    /// The open subscriptions of each definition id, counted every few seconds.
+    pub subscription_counts: BTreeMap<String, usize>,
+}
+
+/// The revoked devices of each subject. `None` stands for all of them.
+#[derive(Default)]
+pub(crate) struct Revocations(HashMap<String, HashSet<Option<DeviceId>>>);
+
+impl Revocations {
+    pub fn is_revoked(&self, subject: &str, device_id: DeviceId) -> bool {
+        self.0.get(subject).is_some_and(|ids| ids.contains(&None) || ids.contains(&Some(device_id)))
+    }
+}
+
+pub(crate) async fn read_peers(connection: &ControlConnection) -> Result<Vec<Peer>, ServerError> {
+    let sql = "SELECT url, session_count FROM muster.live_nodes WHERE is_ready";
+    let rows = connection.query(sql, &[]).await?;
+    let peers = rows
+        .iter()
+        .map(|row| Peer { url: row.get(0), session_count: row.get::<_, i64>(1) as usize });
+    Ok(peers.collect())
+}
+
+pub(crate) struct Registry<'a> {
+    node: &'a Node,
+    revocation_version: Option<String>,
+    catalogs: Vec<Arc<Catalog>>,
+    retired_catalog_ids: Vec<DefinitionId>,
+    subscription_counts: BTreeMap<String, usize>,
+    usage_reported_at: Instant,
+}
+
+impl<'a> Registry<'a> {
+    /// A node serves nobody before it knows the revocations and the catalogs.
+    pub async fn load(node: &'a Node) -> Result<Self, ServerError> {
+        let mut registry = Self {
+            node,
+            revocation_version: None,
+            catalogs: Vec::new(),
+            retired_catalog_ids: Vec::new(),
+            subscription_counts: BTreeMap::new(),
+            usage_reported_at: Instant::now(),
+        };
+        registry.refresh().await?;
+        Ok(registry)
+    }
+
+    pub async fn refresh_periodically(&mut self) {
+        let mut epoch = None;
+        loop {
+            // The first successful registration should follow readiness closely.
+            let is_ready = self.node.find_problem().is_none();
+            tokio::time::sleep(if is_ready { POLL_INTERVAL } else { POLL_INTERVAL / 5 }).await;
+            let position = self.node.engine.get_statistics().position;
+            if position
+                .is_some_and(|position| epoch.replace(position.epoch) != Some(position.epoch))
+            {
+                self.node.control.disconnect();
+            }
+            if let Err(error) = self.refresh().await {
+                tracing::warn!(%error, "cannot exchange the cluster's state with the database");
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn refresh(&mut self) -> Result<(), ServerError> {
+        self.refresh_access().await?;
+        if self.usage_reported_at.elapsed() >= USAGE_INTERVAL {
+            self.report_usage().await?;
+        }
+        let subscription_counts = self.subscription_counts.clone();
+        register_node(self.node, &NodeStatus { subscription_counts, ..self.node.get_status() })
+            .await?;
+        let peers = read_peers(&self.node.control).await?;
+        lock(&self.node.router).set_peers(peers);
+        Ok(())
+    }
+
+    async fn refresh_access(&mut self) -> Result<(), ServerError> {
+        let Node { control, database, .. } = self.node;
+        let sql = "SELECT
+            (SELECT concat(count(*), ' ', sum(extract(epoch FROM revoked_at))) FROM muster.revocations),
+            ARRAY(SELECT id FROM muster.catalogs WHERE retired_deployment = deployment ORDER BY id)";
+        let state = control.query(sql, &[]).await?.remove(0);
+        let revocation_version = state.get(0);
+        if revocation_version != self.revocation_version {
+            let mut revocations = Revocations::default();
+            for row in
+                control.query("SELECT subject, device_id FROM muster.revocations", &[]).await?
+            {
+                let device_id = row.get::<_, Option<Uuid>>(1).map(|id| DeviceId(id.into_bytes()));
+                revocations.0.entry(row.get(0)).or_default().insert(device_id);
+            }
+            self.node.revocations.store(revocations.into());
+            self.revocation_version = revocation_version;
+        }
+        let retired_ids = state.get::<_, Vec<&[u8]>>(1).into_iter();
+        let retired_ids: Vec<_> =
+            retired_ids.filter_map(|id| id.try_into().ok()).map(DefinitionId).collect();
+        let catalogs = database.watch_catalogs().borrow().clone();
+        let get_id = |catalog: &Arc<Catalog>| catalog.id;
+        if retired_ids != self.retired_catalog_ids
+            || !catalogs.iter().map(get_id).eq(self.catalogs.iter().map(get_id))
+        {
+            self.node.definitions.store(Definitions::new(&catalogs, &retired_ids).into());
+            tracing::info!(
+                deployed = catalogs.len(),
+                retired = retired_ids.len(),
+                "loaded catalogs"
+            );
+            (self.catalogs, self.retired_catalog_ids) = (catalogs, retired_ids);
+        }
+        Ok(())
+    }
+
+    /// Also ends the subscriptions to retired queries: the device reconnects and is told why.
+    async fn report_usage(&mut self) -> Result<(), ServerError> {
+        self.usage_reported_at = Instant::now();
+        let definitions = self.node.definitions.load_full();
+        let mut counts = HashMap::<DefinitionId, usize>::default();
+        for session in self.node.sessions.list_sessions() {
+            for &id in lock(&session.subscriptions).values() {
+                *counts.entry(id).or_default() += 1;
+                if definitions.is_retired(id) {
+                    session
+                        .close(create_error(ErrorCode::Unavailable, "a query is retired").into());
+                }
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        self.node.record_usage(counts.keys().copied());
+        self.subscription_counts =
+            counts.into_iter().map(|(id, count)| (format_definition_id(id), count)).collect();
+        let used_ids = std::mem::take(&mut *lock(&self.node.used_definition_ids));
+        let ids: Vec<&[u8]> = used_ids.iter().map(|id| &id.0[..]).collect();
+        let sql = "INSERT INTO muster.definition_usage AS old
+            SELECT id, now() FROM unnest($1) AS id ORDER BY id
+            ON CONFLICT (id) DO UPDATE SET last_used_at = now()
+            WHERE old.last_used_at < now() - interval '1 minute'";
+        let result = self.node.control.query(sql, &[(&ids, Type::BYTEA_ARRAY)]).await;
+        if result.is_err() {
+            self.node.record_usage(used_ids.iter().copied());
+        }
+        self.node.admission.remove_idle_subjects();
+        result.map(drop)
+    }
+}
+
+pub(crate) async fn register_node(node: &Node, status: &NodeStatus) -> Result<(), ServerError> {
+    let sql = "
+        WITH expiry AS (
+            DELETE FROM muster.nodes WHERE url IN (
+                SELECT url FROM muster.nodes
+                WHERE url <> $1 AND renewed_at < now() - interval '1 hour' FOR UPDATE SKIP LOCKED))
+        INSERT INTO muster.nodes VALUES ($1, now(), $2, $3, $4)
+        ON CONFLICT (url) DO UPDATE
+        SET renewed_at = now(), is_ready = $2, session_count = $3, status = $4";
+    let parameters = [
+        (&node.url as _, Type::TEXT),
+        (&status.problem.is_none() as _, Type::BOOL),
+        (&(status.session_count as i64) as _, Type::INT8),
+        (&Json(status) as _, Type::JSONB),
+    ];
+    node.control.query(sql, &parameters).await.map(drop)
+}
+
+pub(crate) async fn unregister_node(node: &Node) -> Result<(), ServerError> {
+    let sql = "DELETE FROM muster.nodes WHERE url = $1";
+    node.control.query(sql, &[(&node.url, Type::TEXT)]).await.map(drop)
+}

@@ -1,0 +1,133 @@
+//! The state of authenticated connections that other tasks read.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
+
+use arc_swap::ArcSwap;
+use foldhash::HashMap;
+use muster_plan::DefinitionId;
+use muster_protocol::{DeviceId, ErrorCode, ServerMessage, StreamState, SubscriptionId, WireError};
+use tokio::sync::{SetOnce, mpsc};
+
+use crate::auth::Token;
+use crate::error::{Refusal, create_error};
+
+/// Holds an error for every subscription and a reply for every push, with room to spare.
+const OUTBOX_SIZE: usize = 4096;
+
+/// Locks a mutex whose data stays consistent if another thread panics.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub(crate) struct Session {
+    pub id: u64,
+    pub device_id: DeviceId,
+    /// A replacement has the same subject and shard key.
+    pub token: ArcSwap<Token>,
+    pub shard_key: Option<String>,
+    pub opened_at: Instant,
+    /// The streams as the device reported them when it connected.
+    pub streams: Vec<StreamState>,
+    pub subscriptions: Mutex<HashMap<SubscriptionId, DefinitionId>>,
+    /// The checkpoints that were written to the socket and not acknowledged.
+    pub unacknowledged_count: AtomicU64,
+    /// The mutations in pushes that are not answered yet.
+    pub queued_mutation_count: AtomicUsize,
+    /// Why the last push was not committed.
+    pub push_error: Mutex<Option<String>>,
+    outbox: mpsc::Sender<Box<ServerMessage>>,
+    refusal: SetOnce<Refusal>,
+}
+
+impl Session {
+    pub fn new(
+        id: u64,
+        device_id: DeviceId,
+        token: Token,
+        shard_key: Option<String>,
+        streams: Vec<StreamState>,
+    ) -> (Arc<Self>, mpsc::Receiver<Box<ServerMessage>>) {
+        let (outbox, receiver) = mpsc::channel(OUTBOX_SIZE);
+        let session = Self {
+            id,
+            device_id,
+            token: ArcSwap::from_pointee(token),
+            shard_key,
+            opened_at: Instant::now(),
+            streams,
+            subscriptions: Mutex::default(),
+            unacknowledged_count: 0.into(),
+            queued_mutation_count: 0.into(),
+            push_error: Mutex::default(),
+            outbox,
+            refusal: SetOnce::new(),
+        };
+        (Arc::new(session), receiver)
+    }
+
+    /// Never blocks. A device that lets its outbox fill is disconnected, and it gets no message
+    /// after the one that was dropped.
+    pub fn send_message(&self, message: ServerMessage) {
+        if let ServerMessage::SubscriptionError { id, .. } = &message {
+            lock(&self.subscriptions).remove(id);
+        }
+        if !self.refusal.initialized() && self.outbox.try_send(message.into()).is_err() {
+            let message = format!("the device left {OUTBOX_SIZE} messages unread");
+            self.close(create_error(ErrorCode::LimitExceeded, message).into());
+        }
+    }
+
+    /// Ends the connection. The first refusal wins.
+    pub fn close(&self, refusal: Refusal) {
+        let _ = self.refusal.set(refusal);
+    }
+
+    pub async fn wait_until_closed(&self) -> Refusal {
+        self.refusal.wait().await.clone()
+    }
+}
+
+/// The open sessions of each subject, oldest first.
+#[derive(Default)]
+pub(crate) struct SessionTable {
+    by_subject: Mutex<HashMap<Arc<str>, Vec<Arc<Session>>>>,
+}
+
+impl SessionTable {
+    /// At the limit, the device's oldest session makes room, because it is probably half-open.
+    pub fn insert(&self, session: &Arc<Session>, count_max: usize) -> Result<(), WireError> {
+        let mut by_subject = lock(&self.by_subject);
+        let sessions = by_subject.entry(session.token.load().subject.clone()).or_default();
+        if sessions.len() >= count_max {
+            let message = format!("the subject has {count_max} connections to this node");
+            let error = create_error(ErrorCode::LimitExceeded, message);
+            match sessions.iter().position(|other| other.device_id == session.device_id) {
+                Some(index) => sessions.remove(index).close(error.into()),
+                None => return Err(error),
+            }
+        }
+        sessions.push(session.clone());
+        Ok(())
+    }
+
+    pub fn remove(&self, session: &Session) {
+        let subject = session.token.load().subject.clone();
+        let mut by_subject = lock(&self.by_subject);
+        if let Some(sessions) = by_subject.get_mut(&subject) {
+            sessions.retain(|other| other.id != session.id);
+            if sessions.is_empty() {
+                by_subject.remove(&subject);
+            }
+        }
+    }
+
+    pub fn list_sessions(&self) -> Vec<Arc<Session>> {
+        lock(&self.by_subject).values().flatten().cloned().collect()
+    }
+
+    pub fn find_sessions(&self, subject: &str) -> Vec<Arc<Session>> {
+        lock(&self.by_subject).get(subject).cloned().unwrap_or_default()
+    }
+}
