@@ -61,6 +61,7 @@ pub(crate) fn compare_values(
 /// `IS NOT DISTINCT FROM`. It needs no type, so it also works for an enum label added later.
 pub(crate) fn is_equal(left: &Value, right: &Value) -> Result<bool, EvaluationError> {
     match (left, right) {
+        (Value::Int(left), Value::Int(right)) => Ok(left == right),
         (Value::Text(left), Value::Text(right)) => Ok(left == right),
         (Value::Json(left), Value::Json(right)) => {
             Ok(left == right || parse_normalized(left)? == parse_normalized(right)?)

@@ -90,10 +90,12 @@ pub struct RowScope<'a> {
 }
 
 impl Scope for RowScope<'_> {
+    #[inline]
     fn get_column(&self, column: ColumnRef) -> Value {
         self.row.get(column.column).cloned().unwrap_or(Value::Unknown)
     }
 
+    #[inline]
     fn get_parameter(&self, index: usize) -> Value {
         self.parameters.get(index).cloned().unwrap_or(Value::Unknown)
     }

@@ -83,8 +83,11 @@ impl Expr {
                 value => Value::Bool(matches!(value, Value::Null)),
             }),
             Expr::Compare { comparison, left, right } => {
-                let left_value = left.evaluate(scope)?;
-                comparison.evaluate_right(&left_value, right, scope)
+                let left = match **left {
+                    Expr::Column(column) => scope.get_column(column),
+                    _ => left.evaluate(scope)?,
+                };
+                comparison.evaluate_right(&left, right, scope)
             }
             Expr::CompareArray { comparison, is_all, left, array } => {
                 let left = left.evaluate(scope)?;
@@ -131,6 +134,7 @@ impl Comparison {
         }
     }
 
+    #[inline]
     pub fn evaluate(&self, left: &Value, right: &Value) -> Result<Value, EvaluationError> {
         let is_strict = self.operator != CompareOperator::IsDistinctFrom;
         match (left, right) {
