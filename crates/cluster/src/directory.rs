@@ -103,3 +103,12 @@ fn copy_owner(from: &Path, to: &Path) -> io::Result<()> {
     let metadata = fs::metadata(from)?;
     lchown(to, Some(metadata.uid()), Some(metadata.gid()))
 }
+
+/// The total length of the files under `path`; 0 if it does not exist.
+pub(crate) fn get_tree_size(path: &Path) -> u64 {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    entries
+        .filter_map(|entry| Some((entry.metadata().ok()?, entry.path())))
+        .map(|(data, path)| if data.is_dir() { get_tree_size(&path) } else { data.len() })
+        .sum()
+}

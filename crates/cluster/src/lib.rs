@@ -6,6 +6,8 @@
 //! Muster crate, so that all of them can use it in their tests.
 
 mod account;
+mod cache;
+mod cluster;
 mod command;
 mod directory;
 mod error;
@@ -14,10 +16,14 @@ mod port;
 mod process;
 mod process_tree;
 mod psql;
+mod seed;
 mod server;
 mod test_database;
+mod tools;
 mod watchdog;
 
+pub use cache::{CACHE_DIRECTORY_VARIABLE, get_cache_directory, lock_file};
+pub use cluster::{ClusterOptions, DatabaseCluster, Failover};
 pub use command::wait_until;
 pub use directory::{TemporaryDirectory, copy_directory};
 pub use error::{Error, Result};
@@ -25,4 +31,6 @@ pub use installation::{Installation, POSTGRES_DIRECTORY_VARIABLE};
 pub use port::PortReservation;
 pub use process::{ProcessOptions, SupervisedProcess};
 pub use psql::Psql;
+pub use seed::{SeedOptions, SeededDatabase, seed_database};
 pub use test_database::TestDatabase;
+pub use tools::{FailoverTools, find_program, install_packages, install_postgres};

@@ -1,6 +1,6 @@
 //! A supervised child process with fault controls.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
 use std::net::{SocketAddr, TcpStream};
@@ -15,28 +15,33 @@ use crate::account::use_database_user;
 use crate::command::wait_until;
 use crate::directory::{copy_directory, remove_directory};
 use crate::error::{Error, IoContext, Result};
+use crate::installation::remove_libpq_variables;
 use crate::process_tree::{self, list_tree, pause_tree, send_signal};
 use crate::watchdog::Watchdog;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_TAIL_BYTES: i64 = 4_000;
 
-/// Ends the process tree `$1`. SIGQUIT comes first because it makes PostgreSQL release its shared
-/// memory; what is still running 3 seconds later is killed.
+/// Ends the process tree `$1`. PostgreSQL gets SIGQUIT first, so that it releases its shared memory.
 const KILL_TREE_SCRIPT: &str = r#"
 list_tree() {
-    echo "$1"
+    kill -STOP "$1" && echo "$1"
     for child in $(grep -ls "^PPid:[[:space:]]*$1\$" /proc/[0-9]*/status | cut -d/ -f3); do
         list_tree "$child"
     done
 }
-kill -STOP "$1"
-tree=$(list_tree "$1")
-kill -"$2" $tree
-kill -CONT $tree
+servers=
+for id in $(list_tree "$1"); do
+    if [ "$(cat "/proc/$id/comm")" = postgres ]; then servers="$servers $id"; else kill -KILL "$id"; fi
+done
+kill -QUIT $servers
+kill -CONT $servers
 sleep 3
-kill -KILL $tree
+kill -KILL $servers
 "#;
+
+/// Runs `$@`, forwards SIGTERM to it, and reaps the orphans that it leaves meanwhile.
+const REAPER_SCRIPT: &str = r#""$@" & trap 'kill $!' TERM; wait; wait"#;
 
 #[derive(Clone, Debug, Default)]
 pub struct ProcessOptions {
@@ -60,6 +65,9 @@ pub(crate) enum ProcessKind {
     Ordinary,
     /// Runs as the database user; SIGINT stops it cleanly and SIGQUIT at once.
     Postgres,
+    /// Runs as the database user, under a shell that adopts its detached descendants, so that they
+    /// stay in the process tree.
+    Service,
 }
 
 struct RunningProcess {
@@ -99,9 +107,8 @@ impl SupervisedProcess {
             .create_command()?
             .spawn()
             .with_action(|| format!("start {}", self.options.program.display()))?;
-        let signal = if self.kind == ProcessKind::Ordinary { "KILL" } else { "QUIT" };
         let process_id = child.id().to_string();
-        let watchdog = Watchdog::start(KILL_TREE_SCRIPT, &[process_id.as_ref(), signal.as_ref()])
+        let watchdog = Watchdog::start(KILL_TREE_SCRIPT, &[process_id.as_ref()])
             .inspect_err(|_| drop(child.kill().and_then(|()| child.wait())))?;
         self.running = Some(RunningProcess { child, _watchdog: watchdog });
         Ok(())
@@ -116,16 +123,21 @@ impl SupervisedProcess {
                 .open(log_path)
                 .with_action(|| format!("open {}", log_path.display()))
         };
-        let mut command = match &self.options.cpu_affinity {
-            Some(cpu_list) => {
-                let mut command = Command::new("taskset");
-                command.args(["--cpu-list", cpu_list]).arg(program);
-                command
-            }
-            None => Command::new(program),
-        };
+        let mut words: Vec<&OsStr> = Vec::new();
+        if let Some(cpu_list) = &self.options.cpu_affinity {
+            words.extend(["taskset", "--cpu-list", cpu_list].map(OsStr::new));
+        }
+        if self.kind == ProcessKind::Service {
+            words.extend(["/bin/sh", "-c", REAPER_SCRIPT, "muster-reaper"].map(OsStr::new));
+        }
+        words.push(program.as_os_str());
+        let mut command = Command::new(words[0]);
+        command.args(&words[1..]);
+        if self.kind == ProcessKind::Service {
+            process_tree::adopt_orphans(&mut command);
+        }
         if self.kind != ProcessKind::Ordinary {
-            use_database_user(&mut command);
+            remove_libpq_variables(use_database_user(&mut command));
         }
         // With its own process group it gets no Ctrl-C, so the parent decides the shutdown order.
         command.args(arguments).envs(environment.iter().cloned()).process_group(0);
@@ -263,7 +275,11 @@ impl SupervisedProcess {
 impl Drop for SupervisedProcess {
     fn drop(&mut self) {
         // SIGKILL would leak PostgreSQL's shared memory segments.
-        let _ = self.end_processes((self.kind == ProcessKind::Postgres).then_some(Signal::SIGQUIT));
+        let _ = self.end_processes(match self.kind {
+            ProcessKind::Ordinary => None,
+            ProcessKind::Postgres => Some(Signal::SIGQUIT),
+            ProcessKind::Service => Some(Signal::SIGTERM),
+        });
     }
 }
 

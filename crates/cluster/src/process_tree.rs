@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::process::Command;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, SysconfVar, sysconf};
@@ -79,3 +80,15 @@ pub(crate) fn get_peak_rss_bytes(process_id: u32) -> Option<u64> {
     let line = text.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
     Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
 }
+
+/// Makes the process that `command` starts the parent of its descendants' orphans.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+pub(crate) fn adopt_orphans(command: &mut Command) {
+    use std::os::unix::process::CommandExt;
+    // SAFETY: the closure makes one system call and does not allocate, which is safe after fork.
+    unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_child_subreaper(true)?)) };
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn adopt_orphans(_command: &mut Command) {}

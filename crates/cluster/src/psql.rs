@@ -30,6 +30,16 @@ impl Psql {
         run_command(&mut self.create_command(), sql)
     }
 
+    /// As `run_sql`, for a server that may be down or paused: any failure gives `None`.
+    pub(crate) fn probe(&self, sql: &str) -> Option<String> {
+        run_command(self.create_command().env("PGCONNECT_TIMEOUT", "2"), sql).ok()
+    }
+
+    /// `postgresql://postgres:PASSWORD@HOST:PORT/postgres`
+    pub fn get_url(&self) -> String {
+        format_url(&[self])
+    }
+
     pub(crate) fn create_command(&self) -> Command {
         let mut command = Command::new(&self.program);
         self.set_connection_variables(&mut command);
@@ -48,7 +58,7 @@ impl Psql {
             ("PGPASSWORD", &self.password),
             ("PGDATABASE", DATABASE_NAME),
             ("PGCLIENTENCODING", "UTF8"),
-            ("PGCONNECT_TIMEOUT", "5"),
+            ("PGCONNECT_TIMEOUT", "60"),
         ]);
     }
 }

@@ -1,15 +1,17 @@
 //! One PostgreSQL data directory and the server process that uses it.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rand::distr::{Alphanumeric, SampleString};
 
 use crate::account::write_private_file;
 use crate::command::{run_command, wait_until};
+use crate::directory::remove_directory;
 use crate::error::{IoContext, Result};
 use crate::installation::Installation;
+use crate::port::PortReservation;
 use crate::process::{ProcessKind, ProcessOptions, SupervisedProcess};
 use crate::psql::{Psql, SUPERUSER};
 
@@ -18,6 +20,8 @@ pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Holds the superuser's password. It is inside the data directory, so every copy has it.
 const PASSWORD_FILE: &str = "muster_password";
+
+const STANDBY_SIGNAL_FILE: &str = "standby.signal";
 
 pub(crate) const HOST_BASED_AUTHENTICATION: [&str; 2] =
     ["host all all all scram-sha-256", "host replication all all scram-sha-256"];
@@ -57,6 +61,7 @@ pub(crate) fn get_common_settings() -> Settings {
         ("max_connections", "200"),
         ("max_wal_senders", "64"),
         ("max_replication_slots", "64"),
+        ("max_slot_wal_keep_size", "8GB"),
         ("unix_socket_directories", ""),
         ("timezone", "UTC"),
         ("log_timezone", "UTC"),
@@ -68,11 +73,26 @@ pub(crate) fn get_common_settings() -> Settings {
 pub(crate) struct Server {
     pub(crate) process: SupervisedProcess,
     pub(crate) psql: Psql,
-    installation: Installation,
-    data_directory: std::path::PathBuf,
+    pub(crate) installation: Installation,
+    pub(crate) data_directory: PathBuf,
 }
 
 impl Server {
+    /// Starts a server for this process's own use on a loopback port.
+    pub(crate) fn start_private(
+        installation: &Installation,
+        data_directory: &Path,
+        port: &PortReservation,
+        settings: &[(&str, &str)],
+    ) -> Result<Self> {
+        let password = read_password(data_directory)?;
+        let psql = Psql::new(installation, "127.0.0.1", port.get_port(), &password);
+        let mut server = Self::new(installation, data_directory, psql, None);
+        server.write_settings(&create_settings(settings))?;
+        server.restart()?;
+        Ok(server)
+    }
+
     /// Does not start the server. Its log is beside `data_directory`.
     pub(crate) fn new(
         installation: &Installation,
@@ -113,16 +133,44 @@ impl Server {
 
     /// Kills the server if it is running, starts it, and waits until it accepts connections.
     pub(crate) fn restart(&mut self) -> Result<()> {
-        self.process.kill()?;
-        remove_lock_file(&self.data_directory);
-        self.process.restart()?;
-        let mut command = self.installation.create_command("pg_isready");
-        self.psql.set_connection_variables(&mut command);
+        self.spawn()?;
         let condition = format!("PostgreSQL accepts connections on port {}", self.psql.port);
         wait_until(&condition, START_TIMEOUT, || {
             self.process.check_running()?;
+            let mut command = self.installation.create_command("pg_isready");
+            self.psql.set_connection_variables(&mut command);
             Ok(run_command(&mut command, "").is_ok())
         })
+    }
+
+    /// As `restart`, without waiting.
+    pub(crate) fn spawn(&mut self) -> Result<()> {
+        self.process.kill()?;
+        remove_lock_file(&self.data_directory);
+        self.process.restart()
+    }
+
+    /// Makes the next start one of a standby.
+    pub(crate) fn write_standby_signal(&self) -> Result<()> {
+        write_private_file(&self.data_directory.join(STANDBY_SIGNAL_FILE), "")
+    }
+
+    pub(crate) fn has_standby_signal(&self) -> bool {
+        self.data_directory.join(STANDBY_SIGNAL_FILE).exists()
+    }
+
+    pub(crate) fn has_data(&self) -> bool {
+        // `pg_basebackup` writes this file last.
+        self.data_directory.join("global/pg_control").exists()
+    }
+
+    /// Replaces `destination` with an online copy of the server that `source` connects to.
+    pub(crate) fn take_base_backup(&self, source: &Psql, destination: &Path) -> Result<()> {
+        remove_directory(destination)?;
+        let mut command = self.installation.create_command("pg_basebackup");
+        source.set_connection_variables(&mut command);
+        command.args(["--checkpoint=fast", "--no-manifest", "--pgdata"]).arg(destination);
+        run_command(&mut command, "").map(drop)
     }
 }
 

@@ -3,8 +3,8 @@ use crate::directory::TemporaryDirectory;
 use crate::error::Result;
 use crate::installation::Installation;
 use crate::port::PortReservation;
-use crate::psql::{Psql, format_url};
-use crate::server::{Server, create_settings, initialize_data_directory, read_password};
+use crate::psql::Psql;
+use crate::server::{Server, initialize_data_directory};
 
 /// A private PostgreSQL server for a test: `wal_level = logical`, UTF8, locale C and time zone UTC,
 /// on a free loopback port. It is stopped and deleted on drop, or when this process exits.
@@ -34,18 +34,14 @@ impl TestDatabase {
         let data_directory = directory.get_path().join("data");
         initialize_data_directory(&installation, &data_directory)?;
         let port = PortReservation::reserve()?;
-        let password = read_password(&data_directory)?;
-        let psql = Psql::new(&installation, "127.0.0.1", port.get_port(), &password);
-        let mut server = Server::new(&installation, &data_directory, psql, None);
-        server.write_settings(&create_settings(settings))?;
-        server.restart()?;
+        let server = Server::start_private(&installation, &data_directory, &port, settings)?;
         let major_version = installation.get_major_version();
         Ok(Self { server, major_version, _port: port, _directory: directory })
     }
 
     /// `postgresql://postgres:PASSWORD@127.0.0.1:PORT/postgres`
     pub fn get_url(&self) -> String {
-        format_url(&[&self.server.psql])
+        self.server.psql.get_url()
     }
 
     pub fn get_port(&self) -> u16 {

@@ -1,1 +1,3 @@
+mod manual_failover;
+mod support;
 mod test_database;

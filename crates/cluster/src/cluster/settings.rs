@@ -1,0 +1,56 @@
+//! Server settings sized for the data and the machine.
+
+use std::path::Path;
+
+use nix::unistd::{SysconfVar, sysconf};
+
+use super::{ClusterOptions, Failover};
+use crate::directory::get_tree_size;
+use crate::installation::Installation;
+use crate::server::{Settings, create_settings};
+
+const MEGABYTE: u64 = 1 << 20;
+/// The first version that synchronizes logical slots to standbys.
+const FAILOVER_SLOTS_VERSION: u32 = 17;
+
+pub(super) fn get_cluster_settings(
+    installation: &Installation,
+    options: &ClusterOptions,
+    data_directory: &Path,
+) -> Settings {
+    let get_value = |name| sysconf(name).ok().flatten().unwrap_or(0).unsigned_abs();
+    let memory_mb =
+        get_value(SysconfVar::_PHYS_PAGES) * get_value(SysconfVar::PAGE_SIZE) / MEGABYTE;
+    let data_mb = get_tree_size(&data_directory.join("base")) / MEGABYTE;
+    // The members share a quarter of the memory. A buffer takes memory only once it is used.
+    let member_count = options.standby_count as u64 + 1;
+    let buffers_mb = (data_mb * 3 / 2).min(memory_mb / 4 / member_count).max(128);
+    let mut settings = create_settings(&[
+        ("shared_buffers", &format!("{buffers_mb}MB")),
+        ("effective_cache_size", &format!("{}MB", (memory_mb / 2).max(buffers_mb))),
+        ("wal_buffers", &format!("{}MB", (buffers_mb / 16).clamp(16, 256))),
+        ("max_wal_size", &format!("{}MB", data_mb.clamp(1_024, 16_384))),
+        ("min_wal_size", &format!("{}MB", (data_mb / 4).clamp(80, 4_096))),
+        ("checkpoint_timeout", "15min"),
+        ("logical_decoding_work_mem", "256MB"),
+        ("work_mem", "16MB"),
+        ("random_page_cost", "1.1"),
+        ("max_connections", "500"),
+        ("hot_standby_feedback", "on"),
+        ("wal_retrieve_retry_interval", "250ms"),
+    ]);
+    if options.standby_count > 0 {
+        // A standby that was down briefly can catch up without a new copy.
+        settings.extend(create_settings(&[("wal_keep_size", "512MB")]));
+    }
+    if options.failover == Failover::Automatic {
+        // pg_rewind needs the hint bits in the WAL.
+        settings.extend(create_settings(&[("wal_log_hints", "on")]));
+    }
+    if installation.get_major_version() >= FAILOVER_SLOTS_VERSION {
+        // synchronized_standby_slots stays empty: with it, one standby that is down stalls decoding.
+        settings.extend(create_settings(&[("sync_replication_slots", "on")]));
+    }
+    settings.extend(options.settings.iter().cloned());
+    settings
+}
