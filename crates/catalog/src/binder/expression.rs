@@ -1,0 +1,407 @@
+//! Binds scalar expressions, with PostgreSQL's rules for operand types.
+
+use std::sync::Arc;
+
+use muster_plan::{
+    Collation, CompareOperator, Comparison, Expr, Function, Type, Value, find_common_type,
+    find_comparison_type, resolve_function,
+};
+
+use super::coercion::bind_number;
+use super::{Binder, CollationUse, Derivation, Mode, Polarity, Typed};
+use crate::diagnostic::{Problem, Result};
+use crate::expr_tree::reads_rows;
+use crate::syntax::{Node, NodeKind, TypeName};
+
+/// BETWEEN, IN and CASE repeat their operand, so nesting them multiplies the work.
+const BOUND_NODE_COUNT_MAX: usize = 20_000;
+
+impl Binder<'_> {
+    pub fn bind(&mut self, node: &Node) -> Result<Typed> {
+        self.bind_with_polarity(node, Polarity::Exact)
+    }
+
+    pub fn bind_boolean(&mut self, node: &Node) -> Result<Expr> {
+        self.bind_condition(node, Polarity::Exact)
+    }
+
+    pub(super) fn bind_condition(&mut self, node: &Node, polarity: Polarity) -> Result<Expr> {
+        let typed = self.bind_with_polarity(node, polarity)?;
+        if typed.value_type.as_ref().is_some_and(|value_type| *value_type != Type::Bool) {
+            let message = format!("a condition must be boolean, not {}", describe_types([&typed]));
+            return Err(Problem::new(node.line, message, "compare the value with another"));
+        }
+        self.coerce_or_defer(typed, &Type::Bool)
+    }
+
+    fn bind_with_polarity(&mut self, node: &Node, polarity: Polarity) -> Result<Typed> {
+        self.bound_node_count += 1;
+        if self.bound_node_count > BOUND_NODE_COUNT_MAX {
+            return Err(Problem::too_deep(node.line));
+        }
+        let namespace_count = self.namespaces.len();
+        let result = self.bind_kind(&node.kind, polarity, node.line);
+        // A subquery that failed has left its names open.
+        self.namespaces.truncate(namespace_count);
+        self.leave_to_server(result, node.line)
+    }
+
+    fn bind_list(&mut self, nodes: &[Node]) -> Result<Vec<Typed>> {
+        nodes.iter().map(|node| self.bind(node)).collect()
+    }
+
+    fn bind_kind(&mut self, kind: &NodeKind, polarity: Polarity, line: usize) -> Result<Typed> {
+        let create_literal =
+            |value| Ok(Typed::create_untyped(Expr::Literal(value, Type::Text(None)), line));
+        match kind {
+            NodeKind::Column(name) => self.bind_column(self.find_column(name, line)?, line),
+            NodeKind::Parameter(index) => Ok(Typed {
+                value_type: self.parameter_types[*index].clone(),
+                ..Typed::create_untyped(Expr::Parameter(*index), line)
+            }),
+            NodeKind::Null => create_literal(Value::Null),
+            NodeKind::String(text) => create_literal(Value::Text(text.as_str().into())),
+            NodeKind::Number(digits) => bind_number(digits, line),
+            NodeKind::Cast(operand, type_name) => self.bind_cast(operand, type_name, line),
+            NodeKind::Collate(operand, name) => {
+                let operand = self.bind(operand)?;
+                let collation = self.schema.find_collation(name).ok_or_else(|| {
+                    let message = format!("the collation \"{}\" does not exist", name.join("."));
+                    Problem::new(line, message, "put its name in double quotes: COLLATE \"C\"")
+                })?;
+                Ok(Typed { collation: Derivation::Explicit(collation.name.clone()), ..operand })
+            }
+            NodeKind::Case { operand, branches, otherwise } => {
+                self.bind_case(operand.as_deref(), branches, otherwise.as_deref(), line)
+            }
+            NodeKind::Call(name, arguments) => {
+                let arguments = self.bind_list(arguments)?;
+                self.bind_call(name, arguments, line)
+            }
+            NodeKind::Exists(select) => self.bind_exists(Vec::new(), select, polarity),
+            NodeKind::InSubquery(operands, select) => {
+                let operands = self.bind_list(operands)?;
+                self.bind_exists(operands, select, polarity)
+            }
+            // A guard is only analysed, and `a = (SELECT b ...)` implies `a IN (SELECT b ...)`.
+            NodeKind::Compare(CompareOperator::Equal, operand, subquery)
+                if self.mode == Mode::Mutation && polarity == Polarity::Positive =>
+            {
+                let operand = self.bind(operand)?;
+                if let NodeKind::ScalarSubquery(select) = &subquery.kind {
+                    return self.bind_exists(vec![operand], select, polarity);
+                }
+                let right = self.bind(subquery)?;
+                Ok(Typed::new(
+                    self.compare(CompareOperator::Equal, operand, right)?,
+                    Type::Bool,
+                    line,
+                ))
+            }
+            NodeKind::ScalarSubquery(select) => self.bind_scalar_subquery(select),
+            NodeKind::Count { .. } => Err(Problem::unsupported(
+                line,
+                "count() is supported only as a whole column of the outermost SELECT",
+                "select the count by itself; in a condition, use EXISTS",
+            )),
+            NodeKind::Default => {
+                Err(Problem::new(line, "DEFAULT is not allowed here", "write a value"))
+            }
+            NodeKind::Unsupported(problem) => Err((**problem).clone()),
+            _ => Ok(Typed::new(self.bind_predicate(kind, polarity)?, Type::Bool, line)),
+        }
+    }
+
+    fn bind_predicate(&mut self, kind: &NodeKind, polarity: Polarity) -> Result<Expr> {
+        Ok(match kind {
+            NodeKind::Bool(value) => Expr::Literal(Value::Bool(*value), Type::Bool),
+            NodeKind::Not(operand) => {
+                let polarity = match polarity {
+                    Polarity::Positive => Polarity::Negative,
+                    Polarity::Negative => Polarity::Positive,
+                    Polarity::Exact => Polarity::Exact,
+                };
+                Expr::Not(Box::new(self.bind_condition(operand, polarity)?))
+            }
+            NodeKind::And(nodes) | NodeKind::Or(nodes) => {
+                let operands = nodes.iter().map(|node| self.bind_condition(node, polarity));
+                let operands = operands.collect::<Result<_>>()?;
+                if matches!(kind, NodeKind::And(_)) {
+                    Expr::And(operands)
+                } else {
+                    Expr::Or(operands)
+                }
+            }
+            NodeKind::IsNull(operand) => Expr::IsNull(Box::new(self.bind(operand)?.expr)),
+            NodeKind::Compare(operator, left, right) => {
+                self.bind_compare(*operator, left, right)?
+            }
+            NodeKind::Between { operand, low, high } => Expr::And(vec![
+                self.bind_compare(CompareOperator::GreaterOrEqual, operand, low)?,
+                self.bind_compare(CompareOperator::LessOrEqual, operand, high)?,
+            ]),
+            NodeKind::CompareArray { operator, is_all, left, array } => {
+                let (left, array) = (self.bind(left)?, self.bind(array)?);
+                self.compare_array(*operator, *is_all, left, array)?
+            }
+            NodeKind::InList(operand, list) => self.bind_in_list(operand, list)?,
+            _ => unreachable!("bind_kind handles every node that is not a predicate"),
+        })
+    }
+
+    fn bind_compare(
+        &mut self,
+        operator: CompareOperator,
+        left: &Node,
+        right: &Node,
+    ) -> Result<Expr> {
+        let (left, right) = (self.bind(left)?, self.bind(right)?);
+        self.compare(operator, left, right)
+    }
+
+    pub(super) fn compare(
+        &mut self,
+        operator: CompareOperator,
+        left: Typed,
+        right: Typed,
+    ) -> Result<Expr> {
+        let (operand_type, collation) = self.resolve_comparison(operator, &left, &right)?;
+        let left = Box::new(self.coerce_operand(left, &operand_type)?);
+        let right = Box::new(self.coerce_operand(right, &operand_type)?);
+        let comparison = Comparison { operator, operand_type, collation: collation? };
+        Ok(Expr::Compare { comparison, left, right })
+    }
+
+    fn compare_array(
+        &mut self,
+        operator: CompareOperator,
+        is_all: bool,
+        left: Typed,
+        array: Typed,
+    ) -> Result<Expr> {
+        let is_array =
+            |typed: &Typed| typed.value_type.as_ref().map(|t| matches!(t, Type::Array(_)));
+        if is_array(&left) == Some(true) || is_array(&array) == Some(false) {
+            let message =
+                format!("ANY and ALL do not apply to {}", describe_types([&left, &array]));
+            return Err(Problem::new(left.line, message, "compare a single value with an array"));
+        }
+        let element_type = array.value_type.as_ref().map(|array| array.get_scalar_type().clone());
+        let element = Typed { value_type: element_type, ..array.clone() };
+        let (operand_type, collation) = self.resolve_comparison(operator, &left, &element)?;
+        let array_type = Type::Array(Arc::new(operand_type.clone()));
+        let left = Box::new(self.coerce_operand(left, &operand_type)?);
+        let array = Box::new(self.coerce_operand(array, &array_type)?);
+        let comparison = Comparison { operator, operand_type, collation: collation? };
+        Ok(Expr::CompareArray { comparison, is_all, left, array })
+    }
+
+    /// The collation has its own result, because a mutation's parameters take the operand type even
+    /// if only the server can compare under that collation.
+    fn resolve_comparison(
+        &self,
+        operator: CompareOperator,
+        left: &Typed,
+        right: &Typed,
+    ) -> Result<(Type, Result<Collation>)> {
+        use CompareOperator::{Equal, IsDistinctFrom, NotEqual};
+        let is_equality = matches!(operator, Equal | NotEqual | IsDistinctFrom);
+        let operand_type = find_comparison_type(&left.value_type, &right.value_type)
+            .filter(|operand_type| is_equality || operand_type.is_sortable())
+            .filter(|_| !left.is_unknown() && !right.is_unknown());
+        let Some(operand_type) = operand_type else {
+            let types = describe_types([left, right]);
+            let message = format!("this comparison of {types} is not supported");
+            return Err(Problem::unsupported(right.line, message, "compare values of one type"));
+        };
+        let usage = if is_equality { CollationUse::Equality } else { CollationUse::Order };
+        let collation = match operand_type.is_collatable() {
+            true => self.resolve_collation(&Derivation::combine([left, right]), usage, right.line),
+            false => Ok(Collation::C),
+        };
+        Ok((operand_type, collation))
+    }
+
+    /// As in PostgreSQL, two or more items that read no column form an array of their common type
+    /// with the operand, and every other item is compared by itself.
+    fn bind_in_list(&mut self, operand: &Node, list: &[Node]) -> Result<Expr> {
+        let left = self.bind(operand)?;
+        let (mut constants, mut others): (Vec<_>, Vec<_>) =
+            self.bind_list(list)?.into_iter().partition(|item| !reads_rows(&item.expr));
+        let types: Vec<_> =
+            [&left].into_iter().chain(&constants).map(|item| item.value_type.clone()).collect();
+        let common_type = find_common_type(&types).filter(|t| !matches!(t, Type::Array(_)));
+        let mut alternatives = Vec::new();
+        match common_type {
+            Some(common_type) if constants.len() > 1 => {
+                let array = self.create_array(constants, &common_type, left.line)?;
+                alternatives.push(self.compare_array(
+                    CompareOperator::Equal,
+                    false,
+                    left,
+                    array,
+                )?);
+            }
+            _ => others.append(&mut constants),
+        }
+        for item in others {
+            let left = self.bind(operand)?;
+            alternatives.push(self.compare(CompareOperator::Equal, left, item)?);
+        }
+        Ok(if alternatives.len() == 1 { alternatives.remove(0) } else { Expr::Or(alternatives) })
+    }
+
+    fn create_array(&mut self, items: Vec<Typed>, element: &Type, line: usize) -> Result<Typed> {
+        let collation = Derivation::combine(&items);
+        let arguments = items.into_iter().map(|item| self.coerce(item, element));
+        let arguments = arguments.collect::<Result<Vec<_>>>()?;
+        let array_type = Type::Array(Arc::new(element.clone()));
+        let values = arguments.iter().map(|argument| match argument {
+            Expr::Literal(value, _) if *value != Value::Unknown => Some(value.clone()),
+            _ => None,
+        });
+        let expr = match values.collect() {
+            Some(values) => Expr::Literal(Value::Array(values), array_type.clone()),
+            None => Expr::Call {
+                function: Function::MakeArray,
+                arguments,
+                result_type: array_type.clone(),
+                collation: Collation::C,
+            },
+        };
+        Ok(Typed { collation, ..Typed::new(expr, array_type, line) })
+    }
+
+    fn bind_cast(&mut self, operand: &Node, type_name: &TypeName, line: usize) -> Result<Typed> {
+        let target = self.resolve_type(type_name, line);
+        let operand = match (&operand.kind, &target) {
+            // The cast of an array constructor applies to each element, and there may be none.
+            (NodeKind::Call(name, items), Ok((Type::Array(element), _))) if name == "array" => {
+                let items = self.bind_list(items)?;
+                self.create_array(items, element, line)?
+            }
+            _ => self.bind(operand)?,
+        };
+        let (target, domain_collation) = target?;
+        let collation = match (domain_collation, target.is_collatable()) {
+            (Derivation::Default, true) => operand.collation.clone(),
+            (collation, _) => collation,
+        };
+        let expr = self.coerce_or_defer(operand, &target)?;
+        Ok(Typed { collation, ..Typed::new(expr, target, line) })
+    }
+
+    fn bind_case(
+        &mut self,
+        operand: Option<&Node>,
+        branches: &[(Node, Node)],
+        otherwise: Option<&Node>,
+        line: usize,
+    ) -> Result<Typed> {
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        for (condition, result) in branches {
+            conditions.push(match operand {
+                Some(operand) => {
+                    let (left, right) = (Box::new(operand.clone()), Box::new(condition.clone()));
+                    let kind = NodeKind::Compare(CompareOperator::Equal, left, right);
+                    self.bind_boolean(&Node { kind, line: condition.line })?
+                }
+                None => self.bind_condition(condition, Polarity::Positive)?,
+            });
+            results.push(self.bind(result)?);
+        }
+        results.push(self.bind(otherwise.unwrap_or(&Node { kind: NodeKind::Null, line }))?);
+        let types: Vec<_> = results.iter().map(|result| result.value_type.clone()).collect();
+        let result_type = match types.iter().all(Option::is_none) {
+            true if results.iter().any(Typed::is_unknown) => {
+                return Ok(Typed::create_unknown(line));
+            }
+            _ => find_common_type(&types).ok_or_else(|| {
+                let message = format!("the results of CASE are {}", describe_types(&results));
+                Problem::unsupported(line, message, "cast them to one type")
+            })?,
+        };
+        let collation = Derivation::combine(&results);
+        let results = results.into_iter().map(|result| self.coerce(result, &result_type));
+        let mut results = results.collect::<Result<Vec<_>>>()?;
+        let otherwise = Box::new(results.remove(branches.len()));
+        let expr =
+            Expr::Case { branches: conditions.into_iter().zip(results).collect(), otherwise };
+        Ok(Typed { collation, ..Typed::new(expr, result_type, line) })
+    }
+
+    fn bind_call(&mut self, name: &str, arguments: Vec<Typed>, line: usize) -> Result<Typed> {
+        let types: Vec<_> = arguments.iter().map(|argument| argument.value_type.clone()).collect();
+        // The other arguments of these functions determine the type of an unknown one.
+        let has_common_type =
+            matches!(name, "coalesce" | "greatest" | "least") && types.iter().any(Option::is_some);
+        if arguments.iter().any(Typed::is_unknown) && !has_common_type {
+            return Ok(Typed::create_unknown(line));
+        }
+        let Some(signature) = resolve_function(name, &types) else {
+            return Err(create_function_problem(name, &arguments, line));
+        };
+        let (function, result_type) = (signature.function, signature.result_type);
+        if let (Function::MakeArray, Type::Array(element)) = (function, &result_type) {
+            return self.create_array(arguments, element, line);
+        }
+        let derivation = Derivation::combine(&arguments);
+        let arguments = arguments.into_iter().zip(&signature.argument_types);
+        let arguments = arguments.map(|(argument, target)| self.coerce(argument, target));
+        let arguments = arguments.collect::<Result<Vec<_>>>()?;
+        let has_text = signature.argument_types.iter().any(Type::is_collatable);
+        let collation = match get_collation_use(function).filter(|_| has_text) {
+            Some(usage) => self.resolve_collation(&derivation, usage, line)?,
+            None => Collation::C,
+        };
+        if !function.supports_collation(&collation) {
+            let message = format!("{name} is not supported under {}", collation.to_sql());
+            return Err(Problem::unsupported(line, message, "add COLLATE \"C\" to its argument"));
+        }
+        let derivation = if result_type.is_collatable() { derivation } else { Derivation::Default };
+        let expr = Expr::Call { function, arguments, result_type: result_type.clone(), collation };
+        Ok(Typed { collation: derivation, ..Typed::new(expr, result_type, line) })
+    }
+}
+
+fn get_collation_use(function: Function) -> Option<CollationUse> {
+    use Function::*;
+    match function {
+        Lower | Upper | ILike => Some(CollationUse::CaseMapping),
+        Greatest | Least => Some(CollationUse::Order),
+        Concatenate | Coalesce | Length | OctetLength | Left | Right | Substring | Cardinality
+        | ArrayAppend | ArrayPrepend | ArrayConcatenate => None,
+        _ => Some(CollationUse::Equality),
+    }
+}
+
+fn create_function_problem(name: &str, arguments: &[Typed], line: usize) -> Problem {
+    let (message, fix) = match name {
+        "now"
+        | "current_timestamp"
+        | "current_date"
+        | "current_time"
+        | "localtime"
+        | "localtimestamp"
+        | "clock_timestamp"
+        | "statement_timestamp"
+        | "transaction_timestamp" => (
+            format!("{name} changes without any change to a row"),
+            "pass the time as a parameter, such as :day_start",
+        ),
+        "sum" | "avg" | "min" | "max" | "array_agg" | "string_agg" | "bool_and" | "bool_or" => (
+            format!("the aggregate {name}() is not supported"),
+            "use count(), or select the rows and aggregate them in the application",
+        ),
+        _ => (
+            format!("{name}({}) is not supported", describe_types(arguments)),
+            "cast the arguments, compute the value in the application, or store it in a column",
+        ),
+    };
+    Problem::unsupported(line, message, fix)
+}
+
+fn describe_types<'a>(operands: impl IntoIterator<Item = &'a Typed>) -> String {
+    let describe = |typed: &Typed| typed.value_type.as_ref().map_or("unknown".into(), Type::to_sql);
+    operands.into_iter().map(describe).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,304 @@
+//! Resolves the names and types of one statement.
+//!
+//! In a bound [`Expr`], a [`ColumnRef`] names a [`Relation`] and a column of its [`TableSchema`],
+//! and [`Expr::Exists`] names a [`Block`]. The planners renumber both.
+
+mod coercion;
+mod collation;
+mod expression;
+mod from;
+mod subquery;
+
+use muster_plan::{ColumnRef, Expr, Type, Value};
+
+pub(crate) use collation::{CollationUse, Derivation};
+pub(crate) use from::check_table_is_streamed;
+use subquery::Polarity;
+
+use crate::diagnostic::{Problem, Result};
+use crate::schema::{ColumnDefault, ColumnSchema, Schema, TableSchema};
+use crate::syntax::{Node, NodeKind, SelectItem};
+
+/// One table in a FROM clause, or the target of a mutation.
+#[derive(Clone, Debug)]
+pub(crate) struct Relation<'a> {
+    pub table: &'a TableSchema,
+    pub alias: String,
+    pub line: usize,
+    /// The conjuncts of ON, if the relation is the nullable side of a left join.
+    pub left_join: Option<Vec<Expr>>,
+}
+
+/// The FROM and WHERE of a statement or a subquery.
+#[derive(Clone, Debug)]
+pub(crate) struct Block {
+    pub relations: Vec<usize>,
+    /// The conjuncts of WHERE and of the inner joins.
+    pub conjuncts: Vec<Expr>,
+}
+
+/// A bound expression. `value_type` is `None` only for a string literal, NULL or a parameter whose
+/// type follows from its context, and for an expression that only the server can evaluate.
+#[derive(Clone, Debug)]
+pub(crate) struct Typed {
+    pub expr: Expr,
+    pub value_type: Option<Type>,
+    pub collation: Derivation,
+    pub line: usize,
+}
+
+/// The names that one query level makes visible.
+#[derive(Default)]
+struct Namespace {
+    relations: Vec<usize>,
+    /// The columns that `*` expands to, which are also the ones that need no qualifier.
+    columns: Vec<ColumnRef>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Mode {
+    /// Every expression must be evaluated exactly.
+    Query,
+    /// An expression that only the server can evaluate becomes `Unknown`.
+    Mutation,
+}
+
+pub(crate) struct Binder<'a> {
+    schema: &'a Schema,
+    mode: Mode,
+    /// The query result that the FROM of a derived query names.
+    parent: Option<&'a TableSchema>,
+    pub relations: Vec<Relation<'a>>,
+    pub blocks: Vec<Block>,
+    /// Each parameter's type, once a use has determined it.
+    pub parameter_types: Vec<Option<Type>>,
+    /// The outermost query level is first.
+    namespaces: Vec<Namespace>,
+    bound_node_count: usize,
+}
+
+impl Typed {
+    pub fn new(expr: Expr, value_type: Type, line: usize) -> Self {
+        Self { expr, value_type: Some(value_type), collation: Derivation::Default, line }
+    }
+
+    fn create_untyped(expr: Expr, line: usize) -> Self {
+        Self { expr, value_type: None, collation: Derivation::Default, line }
+    }
+
+    pub fn create_unknown(line: usize) -> Self {
+        Self::create_untyped(Expr::Literal(Value::Unknown, Type::Text(None)), line)
+    }
+
+    fn is_unknown(&self) -> bool {
+        self.value_type.is_none() && matches!(self.expr, Expr::Literal(Value::Unknown, _))
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(
+        schema: &'a Schema,
+        mode: Mode,
+        parent: Option<&'a TableSchema>,
+        parameter_types: Vec<Option<Type>>,
+    ) -> Self {
+        Self {
+            schema,
+            mode,
+            parent,
+            relations: Vec::new(),
+            blocks: Vec::new(),
+            parameter_types,
+            namespaces: Vec::new(),
+            bound_node_count: 0,
+        }
+    }
+
+    pub fn get_schema(&self) -> &'a Schema {
+        self.schema
+    }
+
+    pub fn get_column(&self, column: ColumnRef) -> &'a ColumnSchema {
+        &self.relations[column.source].table.columns[column.column]
+    }
+
+    /// Whether `expr` may be NULL. The answer is `true` when in doubt.
+    pub fn is_nullable(&self, expr: &Expr) -> bool {
+        match expr {
+            Expr::Literal(value, _) => matches!(value, Value::Null | Value::Unknown),
+            Expr::Column(column) => {
+                self.get_column(*column).is_nullable
+                    || self.relations[column.source].left_join.is_some()
+            }
+            Expr::Exists(_) | Expr::IsNull(_) => false,
+            Expr::Not(operand) => self.is_nullable(operand),
+            Expr::Cast { operand, .. } => self.is_nullable(operand),
+            Expr::And(operands) | Expr::Or(operands) => {
+                operands.iter().any(|operand| self.is_nullable(operand))
+            }
+            Expr::Compare { left, right, .. } => self.is_nullable(left) || self.is_nullable(right),
+            Expr::Case { branches, otherwise } => {
+                self.is_nullable(otherwise)
+                    || branches.iter().any(|(_, result)| self.is_nullable(result))
+            }
+            Expr::Call { function: muster_plan::Function::Coalesce, arguments, .. } => {
+                arguments.iter().all(|argument| self.is_nullable(argument))
+            }
+            _ => true,
+        }
+    }
+
+    /// Binds a select list. Each output has its name, unless it is an expression without an alias.
+    pub fn bind_items(&mut self, items: &[SelectItem]) -> Result<Vec<(Option<String>, Typed)>> {
+        let mut outputs = Vec::new();
+        for item in items {
+            match item {
+                SelectItem::Expression { node, alias } => {
+                    outputs.push((alias.clone().or_else(|| infer_name(node)), self.bind(node)?));
+                }
+                SelectItem::Wildcard { qualifier, line } => {
+                    let columns = match qualifier.is_empty() {
+                        true => self.namespaces.last().map(|names| names.columns.clone()),
+                        false => Some(self.list_columns(self.find_relation(qualifier, *line)?)),
+                    };
+                    for column in columns.unwrap_or_default() {
+                        let typed = self.bind_column(column, *line);
+                        let name = self.get_column(column).name.to_string();
+                        outputs.push((Some(name), self.leave_to_server(typed, *line)?));
+                    }
+                }
+            }
+        }
+        Ok(outputs)
+    }
+
+    /// In a mutation, replaces the refusal of an unsupported expression with `Unknown`.
+    fn leave_to_server(&self, result: Result<Typed>, line: usize) -> Result<Typed> {
+        match result {
+            Err(problem) if problem.is_unsupported && self.mode == Mode::Mutation => {
+                Ok(Typed::create_unknown(line))
+            }
+            result => result,
+        }
+    }
+
+    fn list_columns(&self, relation: usize) -> Vec<ColumnRef> {
+        let columns = 0..self.relations[relation].table.columns.len();
+        columns.map(|column| ColumnRef { source: relation, column }).collect()
+    }
+
+    fn find_relation(&self, qualifier: &[String], line: usize) -> Result<usize> {
+        let mut visible = self.namespaces.iter().rev().flat_map(|names| &names.relations);
+        let found = visible.find(|&&relation| {
+            let Relation { table, alias, .. } = &self.relations[relation];
+            match qualifier {
+                [name] => name == alias,
+                [schema, name] => name == alias && **schema == *table.name.schema,
+                _ => false,
+            }
+        });
+        found.copied().ok_or_else(|| {
+            let message = format!("no table in FROM is named \"{}\"", qualifier.join("."));
+            Problem::new(line, message, "add the table to FROM, or use its alias")
+        })
+    }
+
+    pub fn find_column(&self, name: &[String], line: usize) -> Result<ColumnRef> {
+        let (column_name, qualifier) = name.split_last().expect("a name has at least one part");
+        let levels = match qualifier.is_empty() {
+            true => self.namespaces.iter().rev().map(|names| names.columns.clone()).collect(),
+            false => vec![self.list_columns(self.find_relation(qualifier, line)?)],
+        };
+        for columns in &levels {
+            if let Some(column) = self.find_column_among(columns, column_name, line)? {
+                return Ok(column);
+            }
+        }
+        let names = levels.iter().take(1).flatten().map(|column| &*self.get_column(*column).name);
+        Err(create_missing_column_problem(&name.join("."), names, line))
+    }
+
+    fn find_column_among(
+        &self,
+        columns: &[ColumnRef],
+        name: &str,
+        line: usize,
+    ) -> Result<Option<ColumnRef>> {
+        let mut matches = columns.iter().filter(|column| &*self.get_column(**column).name == name);
+        match (matches.next(), matches.next()) {
+            (Some(first), Some(_)) => {
+                let fix =
+                    format!("qualify it, as in {}.{name}", self.relations[first.source].alias);
+                Err(Problem::new(line, format!("the column name \"{name}\" is ambiguous"), fix))
+            }
+            (first, _) => Ok(first.copied()),
+        }
+    }
+
+    /// Binds the primary key of a relation, and refuses one that cannot identify rows on a device.
+    pub fn bind_key(&self, relation: usize) -> Result<Vec<Typed>> {
+        let Relation { table, line, .. } = self.relations[relation];
+        let bind_key_column = |&column: &usize| {
+            let typed = self.bind_column(ColumnRef { source: relation, column }, line)?;
+            self.check_grouping(&typed).map(|()| typed)
+        };
+        table.primary_key.iter().map(bind_key_column).collect()
+    }
+
+    /// Refuses a key or group expression whose equal values the evaluator cannot recognise.
+    pub fn check_grouping(&self, typed: &Typed) -> Result<()> {
+        match &typed.value_type {
+            Some(value_type) if !value_type.is_sortable() => {
+                let message = format!("{} is not supported as a key or group", value_type.to_sql());
+                Err(Problem::new(typed.line, message, "use a value of another type"))
+            }
+            Some(value_type) if value_type.is_collatable() => {
+                let usage = CollationUse::Equality;
+                self.resolve_collation(&typed.collation, usage, typed.line).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn bind_column(&self, column: ColumnRef, line: usize) -> Result<Typed> {
+        let schema = self.get_column(column);
+        let name = format!("{}.{}", self.relations[column.source].table.name.name, schema.name);
+        let Some(value_type) = schema.value_type.clone() else {
+            let message = format!("{name} has the unsupported type {}", schema.type_name);
+            let fix = "leave the column out, or change it to a supported type such as text";
+            return Err(Problem::unsupported(line, message, fix));
+        };
+        if schema.default == ColumnDefault::Generated {
+            let message = format!("{name} is generated, and the change stream does not carry it");
+            return Err(Problem::unsupported(line, message, "write its expression instead"));
+        }
+        let collation = Derivation::from_name(schema.collation.as_ref());
+        Ok(Typed { collation, ..Typed::new(Expr::Column(column), value_type, line) })
+    }
+}
+
+pub(crate) fn create_missing_column_problem<'a>(
+    name: &str,
+    candidates: impl Iterator<Item = &'a str>,
+    line: usize,
+) -> Problem {
+    let candidates: Vec<_> = candidates.collect();
+    let fix = match candidates.is_empty() {
+        true => format!("write a parameter as :{name}, or a string as '{name}'"),
+        false => format!("use one of: {}", candidates.join(", ")),
+    };
+    Problem::new(line, format!("the column \"{name}\" does not exist"), fix)
+}
+
+/// The name that PostgreSQL gives to an output column without an alias, where it is meaningful.
+pub(crate) fn infer_name(node: &Node) -> Option<String> {
+    match &node.kind {
+        NodeKind::Column(name) => name.last().cloned(),
+        NodeKind::Cast(operand, _) | NodeKind::Collate(operand, _) => infer_name(operand),
+        NodeKind::Count { .. } => Some("count".to_owned()),
+        NodeKind::Call(name, _) if name.starts_with(char::is_alphabetic) => {
+            (!name.ends_with("like")).then(|| name.clone())
+        }
+        _ => None,
+    }
+}

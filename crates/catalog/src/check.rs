@@ -1,0 +1,82 @@
+//! Compiles an application directory against a live database.
+
+use std::path::{Path, PathBuf};
+
+use tokio_postgres::Client;
+use tokio_postgres::error::{ErrorPosition, SqlState};
+
+use crate::compile::{Compilation, Compiler, MUTATIONS_FILE, QUERIES_FILE, ServerStatement};
+use crate::diagnostic::{Problem, Severity};
+use crate::schema_loader::load_schema;
+
+/// A failure to check an application, as opposed to a refusal of its SQL.
+#[derive(Debug, thiserror::Error)]
+pub enum CheckError {
+    #[error("cannot read {}", path.display())]
+    Read { path: PathBuf, source: std::io::Error },
+    #[error("the database request failed")]
+    Database(#[from] tokio_postgres::Error),
+}
+
+/// Compiles `queries.sql` and `mutations.sql` of `app_directory`, and has PostgreSQL prepare every
+/// statement. It executes none. `client` must not be in a transaction.
+pub async fn check_application(
+    client: &Client,
+    app_directory: &Path,
+) -> Result<Compilation, CheckError> {
+    let read_file = |name| {
+        let path = app_directory.join(name);
+        std::fs::read_to_string(&path).map_err(|source| CheckError::Read { path, source })
+    };
+    let (queries_sql, mutations_sql) = (read_file(QUERIES_FILE)?, read_file(MUTATIONS_FILE)?);
+    let schema = load_schema(client).await?;
+    let mut compiler = Compiler::run(&schema, &queries_sql, &mutations_sql);
+    for statement in &compiler.statements {
+        if let Some(problem) = prepare_statement(client, statement).await? {
+            let name = Some(statement.definition.as_str());
+            compiler.diagnostics.push(problem.into_diagnostic(
+                Severity::Error,
+                statement.file,
+                name,
+            ));
+        }
+    }
+    let mut compilation = compiler.finish();
+    for diagnostic in &mut compilation.diagnostics {
+        diagnostic.file = app_directory.join(&diagnostic.file);
+    }
+    Ok(compilation)
+}
+
+/// Returns PostgreSQL's objection to the statement, if it has one.
+async fn prepare_statement(
+    client: &Client,
+    statement: &ServerStatement,
+) -> Result<Option<Problem>, tokio_postgres::Error> {
+    let types: Vec<_> = statement.parameters.iter().map(|own| own.value_type.to_sql()).collect();
+    let types = if types.is_empty() { String::new() } else { format!("({})", types.join(", ")) };
+    let prefix = format!("PREPARE muster_check {types} AS {}", statement.prefix);
+    let sql = format!("{prefix}{}", statement.text.sql);
+    // The extended protocol accepts only one statement, whatever the text contains.
+    let Err(error) = client.execute(&sql, &[]).await else {
+        return client.batch_execute("DEALLOCATE muster_check").await.map(|()| None);
+    };
+    let Some(details) = error.as_db_error().filter(|details| is_statement_error(details.code()))
+    else {
+        return Err(error);
+    };
+    let character_index = match details.position() {
+        Some(ErrorPosition::Original(position)) => (*position as usize).saturating_sub(1),
+        _ => 0,
+    };
+    let offset = sql.char_indices().nth(character_index).map_or(sql.len(), |(offset, _)| offset);
+    let line = statement.text.get_line(offset.saturating_sub(prefix.len()));
+    let fix = details.hint().or(details.detail()).unwrap_or("correct the SQL");
+    Ok(Some(Problem::new(line, format!("PostgreSQL reports: {}", details.message()), fix)))
+}
+
+/// Whether the error is caused by the statement, and not by the connection or the server's state.
+fn is_statement_error(code: &SqlState) -> bool {
+    !["08", "25", "40", "53", "57", "58", "XX"].iter().any(|class| code.code().starts_with(class))
+        && *code != SqlState::LOCK_NOT_AVAILABLE
+}

@@ -1,0 +1,221 @@
+//! Compiles the two files of an application to a catalog.
+
+use std::sync::Arc;
+
+use muster_plan::{Catalog, DefinitionId, MutationPlan, Output, Parameter, quote_identifier};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::definition::ParsedDefinition;
+use crate::diagnostic::{Diagnostic, Problem, Result, Severity};
+use crate::mutation::compile_mutation;
+use crate::query::{CompiledQuery, compile_query};
+use crate::schema::Schema;
+use crate::source::{DefinitionSource, StatementText, split_file, split_statements};
+
+pub const QUERIES_FILE: &str = "queries.sql";
+pub const MUTATIONS_FILE: &str = "mutations.sql";
+
+/// `catalog` is present exactly if no diagnostic is an error.
+#[derive(Clone, Debug)]
+pub struct Compilation {
+    pub catalog: Option<Catalog>,
+    /// The queries' and then the mutations', in order of line.
+    pub diagnostics: Vec<Diagnostic>,
+}
+
+/// A compiled statement, for PostgreSQL to verify.
+pub(crate) struct ServerStatement {
+    pub file: &'static str,
+    pub definition: String,
+    pub parameters: Vec<Parameter>,
+    /// For a derived query, the WITH clause that defines its parent.
+    pub prefix: String,
+    pub text: StatementText,
+}
+
+pub(crate) struct Compiler<'a> {
+    schema: &'a Schema,
+    queries: Vec<(ParsedDefinition, CompiledQuery)>,
+    mutations: Vec<Arc<MutationPlan>>,
+    pub statements: Vec<ServerStatement>,
+    pub diagnostics: Vec<Diagnostic>,
+}
+
+/// Compiles without a database. Unlike [`crate::check_application`], it does not find the errors
+/// that PostgreSQL would report in the parts of a mutation that only the server evaluates.
+pub fn compile(schema: &Schema, queries_sql: &str, mutations_sql: &str) -> Compilation {
+    Compiler::run(schema, queries_sql, mutations_sql).finish()
+}
+
+impl<'a> Compiler<'a> {
+    pub fn run(schema: &'a Schema, queries_sql: &str, mutations_sql: &str) -> Self {
+        let mut compiler = Self {
+            schema,
+            queries: Vec::new(),
+            mutations: Vec::new(),
+            statements: Vec::new(),
+            diagnostics: Vec::new(),
+        };
+        if schema.encoding != "UTF8" {
+            let message = format!("the database's encoding is {}", schema.encoding);
+            let problem = Problem::new(1, message, "use a database with the encoding UTF8");
+            compiler.report_error(QUERIES_FILE, None, problem);
+        }
+        let sources = compiler.split_named_definitions(QUERIES_FILE, queries_sql);
+        let mut derived = Vec::new();
+        for source in &sources {
+            let result = ParsedDefinition::parse(source, Vec::new()).and_then(|definition| {
+                match compiler.find_parent_name(&definition, &sources)? {
+                    Some(parent_name) => derived.push((source, parent_name)),
+                    None => compiler.add_query(definition, None)?,
+                }
+                Ok(())
+            });
+            compiler.report_result(QUERIES_FILE, source, result);
+        }
+        for (source, parent_name) in derived {
+            let result = compiler.add_derived_query(source, parent_name);
+            compiler.report_result(QUERIES_FILE, source, result);
+        }
+        for source in compiler.split_named_definitions(MUTATIONS_FILE, mutations_sql) {
+            let result = compiler.add_mutation(&source);
+            compiler.report_result(MUTATIONS_FILE, &source, result);
+        }
+        compiler
+    }
+
+    pub fn finish(mut self) -> Compilation {
+        self.diagnostics.sort_by_key(|own| (own.file.as_os_str() != QUERIES_FILE, own.line));
+        if self.diagnostics.iter().any(|diagnostic| diagnostic.severity == Severity::Error) {
+            return Compilation { catalog: None, diagnostics: self.diagnostics };
+        }
+        self.queries.sort_by_key(|(definition, _)| definition.source.line);
+        let queries: Vec<_> = self.queries.into_iter().map(|(_, own)| Arc::new(own.plan)).collect();
+        let mut ids: Vec<_> = queries.iter().map(|plan| plan.id).collect();
+        ids.extend(self.mutations.iter().map(|plan| plan.id));
+        ids.sort();
+        let id = hash_bytes(&ids.iter().flat_map(|id| id.0).collect::<Vec<_>>());
+        let format_version = Catalog::FORMAT_VERSION;
+        let catalog = Catalog { format_version, id, queries, mutations: self.mutations };
+        Compilation { catalog: Some(catalog), diagnostics: self.diagnostics }
+    }
+
+    fn report_error(&mut self, file: &str, definition: Option<&str>, problem: Problem) {
+        self.diagnostics.push(problem.into_diagnostic(Severity::Error, file, definition));
+    }
+
+    fn report_result(&mut self, file: &str, source: &DefinitionSource, result: Result<()>) {
+        if let Err(problem) = result {
+            self.report_error(file, Some(&source.name), problem);
+        }
+    }
+
+    /// Returns the definitions of a file, and reports SQL without a name and repeated names.
+    fn split_named_definitions(&mut self, file: &str, sql: &str) -> Vec<DefinitionSource> {
+        let (preamble, sources) = split_file(sql);
+        match split_statements(&preamble, 1, &mut Vec::new()).as_deref() {
+            Ok([]) => {}
+            Ok([statement, ..]) => {
+                let fix = "put a line \"-- name: NAME\" before it";
+                let problem = Problem::new(statement.get_line(0), "the statement has no name", fix);
+                self.report_error(file, None, problem);
+            }
+            Err(problem) => self.report_error(file, None, problem.clone()),
+        }
+        let mut lines = std::collections::HashMap::new();
+        for source in &sources {
+            if let Some(line) = lines.insert(source.name.to_ascii_lowercase(), source.line) {
+                let message = format!("the name is already defined at line {line}");
+                let problem = Problem::new(source.line, message, "rename one of the two");
+                self.report_error(file, Some(&source.name), problem);
+            }
+        }
+        sources
+    }
+
+    /// Returns the query that FROM names, unless a table has that name.
+    fn find_parent_name<'s>(
+        &self,
+        definition: &ParsedDefinition,
+        sources: &'s [DefinitionSource],
+    ) -> Result<Option<&'s str>> {
+        let from = definition.get_select()?.from.first();
+        let from = from.filter(|from| self.schema.find_table(&from.name).is_none());
+        let Some([name]) = from.map(|from| from.name.as_slice()) else { return Ok(None) };
+        let mut names = sources.iter().map(|source| source.name.as_str());
+        Ok(names.find(|known| known.eq_ignore_ascii_case(name)))
+    }
+
+    fn add_derived_query(&mut self, source: &DefinitionSource, parent_name: &str) -> Result<()> {
+        let parent = self.queries.iter().position(|(_, CompiledQuery { plan, .. })| {
+            &*plan.name == parent_name
+                && plan.parent.is_none()
+                && matches!(plan.output, Output::Rows { .. })
+        });
+        let Some(parent) = parent else {
+            let message =
+                format!("the query {parent_name} is refused, is a count or is itself derived");
+            return Err(Problem::new(source.line, message, "select from a query of table rows"));
+        };
+        let inherited_names = self.queries[parent].0.parameter_names.clone();
+        self.add_query(ParsedDefinition::parse(source, inherited_names)?, Some(parent))
+    }
+
+    fn add_query(&mut self, definition: ParsedDefinition, parent: Option<usize>) -> Result<()> {
+        let parent = parent.map(|index| &self.queries[index]);
+        let select = definition.get_select()?;
+        let mut query = compile_query(self.schema, &definition, select, parent.map(|own| &own.1))?;
+        query.plan.id = compute_id(&query.plan, select.line)?;
+        let prefix = parent.map_or_else(String::new, |(parent, _)| {
+            let name = quote_identifier(&select.from[0].name[0]);
+            format!("WITH {name} AS ({}) ", parent.statements[0].0.sql)
+        });
+        self.add_statements(QUERIES_FILE, &definition, &query.plan.parameters, &prefix);
+        let name = Some(definition.source.name.as_str());
+        let warnings = query.warnings.drain(..);
+        self.diagnostics
+            .extend(warnings.map(|own| own.into_diagnostic(Severity::Warning, QUERIES_FILE, name)));
+        self.queries.push((definition, query));
+        Ok(())
+    }
+
+    fn add_mutation(&mut self, source: &DefinitionSource) -> Result<()> {
+        let definition = ParsedDefinition::parse(source, Vec::new())?;
+        let mut plan = compile_mutation(self.schema, &definition)?;
+        plan.id = compute_id(&plan, source.line)?;
+        self.add_statements(MUTATIONS_FILE, &definition, &plan.parameters, "");
+        self.mutations.push(Arc::new(plan));
+        Ok(())
+    }
+
+    fn add_statements(
+        &mut self,
+        file: &'static str,
+        definition: &ParsedDefinition,
+        parameters: &[Parameter],
+        prefix: &str,
+    ) {
+        self.statements.extend(definition.statements.iter().map(|(text, _)| ServerStatement {
+            file,
+            definition: definition.source.name.clone(),
+            parameters: parameters.to_vec(),
+            prefix: prefix.to_owned(),
+            text: text.clone(),
+        }));
+    }
+}
+
+/// Hashes a plan, and refuses one that is nested too deeply to be read back from a catalog's JSON.
+fn compute_id<T: Serialize + DeserializeOwned>(plan: &T, line: usize) -> Result<DefinitionId> {
+    // The arrays stand for the levels of JSON that enclose a plan in a stored catalog.
+    let json = serde_json::to_vec(&[[[[plan]]]]).map_err(|_| Problem::too_deep(line))?;
+    serde_json::from_slice::<[[[[T; 1]; 1]; 1]; 1]>(&json).map_err(|_| Problem::too_deep(line))?;
+    Ok(hash_bytes(&json))
+}
+
+fn hash_bytes(bytes: &[u8]) -> DefinitionId {
+    let mut id = DefinitionId::default();
+    blake3::Hasher::new().update(bytes).finalize_xof().fill(&mut id.0);
+    id
+}

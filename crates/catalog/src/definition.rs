@@ -1,0 +1,89 @@
+//! A definition whose statements are parsed.
+
+use muster_plan::{Parameter, Type};
+use sqlparser::tokenizer::Token;
+
+use crate::diagnostic::{Problem, Result};
+use crate::source::{DefinitionSource, StatementText, split_statements};
+use crate::syntax::{Select, Statement, parse_statement};
+
+const CLAIM_PREFIX: &str = "auth_";
+const STATEMENT_COUNT_MAX: usize = 100;
+
+pub(crate) struct ParsedDefinition {
+    pub source: DefinitionSource,
+    /// At least one.
+    pub statements: Vec<(StatementText, Statement)>,
+    /// With the prefix of claims.
+    pub parameter_names: Vec<String>,
+}
+
+impl ParsedDefinition {
+    /// The definition's own parameters are numbered after `parameter_names`.
+    pub fn parse(source: &DefinitionSource, mut parameter_names: Vec<String>) -> Result<Self> {
+        let is_name_character =
+            |character: char| character.is_ascii_alphanumeric() || character == '_';
+        if !(1..=63).contains(&source.name.len())
+            || !source.name.chars().all(is_name_character)
+            || source.name.starts_with(|first: char| first.is_ascii_digit())
+        {
+            let message = format!("\"{}\" is not a valid name", source.name.escape_debug());
+            let fix =
+                "use 1 to 63 ASCII letters, digits and underscores, not starting with a digit";
+            return Err(Problem::new(source.line, message, fix));
+        }
+        let texts = split_statements(&source.sql, source.line, &mut parameter_names)?;
+        if !(1..=STATEMENT_COUNT_MAX).contains(&texts.len()) {
+            let message = format!("the definition has {} statements", texts.len());
+            let fix = format!("write 1 to {STATEMENT_COUNT_MAX} statements after its name");
+            return Err(Problem::new(source.line, message, fix));
+        }
+        let parse = |text| parse_statement(&text).map(|statement| (text, statement));
+        let statements = texts.into_iter().map(parse).collect::<Result<_>>()?;
+        Ok(Self { source: source.clone(), statements, parameter_names })
+    }
+
+    /// Returns the only statement of a query.
+    pub fn get_select(&self) -> Result<&Select> {
+        match self.statements.as_slice() {
+            [(_, Statement::Select(select))] => Ok(select),
+            statements => {
+                let line = statements[statements.len() - 1].0.get_line(0);
+                let fix =
+                    "give each SELECT its own \"-- name:\" line; writes belong in mutations.sql";
+                Err(Problem::new(line, "a query must be exactly one SELECT statement", fix))
+            }
+        }
+    }
+
+    pub fn is_claim(&self, index: usize) -> bool {
+        get_claim_name(&self.parameter_names[index]).is_some()
+    }
+
+    pub fn create_parameters(&self, types: &[Option<Type>]) -> Result<Vec<Parameter>> {
+        let create_parameter = |(index, name): (usize, &String)| {
+            let value_type = types[index].clone().ok_or_else(|| {
+                let message = format!("the type of :{name} does not follow from its use");
+                let fix = format!("state it, as in CAST(:{name} AS text)");
+                Problem::new(self.find_parameter_line(index), message, fix)
+            })?;
+            let claim_name = get_claim_name(name);
+            let is_claim = claim_name.is_some();
+            Ok(Parameter { name: claim_name.unwrap_or(name).into(), value_type, is_claim })
+        };
+        self.parameter_names.iter().enumerate().map(create_parameter).collect()
+    }
+
+    fn find_parameter_line(&self, index: usize) -> usize {
+        let placeholder = Token::Placeholder(format!("${}", index + 1));
+        let mut tokens = self.statements.iter().flat_map(|(text, _)| &text.tokens);
+        let token = tokens.find(|token| token.token == placeholder);
+        token.map_or(self.source.line, |token| token.span.start.line as usize)
+    }
+}
+
+/// The prefix matches in any letter case, so a device can never supply what looks like a claim.
+fn get_claim_name(parameter_name: &str) -> Option<&str> {
+    let (prefix, name) = parameter_name.split_at_checked(CLAIM_PREFIX.len())?;
+    prefix.eq_ignore_ascii_case(CLAIM_PREFIX).then_some(name)
+}

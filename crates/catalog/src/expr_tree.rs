@@ -1,0 +1,119 @@
+//! Inspection and rewriting of bound expressions.
+
+use std::collections::BTreeSet;
+
+use muster_plan::{Column, ColumnRef, CompareOperator, Expr, Table, Value};
+
+use crate::schema::TableSchema;
+
+pub(crate) fn push_conjuncts(expr: Expr, conjuncts: &mut Vec<Expr>) {
+    match expr {
+        Expr::And(operands) => {
+            operands.into_iter().for_each(|operand| push_conjuncts(operand, conjuncts));
+        }
+        other => conjuncts.push(other),
+    }
+}
+
+fn get_equality(expr: &Expr) -> Option<[&Expr; 2]> {
+    match expr {
+        Expr::Compare { comparison, left, right } => {
+            (comparison.operator == CompareOperator::Equal).then_some([left, right])
+        }
+        _ => None,
+    }
+}
+
+/// If `expr` equates a column of `relation` with another expression, returns both.
+pub(crate) fn get_column_equality(expr: &Expr, relation: usize) -> Option<(usize, &Expr)> {
+    match get_equality(expr)? {
+        [Expr::Column(own), other] | [other, Expr::Column(own)] if own.source == relation => {
+            Some((own.column, other))
+        }
+        _ => None,
+    }
+}
+
+pub(crate) fn contains(expr: &Expr, predicate: impl Fn(&Expr) -> bool) -> bool {
+    let mut is_found = false;
+    expr.visit(&mut |inner| is_found |= predicate(inner));
+    is_found
+}
+
+pub(crate) fn contains_unknown(expr: &Expr) -> bool {
+    contains(expr, |inner| matches!(inner, Expr::Literal(Value::Unknown, _)))
+}
+
+pub(crate) fn contains_subquery(expr: &Expr) -> bool {
+    contains(expr, |inner| matches!(inner, Expr::Exists(_)))
+}
+
+/// Whether `expr` depends on anything but parameters and literals.
+pub(crate) fn reads_rows(expr: &Expr) -> bool {
+    contains(expr, |inner| matches!(inner, Expr::Column(_) | Expr::Exists(_)))
+}
+
+/// The columns that `expr` reads outside its subqueries.
+pub(crate) fn collect_columns(expr: &Expr) -> BTreeSet<ColumnRef> {
+    let mut columns = BTreeSet::new();
+    expr.visit(&mut |inner| {
+        if let Expr::Column(column) = inner {
+            columns.insert(*column);
+        }
+    });
+    columns
+}
+
+/// Calls `rewrite` on each literal, parameter, column and subquery of `expr`.
+pub(crate) fn rewrite_leaves(expr: &mut Expr, rewrite: &mut impl FnMut(&mut Expr)) {
+    let children: Vec<&mut Expr> = match expr {
+        Expr::Literal(..) | Expr::Parameter(_) | Expr::Column(_) | Expr::Exists(_) => {
+            return rewrite(expr);
+        }
+        Expr::Not(operand) | Expr::IsNull(operand) | Expr::Cast { operand, .. } => vec![operand],
+        Expr::And(operands) | Expr::Or(operands) | Expr::Call { arguments: operands, .. } => {
+            operands.iter_mut().collect()
+        }
+        Expr::Compare { left, right, .. } | Expr::CompareArray { left, array: right, .. } => {
+            vec![left, right]
+        }
+        Expr::Case { branches, otherwise } => {
+            let branches = branches.iter_mut().flat_map(|(condition, result)| [condition, result]);
+            branches.chain([&mut **otherwise]).collect()
+        }
+    };
+    children.into_iter().for_each(|child| rewrite_leaves(child, rewrite));
+}
+
+/// Builds the [`Table`] of a plan from the columns that the plan uses: the primary key, then the
+/// others in order of first use, so that a plan does not depend on the table's column order.
+pub(crate) struct TableBuilder<'a> {
+    schema: &'a TableSchema,
+    /// Indexes into the schema's columns, all of supported types.
+    columns: Vec<usize>,
+}
+
+impl<'a> TableBuilder<'a> {
+    /// Every column of the primary key must have a supported type.
+    pub fn new(schema: &'a TableSchema) -> Self {
+        Self { schema, columns: schema.primary_key.clone() }
+    }
+
+    /// Returns the plan's index for a column of the schema, which must have a supported type.
+    pub fn add_column(&mut self, column: usize) -> usize {
+        self.columns.iter().position(|&known| known == column).unwrap_or_else(|| {
+            self.columns.push(column);
+            self.columns.len() - 1
+        })
+    }
+
+    pub fn build(&self) -> Table {
+        let columns = self.columns.iter().map(|&index| {
+            let column = &self.schema.columns[index];
+            let value_type = column.value_type.clone().expect("the binder checked the type");
+            Column { name: column.name.clone(), value_type, is_nullable: column.is_nullable }
+        });
+        let key = (0..self.schema.primary_key.len()).collect();
+        Table { name: self.schema.name.clone(), columns: columns.collect(), key }
+    }
+}

@@ -1,0 +1,29 @@
+//! Compiles an application's SQL to the plans of `muster-plan`, or refuses it with diagnostics.
+//!
+//! The stages are `source` (definitions and tokens), `syntax` (the allowlisted tree), `binder`
+//! (names, types and collations), then `query` or `mutation` (plans) with `access` (claims).
+
+mod access;
+mod binder;
+mod check;
+mod compile;
+mod definition;
+mod diagnostic;
+mod expr_tree;
+#[cfg(feature = "fixtures")]
+pub mod fixtures;
+mod mutation;
+mod query;
+mod schema;
+mod schema_loader;
+mod source;
+mod syntax;
+
+pub use check::{CheckError, check_application};
+pub use compile::{Compilation, MUTATIONS_FILE, QUERIES_FILE, compile};
+pub use diagnostic::{Diagnostic, Severity};
+pub use schema::*;
+pub use schema_loader::load_schema;
+pub use source::{
+    DefinitionSource, RewrittenSql, TokenError, rewrite_parameters, split_definitions,
+};

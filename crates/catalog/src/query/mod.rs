@@ -1,0 +1,159 @@
+//! Compiles a SELECT to a [`QueryPlan`].
+
+mod index_usage;
+mod output;
+mod sources;
+
+use muster_plan::{
+    Column, ColumnRef, DefinitionId, Expr, Link, Output, QualifiedName, QueryPlan, Source, Table,
+};
+
+use self::output::OutputPlan;
+use self::sources::SourceTree;
+use crate::access::check_query_access;
+use crate::binder::{Binder, Mode};
+use crate::definition::ParsedDefinition;
+use crate::diagnostic::{Problem, Result};
+use crate::expr_tree::{TableBuilder, rewrite_leaves};
+use crate::schema::{ColumnDefault, ColumnSchema, Schema, TableKind, TableSchema};
+use crate::syntax::Select;
+
+pub(crate) struct CompiledQuery {
+    /// Its id is not assigned yet.
+    pub plan: QueryPlan,
+    /// The result as a table that a derived query can read: one column per selected field.
+    pub result_table: TableSchema,
+    pub warnings: Vec<Problem>,
+}
+
+/// The parameters of `definition` must start with those of `parent`.
+pub(crate) fn compile_query(
+    schema: &Schema,
+    definition: &ParsedDefinition,
+    select: &Select,
+    parent: Option<&CompiledQuery>,
+) -> Result<CompiledQuery> {
+    if select.from.is_empty() || select.items.is_empty() {
+        let message = "a query needs a select list and a FROM clause";
+        return Err(Problem::new(select.line, message, "select columns from a table"));
+    }
+    let mut parameter_types = vec![None; definition.parameter_names.len()];
+    let inherited = parent.iter().flat_map(|parent| &parent.plan.parameters);
+    for (slot, parameter) in parameter_types.iter_mut().zip(inherited) {
+        *slot = Some(parameter.value_type.clone());
+    }
+    let parent_table = parent.map(|parent| &parent.result_table);
+    let mut binder = Binder::new(schema, Mode::Query, parent_table, parameter_types);
+    let block = binder.open_block(&select.from, select.condition.as_ref())?;
+    if parent.is_some() && binder.relations.len() > 1 {
+        let message = "a derived query cannot have a join or a subquery";
+        return Err(Problem::new(select.line, message, "move it to the query in FROM"));
+    }
+    let tree = sources::build_source_tree(&binder, &block)?;
+    let joined: Vec<_> =
+        tree.sources[..block.relations.len()].iter().map(|own| own.relation).collect();
+    let mut output =
+        output::plan_output(&mut binder, select, &joined, parent.map(|own| &own.plan))?;
+    for source in &tree.sources[joined.len()..] {
+        binder.bind_key(source.relation)?;
+    }
+    let parameters = definition.create_parameters(&binder.parameter_types)?;
+
+    let (sources, warnings) = match parent {
+        Some(parent) => (vec![create_derived_source(&parent.plan, tree)], Vec::new()),
+        None => {
+            check_query_access(definition, &binder, &block, joined[0])?;
+            let warnings = index_usage::check_indexes(&binder, &tree, &output);
+            (renumber_sources(&binder, tree, &mut output), warnings)
+        }
+    };
+    let result_table = create_result_table(&definition.source.name, &output);
+    let OutputPlan { fields, key_fields, order, limit, output, .. } = output;
+    let plan = QueryPlan {
+        id: DefinitionId::default(),
+        name: definition.source.name.as_str().into(),
+        parameters,
+        sources,
+        fields,
+        key_fields,
+        order,
+        limit,
+        output,
+        parent: parent.map(|parent| parent.plan.id),
+    };
+    Ok(CompiledQuery { plan, result_table, warnings })
+}
+
+/// Replaces the binder's relations, columns and blocks with the plan's sources and columns.
+fn renumber_sources(binder: &Binder, mut tree: SourceTree, output: &mut OutputPlan) -> Vec<Source> {
+    let relations: Vec<_> = tree.sources.iter().map(|source| source.relation).collect();
+    let find_source = |relation| {
+        relations.iter().position(|&own| own == relation).expect("every relation is placed")
+    };
+    let mut tables: Vec<_> =
+        relations.iter().map(|&own| TableBuilder::new(binder.relations[own].table)).collect();
+    let fields = output.fields.iter_mut().map(|field| &mut field.expr);
+    let conjuncts =
+        tree.sources.iter_mut().flat_map(|own| own.filter.iter_mut().chain(&mut own.residual));
+    for expr in fields.chain(conjuncts) {
+        rewrite_leaves(expr, &mut |leaf| match leaf {
+            Expr::Column(column) => {
+                let source = find_source(column.source);
+                *column = ColumnRef { source, column: tables[source].add_column(column.column) };
+            }
+            Expr::Exists(block) => *block = find_source(tree.block_heads[block]),
+            _ => {}
+        });
+    }
+    for (index, source) in tree.sources.iter_mut().enumerate() {
+        let Some(Link { parent, columns, .. }) = &mut source.link else { continue };
+        *parent = find_source(*parent);
+        for pair in columns {
+            *pair = (tables[*parent].add_column(pair.0), tables[index].add_column(pair.1));
+        }
+    }
+    let sources = tree.sources.into_iter().zip(tables).map(|(source, table)| Source {
+        table: table.build(),
+        link: source.link,
+        filter: source.filter,
+        residual: source.residual,
+    });
+    sources.collect()
+}
+
+/// A row of the source is the fields of one of the parent's entries.
+fn create_derived_source(parent: &QueryPlan, mut tree: SourceTree) -> Source {
+    let columns = parent.fields.iter().map(|field| Column {
+        name: field.name.clone(),
+        value_type: field.value_type.clone(),
+        is_nullable: field.is_nullable,
+    });
+    let name = QualifiedName::new("", &parent.name);
+    let table = Table { name, columns: columns.collect(), key: parent.key_fields.clone() };
+    Source { table, link: None, filter: tree.sources.remove(0).filter, residual: Vec::new() }
+}
+
+fn create_result_table(name: &str, output: &OutputPlan) -> TableSchema {
+    let column_count = match output.output {
+        Output::Rows { column_count } => column_count,
+        Output::Groups { .. } => 0,
+    };
+    let fields = output.fields.iter().zip(&output.collations).take(column_count);
+    let columns = fields.map(|(field, collation)| ColumnSchema {
+        name: field.name.clone(),
+        value_type: Some(field.value_type.clone()),
+        type_name: field.value_type.to_sql(),
+        is_nullable: field.is_nullable,
+        collation: Some(collation.get_name()),
+        default: ColumnDefault::None,
+    });
+    TableSchema {
+        name: QualifiedName::new("", name),
+        kind: TableKind::Query,
+        has_row_security: false,
+        columns: columns.collect(),
+        primary_key: Vec::new(),
+        indexes: Vec::new(),
+        foreign_keys: Vec::new(),
+    }
+}

@@ -1,0 +1,159 @@
+//! What the compiler knows about a database.
+
+use muster_plan::{Name, QualifiedName, Type};
+use serde::{Deserialize, Serialize};
+
+/// The tables, types and collations of a database. Every list is sorted by name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub encoding: String,
+    /// The schemas in which an unqualified name is looked up, in order.
+    pub search_path: Vec<Name>,
+    pub tables: Vec<TableSchema>,
+    /// Enumerated types, and domains over supported types.
+    pub types: Vec<NamedType>,
+    /// Includes `pg_catalog.default`, with the settings of the database.
+    pub collations: Vec<CollationSchema>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableSchema {
+    pub name: QualifiedName,
+    pub kind: TableKind,
+    pub has_row_security: bool,
+    pub columns: Vec<ColumnSchema>,
+    /// Indexes into `columns`. Empty if the table has no primary key or a deferrable one.
+    pub primary_key: Vec<usize>,
+    pub indexes: Vec<IndexSchema>,
+    /// The validated foreign keys.
+    pub foreign_keys: Vec<ForeignKey>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TableKind {
+    /// An ordinary or partitioned table.
+    Table,
+    Partition,
+    /// A table from which others inherit, other than by partitioning.
+    InheritanceParent,
+    /// An unlogged table, or a partitioned table with an unlogged partition.
+    Unlogged,
+    /// A foreign table, or a partitioned table with a foreign partition.
+    Foreign,
+    /// A view or materialized view.
+    View,
+    /// The result of a catalog query, read by a derived query.
+    Query,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnSchema {
+    pub name: Name,
+    /// `None` if Muster does not support the type.
+    pub value_type: Option<Type>,
+    /// The type as PostgreSQL prints it.
+    pub type_name: String,
+    pub is_nullable: bool,
+    pub collation: Option<QualifiedName>,
+    pub default: ColumnDefault,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ColumnDefault {
+    None,
+    /// The SQL of the column's default, or of its domain's.
+    Expression(String),
+    Identity,
+    Generated,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndexSchema {
+    /// The key columns, as indexes into the table's columns; `None` for an expression.
+    pub columns: Vec<Option<usize>>,
+    /// Uniqueness holds after every row change: the index is unique and not deferrable.
+    pub is_unique: bool,
+    /// The SQL of a partial index's predicate.
+    pub predicate: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForeignKey {
+    pub referenced_table: QualifiedName,
+    /// `(own column, referenced column)`.
+    pub columns: Vec<(Name, Name)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NamedType {
+    pub name: QualifiedName,
+    pub value_type: Type,
+    pub collation: Option<QualifiedName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CollationSchema {
+    pub name: QualifiedName,
+    pub provider: CollationProvider,
+    /// The locale that orders text.
+    pub locale: String,
+    /// The locale that maps letter case.
+    pub ctype: String,
+    pub is_deterministic: bool,
+    /// The collation has custom ICU rules.
+    pub has_rules: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CollationProvider {
+    Libc,
+    Icu,
+    Builtin,
+}
+
+impl Schema {
+    pub(crate) fn find_table(&self, name: &[String]) -> Option<&TableSchema> {
+        self.find_object(&self.tables, |table| &table.name, name)
+    }
+
+    pub(crate) fn find_type(&self, name: &[String]) -> Option<&NamedType> {
+        self.find_object(&self.types, |named_type| &named_type.name, name)
+    }
+
+    pub(crate) fn find_collation(&self, name: &[String]) -> Option<&CollationSchema> {
+        self.find_object(&self.collations, |collation| &collation.name, name)
+    }
+
+    /// Resolves a name of one or two parts as PostgreSQL does.
+    fn find_object<'a, T>(
+        &self,
+        objects: &'a [T],
+        get_name: impl Fn(&T) -> &QualifiedName,
+        name: &[String],
+    ) -> Option<&'a T> {
+        let find_in_schema = |schema: &str, name: &str| {
+            objects.iter().find(|object| {
+                let candidate = get_name(object);
+                &*candidate.name == name && &*candidate.schema == schema
+            })
+        };
+        match name {
+            [name] => self.search_path.iter().find_map(|schema| find_in_schema(schema, name)),
+            [schema, name] => find_in_schema(schema, name),
+            _ => None,
+        }
+    }
+}
+
+impl TableSchema {
+    pub(crate) fn find_column(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| &*column.name == name)
+    }
+
+    /// Whether at most one row has given values, none of them NULL, in `columns`.
+    pub(crate) fn has_unique_key_within(&self, columns: &[usize]) -> bool {
+        self.indexes.iter().filter(|index| index.is_unique && index.predicate.is_none()).any(
+            |index| index.columns.iter().all(|key| key.is_some_and(|key| columns.contains(&key))),
+        )
+    }
+}

@@ -1,0 +1,222 @@
+//! Reads a [`Schema`] from the system catalogs of PostgreSQL 15 or later.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use muster_plan::{EnumType, Name, QualifiedName, Type};
+use tokio_postgres::{Client, Error, Row};
+
+use crate::schema::*;
+
+const TYPES_SQL: &str = "
+SELECT t.oid, n.nspname::text AS schema, t.typname::text AS name, t.typtype::text AS kind,
+       t.typbasetype, t.typtypmod, t.typcollation,
+       CASE WHEN t.typcategory = 'A' THEN t.typelem ELSE 0::oid END AS element,
+       ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid
+             ORDER BY enumsortorder) AS labels
+FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace
+WHERE t.typtype IN ('b', 'd', 'e') AND n.nspname <> 'information_schema'";
+
+// The columns that hold a locale or rules differ between versions, so they are read through jsonb.
+const COLLATIONS_SQL: &str = "
+SELECT c.oid, n.nspname::text AS schema, c.collname::text AS name, c.collisdeterministic,
+       coalesce(s->>'datlocprovider', s->>'collprovider') AS provider,
+       coalesce(s->>'datlocale', s->>'daticulocale', s->>'datcollate',
+                s->>'colllocale', s->>'colliculocale', s->>'collcollate', '') AS locale,
+       coalesce(s->>'datlocale', s->>'daticulocale', s->>'datctype',
+                s->>'colllocale', s->>'colliculocale', s->>'collctype', '') AS ctype,
+       coalesce(s->>'daticurules', s->>'collicurules') IS NOT NULL AS has_rules
+FROM pg_collation c JOIN pg_namespace n ON n.oid = c.collnamespace
+JOIN pg_database d ON d.datname = current_database(),
+LATERAL (SELECT CASE c.collprovider WHEN 'd' THEN to_jsonb(d) ELSE to_jsonb(c) END) AS settings (s)
+WHERE c.collencoding IN (-1, d.encoding)";
+
+const TABLES_SQL: &str = "
+SELECT c.oid, n.nspname::text AS schema, c.relname::text AS name, c.relrowsecurity,
+       c.relkind IN ('v', 'm') AS is_view, c.relispartition,
+       c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid) AS is_parent,
+       c.relkind = 'f' OR coalesce(partitions.is_foreign, false) AS is_foreign,
+       c.relpersistence = 'u' OR coalesce(partitions.is_unlogged, false) AS is_unlogged
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace,
+LATERAL (SELECT bool_or(p.relkind = 'f'), bool_or(p.relpersistence = 'u')
+         FROM pg_partition_tree(CASE c.relkind WHEN 'p' THEN c.oid END) tree
+         JOIN pg_class p ON p.oid = tree.relid) AS partitions (is_foreign, is_unlogged)
+WHERE c.relkind IN ('r', 'p', 'f', 'v', 'm')
+  AND n.nspname !~ '^pg_' AND n.nspname NOT IN ('information_schema', 'muster')";
+
+const COLUMNS_SQL: &str = "
+SELECT a.attrelid AS table_oid, a.attname::text AS name, a.atttypid, a.atttypmod, a.attcollation,
+       format_type(a.atttypid, a.atttypmod) AS type_name, a.attidentity <> '' AS is_identity,
+       a.attgenerated <> '' AS is_generated,
+       a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint k
+                                    WHERE k.conrelid = a.attrelid AND k.contype = 'n'
+                                      AND k.conkey = ARRAY[a.attnum] AND NOT k.convalidated)
+           AS is_not_null,
+       coalesce(pg_get_expr(d.adbin, d.adrelid), pg_get_expr(t.typdefaultbin, 0)) AS default_sql
+FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+WHERE a.attrelid = ANY ($1) AND a.attnum > 0 AND NOT a.attisdropped
+ORDER BY a.attrelid, a.attnum";
+
+const INDEXES_SQL: &str = "
+SELECT i.indrelid AS table_oid, i.indisunique AND i.indimmediate AS is_unique, i.indisprimary,
+       pg_get_expr(i.indpred, i.indrelid) AS predicate,
+       ARRAY(SELECT a.attname::text FROM unnest(i.indkey::int2[]) WITH ORDINALITY k (attnum, position)
+             LEFT JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = k.attnum
+             WHERE k.position <= i.indnkeyatts ORDER BY k.position) AS columns
+FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid
+WHERE i.indrelid = ANY ($1) AND i.indisvalid
+ORDER BY c.relname";
+
+const FOREIGN_KEYS_SQL: &str = "
+SELECT k.conrelid AS table_oid, n.nspname::text AS schema, c.relname::text AS name, pairs.*
+FROM pg_constraint k JOIN pg_class c ON c.oid = k.confrelid
+JOIN pg_namespace n ON n.oid = c.relnamespace,
+LATERAL (SELECT array_agg(a.attname::text ORDER BY a.attnum) AS own_columns,
+                array_agg(r.attname::text ORDER BY a.attnum) AS referenced_columns
+         FROM unnest(k.conkey, k.confkey) AS pair (own, referenced)
+         JOIN pg_attribute a ON a.attrelid = k.conrelid AND a.attnum = pair.own
+         JOIN pg_attribute r ON r.attrelid = k.confrelid AND r.attnum = pair.referenced) AS pairs
+WHERE k.conrelid = ANY ($1) AND k.contype = 'f' AND k.convalidated
+ORDER BY k.conname";
+
+/// Reads the schema of the database, with the search path of `client`.
+pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
+    let settings_sql = "SELECT getdatabaseencoding()::text, current_schemas(true)::text[]";
+    let settings = client.query_one(settings_sql, &[]).await?;
+    let collations: HashMap<u32, CollationSchema> = (client.query(COLLATIONS_SQL, &[]).await?)
+        .iter()
+        .map(|row| (row.get("oid"), read_collation(row)))
+        .collect();
+    let get_collation = |oid: u32| collations.get(&oid).map(|collation| collation.name.clone());
+    let type_rows: HashMap<u32, Row> =
+        client.query(TYPES_SQL, &[]).await?.into_iter().map(|row| (row.get("oid"), row)).collect();
+    let mut tables: HashMap<u32, TableSchema> = (client.query(TABLES_SQL, &[]).await?)
+        .iter()
+        .map(|row| (row.get("oid"), read_table(row)))
+        .collect();
+
+    let table_oids: Vec<u32> = tables.keys().copied().collect();
+    for row in client.query(COLUMNS_SQL, &[&table_oids]).await? {
+        let Some(table) = tables.get_mut(&row.get("table_oid")) else { continue };
+        table.columns.push(ColumnSchema {
+            name: row.get::<_, &str>("name").into(),
+            value_type: resolve_type(&type_rows, row.get("atttypid"), row.get("atttypmod")),
+            type_name: row.get("type_name"),
+            is_nullable: !row.get::<_, bool>("is_not_null"),
+            collation: get_collation(row.get("attcollation")),
+            default: read_default(&row),
+        });
+    }
+    for row in client.query(INDEXES_SQL, &[&table_oids]).await? {
+        let Some(table) = tables.get_mut(&row.get("table_oid")) else { continue };
+        let names: Vec<Option<&str>> = row.get("columns");
+        let index = IndexSchema {
+            columns: names.into_iter().map(|name| table.find_column(name?)).collect(),
+            is_unique: row.get("is_unique"),
+            predicate: row.get("predicate"),
+        };
+        if index.is_unique && row.get("indisprimary") {
+            table.primary_key = index.columns.iter().flatten().copied().collect();
+        }
+        table.indexes.push(index);
+    }
+    for row in client.query(FOREIGN_KEYS_SQL, &[&table_oids]).await? {
+        let Some(table) = tables.get_mut(&row.get("table_oid")) else { continue };
+        let columns = read_names(&row, "own_columns").into_iter();
+        table.foreign_keys.push(ForeignKey {
+            referenced_table: read_name(&row),
+            columns: columns.zip(read_names(&row, "referenced_columns")).collect(),
+        });
+    }
+
+    let types = type_rows.iter().filter(|(_, row)| row.get::<_, &str>("kind") != "b");
+    let types = types.filter_map(|(&oid, row)| {
+        let value_type = resolve_type(&type_rows, oid, -1)?;
+        let collation = get_collation(row.get("typcollation"));
+        Some(NamedType { name: read_name(row), value_type, collation })
+    });
+    let mut schema = Schema {
+        encoding: settings.get(0),
+        search_path: settings.get::<_, Vec<&str>>(1).into_iter().map(Name::from).collect(),
+        tables: tables.into_values().collect(),
+        types: types.collect(),
+        collations: collations.into_values().collect(),
+    };
+    schema.tables.sort_by(|left, right| left.name.cmp(&right.name));
+    schema.types.sort_by(|left, right| left.name.cmp(&right.name));
+    schema.collations.sort_by(|left, right| left.name.cmp(&right.name));
+    Ok(schema)
+}
+
+fn read_name(row: &Row) -> QualifiedName {
+    QualifiedName::new(row.get("schema"), row.get("name"))
+}
+
+fn read_names(row: &Row, column: &str) -> Vec<Name> {
+    row.get::<_, Vec<&str>>(column).into_iter().map(Name::from).collect()
+}
+
+fn read_collation(row: &Row) -> CollationSchema {
+    CollationSchema {
+        name: read_name(row),
+        provider: match row.get("provider") {
+            "i" => CollationProvider::Icu,
+            "b" => CollationProvider::Builtin,
+            _ => CollationProvider::Libc,
+        },
+        locale: row.get("locale"),
+        ctype: row.get("ctype"),
+        is_deterministic: row.get("collisdeterministic"),
+        has_rules: row.get("has_rules"),
+    }
+}
+
+fn read_table(row: &Row) -> TableSchema {
+    let kinds = [
+        ("is_view", TableKind::View),
+        ("is_foreign", TableKind::Foreign),
+        ("is_unlogged", TableKind::Unlogged),
+        ("relispartition", TableKind::Partition),
+        ("is_parent", TableKind::InheritanceParent),
+    ];
+    TableSchema {
+        name: read_name(row),
+        kind: kinds.iter().find(|(flag, _)| row.get(flag)).map_or(TableKind::Table, |pair| pair.1),
+        has_row_security: row.get("relrowsecurity"),
+        columns: Vec::new(),
+        primary_key: Vec::new(),
+        indexes: Vec::new(),
+        foreign_keys: Vec::new(),
+    }
+}
+
+fn read_default(row: &Row) -> ColumnDefault {
+    if row.get("is_generated") {
+        ColumnDefault::Generated
+    } else if row.get("is_identity") {
+        ColumnDefault::Identity
+    } else {
+        row.get::<_, Option<String>>("default_sql")
+            .map_or(ColumnDefault::None, ColumnDefault::Expression)
+    }
+}
+
+/// Returns `None` for a type that Muster does not support.
+fn resolve_type(type_rows: &HashMap<u32, Row>, oid: u32, type_modifier: i32) -> Option<Type> {
+    let row = type_rows.get(&oid)?;
+    match (row.get("kind"), row.get("element")) {
+        ("d", _) => resolve_type(type_rows, row.get("typbasetype"), row.get("typtypmod")),
+        ("e", _) => {
+            let labels = read_names(row, "labels");
+            Some(Type::Enum(Arc::new(EnumType { name: read_name(row), labels })))
+        }
+        (_, 0u32) => Type::from_oid(oid, type_modifier),
+        // int2vector and oidvector are in the array category too.
+        _ if !row.get::<_, &str>("name").starts_with('_') => None,
+        (_, element) => match resolve_type(type_rows, element, type_modifier)? {
+            Type::Array(_) => None,
+            element_type => Some(Type::Array(Arc::new(element_type))),
+        },
+    }
+}

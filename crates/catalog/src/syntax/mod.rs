@@ -1,0 +1,213 @@
+//! The syntax tree of the supported SQL.
+//!
+//! `sqlparser` accepts many dialects at once, so its tree is converted to this one through an
+//! allowlist. Identifiers are folded, and the depth of a tree is at most [`DEPTH_MAX`].
+
+mod expression;
+mod statement;
+
+use muster_plan::CompareOperator;
+use sqlparser::ast;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Span, Token};
+
+use crate::diagnostic::{Problem, Result};
+use crate::source::{StatementText, fold_identifier, split_statements};
+
+const DEPTH_MAX: usize = 40;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Node {
+    pub kind: NodeKind,
+    pub line: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum NodeKind {
+    Column(Vec<String>),
+    Parameter(usize),
+    Null,
+    Bool(bool),
+    Number(String),
+    String(String),
+    /// `DEFAULT` as the value of an assignment.
+    Default,
+    Not(Box<Node>),
+    And(Vec<Node>),
+    Or(Vec<Node>),
+    IsNull(Box<Node>),
+    Compare(CompareOperator, Box<Node>, Box<Node>),
+    CompareArray {
+        operator: CompareOperator,
+        is_all: bool,
+        left: Box<Node>,
+        array: Box<Node>,
+    },
+    Between {
+        operand: Box<Node>,
+        low: Box<Node>,
+        high: Box<Node>,
+    },
+    InList(Box<Node>, Vec<Node>),
+    InSubquery(Vec<Node>, Box<Select>),
+    Exists(Box<Select>),
+    ScalarSubquery(Box<Select>),
+    Cast(Box<Node>, TypeName),
+    Collate(Box<Node>, Vec<String>),
+    Case {
+        operand: Option<Box<Node>>,
+        branches: Vec<(Node, Node)>,
+        otherwise: Option<Box<Node>>,
+    },
+    /// A function or an operator.
+    Call(String, Vec<Node>),
+    Count {
+        argument: Option<Box<Node>>,
+        filter: Option<Box<Node>>,
+    },
+    /// An expression that only the server can evaluate, and the reason to refuse it in a query.
+    Unsupported(Box<Problem>),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct TypeName {
+    pub name: Vec<String>,
+    pub modifiers: Vec<String>,
+    pub is_array: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Select {
+    pub line: usize,
+    pub is_distinct: bool,
+    pub items: Vec<SelectItem>,
+    pub from: Vec<FromItem>,
+    pub condition: Option<Node>,
+    pub group_by: Vec<Node>,
+    pub order_by: Vec<OrderItem>,
+    pub limit: Option<Node>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum SelectItem {
+    Expression { node: Node, alias: Option<String> },
+    Wildcard { qualifier: Vec<String>, line: usize },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct OrderItem {
+    pub node: Node,
+    pub is_descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct FromItem {
+    pub line: usize,
+    pub name: Vec<String>,
+    pub alias: Option<String>,
+    pub is_left_join: bool,
+    pub constraint: JoinConstraint,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum JoinConstraint {
+    /// The first table of FROM, or one that follows a comma.
+    NewTree,
+    Cross,
+    On(Node),
+    Using(Vec<String>),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Statement {
+    Select(Select),
+    /// A VALUES row is a `source` without FROM.
+    Insert {
+        target: FromItem,
+        columns: Vec<String>,
+        source: Select,
+    },
+    /// `from[0]` is the target.
+    Update {
+        from: Vec<FromItem>,
+        assignments: Vec<(String, Node)>,
+        condition: Option<Node>,
+    },
+    Delete {
+        from: Vec<FromItem>,
+        condition: Option<Node>,
+    },
+}
+
+pub(crate) fn parse_statement(text: &StatementText) -> Result<Statement> {
+    let statement = run_parser(text, Parser::parse_statement)?;
+    Converter { line: text.get_line(0), depth: 0 }.convert_statement(&statement)
+}
+
+/// Parses a column default or an index predicate, as PostgreSQL prints them.
+pub(crate) fn parse_expression(sql: &str) -> Option<Node> {
+    let text = split_statements(sql, 1, &mut Vec::new()).ok()?.pop()?;
+    let expression = run_parser(&text, Parser::parse_expr).ok()?;
+    Converter { line: 1, depth: 0 }.convert_expression(&expression).ok()
+}
+
+fn run_parser<T>(
+    text: &StatementText,
+    parse: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
+) -> Result<T> {
+    let mut parser =
+        Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(text.tokens.clone());
+    let result = parse(&mut parser).and_then(|tree| match parser.peek_token() {
+        next if next.token == Token::EOF => Ok(tree),
+        next => parser.expected("end of statement", next),
+    });
+    result.map_err(|error| match error {
+        ParserError::RecursionLimitExceeded => Problem::too_deep(text.get_line(0)),
+        ParserError::ParserError(message) | ParserError::TokenizerError(message) => {
+            // The parser reports a location only as the end of its message.
+            let (message, location) = message.rsplit_once(" at Line: ").unwrap_or((&message, ""));
+            let line = location.split(',').next().and_then(|line| line.parse().ok());
+            let line = line.unwrap_or_else(|| text.get_line(usize::MAX));
+            let fix = "correct the SQL, and end each statement with a semicolon";
+            Problem::new(line, format!("syntax error: {message}"), fix)
+        }
+    })
+}
+
+struct Converter {
+    /// The line of the last token that was converted.
+    line: usize,
+    depth: usize,
+}
+
+impl Converter {
+    fn advance_to(&mut self, span: Span) -> usize {
+        if span.start.line > 0 {
+            self.line = span.start.line as usize;
+        }
+        self.line
+    }
+
+    fn convert_identifier(&mut self, identifier: &ast::Ident) -> String {
+        self.advance_to(identifier.span);
+        fold_identifier(&identifier.value, identifier.quote_style)
+    }
+
+    fn convert_name(&mut self, name: &ast::ObjectName) -> Result<Vec<String>> {
+        let parts = name.0.iter().map(|part| match part.as_ident() {
+            Some(identifier) => Ok(self.convert_identifier(identifier)),
+            None => Err(self.create_refusal("a computed name", "write the name")),
+        });
+        parts.collect()
+    }
+
+    fn create_refusal(&self, feature: &str, fix: &str) -> Problem {
+        Problem::unsupported(self.line, format!("{feature} is not supported"), fix)
+    }
+
+    fn refuse_if(&self, is_present: bool, feature: &str, fix: &str) -> Result<()> {
+        if is_present { Err(self.create_refusal(feature, fix)) } else { Ok(()) }
+    }
+}
