@@ -1,3 +1,4 @@
+mod automatic_failover;
 mod manual_failover;
 mod support;
 mod test_database;
