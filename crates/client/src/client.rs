@@ -1,100 +1,182 @@
-//! The application's handle to one store and its connection.
-#![allow(unused_variables, clippy::todo)]
+//! The application's handles to one store and its connection.
 
 use std::sync::Arc;
 
+use muster_device::{Request, Response};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+
+use crate::dispatch::{Command, Dispatcher, Reply, Requester};
 use crate::{
-    DeviceId, Error, Event, MutationId, Options, QueryId, QueryResult, RejectionReport,
-    ResultChange, SyncStatus,
+    DeviceId, Driver, Error, Event, JsonObject, MutationId, Options, QueryId, QueryResult,
+    RejectionReport, ResultChange, SyncStatus,
 };
 
-/// Clones share one store. It closes on [`Client::close`], or when the last handle is dropped.
+const UNANSWERED_REQUEST_COUNT_MAX: usize = 1024;
+const UNREAD_EVENT_COUNT_MAX: usize = 65_536;
+
+/// Clones share one store. It closes on [`Client::close`], or when the last client and the last
+/// subscription are dropped.
 #[derive(Clone)]
-pub struct Client {}
+pub struct Client {
+    device_id: DeviceId,
+    /// Bounded by `permits`, plus one command per dropped subscription.
+    commands: mpsc::UnboundedSender<Command>,
+    permits: Arc<Semaphore>,
+}
 
 impl Client {
+    /// Opens or creates the store. It does not wait for the network.
     pub async fn open(options: Options) -> Result<Client, Error> {
-        todo!()
+        Self::start_dispatcher(options, None).await
     }
 
     /// Also returns every event from the opening on, in order.
     pub async fn open_with_events(options: Options) -> Result<(Client, Events), Error> {
-        todo!()
+        let (sender, receiver) = mpsc::channel(UNREAD_EVENT_COUNT_MAX);
+        let client = Self::start_dispatcher(options, Some(sender)).await?;
+        let events = Events { receiver, commands: client.commands.downgrade() };
+        Ok((client, events))
+    }
+
+    async fn start_dispatcher(options: Options, events: Option<mpsc::Sender<Event>>) -> Result<Client, Error> {
+        let mut driver = Driver::open(options).await?;
+        let device_id = driver.get_device_id();
+        let (commands, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(Dispatcher::new(driver, events).run(receiver));
+        Ok(Self { device_id, commands, permits: Arc::new(Semaphore::new(UNANSWERED_REQUEST_COUNT_MAX)) })
     }
 
     pub fn get_device_id(&self) -> DeviceId {
-        todo!()
+        self.device_id
     }
 
     /// `arguments` is a JSON object. The stored result is available at once, also offline.
-    pub async fn subscribe(
-        &self,
-        name: &str,
-        arguments: serde_json::Value,
-    ) -> Result<Subscription, Error> {
-        todo!()
+    pub async fn subscribe(&self, name: &str, arguments: serde_json::Value) -> Result<Subscription, Error> {
+        let arguments = require_object(name, arguments)?;
+        match self.send_request(Request::Subscribe { name: name.into(), arguments }).await? {
+            Reply::Subscription(subscription) => Ok(subscription),
+            _ => unreachable!("responses are in the order of the requests"),
+        }
     }
 
     /// Returns after the store's fsync, with the write already shown in every result.
-    pub async fn mutate(
-        &self,
-        name: &str,
-        arguments: serde_json::Value,
-    ) -> Result<MutationId, Error> {
-        todo!()
+    pub async fn mutate(&self, name: &str, arguments: serde_json::Value) -> Result<MutationId, Error> {
+        let arguments = require_object(name, arguments)?;
+        match self.send_request(Request::Mutate { name: name.into(), arguments }).await? {
+            Reply::Response(Response::Saved(mutation_id)) => Ok(mutation_id),
+            _ => unreachable!("responses are in the order of the requests"),
+        }
     }
 
+    /// The rejections that are not acknowledged, oldest first.
     pub async fn get_rejections(&self) -> Result<Vec<RejectionReport>, Error> {
-        todo!()
+        match self.send_request(Request::GetRejections).await? {
+            Reply::Response(Response::Rejections(reports)) => Ok(reports),
+            _ => unreachable!("responses are in the order of the requests"),
+        }
     }
 
+    /// Deletes the report from the store.
     pub async fn acknowledge_rejection(&self, mutation_id: MutationId) -> Result<(), Error> {
-        todo!()
+        self.send_request(Request::AcknowledgeRejection(mutation_id)).await.map(drop)
     }
 
     pub async fn get_status(&self) -> Result<SyncStatus, Error> {
-        todo!()
+        match self.send_request(Request::GetStatus).await? {
+            Reply::Response(Response::Status(status)) => Ok(status),
+            _ => unreachable!("responses are in the order of the requests"),
+        }
     }
 
     /// `true` dials at once, without backoff. `false` drops the connection.
     pub async fn set_online(&self, is_online: bool) -> Result<(), Error> {
-        todo!()
+        self.send_request(Request::SetOnline(is_online)).await.map(drop)
     }
 
+    /// The subject must stay the same. With unchanged claims the connection stays open.
     pub async fn set_token(&self, token: &str) -> Result<(), Error> {
-        todo!()
+        self.send_request(Request::SetToken(token.into())).await.map(drop)
     }
 
     /// Returns when the store can be opened again.
     pub async fn close(&self) {
-        todo!()
+        if self.commands.send(Command::Close).is_ok() {
+            self.commands.closed().await;
+        }
+    }
+
+    async fn send_request(&self, request: Request) -> Result<Reply, Error> {
+        let _permit = self.permits.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
+        let (reply, receiver) = oneshot::channel();
+        let requester = Requester { reply, commands: self.commands.clone(), _permit };
+        self.commands.send(Command::Run(request, requester)).map_err(|_| Error::Closed)?;
+        receiver.await.map_err(|_| Error::Closed)?
+    }
+}
+
+fn require_object(name: &str, arguments: serde_json::Value) -> Result<JsonObject, Error> {
+    match arguments {
+        serde_json::Value::Object(object) => Ok(object),
+        _ => Err(Error::InvalidArguments { definition: name.into(), reason: "expected a JSON object".into() }),
     }
 }
 
 /// A live query. Dropping it unsubscribes.
-pub struct Subscription {}
+pub struct Subscription {
+    results: watch::Receiver<Arc<QueryResult>>,
+    returned: Option<Arc<QueryResult>>,
+    commands: mpsc::UnboundedSender<Command>,
+}
 
 impl Subscription {
+    pub(crate) fn new(results: watch::Receiver<Arc<QueryResult>>, commands: mpsc::UnboundedSender<Command>) -> Self {
+        Self { results, returned: None, commands }
+    }
+
     pub fn get_query_id(&self) -> QueryId {
-        todo!()
+        self.results.borrow().query_id
     }
 
     pub fn get_result(&self) -> Arc<QueryResult> {
-        todo!()
+        self.results.borrow().clone()
     }
 
     /// The newest result that this method has not returned yet; the first call returns at once.
     pub async fn wait_for_change(&mut self) -> Result<ResultChange, Error> {
-        todo!()
+        let returned = self.returned.clone();
+        let is_new = |result: &QueryResult| !returned.as_ref().is_some_and(|returned| returned.is_same(result));
+        let result = self.wait_until(is_new).await?;
+        Ok(ResultChange { previous: self.returned.replace(result.clone()), result })
+    }
+
+    /// Returns the newest result as soon as it satisfies `predicate`.
+    pub async fn wait_until(&mut self, mut predicate: impl FnMut(&QueryResult) -> bool) -> Result<Arc<QueryResult>, Error> {
+        let result = self.results.wait_for(|result| predicate(result)).await;
+        result.map(|result| result.clone()).map_err(|_| Error::Closed)
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        // It fails only if the client is closed.
+        let _ = self.commands.send(Command::Unsubscribe(self.get_result()));
     }
 }
 
 /// The ordered feed of a client's events.
-pub struct Events {}
+pub struct Events {
+    receiver: mpsc::Receiver<Event>,
+    commands: mpsc::WeakUnboundedSender<Command>,
+}
 
 impl Events {
     /// Fails after the last event of a closed client, or if 65,536 events were left unread.
     pub async fn receive_event(&mut self) -> Result<Event, Error> {
-        todo!()
+        self.receiver.recv().await.ok_or_else(|| match self.commands.upgrade() {
+            Some(commands) if !commands.is_closed() => Error::LimitExceeded(format!(
+                "the event feed ended because {UNREAD_EVENT_COUNT_MAX} events were left unread"
+            )),
+            _ => Error::Closed,
+        })
     }
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use muster_device::Faults;
+use muster_device::{Faults, StorageLimits};
 use muster_plan::Catalog;
 use rustls::pki_types::CertificateDer;
 
@@ -24,6 +24,7 @@ pub struct Options {
     pub connector: Arc<dyn Connector>,
     /// If false, nothing is dialled until `set_online(true)`.
     pub is_online: bool,
+    pub storage: StorageLimits,
     pub faults: Faults,
 }
 
@@ -37,6 +38,7 @@ impl Options {
             root_certificates: Vec::new(),
             connector: Arc::new(TcpConnector),
             is_online: true,
+            storage: StorageLimits::default(),
             faults: Faults::default(),
         }
     }

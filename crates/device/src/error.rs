@@ -1,8 +1,99 @@
 //! The errors of a device's operations.
 
-#[derive(Clone, Debug, thiserror::Error)]
+use muster_plan::Name;
+
+use crate::MutationId;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
+    #[error("the store is already open, in this process or in another one")]
+    StoreInUse,
+    #[error("the disk is full, or the write queue has reached queue_size_max; nothing was saved")]
+    StoreFull,
+    #[error("the store is corrupt or is not a Muster store: {0}")]
+    StoreCorrupt(String),
+    #[error("the store has format version {actual}, but this build reads at most {supported}")]
+    StoreVersion { actual: usize, supported: usize },
+    #[error("the store failed: {0}")]
+    Store(String),
+    #[error("the store belongs to subject {stored:?}, not {actual:?}; use one store per subject")]
+    SubjectMismatch { stored: String, actual: String },
+    #[error("the token is not a JWT with a `sub` claim: {0}")]
+    InvalidToken(String),
+    #[error("invalid option: {0}")]
+    InvalidOption(String),
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+    #[error("the catalog has not arrived from a node yet; connect once, or bundle the catalog")]
+    NoCatalog,
+    #[error("the catalog has no query named {0:?}")]
+    UnknownQuery(String),
+    #[error("the catalog has no mutation named {0:?}")]
+    UnknownMutation(String),
+    #[error("invalid arguments for {definition}: {reason}")]
+    InvalidArguments { definition: Name, reason: String },
+    #[error("{0}")]
+    LimitExceeded(String),
+    #[error("query {0:?} is not subscribed with these arguments")]
+    NotSubscribed(String),
+    #[error("mutation {0} has no unacknowledged rejection")]
+    UnknownRejection(MutationId),
     #[error("the client is closed")]
     Closed,
+}
+
+impl Error {
+    /// A stable name for the variant, for SDKs in other languages.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::StoreInUse => "store_in_use",
+            Self::StoreFull => "store_full",
+            Self::StoreCorrupt(_) => "store_corrupt",
+            Self::StoreVersion { .. } => "store_version",
+            Self::Store(_) => "store_failed",
+            Self::SubjectMismatch { .. } => "subject_mismatch",
+            Self::InvalidToken(_) => "invalid_token",
+            Self::InvalidOption(_) => "invalid_option",
+            Self::InvalidRequest(_) => "invalid_request",
+            Self::NoCatalog => "no_catalog",
+            Self::UnknownQuery(_) => "unknown_query",
+            Self::UnknownMutation(_) => "unknown_mutation",
+            Self::InvalidArguments { .. } => "invalid_arguments",
+            Self::LimitExceeded(_) => "limit_exceeded",
+            Self::NotSubscribed(_) => "not_subscribed",
+            Self::UnknownRejection(_) => "unknown_rejection",
+            Self::Closed => "closed",
+        }
+    }
+
+    pub(crate) fn from_corruption(cause: impl ToString) -> Self {
+        Self::StoreCorrupt(cause.to_string())
+    }
+
+    pub(crate) fn from_arguments(definition: &Name, cause: impl ToString) -> Self {
+        Self::InvalidArguments { definition: definition.clone(), reason: cause.to_string() }
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        use rusqlite::Error as Sqlite;
+        use rusqlite::ErrorCode::*;
+        match (&error, error.sqlite_error_code()) {
+            (_, Some(DatabaseBusy | DatabaseLocked)) => Self::StoreInUse,
+            (_, Some(DiskFull)) => Self::StoreFull,
+            // The statements are fixed, so only damaged data violates a type or a constraint.
+            (_, Some(DatabaseCorrupt | NotADatabase | ConstraintViolation))
+            | (
+                Sqlite::InvalidColumnType(..)
+                | Sqlite::FromSqlConversionFailure(..)
+                | Sqlite::IntegralValueOutOfRange(..)
+                | Sqlite::Utf8Error(..)
+                | Sqlite::QueryReturnedNoRows,
+                _,
+            ) => Self::from_corruption(error),
+            _ => Self::Store(error.to_string()),
+        }
+    }
 }

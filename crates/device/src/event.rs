@@ -2,24 +2,10 @@
 
 use std::sync::Arc;
 
-use muster_plan::{Name, Type, Value};
+use muster_plan::{Name, Type};
 use muster_protocol::{Position, StreamId};
 
-pub type JsonObject = serde_json::Map<String, serde_json::Value>;
-
-/// Orders a store's mutations across write streams. The first is 1, so 0 means "none".
-pub type MutationId = u64;
-
-/// Identifies a query with its arguments during one opening of the store.
-pub type QueryId = u32;
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct Row {
-    pub key: Arc<[u8]>,
-    /// One value for each of [`QueryResult::columns`].
-    pub values: Vec<Value>,
-    pub has_pending_writes: bool,
-}
+use crate::{JsonObject, MutationId, QueryId, Row};
 
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -47,11 +33,43 @@ pub struct QueryResult {
     /// False while loading, and when pending writes have used up the spare rows of a limited query.
     pub is_complete: bool,
     pub columns: Arc<[(Name, Type)]>,
-    pub rows: Arc<[Arc<Row>]>,
+    pub rows: Rows,
     /// The position of the membership; `None` while there is none.
     pub position: Option<Position>,
     /// The last mutation that the membership reflects.
     pub watermark: MutationId,
+}
+
+impl QueryResult {
+    /// Whether both have the same status and share their rows.
+    pub fn is_same(&self, other: &QueryResult) -> bool {
+        self.status == other.status && self.rows.is_same(&other.rows)
+    }
+
+    /// The row as an object with one member per column. An unknown value is `null`.
+    pub fn format_row(&self, row: &Row) -> JsonObject {
+        let values = self.columns.iter().zip(row.get_values());
+        values.map(|((name, value_type), value)| (name.to_string(), value.to_json(value_type))).collect()
+    }
+}
+
+/// A shared slice of rows. A row that did not change keeps its `Arc` from one result to the next.
+#[derive(Clone, Debug, Default)]
+pub struct Rows(pub(crate) Option<Arc<muster_overlay::QueryResult>>);
+
+impl Rows {
+    /// Whether both are the same allocation, which implies equal rows.
+    pub fn is_same(&self, other: &Rows) -> bool {
+        self.0.as_ref().map(Arc::as_ptr) == other.0.as_ref().map(Arc::as_ptr)
+    }
+}
+
+impl std::ops::Deref for Rows {
+    type Target = [Arc<Row>];
+
+    fn deref(&self) -> &[Arc<Row>] {
+        self.0.as_ref().map_or(&[], |result| &result.rows)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,7 +132,7 @@ pub enum ConnectionStatus {
     /// Dialling, or waiting for the next attempt.
     Connecting,
     Connected,
-    /// The token is missing, invalid, expired or revoked. Nothing is dialled until it is replaced.
+    /// The token is missing, invalid, expired or revoked. The application should replace it.
     TokenRequired,
 }
 
@@ -123,7 +141,7 @@ pub struct SyncStatus {
     pub connection: ConnectionStatus,
     /// The node of the open connection or of the current attempt.
     pub url: Option<String>,
-    /// Why the last connection ended, until another one succeeds.
+    /// The last failure of a connection or a push, until the next success.
     pub last_error: Option<String>,
     /// The writes that have no verdict yet.
     pub pending_write_count: u64,

@@ -1,10 +1,28 @@
 //! The sync state machine of one device and its SQLite store. No network, clock or randomness of
-//! its own; builds for wasm.
+//! its own; builds for wasm. [`Device`] gives the call order for a driver.
 
+mod config;
+mod device;
+mod dialer;
+mod diff;
 mod error;
 mod event;
 mod faults;
+pub mod json;
+mod push_window;
+mod query;
+mod random;
+mod request;
+mod store;
+mod streams;
+mod token;
 
+pub use config::*;
+pub use device::*;
+pub use diff::*;
 pub use error::*;
 pub use event::*;
 pub use faults::*;
+pub use muster_overlay::{MutationId, QueryId, Row};
+pub use muster_plan::JsonObject;
+pub use request::*;

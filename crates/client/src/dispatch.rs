@@ -1,0 +1,96 @@
+//! The task that owns a client's driver, and routes its outputs to the handles that wait for them.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use muster_device::{Output, Request, Response};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
+
+use crate::{Driver, Error, Event, QueryId, QueryResult, Subscription};
+
+pub(crate) enum Command {
+    Run(Request, Requester),
+    /// A [`Subscription`] was dropped.
+    Unsubscribe(Arc<QueryResult>),
+    Close,
+}
+
+pub(crate) struct Requester {
+    pub reply: oneshot::Sender<Result<Reply, Error>>,
+    pub commands: mpsc::UnboundedSender<Command>,
+    pub _permit: OwnedSemaphorePermit,
+}
+
+pub(crate) enum Reply {
+    /// Built here, so that a caller that was cancelled drops it and thereby unsubscribes.
+    Subscription(Subscription),
+    Response(Response),
+}
+
+pub(crate) struct Dispatcher {
+    driver: Driver,
+    /// One per unanswered request, in order.
+    requesters: VecDeque<Option<Requester>>,
+    results: HashMap<QueryId, watch::Sender<Arc<QueryResult>>>,
+    events: Option<mpsc::Sender<Event>>,
+}
+
+impl Dispatcher {
+    pub fn new(driver: Driver, events: Option<mpsc::Sender<Event>>) -> Self {
+        Self { driver, requesters: VecDeque::new(), results: HashMap::new(), events }
+    }
+
+    /// `commands` closes after the store does.
+    pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
+        loop {
+            while let Some(output) = self.driver.poll_output() {
+                match output {
+                    Output::Response(response) => self.send_response(response),
+                    Output::Event(event) => self.send_event(event),
+                }
+            }
+            tokio::select! {
+                input = self.driver.wait_for_input() => self.driver.handle_input(input).await,
+                command = commands.recv() => {
+                    let (request, requester) = match command {
+                        Some(Command::Run(request, requester)) => (request, Some(requester)),
+                        Some(Command::Unsubscribe(result)) => (self.release_query(&result), None),
+                        Some(Command::Close) | None => break,
+                    };
+                    self.requesters.push_back(requester);
+                    self.driver.handle_request(request).await;
+                }
+            }
+        }
+        self.driver.close().await;
+        drop(commands);
+    }
+
+    fn release_query(&mut self, result: &QueryResult) -> Request {
+        self.results.retain(|_, sender| !sender.is_closed());
+        Request::Unsubscribe { name: result.name.to_string(), arguments: (*result.arguments).clone() }
+    }
+
+    fn send_response(&mut self, response: Result<Response, Error>) {
+        let Some(Requester { reply, commands, .. }) = self.requesters.pop_front().flatten() else { return };
+        // It fails only if the caller was cancelled.
+        let _ = reply.send(response.map(|response| match response {
+            Response::Subscribed { result, .. } => {
+                let sender = self.results.entry(result.query_id).or_insert_with(|| watch::Sender::new(result));
+                Reply::Subscription(Subscription::new(sender.subscribe(), commands))
+            }
+            response => Reply::Response(response),
+        }));
+    }
+
+    fn send_event(&mut self, event: Event) {
+        if let Event::Notification(changes) = &event {
+            for change in changes {
+                if let Some(sender) = self.results.get(&change.result.query_id) {
+                    sender.send_replace(change.result.clone());
+                }
+            }
+        }
+        self.events.take_if(|events| events.try_send(event).is_err());
+    }
+}

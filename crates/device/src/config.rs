@@ -1,0 +1,60 @@
+//! A device's settings and limits.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use muster_plan::Catalog;
+
+use crate::Faults;
+
+/// The most bytes of one mutation's encoded parameters.
+pub const MUTATION_SIZE_MAX: usize = 1 << 20;
+/// The most bytes of one query's encoded arguments.
+pub const QUERY_ARGUMENTS_SIZE_MAX: usize = 64 << 10;
+/// The most distinct queries that are subscribed at once.
+pub const QUERY_COUNT_MAX: usize = 1000;
+/// The most bytes of a frame from a node, before and after decompression.
+pub const SERVER_FRAME_SIZE_MAX: usize = 1 << 30;
+
+#[derive(Clone)]
+pub struct Config {
+    /// The write queue's file. The confirmed data is in the same name followed by `-confirmed`.
+    pub store_path: PathBuf,
+    /// The `ws://` or `wss://` URLs of one or more nodes.
+    pub urls: Vec<String>,
+    /// Without one, the device works offline with its stored claims.
+    pub token: Option<String>,
+    /// The plans bundled with the application. Without them, the node sends its newest catalog.
+    pub catalog: Option<Catalog>,
+    pub is_online: bool,
+    /// Fresh bytes from a secure random source. A repeated seed repeats the write stream's id.
+    pub seed: [u8; 32],
+    pub storage: StorageLimits,
+    pub faults: Faults,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct StorageLimits {
+    /// How long the membership of an unsubscribed query stays in the store.
+    pub query_retention: Duration,
+    /// How long a decided mutation stays in the store, for a replay after a database restore.
+    pub mutation_retention: Duration,
+    /// The size of the write queue's file at which `mutate` fails.
+    pub queue_size_max: u64,
+}
+
+impl Default for StorageLimits {
+    fn default() -> Self {
+        const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
+        Self { query_retention: WEEK, mutation_retention: WEEK, queue_size_max: 4 << 30 }
+    }
+}
+
+/// The driver's clocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Time {
+    /// Since any start. All timeouts use it.
+    pub monotonic: Duration,
+    /// Only stored and shown, so it may be wrong or jump.
+    pub unix_ms: u64,
+}

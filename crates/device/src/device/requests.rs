@@ -1,0 +1,149 @@
+//! The application's requests, and the catalog that some of them wait for.
+
+use std::time::Duration;
+
+use muster_plan::Catalog;
+use muster_protocol::CatalogRequest;
+
+use super::Device;
+use crate::token::read_claims;
+use crate::{Error, Output, Request, Response, SyncStatus, Time};
+
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(10);
+/// Beyond this count the requests stop waiting.
+const WAITING_REQUEST_COUNT_MAX: usize = 10_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CatalogState {
+    Bundled,
+    /// The stored catalog is missing or may be outdated. A request for a name that it lacks waits.
+    Waiting { deadline: Duration },
+    /// A node has sent or confirmed the catalog during this opening.
+    Verified,
+}
+
+impl CatalogState {
+    pub fn start_waiting(now: Time) -> Self {
+        Self::Waiting { deadline: now.monotonic + CATALOG_TIMEOUT }
+    }
+}
+
+impl Device {
+    /// The response is an [`Output`]. It is delayed only while an earlier request, or this one,
+    /// names a definition that a catalog on its way may have.
+    pub fn handle_request(&mut self, request: Request, now: Time) {
+        self.now = now;
+        self.waiting_requests.push_back(request);
+        self.run_waiting_requests();
+    }
+
+    pub(super) fn run_waiting_requests(&mut self) {
+        while self.get_request_deadline().is_none_or(|deadline| deadline <= self.now.monotonic) {
+            let Some(request) = self.waiting_requests.pop_front() else { return };
+            let is_subscribe = matches!(request, Request::Subscribe { .. });
+            let response = self.run_request(request);
+            if !is_subscribe {
+                self.publish_changes();
+            }
+            self.outputs.push_back(Output::Response(response));
+            if is_subscribe {
+                self.publish_changes();
+            }
+        }
+    }
+
+    /// Until when the first request waits for the catalog.
+    pub(super) fn get_request_deadline(&self) -> Option<Duration> {
+        let CatalogState::Waiting { deadline } = self.catalog_state else { return None };
+        let catalog = self.catalog.as_ref();
+        let is_waiting = match self.waiting_requests.front()? {
+            // It can show `loading` instead, so it does not wait for a second round of attempts.
+            Request::Subscribe { name, .. } => {
+                catalog.and_then(|catalog| catalog.find_query(name)).is_none() && !self.dialer.has_every_node_failed()
+            }
+            Request::Mutate { name, .. } => catalog.and_then(|catalog| catalog.find_mutation(name)).is_none(),
+            _ => false,
+        };
+        let can_arrive = self.can_dial() && !self.is_token_refused;
+        (is_waiting && can_arrive && self.waiting_requests.len() < WAITING_REQUEST_COUNT_MAX).then_some(deadline)
+    }
+
+    fn run_request(&mut self, request: Request) -> Result<Response, Error> {
+        match request {
+            Request::Subscribe { name, arguments } => return self.subscribe_query(&name, arguments),
+            Request::Mutate { name, arguments } => return self.save_write(&name, arguments).map(Response::Saved),
+            Request::GetRejections => return self.queue.load_rejections().map(Response::Rejections),
+            Request::GetStatus => return self.get_status().map(Response::Status),
+            Request::Unsubscribe { name, arguments } => self.unsubscribe_query(&name, &arguments)?,
+            Request::AcknowledgeRejection(id) => self.queue.delete_rejection(id)?,
+            Request::SetToken(token) => self.set_token(token)?,
+            Request::SetOnline(is_online) => {
+                self.set_online(is_online);
+                self.restart_catalog_timeout();
+            }
+        }
+        Ok(Response::Done)
+    }
+
+    fn get_status(&self) -> Result<SyncStatus, Error> {
+        let last_mutation_id = self.streams.get_last_id();
+        Ok(SyncStatus {
+            connection: self.get_connection_status(),
+            url: self.link.get_url().map(str::to_owned),
+            last_error: self.last_error.clone(),
+            pending_write_count: last_mutation_id - self.verdicts.verified_id,
+            rejection_count: self.queue.count_rejections()?,
+            last_mutation_id,
+            watermark: self.verdicts.verified_id,
+            sent_byte_count: self.sent_byte_count,
+            received_byte_count: self.received_byte_count,
+        })
+    }
+
+    fn set_token(&mut self, token: String) -> Result<(), Error> {
+        let claims = read_claims(&token, &self.claims)?;
+        if claims != self.claims {
+            self.queue.save_claims(&claims)?;
+            self.claims = claims;
+            if self.session.is_some() {
+                self.close_link();
+            }
+            self.bind_queries();
+        }
+        self.replace_token(token);
+        self.restart_catalog_timeout();
+        Ok(())
+    }
+
+    fn restart_catalog_timeout(&mut self) {
+        if matches!(self.catalog_state, CatalogState::Waiting { .. }) {
+            self.catalog_state = CatalogState::start_waiting(self.now);
+        }
+    }
+
+    pub(super) fn get_catalog_request(&self) -> CatalogRequest {
+        match self.catalog_state {
+            CatalogState::Bundled => CatalogRequest::Bundled,
+            _ => CatalogRequest::Newest(self.catalog.as_ref().map(|catalog| catalog.id)),
+        }
+    }
+
+    pub(super) fn receive_catalog(&mut self, json: &[u8]) -> Result<(), String> {
+        if self.catalog_state == CatalogState::Bundled {
+            return Ok(());
+        }
+        let catalog = Catalog::from_json(json).map_err(|error| error.to_string())?;
+        self.queue.save_catalog(json).map_err(|error| error.to_string())?;
+        self.catalog = Some(catalog);
+        self.catalog_state = CatalogState::Verified;
+        self.bind_queries();
+        Ok(())
+    }
+
+    /// A node sends a newer catalog before its first checkpoint or heartbeat.
+    pub(super) fn verify_catalog(&mut self) {
+        if self.catalog.is_some() && matches!(self.catalog_state, CatalogState::Waiting { .. }) {
+            self.catalog_state = CatalogState::Verified;
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! The life of a query: binding, loading from the store, subscribing on a node, and its results.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_overlay::{Membership, OverlayError};
+use muster_plan::parse_arguments;
+use muster_protocol::{ClientMessage, ErrorCode, SubscriptionId, WireError};
+
+use super::Device;
+use super::requests::CatalogState;
+use crate::query::{Binding, Confirmed, Query, Subscription, create_query_key};
+use crate::{
+    Error, Event, JsonObject, QUERY_COUNT_MAX, QueryId, QueryResult, Response, ResultChange, Rows,
+};
+
+/// A frame takes no further subscription once their arguments have this many bytes.
+const FRAME_ARGUMENTS_SIZE_MAX: usize = 1 << 20;
+const REFUSAL_BACKOFF_MAX: Duration = Duration::from_secs(2);
+const FAILURE_BACKOFF_MAX: Duration = Duration::from_secs(15);
+
+impl Device {
+    pub(super) fn subscribe_query(&mut self, name: &str, arguments: JsonObject) -> Result<Response, Error> {
+        let key = create_query_key(name, &arguments);
+        if let Some(&id) = self.query_ids_by_key.get(&key) {
+            self.get_query(id).subscriber_count += 1;
+            return Ok(Response::Subscribed { result: self.create_result(id), is_shared: true });
+        }
+        if self.queries.len() == QUERY_COUNT_MAX {
+            return Err(Error::LimitExceeded(format!("{QUERY_COUNT_MAX} queries are already subscribed")));
+        }
+        let mut query = Query::new(key, name, arguments);
+        query.target = self.create_binding(&query)?;
+        let id = self.next_query_id;
+        self.next_query_id += 1;
+        self.load_membership(id, &mut query)?;
+        self.query_ids_by_key.insert(query.key.clone(), id);
+        self.queries.insert(id, query);
+        Ok(Response::Subscribed { result: self.create_result(id), is_shared: false })
+    }
+
+    pub(super) fn unsubscribe_query(&mut self, name: &str, arguments: &JsonObject) -> Result<(), Error> {
+        let key = create_query_key(name, arguments);
+        let &id = self.query_ids_by_key.get(&key).ok_or_else(|| Error::NotSubscribed(name.into()))?;
+        let query = self.get_query(id);
+        query.subscriber_count -= 1;
+        if query.subscriber_count == 0 {
+            self.end_subscription(id);
+            self.overlay.remove_query(id);
+            self.queries.remove(&id);
+            self.query_ids_by_key.remove(&key);
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_query(&mut self, id: QueryId) -> &mut Query {
+        self.queries.get_mut(&id).expect("only the ids of subscribed queries are kept")
+    }
+
+    /// Returns `None` while the catalog or the first token is missing.
+    fn create_binding(&self, query: &Query) -> Result<Option<Binding>, Error> {
+        let Some(catalog) = &self.catalog else { return Ok(None) };
+        match catalog.find_query(&query.name) {
+            None if matches!(self.catalog_state, CatalogState::Waiting { .. }) && self.dialer.has_every_node_failed() => Ok(None),
+            None => Err(Error::UnknownQuery(query.name.to_string())),
+            Some(plan) if self.claims.is_empty() => parse_arguments(&plan.parameters, &query.arguments)
+                .map(|_| None)
+                .map_err(|error| Error::from_arguments(&plan.name, error)),
+            Some(plan) => Binding::from_arguments(plan, &query.arguments, &self.claims).map(Some),
+        }
+    }
+
+    /// Follows a change of the catalog or the claims. Each membership is shown until it is replaced.
+    pub(super) fn bind_queries(&mut self) {
+        for id in self.queries.keys().copied().collect::<Vec<_>>() {
+            let binding = self.create_binding(&self.queries[&id]);
+            let (target, error) = binding.map_or_else(|error| (None, Some(error.to_string())), |target| (target, None));
+            if target.is_none() || target != self.queries[&id].target {
+                self.end_subscription(id);
+                let query = self.get_query(id);
+                (query.target, query.error, query.retry_at, query.failure_count) = (target, error, None, 0);
+            }
+        }
+    }
+
+    /// Gives the overlay the stored membership of a new query, unless it is missing or damaged.
+    fn load_membership(&mut self, id: QueryId, query: &mut Query) -> Result<(), Error> {
+        let known_plan = query.target.as_ref().map(|target| &target.plan);
+        let loaded = self.confirmed.load_query(&query.key, known_plan).and_then(|record| {
+            record.map(|record| Ok((self.confirmed.load_entries(&record)?, record))).transpose()
+        });
+        let (entries, record) = match loaded {
+            Ok(Some(loaded)) => loaded,
+            Ok(None) => return Ok(()),
+            Err(error @ Error::StoreCorrupt(_)) => {
+                self.recover_confirmed_store(&error);
+                return Ok(());
+            }
+            Err(error) => return Err(error),
+        };
+        let progress = record.get_progress();
+        let has_log = self.queue.get_expired_id()? <= progress.watermark;
+        if let Some(entries) = entries.filter(|_| has_log) {
+            self.load_log(progress.watermark)?;
+            let membership = Membership { entries, is_exhaustive: record.is_exhaustive, progress };
+            if self.install_membership(id, &record.binding, membership).is_ok() {
+                query.confirmed = Some(Confirmed {
+                    record_id: Some(record.id),
+                    binding: record.binding,
+                    digest: record.digest,
+                    is_exhaustive: record.is_exhaustive,
+                    checkpoint: record.checkpoint,
+                });
+                return Ok(());
+            }
+            self.overlay.remove_query(id);
+        }
+        if let Err(error) = self.confirmed.delete_query(record.id) {
+            self.recover_confirmed_store(&error);
+        }
+        Ok(())
+    }
+
+    pub(super) fn install_membership(&mut self, id: QueryId, binding: &Binding, membership: Membership) -> Result<(), OverlayError> {
+        self.overlay.add_query(id, binding.plan.clone(), binding.parameters.to_vec())?;
+        self.overlay.set_membership(id, membership)
+    }
+
+    /// Deletes every membership of a revoked device. Its writes and rejections stay.
+    pub(super) fn wipe_memberships(&mut self) {
+        for (&id, query) in &mut self.queries {
+            self.overlay.remove_query(id);
+            query.confirmed = None;
+        }
+        self.reset_confirmed_store();
+    }
+
+    /// Assigns subscription ids to the queries that are due, and returns their messages.
+    pub(super) fn start_subscriptions(&mut self) -> Vec<muster_protocol::Subscription> {
+        let Some(session) = &mut self.session else { return Vec::new() };
+        let (mut subscriptions, mut size) = (Vec::new(), 0);
+        for (&query_id, query) in &mut self.queries {
+            query.retry_at.take_if(|retry_at| *retry_at <= self.now.monotonic);
+            let is_due = query.subscription.is_none() && query.retry_at.is_none();
+            let Some(target) = query.target.as_ref().filter(|_| is_due && size < FRAME_ARGUMENTS_SIZE_MAX) else {
+                continue;
+            };
+            let (id, base, arguments) = (session.next_subscription_id, query.get_resume_base(), target.encode_arguments());
+            session.next_subscription_id += 1;
+            session.query_ids.insert(id, query_id);
+            size += arguments.len();
+            let digest = base.map(|(digest, _)| digest);
+            subscriptions.push(muster_protocol::Subscription { id, definition: target.plan.id, arguments, digest });
+            query.subscription = Some(Subscription { id, base, summary_keys: None, staged: None });
+        }
+        subscriptions
+    }
+
+    /// Discards what is staged for the query, and ignores the node's further messages about it.
+    fn end_subscription(&mut self, id: QueryId) {
+        let query = self.get_query(id);
+        query.is_current = false;
+        if let (Some(subscription), Some(session)) = (query.subscription.take(), &mut self.session) {
+            session.query_ids.remove(&subscription.id);
+            session.outbox.push_back(ClientMessage::Unsubscribe(vec![subscription.id]));
+        }
+    }
+
+    /// The node's change does not fit the membership, which is shown until a whole one arrives.
+    pub(super) fn restart_subscription(&mut self, id: QueryId) {
+        self.end_subscription(id);
+        if std::mem::replace(&mut self.get_query(id).needs_replacement, true) {
+            self.get_query(id).error = Some("the node sent a membership that does not match its digest".into());
+            self.schedule_retry(id, Duration::ZERO, FAILURE_BACKOFF_MAX);
+        }
+    }
+
+    pub(super) fn receive_subscription_error(&mut self, subscription_id: SubscriptionId, error: WireError) {
+        let Some(id) = self.find_query_id(subscription_id) else { return };
+        self.end_subscription(id);
+        let retry_after = Duration::from_millis(error.retry_after_ms.into());
+        if matches!(error.code, ErrorCode::Overloaded | ErrorCode::Unavailable) {
+            self.schedule_retry(id, retry_after, REFUSAL_BACKOFF_MAX);
+        } else {
+            self.get_query(id).error = Some(error.message);
+            self.schedule_retry(id, retry_after, FAILURE_BACKOFF_MAX);
+            self.roll_back_failed_queries();
+        }
+    }
+
+    fn schedule_retry(&mut self, id: QueryId, retry_after: Duration, backoff_max: Duration) {
+        let failure_count = self.queries[&id].failure_count.saturating_add(1);
+        let delay = self.random.generate_backoff(failure_count, backoff_max).max(retry_after);
+        let retry_at = Some(self.now.monotonic + delay);
+        let query = self.get_query(id);
+        (query.failure_count, query.retry_at) = (failure_count, retry_at);
+    }
+
+    /// A failed query gets no checkpoint, so rejected writes leave its overlay without one.
+    pub(super) fn roll_back_failed_queries(&mut self) {
+        let decided_id = self.verdicts.decided_id;
+        for (&id, query) in self.queries.iter().filter(|(_, query)| query.error.is_some()) {
+            let Some(record_id) = query.get_record_id() else { continue };
+            match self.confirmed.save_rollback(record_id, decided_id) {
+                Ok(()) => self.overlay.roll_back_query(id, decided_id),
+                Err(error) => self.last_error = Some(error.to_string()),
+            }
+        }
+    }
+
+    pub(super) fn send_summaries(&mut self, subscription_ids: &[SubscriptionId]) -> Result<(), Error> {
+        for &id in subscription_ids {
+            let Some(query_id) = self.find_query_id(id) else { continue };
+            let query = &self.queries[&query_id];
+            let Some(record_id) = query.get_record_id().filter(|_| query.get_staged().is_none()) else {
+                self.restart_subscription(query_id);
+                continue;
+            };
+            let (keys, short_hashes) =
+                self.confirmed.load_summary(record_id).inspect_err(|error| self.recover_confirmed_store(error))?;
+            if let Some(subscription) = &mut self.get_query(query_id).subscription {
+                subscription.summary_keys = Some(keys);
+            }
+            if let Some(session) = &mut self.session {
+                session.outbox.push_back(ClientMessage::Summary { id, short_hashes });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` for a subscription that this device has ended.
+    pub(super) fn find_query_id(&self, id: SubscriptionId) -> Option<QueryId> {
+        self.session.as_ref()?.query_ids.get(&id).copied()
+    }
+
+    /// A heartbeat confirms the current results again, which gives a stale one its true age.
+    pub(super) fn renew_confirmation_times(&mut self) {
+        let current = self.queries.values_mut().filter(|query| query.is_current);
+        for confirmed in current.filter_map(|query| query.confirmed.as_mut()) {
+            confirmed.checkpoint.confirmed_at_ms = self.now.unix_ms;
+        }
+    }
+
+    /// Emits one notification with every result whose rows or status changed.
+    pub(super) fn publish_results(&mut self) {
+        let changed_rows = self.overlay.take_changed_results();
+        let needs_result = |id: &QueryId, query: &Query| {
+            changed_rows.binary_search_by_key(id, |(id, _)| *id).is_ok()
+                || query.shown.as_ref().is_none_or(|shown| {
+                    shown.status != query.get_status() || shown.position.is_some() != query.confirmed.is_some()
+                })
+        };
+        let ids: Vec<_> = self.queries.iter().filter(|(id, query)| needs_result(id, query)).map(|(&id, _)| id).collect();
+        let mut changes = Vec::new();
+        for id in ids {
+            let result = self.create_result(id);
+            let shown = &mut self.get_query(id).shown;
+            if !shown.as_ref().is_some_and(|shown| shown.is_same(&result)) {
+                changes.push(ResultChange { previous: shown.replace(result.clone()), result });
+            }
+        }
+        if !changes.is_empty() {
+            self.emit_event(Event::Notification(changes));
+        }
+    }
+
+    fn create_result(&mut self, id: QueryId) -> Arc<QueryResult> {
+        let query = &self.queries[&id];
+        let confirmed = query.confirmed.as_ref();
+        let rows = confirmed.and_then(|_| self.overlay.get_result(id));
+        let binding = confirmed.map(|confirmed| &confirmed.binding).or(query.target.as_ref());
+        Arc::new(QueryResult {
+            query_id: id,
+            name: query.name.clone(),
+            arguments: query.arguments.clone(),
+            status: query.get_status(),
+            is_complete: rows.as_ref().is_some_and(|result| result.is_complete),
+            columns: binding.map(|binding| binding.columns.clone()).unwrap_or_default(),
+            rows: Rows(rows),
+            position: confirmed.map(|confirmed| confirmed.checkpoint.position),
+            watermark: confirmed.map_or(0, |confirmed| confirmed.checkpoint.watermark),
+        })
+    }
+}

@@ -1,0 +1,106 @@
+//! Which node to dial, and when.
+
+use std::time::Duration;
+
+use crate::Error;
+use crate::random::Random;
+
+/// Low, because the time after an outage counts toward the settle time.
+const BACKOFF_MAX: Duration = Duration::from_secs(2);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(60);
+const ADVERTISED_URL_COUNT_MAX: usize = 16;
+
+/// Each node has its own backoff, so a failure moves on to the next node at once.
+///
+/// Invariant: `nodes` has the advertised URLs, best first, and then the other configured ones.
+pub(crate) struct Dialer {
+    configured_urls: Vec<String>,
+    nodes: Vec<Node>,
+}
+
+#[derive(Default)]
+struct Node {
+    url: String,
+    failure_count: u32,
+    available_at: Duration,
+}
+
+impl Dialer {
+    pub fn new(configured_urls: Vec<String>) -> Result<Self, Error> {
+        if configured_urls.is_empty() {
+            return Err(Error::InvalidOption("urls is empty".into()));
+        }
+        if let Some(url) = configured_urls.iter().find(|url| !is_secure(url) && !is_plaintext(url)) {
+            return Err(Error::InvalidOption(format!("URL {url:?} must start with wss:// or ws://")));
+        }
+        let mut dialer = Self { configured_urls, nodes: Vec::new() };
+        dialer.reorder_nodes(Vec::new());
+        Ok(dialer)
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// The earliest time at which [`Self::select_url`] returns a URL.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.nodes.iter().map(|node| node.available_at).min()
+    }
+
+    /// The best available node among those with the fewest failures, so that all get their turn.
+    pub fn select_url(&self, now: Duration) -> Option<&str> {
+        let available = self.nodes.iter().filter(|node| node.available_at <= now);
+        available.min_by_key(|node| node.failure_count).map(|node| node.url.as_str())
+    }
+
+    pub fn has_every_node_failed(&self) -> bool {
+        self.nodes.iter().all(|node| node.failure_count > 0)
+    }
+
+    pub fn record_failure(&mut self, url: &str, retry_after: Duration, random: &mut Random, now: Duration) {
+        if let Some(node) = self.nodes.iter_mut().find(|node| node.url == url) {
+            node.failure_count = node.failure_count.saturating_add(1);
+            let backoff = random.generate_backoff(node.failure_count, BACKOFF_MAX);
+            node.available_at = now + backoff.max(retry_after.min(RETRY_AFTER_MAX));
+        }
+    }
+
+    pub fn postpone_attempts(&mut self, until: Duration) {
+        self.nodes.iter_mut().for_each(|node| node.available_at = until);
+    }
+
+    pub fn clear_failures(&mut self) {
+        for node in &mut self.nodes {
+            (node.failure_count, node.available_at) = (0, Duration::ZERO);
+        }
+    }
+
+    /// Prefers the URLs that a node sent. A device configured for TLS never dials plaintext.
+    pub fn prefer_urls(&mut self, mut urls: Vec<String>) {
+        let allows_plaintext = self.configured_urls.iter().any(|url| is_plaintext(url));
+        urls.retain(|url| is_secure(url) || (allows_plaintext && is_plaintext(url)));
+        urls.truncate(ADVERTISED_URL_COUNT_MAX);
+        if !urls.is_empty() {
+            self.reorder_nodes(urls);
+        }
+    }
+
+    fn reorder_nodes(&mut self, advertised_urls: Vec<String>) {
+        let mut previous = std::mem::take(&mut self.nodes);
+        for url in advertised_urls.into_iter().chain(self.configured_urls.iter().cloned()) {
+            if let Some(index) = previous.iter().position(|node| node.url == url) {
+                self.nodes.push(previous.swap_remove(index));
+            } else if !self.nodes.iter().any(|node| node.url == url) {
+                self.nodes.push(Node { url, ..Node::default() });
+            }
+        }
+    }
+}
+
+fn is_secure(url: &str) -> bool {
+    url.starts_with("wss://")
+}
+
+fn is_plaintext(url: &str) -> bool {
+    url.starts_with("ws://")
+}

@@ -1,0 +1,176 @@
+//! Requests and outputs as lines of JSON, for `muster device` and for SDKs in other languages.
+//! `docs/device-process.md` lists the lines.
+
+use std::collections::VecDeque;
+
+use muster_plan::{Type, Value};
+use serde::Deserialize;
+use serde_json::{Value as Json, json};
+
+use crate::{
+    ConnectionStatus, Error, Event, JsonObject, MutationId, Output, QueryResult, QueryStatus,
+    RejectionReport, Request, Response, SyncStatus,
+};
+
+#[derive(Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+enum JsonRequest {
+    Subscribe {
+        query: String,
+        #[serde(default)]
+        args: JsonObject,
+    },
+    Unsubscribe {
+        query: String,
+        #[serde(default)]
+        args: JsonObject,
+    },
+    Mutate {
+        mutation: String,
+        #[serde(default)]
+        args: JsonObject,
+    },
+    SetOnline { online: bool },
+    SetToken { token: String },
+    AcknowledgeRejection { mutation_id: MutationId },
+    GetRejections,
+    GetStatus,
+}
+
+/// Pairs each response with the `id` of its request.
+#[derive(Default)]
+pub struct JsonAdapter {
+    request_ids: VecDeque<Json>,
+}
+
+impl JsonAdapter {
+    /// Returns a request that the caller must give to the device, or the line that refuses it.
+    pub fn parse_request(&mut self, line: &[u8]) -> Result<Request, Json> {
+        let refuse = |id: &Json, error: serde_json::Error| format_error(id, &Error::InvalidRequest(error.to_string()));
+        let mut object: JsonObject = serde_json::from_slice(line).map_err(|error| refuse(&Json::Null, error))?;
+        let id = object.remove("id").unwrap_or_default();
+        let request = serde_json::from_value(object.into()).map_err(|error| refuse(&id, error))?;
+        self.request_ids.push_back(id);
+        Ok(match request {
+            JsonRequest::Subscribe { query, args } => Request::Subscribe { name: query, arguments: args },
+            JsonRequest::Unsubscribe { query, args } => Request::Unsubscribe { name: query, arguments: args },
+            JsonRequest::Mutate { mutation, args } => Request::Mutate { name: mutation, arguments: args },
+            JsonRequest::SetOnline { online } => Request::SetOnline(online),
+            JsonRequest::SetToken { token } => Request::SetToken(token),
+            JsonRequest::AcknowledgeRejection { mutation_id } => Request::AcknowledgeRejection(mutation_id),
+            JsonRequest::GetRejections => Request::GetRejections,
+            JsonRequest::GetStatus => Request::GetStatus,
+        })
+    }
+
+    pub fn get_unanswered_count(&self) -> usize {
+        self.request_ids.len()
+    }
+
+    /// The lines of one output, of which there may be none.
+    pub fn format_output(&mut self, output: &Output) -> Vec<Json> {
+        match output {
+            Output::Event(event) => format_event(event),
+            Output::Response(response) => {
+                let id = self.request_ids.pop_front().unwrap_or_default();
+                response.as_ref().map_or_else(|error| vec![format_error(&id, error)], |response| format_response(id, response))
+            }
+        }
+    }
+}
+
+fn format_error(id: &Json, error: &Error) -> Json {
+    json!({"id": id, "error": {"code": error.get_code(), "message": error.to_string()}})
+}
+
+fn format_response(id: Json, response: &Response) -> Vec<Json> {
+    let mut line = json!({"id": id, "ok": true});
+    match response {
+        Response::Done | Response::Subscribed { is_shared: false, .. } => {}
+        Response::Subscribed { result, .. } => return vec![line, format_result(result, true)],
+        Response::Saved(mutation_id) => line["mutation_id"] = json!(mutation_id),
+        Response::Rejections(reports) => line["rejections"] = reports.iter().map(format_rejection).collect(),
+        Response::Status(status) => line["status"] = format_status(status),
+    }
+    vec![line]
+}
+
+fn format_event(event: &Event) -> Vec<Json> {
+    match event {
+        Event::Notification(changes) => {
+            let numbered = changes.iter().zip(1..);
+            numbered.map(|(change, number)| format_result(&change.result, number == changes.len())).collect()
+        }
+        Event::Rejection(report) => vec![format_rejection(report)],
+        Event::Replay { first_mutation_id, mutation_count } => {
+            vec![json!({"event": "replay", "first_mutation_id": first_mutation_id, "mutation_count": mutation_count})]
+        }
+        Event::Connection(status) => vec![json!({"event": "connection", "connection": format_connection(*status)})],
+        Event::Checkpoint(_) | Event::WriteSaved(_) => Vec::new(),
+    }
+}
+
+/// `is_last` marks the last result of a notification.
+fn format_result(result: &QueryResult, is_last: bool) -> Json {
+    let mut line = json!({"event": "result", "query": result.name, "args": result.arguments});
+    line["status"] = json!(match &result.status {
+        QueryStatus::Loading => "loading",
+        QueryStatus::Stale { .. } => "stale",
+        QueryStatus::Current => "current",
+        QueryStatus::Error { .. } => "error",
+    });
+    match &result.status {
+        QueryStatus::Stale { confirmed_at_ms } => line["confirmed_at_ms"] = json!(confirmed_at_ms),
+        QueryStatus::Error { message } => line["message"] = json!(message),
+        QueryStatus::Loading | QueryStatus::Current => {}
+    }
+    line["is_complete"] = json!(result.is_complete);
+    line["rows"] = result.rows.iter().map(|row| result.format_row(row)).collect();
+    let pending_rows = result.rows.iter().enumerate().filter(|(_, row)| row.has_pending_writes());
+    line["pending_rows"] = pending_rows
+        .map(|(index, row)| {
+            let columns = result.columns.iter().zip(row.get_values());
+            let unknown: Vec<_> = columns.filter(|(_, value)| **value == Value::Unknown).map(|((name, _), _)| name).collect();
+            json!({"index": index, "unknown_columns": unknown})
+        })
+        .collect();
+    line["watermark"] = json!(result.watermark);
+    line["is_last"] = json!(is_last);
+    line
+}
+
+fn format_rejection(report: &RejectionReport) -> Json {
+    json!({
+        "event": "rejection",
+        "mutation_id": report.mutation_id,
+        "mutation": report.name,
+        "args": report.arguments,
+        "code": report.code,
+        "reason": report.reason,
+        "stream_id": Value::Uuid(report.stream_id.0).to_json(&Type::Uuid),
+        "sequence": report.sequence,
+    })
+}
+
+fn format_status(status: &SyncStatus) -> Json {
+    json!({
+        "connection": format_connection(status.connection),
+        "url": status.url,
+        "last_error": status.last_error,
+        "pending_write_count": status.pending_write_count,
+        "rejection_count": status.rejection_count,
+        "last_mutation_id": status.last_mutation_id,
+        "watermark": status.watermark,
+        "sent_byte_count": status.sent_byte_count,
+        "received_byte_count": status.received_byte_count,
+    })
+}
+
+fn format_connection(status: ConnectionStatus) -> &'static str {
+    match status {
+        ConnectionStatus::Offline => "offline",
+        ConnectionStatus::Connecting => "connecting",
+        ConnectionStatus::Connected => "connected",
+        ConnectionStatus::TokenRequired => "token_required",
+    }
+}

@@ -1,0 +1,72 @@
+//! Flow control of one connection's pushes. Nothing here retires a mutation.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::MutationId;
+use crate::random::Random;
+
+const PUSH_COUNT_MAX: usize = 32;
+const BYTE_COUNT_MAX: usize = 1 << 20;
+const BACKOFF_MAX: Duration = Duration::from_secs(2);
+
+/// After a failed push the later ones fail too, so the window drains before it sends again.
+///
+/// Invariant: `committed_id <= sent_id`.
+#[derive(Default)]
+pub(crate) struct PushWindow {
+    committed_id: MutationId,
+    sent_id: MutationId,
+    /// The size in bytes of each unanswered push.
+    unanswered_sizes: VecDeque<usize>,
+    retry_at: Option<Duration>,
+    failure_count: u32,
+}
+
+impl PushWindow {
+    /// The first mutation of the next push, if one may be sent now.
+    pub fn get_next_id(&mut self, now: Duration) -> Option<MutationId> {
+        if self.get_deadline().is_some_and(|retry_at| retry_at <= now) {
+            self.retry_at = None;
+            self.sent_id = self.committed_id;
+        }
+        let has_capacity = self.unanswered_sizes.len() < PUSH_COUNT_MAX
+            && self.unanswered_sizes.iter().sum::<usize>() < BYTE_COUNT_MAX;
+        (has_capacity && self.retry_at.is_none()).then_some(self.sent_id + 1)
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.retry_at.filter(|_| self.unanswered_sizes.is_empty())
+    }
+
+    pub fn record_push(&mut self, last_id: MutationId, size: usize) {
+        self.sent_id = last_id;
+        self.unanswered_sizes.push_back(size);
+    }
+
+    /// The server has every mutation up to `id`, so none of them is sent again.
+    pub fn skip_through(&mut self, id: MutationId) {
+        self.committed_id = self.committed_id.max(id);
+        self.sent_id = self.sent_id.max(id);
+    }
+
+    pub fn record_commit(&mut self, id: MutationId) {
+        self.unanswered_sizes.pop_front();
+        self.failure_count = 0;
+        self.skip_through(id);
+    }
+
+    /// The server may have no more than the mutations up to `server_id`.
+    pub fn rewind_to(&mut self, server_id: MutationId) {
+        self.committed_id = self.committed_id.min(server_id);
+    }
+
+    pub fn record_failure(&mut self, retry_after: Duration, random: &mut Random, now: Duration) {
+        self.unanswered_sizes.pop_front();
+        let retry_at = self.retry_at.unwrap_or_else(|| {
+            self.failure_count = self.failure_count.saturating_add(1);
+            now + random.generate_backoff(self.failure_count, BACKOFF_MAX)
+        });
+        self.retry_at = Some(retry_at.max(now + retry_after));
+    }
+}

@@ -1,0 +1,267 @@
+//! One subscribed query, and the verification of the changes that a node sends for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use muster_overlay::EntriesChange;
+use muster_plan::{Name, QueryPlan, Type, Value, bind_parameters, encode_row, parse_arguments};
+use muster_protocol::{
+    Digest, EntryChange, MembershipChange, MembershipUpdate, SubscriptionId, apply_patch,
+};
+
+use crate::store::{CheckpointRecord, RecordId};
+use crate::{Error, JsonObject, QUERY_ARGUMENTS_SIZE_MAX, QueryResult, QueryStatus};
+
+/// A plan with a value for every parameter, claims included.
+#[derive(Clone)]
+pub(crate) struct Binding {
+    pub plan: Arc<QueryPlan>,
+    pub parameters: Arc<[Value]>,
+    pub columns: Arc<[(Name, Type)]>,
+}
+
+impl Binding {
+    pub fn new(plan: Arc<QueryPlan>, parameters: Vec<Value>) -> Self {
+        Self { columns: plan.get_output_columns().into(), plan, parameters: parameters.into() }
+    }
+
+    pub fn from_arguments(plan: &Arc<QueryPlan>, arguments: &JsonObject, claims: &JsonObject) -> Result<Self, Error> {
+        if plan.parent.is_some() {
+            return Err(Error::InvalidRequest(format!("{} is a derived query", plan.name)));
+        }
+        let parameters = parse_arguments(&plan.parameters, arguments)
+            .and_then(|values| bind_parameters(&plan.parameters, values, claims))
+            .map_err(|error| Error::from_arguments(&plan.name, error))?;
+        let binding = Self::new(plan.clone(), parameters);
+        match binding.encode_arguments().len() {
+            size if size > QUERY_ARGUMENTS_SIZE_MAX => Err(Error::LimitExceeded(format!(
+                "the arguments of {} have {size} bytes, more than {QUERY_ARGUMENTS_SIZE_MAX}",
+                plan.name
+            ))),
+            _ => Ok(binding),
+        }
+    }
+
+    /// The parameters that are not claims.
+    pub fn encode_arguments(&self) -> Bytes {
+        let values = self.plan.parameters.iter().zip(&*self.parameters);
+        let arguments = values.filter(|(parameter, _)| !parameter.is_claim);
+        encode_row(&arguments.map(|(_, value)| value.clone()).collect::<Vec<_>>()).into()
+    }
+}
+
+impl PartialEq for Binding {
+    fn eq(&self, other: &Self) -> bool {
+        self.plan.id == other.plan.id && self.parameters == other.parameters
+    }
+}
+
+/// Identifies a query in memory and in the store, whatever its plan and claims are.
+pub(crate) fn create_query_key(name: &str, arguments: &JsonObject) -> String {
+    let mut arguments = arguments.clone();
+    arguments.sort_keys();
+    serde_json::json!([name, arguments]).to_string()
+}
+
+pub(crate) struct Query {
+    pub key: String,
+    pub name: Name,
+    pub arguments: Arc<JsonObject>,
+    pub subscriber_count: usize,
+    /// What the device subscribes to. `None` without a catalog, or if the arguments do not fit it.
+    pub target: Option<Binding>,
+    /// What the overlay holds. After a change of claims or catalog its binding differs from
+    /// `target`, until the new membership arrives.
+    pub confirmed: Option<Confirmed>,
+    pub subscription: Option<Subscription>,
+    /// The node and this device disagreed, so the next subscription asks for the whole membership.
+    pub needs_replacement: bool,
+    pub failure_count: u32,
+    pub retry_at: Option<Duration>,
+    pub error: Option<String>,
+    pub is_current: bool,
+    /// The last result given to the application.
+    pub shown: Option<Arc<QueryResult>>,
+}
+
+pub(crate) struct Confirmed {
+    /// `None` if the store has lost the membership.
+    pub record_id: Option<RecordId>,
+    pub binding: Binding,
+    pub digest: Digest,
+    pub is_exhaustive: bool,
+    pub checkpoint: CheckpointRecord,
+}
+
+/// A query's state on the open connection.
+pub(crate) struct Subscription {
+    pub id: SubscriptionId,
+    /// The digest and exhaustiveness of the membership that the node assumes, if any.
+    pub base: Option<(Digest, bool)>,
+    /// The keys in the order of the summary that was sent.
+    pub summary_keys: Option<Vec<Bytes>>,
+    pub staged: Option<StagedChange>,
+}
+
+/// Verified changes that are not stored yet: the merge of one or more checkpoints.
+pub(crate) struct StagedChange {
+    /// `entries` is the whole membership, and not a change to the confirmed one.
+    pub is_replacement: bool,
+    /// By key; `None` deletes.
+    pub entries: BTreeMap<Bytes, Option<Bytes>>,
+    pub digest: Digest,
+    pub is_exhaustive: bool,
+}
+
+impl Query {
+    pub fn new(key: String, name: &str, arguments: JsonObject) -> Self {
+        Self {
+            key,
+            name: name.into(),
+            arguments: Arc::new(arguments),
+            subscriber_count: 1,
+            target: None,
+            confirmed: None,
+            subscription: None,
+            needs_replacement: false,
+            failure_count: 0,
+            retry_at: None,
+            error: None,
+            is_current: false,
+            shown: None,
+        }
+    }
+
+    pub fn get_status(&self) -> QueryStatus {
+        match (&self.error, &self.confirmed) {
+            (Some(message), _) => QueryStatus::Error { message: message.clone() },
+            (None, None) => QueryStatus::Loading,
+            (None, Some(_)) if self.is_current => QueryStatus::Current,
+            (None, Some(confirmed)) => QueryStatus::Stale { confirmed_at_ms: confirmed.checkpoint.confirmed_at_ms },
+        }
+    }
+
+    pub fn get_record_id(&self) -> Option<RecordId> {
+        self.confirmed.as_ref()?.record_id
+    }
+
+    pub fn get_staged(&self) -> Option<&StagedChange> {
+        self.subscription.as_ref()?.staged.as_ref()
+    }
+
+    /// Whether the overlay holds a membership of another plan or other claims than the target's.
+    pub fn is_rebinding(&self) -> bool {
+        self.confirmed.as_ref().is_some_and(|confirmed| Some(&confirmed.binding) != self.target.as_ref())
+    }
+
+    /// The stored membership that a new subscription may resume from.
+    pub fn get_resume_base(&self) -> Option<(Digest, bool)> {
+        let confirmed = self.confirmed.as_ref()?;
+        let can_resume = confirmed.record_id.is_some() && !self.needs_replacement && !self.is_rebinding();
+        can_resume.then_some((confirmed.digest, confirmed.is_exhaustive))
+    }
+}
+
+impl Subscription {
+    /// Merges `update` into the staged change. Returns `None` if its base, an entry or its digest
+    /// is wrong, and the subscription must then end.
+    pub fn stage_update(
+        &mut self,
+        plan: &QueryPlan,
+        update: MembershipUpdate,
+        get_confirmed_entry: impl Fn(&[u8]) -> Option<Vec<u8>>,
+    ) -> Option<()> {
+        let summary_keys = self.summary_keys.take();
+        let mut staged = match (&update.change, self.staged.take()) {
+            (MembershipChange::Replace(_), _) => StagedChange::new(true, (Digest::new(false), false)),
+            (_, Some(staged)) => staged,
+            (_, None) => StagedChange::new(false, self.base?),
+        };
+        let mut editor = Editor { plan, staged: &mut staged, get_confirmed_entry };
+        match update.change {
+            MembershipChange::Replace(entries) => entries.into_iter().try_for_each(|entry| editor.put_entry(entry))?,
+            MembershipChange::Delta { base, .. } if base != editor.staged.digest => return None,
+            MembershipChange::Delta { changes, .. } => {
+                changes.into_iter().try_for_each(|change| editor.apply_change(change))?;
+            }
+            MembershipChange::Reconcile { removed_indexes, entries } => {
+                let keys = summary_keys?;
+                for index in removed_indexes {
+                    editor.set_entry(keys.get(index as usize)?.clone(), None);
+                }
+                entries.into_iter().try_for_each(|entry| editor.put_entry(entry))?;
+            }
+        }
+        staged.digest.change_exhaustive(staged.is_exhaustive, update.is_exhaustive);
+        staged.is_exhaustive = update.is_exhaustive;
+        (staged.digest == update.digest).then(|| {
+            self.base = Some((staged.digest, staged.is_exhaustive));
+            self.staged = Some(staged);
+        })
+    }
+}
+
+impl StagedChange {
+    fn new(is_replacement: bool, (digest, is_exhaustive): (Digest, bool)) -> Self {
+        Self { is_replacement, entries: BTreeMap::new(), digest, is_exhaustive }
+    }
+
+    pub fn get_put_entries(&self) -> Vec<Bytes> {
+        self.entries.values().flatten().cloned().collect()
+    }
+
+    pub fn to_entries_change(&self) -> EntriesChange {
+        let (entries, is_exhaustive) = (self.get_put_entries(), self.is_exhaustive);
+        if self.is_replacement {
+            return EntriesChange::Replace { entries, is_exhaustive };
+        }
+        let deletions = self.entries.iter().filter(|(_, entry)| entry.is_none());
+        let deleted_keys = deletions.map(|(key, _)| key.clone()).collect();
+        EntriesChange::Delta { deleted_keys, entries, is_exhaustive }
+    }
+}
+
+/// Changes the entries of a [`StagedChange`] and keeps its digest equal to theirs.
+struct Editor<'a, F> {
+    plan: &'a QueryPlan,
+    staged: &'a mut StagedChange,
+    get_confirmed_entry: F,
+}
+
+impl<F: Fn(&[u8]) -> Option<Vec<u8>>> Editor<'_, F> {
+    fn apply_change(&mut self, change: EntryChange) -> Option<()> {
+        match change {
+            EntryChange::Put(entry) => self.put_entry(entry),
+            EntryChange::Patch { key, patch } => self.put_entry(apply_patch(&self.get_entry(&key)?, &patch).ok()?.into()),
+            EntryChange::Delete(key) => {
+                self.set_entry(key, None);
+                Some(())
+            }
+        }
+    }
+
+    fn put_entry(&mut self, entry: Bytes) -> Option<()> {
+        self.set_entry(self.plan.get_entry_key(&entry).ok()?.into(), Some(entry));
+        Some(())
+    }
+
+    fn set_entry(&mut self, key: Bytes, entry: Option<Bytes>) {
+        if let Some(old) = self.get_entry(&key) {
+            self.staged.digest.remove_entry(&old);
+        }
+        if let Some(new) = &entry {
+            self.staged.digest.add_entry(new);
+        }
+        self.staged.entries.insert(key, entry);
+    }
+
+    fn get_entry(&self, key: &[u8]) -> Option<Bytes> {
+        match self.staged.entries.get(key) {
+            Some(entry) => entry.clone(),
+            None if self.staged.is_replacement => None,
+            None => (self.get_confirmed_entry)(key).map(Bytes::from),
+        }
+    }
+}

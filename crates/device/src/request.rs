@@ -1,0 +1,36 @@
+//! What an application asks of a device, and the answers.
+
+use std::sync::Arc;
+
+use crate::{Error, Event, JsonObject, MutationId, QueryResult, RejectionReport, SyncStatus};
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Subscriptions with equal names and arguments share one query, and are counted.
+    Subscribe { name: String, arguments: JsonObject },
+    Unsubscribe { name: String, arguments: JsonObject },
+    Mutate { name: String, arguments: JsonObject },
+    SetOnline(bool),
+    SetToken(String),
+    AcknowledgeRejection(MutationId),
+    GetRejections,
+    GetStatus,
+}
+
+#[derive(Clone, Debug)]
+pub enum Response {
+    Done,
+    /// Unless the query was already subscribed, a notification with the same result follows.
+    Subscribed { result: Arc<QueryResult>, is_shared: bool },
+    /// The write is durable, and the notification that shows it came before this response.
+    Saved(MutationId),
+    Rejections(Vec<RejectionReport>),
+    Status(SyncStatus),
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Each request gets one response, in the order of the requests.
+    Response(Result<Response, Error>),
+    Event(Event),
+}

@@ -1,0 +1,327 @@
+//! The file that holds the confirmed memberships. All of it can be downloaded again.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use muster_overlay::Progress;
+use muster_plan::{QueryPlan, decode_row, encode_row};
+use muster_protocol::{DeviceId, Digest, Position, get_short_hash};
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, OptionalExtension, Transaction, params};
+
+use super::{Format, decode_json, encode_json, open_connection, prepare_file};
+use crate::query::{Binding, StagedChange};
+use crate::{Error, MutationId};
+
+const FORMAT: Format = Format {
+    application_id: i32::from_be_bytes(*b"MstC"),
+    migrations: &["
+        CREATE TABLE owner (device_id BLOB NOT NULL);
+        CREATE TABLE plans (id BLOB PRIMARY KEY, json TEXT NOT NULL);
+        CREATE TABLE checkpoints (
+            id INTEGER PRIMARY KEY, ordinal INTEGER NOT NULL, epoch INTEGER NOT NULL,
+            lsn INTEGER NOT NULL, watermark INTEGER NOT NULL, confirmed_at_ms INTEGER NOT NULL);
+        CREATE TABLE queries (
+            id INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, plan_id BLOB NOT NULL,
+            parameters BLOB NOT NULL, digest BLOB NOT NULL, is_exhaustive INTEGER NOT NULL,
+            checkpoint_id INTEGER NOT NULL, rolled_back_id INTEGER NOT NULL DEFAULT 0,
+            unsubscribed_at_ms INTEGER);
+        CREATE TABLE entries (
+            query_id INTEGER NOT NULL, key BLOB NOT NULL, entry BLOB NOT NULL,
+            PRIMARY KEY (query_id, key)) WITHOUT ROWID;
+    "],
+};
+
+/// The most unsubscribed queries that stay in the file.
+const RETAINED_QUERY_COUNT_MAX: u64 = 1000;
+
+/// A row of the `queries` table.
+pub(crate) type RecordId = i64;
+
+/// Invariant: each query's entries have its digest, and are its membership at its checkpoint.
+pub(crate) struct ConfirmedStore {
+    connection: Connection,
+    device_id: DeviceId,
+    /// The last row written to `checkpoints`, and exactly the queries that refer to it. While they
+    /// advance together, a checkpoint updates that row and not one row per query.
+    last_group: Option<(i64, Vec<RecordId>)>,
+}
+
+/// Where a membership stands.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CheckpointRecord {
+    pub ordinal: u64,
+    pub position: Position,
+    pub watermark: MutationId,
+    pub confirmed_at_ms: u64,
+}
+
+pub(crate) struct QueryRecord {
+    pub id: RecordId,
+    pub binding: Binding,
+    pub digest: Digest,
+    pub is_exhaustive: bool,
+    pub checkpoint: CheckpointRecord,
+    rolled_back_id: MutationId,
+}
+
+/// One query that a checkpoint advances.
+pub(crate) enum QueryWrite<'a> {
+    Unchanged(RecordId),
+    Delta(RecordId, &'a StagedChange),
+    Replace { key: &'a str, binding: &'a Binding, change: &'a StagedChange },
+}
+
+impl QueryRecord {
+    pub fn get_progress(&self) -> Progress {
+        let CheckpointRecord { watermark, ordinal, .. } = self.checkpoint;
+        Progress { watermark, rolled_back_id: self.rolled_back_id.max(watermark), ordinal }
+    }
+}
+
+impl ConfirmedStore {
+    /// Empties a file that is damaged, has an unknown format or does not match the write queue.
+    /// Also returns the highest checkpoint ordinal.
+    pub fn open(path: &Path, device_id: DeviceId, decided_id: MutationId) -> Result<(Self, u64), Error> {
+        let mut store = Self { connection: open_connection(path)?, device_id, last_group: None };
+        match store.prepare(decided_id) {
+            Ok(ordinal) => Ok((store, ordinal)),
+            Err(Error::StoreCorrupt(_) | Error::StoreVersion { .. }) => store.reset().map(|()| (store, 0)),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn prepare(&mut self, decided_id: MutationId) -> Result<u64, Error> {
+        self.connection.pragma_update(None, "auto_vacuum", "INCREMENTAL")?;
+        prepare_file(&mut self.connection, &FORMAT)?;
+        let sql = "INSERT INTO owner SELECT ? WHERE NOT EXISTS (SELECT 1 FROM owner)";
+        self.connection.execute(sql, [self.device_id.0])?;
+        let (owner, watermark, ordinal): (_, MutationId, _) = self.connection.query_row(
+            "SELECT (SELECT device_id FROM owner), coalesce(max(watermark), 0), coalesce(max(ordinal), 0)
+             FROM checkpoints",
+            [],
+            |row| row.try_into(),
+        )?;
+        if DeviceId(owner) != self.device_id || watermark > decided_id {
+            return Err(Error::from_corruption("the confirmed data belongs to another write queue"));
+        }
+        Ok(ordinal)
+    }
+
+    /// Deletes everything, even from a file that cannot be read.
+    pub fn reset(&mut self) -> Result<(), Error> {
+        self.last_group = None;
+        self.connection.flush_prepared_statement_cache();
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_RESET_DATABASE, true)?;
+        let result = self.connection.execute_batch("VACUUM");
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_RESET_DATABASE, false)?;
+        result?;
+        self.prepare(0)?;
+        Ok(self.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+    }
+
+    /// Finds a query and ends its retention period. `known_plan` saves parsing an equal one.
+    pub fn load_query(&mut self, key: &str, known_plan: Option<&Arc<QueryPlan>>) -> Result<Option<QueryRecord>, Error> {
+        let mut statement = self.connection.prepare_cached(
+            "SELECT q.id, plan_id, parameters, digest, is_exhaustive, rolled_back_id, ordinal, epoch,
+                    lsn, watermark, confirmed_at_ms, unsubscribed_at_ms IS NOT NULL
+             FROM queries AS q JOIN checkpoints AS c ON c.id = checkpoint_id WHERE key = ?",
+        )?;
+        let mut rows = statement.query([key])?;
+        let Some(row) = rows.next()? else { return Ok(None) };
+        let plan_id: [u8; 8] = row.get(1)?;
+        let plan = match known_plan {
+            Some(plan) if plan.id.0 == plan_id => plan.clone(),
+            _ => {
+                let sql = "SELECT json FROM plans WHERE id = ?";
+                decode_json(&self.connection.query_row(sql, [plan_id], |row| row.get::<_, String>(0))?)?
+            }
+        };
+        let parameters = decode_row(&row.get::<_, Vec<u8>>(2)?).map_err(Error::from_corruption)?;
+        let read_bits = |index| row.get(index).map(i64::cast_unsigned);
+        let record = QueryRecord {
+            id: row.get(0)?,
+            binding: Binding::new(plan, parameters),
+            digest: Digest(row.get(3)?),
+            is_exhaustive: row.get(4)?,
+            rolled_back_id: row.get(5)?,
+            checkpoint: CheckpointRecord {
+                ordinal: row.get(6)?,
+                position: Position { epoch: read_bits(7)?, lsn: read_bits(8)? },
+                watermark: row.get(9)?,
+                confirmed_at_ms: row.get(10)?,
+            },
+        };
+        let was_unsubscribed: bool = row.get(11)?;
+        drop(rows);
+        if was_unsubscribed {
+            let sql = "UPDATE queries SET unsubscribed_at_ms = NULL WHERE id = ?";
+            // The list must open on a full disk too, and `expire_queries` repeats this update.
+            let _ = self.connection.execute(sql, [record.id]);
+        }
+        Ok(Some(record))
+    }
+
+    /// Returns `None` if the entries do not have the record's digest.
+    pub fn load_entries(&self, record: &QueryRecord) -> Result<Option<Vec<Bytes>>, Error> {
+        let mut digest = Digest::new(record.is_exhaustive);
+        let mut entries = Vec::new();
+        let mut has_valid_keys = true;
+        self.scan_entries(record.id, |key, entry| {
+            has_valid_keys &= record.binding.plan.get_entry_key(entry).is_ok_and(|actual| actual == key);
+            digest.add_entry(entry);
+            entries.push(Bytes::copy_from_slice(entry));
+        })?;
+        Ok((has_valid_keys && digest == record.digest).then_some(entries))
+    }
+
+    /// The key and the short hash of each entry.
+    pub fn load_summary(&self, id: RecordId) -> Result<(Vec<Bytes>, Vec<u32>), Error> {
+        let (mut keys, mut short_hashes) = (Vec::new(), Vec::new());
+        self.scan_entries(id, |key, entry| {
+            keys.push(Bytes::copy_from_slice(key));
+            short_hashes.push(get_short_hash(entry));
+        })?;
+        Ok((keys, short_hashes))
+    }
+
+    fn scan_entries(&self, id: RecordId, mut visit: impl FnMut(&[u8], &[u8])) -> Result<(), Error> {
+        let sql = "SELECT key, entry FROM entries WHERE query_id = ? ORDER BY key";
+        let mut statement = self.connection.prepare_cached(sql)?;
+        let mut rows = statement.query([id])?;
+        while let Some(row) = rows.next()? {
+            let read_blob = |index| row.get_ref(index)?.as_blob().map_err(Error::from_corruption);
+            visit(read_blob(0)?, read_blob(1)?);
+        }
+        Ok(())
+    }
+
+    /// Advances the queries in one transaction, and returns their records after the fsync.
+    pub fn save_checkpoint(&mut self, checkpoint: &CheckpointRecord, writes: &[QueryWrite]) -> Result<Vec<RecordId>, Error> {
+        let last_group = self.last_group.take();
+        let transaction = self.connection.transaction()?;
+        let ids = writes.iter().map(|write| write_query(&transaction, write)).collect::<Result<Vec<_>, _>>()?;
+        let has_replacement = writes.iter().any(|write| matches!(write, QueryWrite::Replace { .. }));
+        let reused_id = last_group.filter(|(_, last)| *last == ids && !has_replacement).map(|group| group.0);
+        let CheckpointRecord { ordinal, position, watermark, confirmed_at_ms } = checkpoint;
+        let (epoch, lsn) = (position.epoch.cast_signed(), position.lsn.cast_signed());
+        transaction
+            .prepare_cached("REPLACE INTO checkpoints VALUES (?, ?, ?, ?, ?, ?)")?
+            .execute((reused_id, ordinal, epoch, lsn, watermark, confirmed_at_ms))?;
+        let checkpoint_id = transaction.last_insert_rowid();
+        if reused_id.is_none() {
+            let mut statement = transaction.prepare_cached("UPDATE queries SET checkpoint_id = ? WHERE id = ?")?;
+            for id in &ids {
+                statement.execute((checkpoint_id, id))?;
+            }
+            delete_unused_checkpoints(&transaction)?;
+        }
+        transaction.commit()?;
+        self.last_group = Some((checkpoint_id, ids.clone()));
+        Ok(ids)
+    }
+
+    pub fn save_rollback(&mut self, id: RecordId, through_id: MutationId) -> Result<(), Error> {
+        let sql = "UPDATE queries SET rolled_back_id = ?1 WHERE id = ?2 AND rolled_back_id < ?1";
+        self.connection.execute(sql, (through_id, id))?;
+        Ok(())
+    }
+
+    pub fn get_lowest_watermark(&self) -> Result<Option<MutationId>, Error> {
+        Ok(self.connection.query_row("SELECT min(watermark) FROM checkpoints", [], |row| row.get(0))?)
+    }
+
+    pub fn delete_query(&mut self, id: RecordId) -> Result<(), Error> {
+        self.last_group = None;
+        let transaction = self.connection.transaction()?;
+        delete_query(&transaction, id)?;
+        delete_unused_checkpoints(&transaction)?;
+        Ok(transaction.commit()?)
+    }
+
+    /// Starts the retention period of the queries that are not in `subscribed_ids`, and deletes
+    /// those whose period started before `before_ms`.
+    pub fn expire_queries(&mut self, subscribed_ids: &[RecordId], now_ms: u64, before_ms: u64) -> Result<(), Error> {
+        let transaction = self.connection.transaction()?;
+        // Expiry precedes marking, so that no query is deleted by the call that first finds it unused.
+        let expired_ids: Vec<RecordId> = transaction
+            .prepare(
+                "WITH retained AS (
+                     SELECT id, unsubscribed_at_ms,
+                            row_number() OVER (ORDER BY unsubscribed_at_ms DESC, id DESC) AS rank
+                     FROM queries
+                     WHERE unsubscribed_at_ms IS NOT NULL AND id NOT IN (SELECT value FROM json_each(?)))
+                 SELECT id FROM retained WHERE unsubscribed_at_ms < ? OR rank > ?",
+            )?
+            .query_map((encode_json(&subscribed_ids), before_ms, RETAINED_QUERY_COUNT_MAX), |row| row.get(0))?
+            .collect::<Result<_, _>>()?;
+        transaction.execute(
+            "UPDATE queries SET unsubscribed_at_ms = iif(unsubscribed_at_ms IS NULL, ?, NULL)
+             WHERE (unsubscribed_at_ms IS NULL) <> (id IN (SELECT value FROM json_each(?)))",
+            (now_ms, encode_json(&subscribed_ids)),
+        )?;
+        if !expired_ids.is_empty() {
+            self.last_group = None;
+            expired_ids.iter().try_for_each(|&id| delete_query(&transaction, id))?;
+            delete_unused_checkpoints(&transaction)?;
+            transaction.execute("DELETE FROM plans WHERE id NOT IN (SELECT plan_id FROM queries)", [])?;
+            transaction.pragma_query(None, "incremental_vacuum", |_| Ok(()))?;
+        }
+        Ok(transaction.commit()?)
+    }
+}
+
+fn write_query(transaction: &Transaction, write: &QueryWrite) -> Result<RecordId, Error> {
+    let (id, change) = match *write {
+        QueryWrite::Unchanged(id) => return Ok(id),
+        QueryWrite::Delta(id, change) => {
+            transaction
+                .prepare_cached("UPDATE queries SET digest = ?, is_exhaustive = ? WHERE id = ?")?
+                .execute((change.digest.0, change.is_exhaustive, id))?;
+            (id, change)
+        }
+        QueryWrite::Replace { key, binding, change } => (replace_query(transaction, key, binding, change)?, change),
+    };
+    let mut put = transaction.prepare_cached("REPLACE INTO entries VALUES (?, ?, ?)")?;
+    let mut delete = transaction.prepare_cached("DELETE FROM entries WHERE query_id = ? AND key = ?")?;
+    for (key, entry) in &change.entries {
+        match entry {
+            Some(entry) => put.execute((id, &key[..], &entry[..]))?,
+            None => delete.execute((id, &key[..]))?,
+        };
+    }
+    Ok(id)
+}
+
+/// Creates a record without entries, in place of any that has the same key.
+fn replace_query(transaction: &Transaction, key: &str, binding: &Binding, change: &StagedChange) -> Result<RecordId, Error> {
+    let mut find_query = transaction.prepare_cached("SELECT id FROM queries WHERE key = ?")?;
+    if let Some(id) = find_query.query_row([key], |row| row.get(0)).optional()? {
+        delete_query(transaction, id)?;
+    }
+    let plan_id = binding.plan.id.0;
+    if !transaction.prepare_cached("SELECT 1 FROM plans WHERE id = ?")?.exists([plan_id])? {
+        let mut insert_plan = transaction.prepare_cached("INSERT INTO plans VALUES (?, ?)")?;
+        insert_plan.execute((plan_id, encode_json(&binding.plan)))?;
+    }
+    let parameters = encode_row(&binding.parameters);
+    Ok(transaction
+        .prepare_cached(
+            "INSERT INTO queries (key, plan_id, parameters, digest, is_exhaustive, checkpoint_id)
+             VALUES (?, ?, ?, ?, ?, 0)",
+        )?
+        .insert(params![key, plan_id, parameters, change.digest.0, change.is_exhaustive])?)
+}
+
+fn delete_query(transaction: &Transaction, id: RecordId) -> Result<(), Error> {
+    transaction.prepare_cached("DELETE FROM entries WHERE query_id = ?")?.execute([id])?;
+    transaction.prepare_cached("DELETE FROM queries WHERE id = ?")?.execute([id])?;
+    Ok(())
+}
+
+fn delete_unused_checkpoints(transaction: &Transaction) -> Result<(), Error> {
+    let sql = "DELETE FROM checkpoints WHERE id NOT IN (SELECT checkpoint_id FROM queries)";
+    transaction.prepare_cached(sql)?.execute([])?;
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! The two SQLite files of a device; `docs/device-store.md` describes them.
+
+mod confirmed;
+mod queue;
+
+use std::path::Path;
+use std::time::Duration;
+
+pub(crate) use confirmed::*;
+pub(crate) use queue::*;
+use rusqlite::{Connection, OpenFlags, TransactionBehavior};
+
+use crate::Error;
+
+/// One kind of file.
+struct Format {
+    application_id: i32,
+    /// Element `n` upgrades format version `n` to `n + 1`. Append only.
+    migrations: &'static [&'static str],
+}
+
+fn open_connection(path: &Path) -> Result<Connection, Error> {
+    let flags = OpenFlags::default().difference(OpenFlags::SQLITE_OPEN_URI);
+    let connection = Connection::open_with_flags(path, flags)?;
+    // Long enough for a process that was just killed to release its lock.
+    connection.busy_timeout(Duration::from_millis(250))?;
+    connection.set_prepared_statement_cache_capacity(32);
+    Ok(connection)
+}
+
+/// Locks the file until the connection closes, and upgrades it in one transaction.
+fn prepare_file(connection: &mut Connection, format: &Format) -> Result<(), Error> {
+    // With an exclusive lock, WAL mode needs no shared memory, which a browser does not have.
+    connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+    let version = read_version(connection, format)?;
+    connection.execute_batch(
+        "PRAGMA journal_mode = WAL;
+         PRAGMA synchronous = FULL;
+         PRAGMA fullfsync = ON;
+         PRAGMA cell_size_check = ON;
+         PRAGMA cache_size = -1024;
+         PRAGMA wal_autocheckpoint = 256;
+         PRAGMA journal_size_limit = 1048576;",
+    )?;
+    let transaction = connection.transaction_with_behavior(TransactionBehavior::Exclusive)?;
+    if version < format.migrations.len() {
+        for migration in &format.migrations[version..] {
+            transaction.execute_batch(migration)?;
+        }
+        transaction.pragma_update(None, "application_id", format.application_id)?;
+        transaction.pragma_update(None, "user_version", format.migrations.len())?;
+    }
+    Ok(transaction.commit()?)
+}
+
+/// Returns 0 for an empty file, and refuses another program's file or a newer format.
+fn read_version(connection: &Connection, format: &Format) -> Result<usize, Error> {
+    let (application_id, version, table_count): (i32, usize, u64) = connection.query_row(
+        "SELECT application_id, user_version, (SELECT count(*) FROM sqlite_schema)
+         FROM pragma_application_id, pragma_user_version",
+        [],
+        |row| row.try_into(),
+    )?;
+    if application_id != format.application_id && table_count > 0 {
+        return Err(Error::from_corruption(format!("its application_id is {application_id}")));
+    }
+    if version > format.migrations.len() {
+        return Err(Error::StoreVersion { actual: version, supported: format.migrations.len() });
+    }
+    Ok(version)
+}
+
+fn encode_json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("plans and JSON objects have only string keys")
+}
+
+fn decode_json<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, Error> {
+    serde_json::from_str(text).map_err(Error::from_corruption)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CREATE: &str = "CREATE TABLE rows (value); INSERT INTO rows VALUES (1);";
+
+    fn open_file(path: &Path, migrations: &'static [&'static str]) -> Result<Connection, Error> {
+        let mut connection = open_connection(path)?;
+        prepare_file(&mut connection, &Format { application_id: 7, migrations })?;
+        Ok(connection)
+    }
+
+    fn read_value(connection: Connection) -> i64 {
+        connection.query_row("SELECT value FROM rows", [], |row| row.get(0)).unwrap()
+    }
+
+    #[test]
+    fn f10_an_upgrade_that_stops_midway_changes_nothing() {
+        const UPDATE: &str = "UPDATE rows SET value = value + 1";
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("store");
+        open_file(&path, &[CREATE]).unwrap();
+
+        assert!(open_file(&path, &[CREATE, UPDATE, "SELECT missing"]).is_err());
+        assert_eq!(read_value(open_file(&path, &[CREATE]).unwrap()), 1);
+
+        assert_eq!(read_value(open_file(&path, &[CREATE, UPDATE]).unwrap()), 2);
+        assert_eq!(read_value(open_file(&path, &[CREATE, UPDATE]).unwrap()), 2);
+        let expected = Error::StoreVersion { actual: 2, supported: 1 };
+        assert_eq!(open_file(&path, &[CREATE]).err(), Some(expected));
+    }
+}

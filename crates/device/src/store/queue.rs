@@ -1,0 +1,276 @@
+//! The file that holds what cannot be downloaded again: writes, verdicts and the device's identity.
+
+use std::collections::hash_map::Entry;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use muster_overlay::{Mutation, MutationImages};
+use muster_plan::{DefinitionId, MutationPlan, decode_row};
+use muster_protocol::{DeviceId, PushedMutation, StreamCursor, StreamId};
+use rusqlite::{Connection, OptionalExtension, params};
+
+use super::{Format, decode_json, encode_json, open_connection, prepare_file};
+use crate::streams::Stream;
+use crate::{Error, JsonObject, MutationId, RejectionReport};
+
+const FORMAT: Format = Format {
+    application_id: i32::from_be_bytes(*b"MstQ"),
+    migrations: &["
+        CREATE TABLE device (
+            id BLOB NOT NULL, claims TEXT NOT NULL,
+            decided_id INTEGER NOT NULL, verified_id INTEGER NOT NULL);
+        CREATE TABLE catalog (id INTEGER PRIMARY KEY CHECK (id = 1), json BLOB NOT NULL);
+        CREATE TABLE streams (first_mutation_id INTEGER PRIMARY KEY, id BLOB NOT NULL);
+        CREATE TABLE plans (id BLOB PRIMARY KEY, json TEXT NOT NULL);
+        CREATE TABLE mutations (
+            id INTEGER PRIMARY KEY, is_rejected INTEGER NOT NULL, plan_id BLOB NOT NULL,
+            base_id INTEGER NOT NULL, ordinal INTEGER NOT NULL,
+            parameters BLOB NOT NULL, images BLOB NOT NULL);
+        CREATE TABLE decisions (through_id INTEGER PRIMARY KEY, decided_at_ms INTEGER NOT NULL);
+        CREATE TABLE rejections (
+            mutation_id INTEGER PRIMARY KEY, stream_id BLOB NOT NULL, sequence INTEGER NOT NULL,
+            name TEXT NOT NULL, arguments TEXT NOT NULL, code TEXT NOT NULL, reason TEXT NOT NULL);
+    "],
+};
+
+/// Streams whose mutations have all expired are kept up to this count, to send tombstones in them.
+const EXPIRED_STREAM_COUNT_MAX: u64 = 1000;
+
+/// Invariant: the stored mutations have consecutive ids, and include every undecided one.
+pub(crate) struct Queue {
+    connection: Connection,
+    /// Plans that are in the file.
+    plans: HashMap<DefinitionId, Arc<MutationPlan>>,
+}
+
+/// Invariant: `verified_id <= decided_id`, with equality except in a replay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Verdicts {
+    /// Every mutation up to this one has had a verdict. It never decreases.
+    pub decided_id: MutationId,
+    /// The database still has the verdicts up to this one.
+    pub verified_id: MutationId,
+}
+
+pub(crate) struct QueueState {
+    pub device_id: DeviceId,
+    pub claims: JsonObject,
+    pub verdicts: Verdicts,
+    pub streams: Vec<Stream>,
+    pub last_id: MutationId,
+    /// The checkpoint ordinal when the last mutation was made.
+    pub ordinal: u64,
+}
+
+pub(crate) struct StoredMutation {
+    pub mutation: Mutation,
+    pub images: MutationImages,
+    pub is_rejected: bool,
+}
+
+impl Queue {
+    /// `new_device_id` is used only if the store is new.
+    pub fn open(path: &Path, size_max: u64, new_device_id: DeviceId) -> Result<(Self, QueueState), Error> {
+        let mut connection = open_connection(path)?;
+        prepare_file(&mut connection, &FORMAT)?;
+        let page_size: u64 = connection.pragma_query_value(None, "page_size", |row| row.get(0))?;
+        connection.pragma_update(None, "max_page_count", (size_max / page_size).max(1))?;
+        connection.execute(
+            "INSERT INTO device SELECT ?, '{}', 0, 0 WHERE NOT EXISTS (SELECT 1 FROM device)",
+            [new_device_id.0],
+        )?;
+        let (device_id, claims, decided_id, verified_id): (_, String, _, _) = connection
+            .query_row("SELECT id, claims, decided_id, verified_id FROM device", [], |row| row.try_into())?;
+        let last_mutation = connection
+            .query_row("SELECT id, ordinal FROM mutations ORDER BY id DESC LIMIT 1", [], |row| row.try_into())
+            .optional()?;
+        let (last_id, ordinal) = last_mutation.unwrap_or((decided_id, 0));
+        let streams = connection
+            .prepare("SELECT id, first_mutation_id FROM streams ORDER BY first_mutation_id")?
+            .query_map([], |row| Ok(Stream { id: StreamId(row.get(0)?), first_id: row.get(1)? }))?
+            .collect::<Result<_, _>>()?;
+        let state = QueueState {
+            device_id: DeviceId(device_id),
+            claims: decode_json(&claims)?,
+            verdicts: Verdicts { decided_id, verified_id },
+            streams,
+            last_id,
+            ordinal,
+        };
+        Ok((Self { connection, plans: HashMap::default() }, state))
+    }
+
+    pub fn save_claims(&mut self, claims: &JsonObject) -> Result<(), Error> {
+        self.connection.execute("UPDATE device SET claims = ?", [encode_json(claims)])?;
+        Ok(())
+    }
+
+    pub fn load_catalog(&self) -> Result<Option<Vec<u8>>, Error> {
+        Ok(self.connection.query_row("SELECT json FROM catalog", [], |row| row.get(0)).optional()?)
+    }
+
+    pub fn save_catalog(&mut self, json: &[u8]) -> Result<(), Error> {
+        self.connection.execute("REPLACE INTO catalog VALUES (1, ?)", [json])?;
+        Ok(())
+    }
+
+    /// Returns after the fsync. `parameters` is the encoding of `mutation.parameters`.
+    pub fn save_mutation(
+        &mut self,
+        mutation: &Mutation,
+        parameters: &[u8],
+        images: &MutationImages,
+        cursor: StreamCursor,
+        ordinal: u64,
+    ) -> Result<(), Error> {
+        let Mutation { id, plan, .. } = mutation;
+        let transaction = self.connection.transaction()?;
+        if cursor.sequence == 1 {
+            transaction.execute("INSERT INTO streams VALUES (?, ?)", (id, cursor.stream_id.0))?;
+        }
+        if !self.plans.contains_key(&plan.id) {
+            let sql = "INSERT OR IGNORE INTO plans VALUES (?, ?)";
+            transaction.execute(sql, (plan.id.0, encode_json(plan)))?;
+        }
+        transaction.prepare_cached("INSERT INTO mutations VALUES (?, 0, ?, ?, ?, ?, ?)")?.execute(
+            (id, plan.id.0, images.get_decided_id(), ordinal, parameters, images.to_bytes()),
+        )?;
+        transaction.commit()?;
+        self.plans.entry(plan.id).or_insert_with(|| plan.clone());
+        Ok(())
+    }
+
+    /// The stored mutations among `ids`, in order.
+    pub fn load_mutations(&mut self, ids: RangeInclusive<MutationId>) -> Result<Vec<StoredMutation>, Error> {
+        let mut statement = self.connection.prepare_cached(
+            "SELECT id, plan_id, parameters, images, is_rejected FROM mutations
+             WHERE id BETWEEN ? AND ? ORDER BY id",
+        )?;
+        let mut mutations = Vec::new();
+        for row in statement.query_map(ids.into_inner(), |row| row.try_into())? {
+            let (id, plan_id, parameters, images, is_rejected): (_, _, Vec<u8>, Vec<u8>, _) = row?;
+            let plan = match self.plans.entry(DefinitionId(plan_id)) {
+                Entry::Occupied(entry) => entry.get().clone(),
+                Entry::Vacant(entry) => {
+                    let sql = "SELECT json FROM plans WHERE id = ?";
+                    let json: String = self.connection.query_row(sql, [plan_id], |row| row.get(0))?;
+                    entry.insert(decode_json(&json)?).clone()
+                }
+            };
+            let parameters = decode_row(&parameters).map_err(Error::from_corruption)?;
+            let images = MutationImages::from_bytes(&images).map_err(Error::from_corruption)?;
+            mutations.push(StoredMutation { mutation: Mutation { id, plan, parameters }, images, is_rejected });
+        }
+        Ok(mutations)
+    }
+
+    /// A non-empty prefix of `ids` as the wire carries it, and its size, which stops growing at
+    /// `size_max`. A mutation that was rejected or has expired is a tombstone.
+    pub fn load_push(&self, ids: RangeInclusive<MutationId>, size_max: usize) -> Result<(Vec<PushedMutation>, usize), Error> {
+        let mut statement = self.connection.prepare_cached(
+            "SELECT plan_id, parameters FROM mutations WHERE id = ? AND NOT is_rejected",
+        )?;
+        let (mut mutations, mut size) = (Vec::new(), 0);
+        for id in ids {
+            let row: Option<(_, Vec<u8>)> = statement.query_row([id], |row| row.try_into()).optional()?;
+            mutations.push(row.map_or(PushedMutation::Tombstone, |(plan_id, parameters)| {
+                size += parameters.len();
+                PushedMutation::Run { definition: DefinitionId(plan_id), parameters: parameters.into() }
+            }));
+            if size >= size_max {
+                break;
+            }
+        }
+        Ok((mutations, size))
+    }
+
+    /// Every mutation up to this one has expired.
+    pub fn get_expired_id(&self) -> Result<MutationId, Error> {
+        let sql = "SELECT coalesce((SELECT min(id) - 1 FROM mutations), decided_id) FROM device";
+        Ok(self.connection.prepare_cached(sql)?.query_row([], |row| row.get(0))?)
+    }
+
+    /// The overlay of a membership with this watermark needs every mutation after the returned one.
+    pub fn get_log_start(&self, watermark: MutationId) -> Result<MutationId, Error> {
+        let sql = "SELECT min(?1, coalesce((SELECT base_id FROM mutations WHERE id = ?1 + 1), ?1))";
+        Ok(self.connection.prepare_cached(sql)?.query_row([watermark], |row| row.get(0))?)
+    }
+
+    pub fn save_verdicts(&mut self, verdicts: Verdicts, reports: &[RejectionReport], now_ms: u64) -> Result<(), Error> {
+        let transaction = self.connection.transaction()?;
+        transaction
+            .prepare_cached("UPDATE device SET decided_id = ?, verified_id = ?")?
+            .execute((verdicts.decided_id, verdicts.verified_id))?;
+        transaction
+            .prepare_cached("REPLACE INTO decisions VALUES (?, ?)")?
+            .execute((verdicts.decided_id, now_ms))?;
+        for report in reports {
+            let RejectionReport { mutation_id, stream_id, sequence, name, arguments, code, reason } = report;
+            transaction
+                .prepare_cached("UPDATE mutations SET is_rejected = 1 WHERE id = ?")?
+                .execute([mutation_id])?;
+            transaction
+                .prepare_cached("INSERT OR IGNORE INTO rejections VALUES (?, ?, ?, ?, ?, ?, ?)")?
+                .execute(params![mutation_id, stream_id.0, sequence, name, encode_json(arguments), code, reason])?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    pub fn load_rejections(&self) -> Result<Vec<RejectionReport>, Error> {
+        let mut statement = self.connection.prepare(
+            "SELECT mutation_id, stream_id, sequence, name, arguments, code, reason
+             FROM rejections ORDER BY mutation_id",
+        )?;
+        let reports = statement.query_and_then([], |row| {
+            Ok(RejectionReport {
+                mutation_id: row.get(0)?,
+                stream_id: StreamId(row.get(1)?),
+                sequence: row.get(2)?,
+                name: row.get(3)?,
+                arguments: decode_json(&row.get::<_, String>(4)?)?,
+                code: row.get(5)?,
+                reason: row.get(6)?,
+            })
+        })?;
+        reports.collect()
+    }
+
+    pub fn count_rejections(&self) -> Result<u64, Error> {
+        let mut statement = self.connection.prepare_cached("SELECT count(*) FROM rejections")?;
+        Ok(statement.query_row([], |row| row.get(0))?)
+    }
+
+    pub fn delete_rejection(&mut self, id: MutationId) -> Result<(), Error> {
+        match self.connection.execute("DELETE FROM rejections WHERE mutation_id = ?", [id])? {
+            0 => Err(Error::UnknownRejection(id)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Deletes the mutations up to `through_id` that were decided before `before_ms`.
+    pub fn expire_mutations(&mut self, through_id: MutationId, before_ms: u64) -> Result<(), Error> {
+        let transaction = self.connection.transaction()?;
+        // A prefix of the decisions, so that one made with a wrong clock expires no earlier one.
+        let expired_id: MutationId = transaction.query_row(
+            "SELECT min(?1, coalesce(max(through_id), 0)) FROM decisions
+             WHERE through_id < coalesce(
+                 (SELECT min(through_id) FROM decisions WHERE decided_at_ms >= ?2), through_id + 1)",
+            (through_id, before_ms),
+            |row| row.get(0),
+        )?;
+        if transaction.execute("DELETE FROM mutations WHERE id <= ?", [expired_id])? > 0 {
+            transaction.execute("DELETE FROM decisions WHERE through_id <= ?", [expired_id])?;
+            transaction.execute("DELETE FROM plans WHERE id NOT IN (SELECT plan_id FROM mutations)", [])?;
+            transaction.execute(
+                "DELETE FROM streams WHERE first_mutation_id < (
+                     SELECT first_mutation_id FROM streams WHERE first_mutation_id <= ?
+                     ORDER BY first_mutation_id DESC LIMIT 1 OFFSET ?)",
+                (expired_id, EXPIRED_STREAM_COUNT_MAX),
+            )?;
+            self.plans.clear();
+        }
+        Ok(transaction.commit()?)
+    }
+}

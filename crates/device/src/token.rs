@@ -1,0 +1,35 @@
+//! Reads a token's claims. Only a node verifies them.
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+
+use crate::{Error, JsonObject};
+
+/// The claims that differ between a token and its refresh.
+const ISSUANCE_CLAIMS: [&str; 4] = ["exp", "iat", "jti", "nbf"];
+
+/// Returns the claims of `token` other than [`ISSUANCE_CLAIMS`]. Its subject must be the one in
+/// `stored_claims`, if that has one.
+pub(crate) fn read_claims(token: &str, stored_claims: &JsonObject) -> Result<JsonObject, Error> {
+    let parts: Vec<&str> = token.split('.').collect();
+    let [_, payload, _] = parts[..] else {
+        return Err(Error::InvalidToken(format!("it has {} parts instead of 3", parts.len())));
+    };
+    let payload = BASE64_URL_SAFE_NO_PAD
+        .decode(payload)
+        .map_err(|error| Error::InvalidToken(format!("its payload is not base64url: {error}")))?;
+    let mut claims: JsonObject = serde_json::from_slice(&payload)
+        .map_err(|error| Error::InvalidToken(format!("its payload is not an object: {error}")))?;
+    claims.retain(|name, _| !ISSUANCE_CLAIMS.contains(&name.as_str()));
+    match (get_subject(&claims), get_subject(stored_claims)) {
+        (None, _) => Err(Error::InvalidToken("`sub` is missing or is not a string".into())),
+        (Some(actual), Some(stored)) if actual != stored => {
+            Err(Error::SubjectMismatch { stored: stored.into(), actual: actual.into() })
+        }
+        _ => Ok(claims),
+    }
+}
+
+fn get_subject(claims: &JsonObject) -> Option<&str> {
+    claims.get("sub")?.as_str()
+}
