@@ -38,12 +38,19 @@ impl Client {
         Ok((client, events))
     }
 
-    async fn start_dispatcher(options: Options, events: Option<mpsc::Sender<Event>>) -> Result<Client, Error> {
+    async fn start_dispatcher(
+        options: Options,
+        events: Option<mpsc::Sender<Event>>,
+    ) -> Result<Client, Error> {
         let mut driver = Driver::open(options).await?;
         let device_id = driver.get_device_id();
         let (commands, receiver) = mpsc::unbounded_channel();
         tokio::spawn(Dispatcher::new(driver, events).run(receiver));
-        Ok(Self { device_id, commands, permits: Arc::new(Semaphore::new(UNANSWERED_REQUEST_COUNT_MAX)) })
+        Ok(Self {
+            device_id,
+            commands,
+            permits: Arc::new(Semaphore::new(UNANSWERED_REQUEST_COUNT_MAX)),
+        })
     }
 
     pub fn get_device_id(&self) -> DeviceId {
@@ -51,7 +58,11 @@ impl Client {
     }
 
     /// `arguments` is a JSON object. The stored result is available at once, also offline.
-    pub async fn subscribe(&self, name: &str, arguments: serde_json::Value) -> Result<Subscription, Error> {
+    pub async fn subscribe(
+        &self,
+        name: &str,
+        arguments: serde_json::Value,
+    ) -> Result<Subscription, Error> {
         let arguments = require_object(name, arguments)?;
         match self.send_request(Request::Subscribe { name: name.into(), arguments }).await? {
             Reply::Subscription(subscription) => Ok(subscription),
@@ -60,7 +71,11 @@ impl Client {
     }
 
     /// Returns after the store's fsync, with the write already shown in every result.
-    pub async fn mutate(&self, name: &str, arguments: serde_json::Value) -> Result<MutationId, Error> {
+    pub async fn mutate(
+        &self,
+        name: &str,
+        arguments: serde_json::Value,
+    ) -> Result<MutationId, Error> {
         let arguments = require_object(name, arguments)?;
         match self.send_request(Request::Mutate { name: name.into(), arguments }).await? {
             Reply::Response(Response::Saved(mutation_id)) => Ok(mutation_id),
@@ -117,7 +132,10 @@ impl Client {
 fn require_object(name: &str, arguments: serde_json::Value) -> Result<JsonObject, Error> {
     match arguments {
         serde_json::Value::Object(object) => Ok(object),
-        _ => Err(Error::InvalidArguments { definition: name.into(), reason: "expected a JSON object".into() }),
+        _ => Err(Error::InvalidArguments {
+            definition: name.into(),
+            reason: "expected a JSON object".into(),
+        }),
     }
 }
 
@@ -129,7 +147,10 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    pub(crate) fn new(results: watch::Receiver<Arc<QueryResult>>, commands: mpsc::UnboundedSender<Command>) -> Self {
+    pub(crate) fn new(
+        results: watch::Receiver<Arc<QueryResult>>,
+        commands: mpsc::UnboundedSender<Command>,
+    ) -> Self {
         Self { results, returned: None, commands }
     }
 
@@ -144,13 +165,18 @@ impl Subscription {
     /// The newest result that this method has not returned yet; the first call returns at once.
     pub async fn wait_for_change(&mut self) -> Result<ResultChange, Error> {
         let returned = self.returned.clone();
-        let is_new = |result: &QueryResult| !returned.as_ref().is_some_and(|returned| returned.is_same(result));
+        let is_new = |result: &QueryResult| {
+            !returned.as_ref().is_some_and(|returned| returned.is_same(result))
+        };
         let result = self.wait_until(is_new).await?;
         Ok(ResultChange { previous: self.returned.replace(result.clone()), result })
     }
 
     /// Returns the newest result as soon as it satisfies `predicate`.
-    pub async fn wait_until(&mut self, mut predicate: impl FnMut(&QueryResult) -> bool) -> Result<Arc<QueryResult>, Error> {
+    pub async fn wait_until(
+        &mut self,
+        mut predicate: impl FnMut(&QueryResult) -> bool,
+    ) -> Result<Arc<QueryResult>, Error> {
         let result = self.results.wait_for(|result| predicate(result)).await;
         result.map(|result| result.clone()).map_err(|_| Error::Closed)
     }

@@ -68,15 +68,23 @@ impl Dispatcher {
 
     fn release_query(&mut self, result: &QueryResult) -> Request {
         self.results.retain(|_, sender| !sender.is_closed());
-        Request::Unsubscribe { name: result.name.to_string(), arguments: (*result.arguments).clone() }
+        Request::Unsubscribe {
+            name: result.name.to_string(),
+            arguments: (*result.arguments).clone(),
+        }
     }
 
     fn send_response(&mut self, response: Result<Response, Error>) {
-        let Some(Requester { reply, commands, .. }) = self.requesters.pop_front().flatten() else { return };
+        let Some(Requester { reply, commands, .. }) = self.requesters.pop_front().flatten() else {
+            return;
+        };
         // It fails only if the caller was cancelled.
         let _ = reply.send(response.map(|response| match response {
             Response::Subscribed { result, .. } => {
-                let sender = self.results.entry(result.query_id).or_insert_with(|| watch::Sender::new(result));
+                let sender = self
+                    .results
+                    .entry(result.query_id)
+                    .or_insert_with(|| watch::Sender::new(result));
                 Reply::Subscription(Subscription::new(sender.subscribe(), commands))
             }
             response => Reply::Response(response),

@@ -44,7 +44,8 @@ impl Driver {
         let clock = Clock { start: Instant::now(), offset_ms: faults.get_clock_offset_ms() };
         let seed = rand::random();
         let config = Config { store_path, urls, token, catalog, is_online, seed, storage, faults };
-        let device = run_blocking(move || Device::open(config, clock.get_time()).map(Box::new)).await?;
+        let device =
+            run_blocking(move || Device::open(config, clock.get_time()).map(Box::new)).await?;
         let mut driver = Self { device: Some(device), clock, transport, connection: None };
         driver.run_device(|_, _| {}).await;
         Ok(driver)
@@ -82,8 +83,13 @@ impl Driver {
             match input.0 {
                 Some(TransportEvent::Connected) => device.handle_connected(id, now),
                 Some(TransportEvent::Frame(frame)) => device.handle_frame(id, &frame, now),
-                Some(TransportEvent::Disconnected(reason)) => device.handle_disconnected(id, &reason, now),
-                None => device.handle_partial_frame(id, Time { monotonic: read_at.unwrap_or_default(), ..now }),
+                Some(TransportEvent::Disconnected(reason)) => {
+                    device.handle_disconnected(id, &reason, now)
+                }
+                None => device.handle_partial_frame(
+                    id,
+                    Time { monotonic: read_at.unwrap_or_default(), ..now },
+                ),
             }
             if device.get_deadline() <= now.monotonic {
                 device.handle_timeout(now);
@@ -109,17 +115,21 @@ impl Driver {
 
     /// Runs `handle` off the runtime's workers, because the store blocks, and performs the actions.
     async fn run_device(&mut self, handle: impl FnOnce(&mut Device, Time) + Send + 'static) {
-        let (mut device, clock) = (self.device.take().expect("a method of Driver was cancelled"), self.clock);
+        let (mut device, clock) =
+            (self.device.take().expect("a method of Driver was cancelled"), self.clock);
         let (device, actions) = run_blocking(move || {
             handle(&mut device, clock.get_time());
-            let actions: Vec<_> = std::iter::from_fn(|| device.poll_action(clock.get_time())).collect();
+            let actions: Vec<_> =
+                std::iter::from_fn(|| device.poll_action(clock.get_time())).collect();
             (device, actions)
         })
         .await;
         self.device = Some(device);
         for action in actions {
             match action {
-                Action::Dial { connection, url } => self.connection = Some(self.transport.dial_node(connection, url)),
+                Action::Dial { connection, url } => {
+                    self.connection = Some(self.transport.dial_node(connection, url))
+                }
                 Action::Disconnect => self.connection = None,
                 Action::Send(frame) => {
                     if let Some(connection) = &mut self.connection {

@@ -51,18 +51,22 @@ pub(crate) struct Connection {
 }
 
 impl Transport {
-    pub fn new(connector: Arc<dyn Connector>, root_certificates: Vec<CertificateDer<'static>>) -> Result<Self, Error> {
+    pub fn new(
+        connector: Arc<dyn Connector>,
+        root_certificates: Vec<CertificateDer<'static>>,
+    ) -> Result<Self, Error> {
         let refuse = |error| Error::InvalidOption(format!("root_certificates: {error}"));
         let mut roots = RootCertStore::empty();
         if root_certificates.is_empty() {
             roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
         }
         root_certificates.into_iter().try_for_each(|root| roots.add(root)).map_err(refuse)?;
-        let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .map_err(refuse)?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+        let config =
+            ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+                .with_safe_default_protocol_versions()
+                .map_err(refuse)?
+                .with_root_certificates(roots)
+                .with_no_client_auth();
         Ok(Self { connector, tls: Arc::new(config).into() })
     }
 
@@ -72,10 +76,11 @@ impl Transport {
         let read_time = Arc::new(ReadTime { start: Instant::now(), elapsed_ms: AtomicU64::new(0) });
         let (transport, shared_read_time) = (self.clone(), read_time.clone());
         let task = tokio::spawn(async move {
-            let reason = match transport.run_connection(&url, shared_read_time, frames, &events).await {
-                Ok(()) => "the node closed the connection".to_owned(),
-                Err(error) => error.to_string(),
-            };
+            let reason =
+                match transport.run_connection(&url, shared_read_time, frames, &events).await {
+                    Ok(()) => "the node closed the connection".to_owned(),
+                    Err(error) => error.to_string(),
+                };
             // It fails only if the driver has dropped this connection.
             let _ = events.send(TransportEvent::Disconnected(reason)).await;
         });
@@ -97,13 +102,15 @@ impl Transport {
         let inner = self.connector.connect(host, port).await?;
         let mut stream: Box<dyn ByteStream> = Box::new(TimedStream { inner, read_time });
         if has_tls {
-            stream = Box::new(self.tls.connect(ServerName::try_from(host.to_owned())?, stream).await?);
+            stream =
+                Box::new(self.tls.connect(ServerName::try_from(host.to_owned())?, stream).await?);
         }
         let config = WebSocketConfig::default()
             .read_buffer_size(READ_BUFFER_SIZE)
             .max_message_size(Some(SERVER_FRAME_SIZE_MAX))
             .max_frame_size(Some(SERVER_FRAME_SIZE_MAX));
-        let (socket, _) = tokio_tungstenite::client_async_with_config(request, stream, Some(config)).await?;
+        let (socket, _) =
+            tokio_tungstenite::client_async_with_config(request, stream, Some(config)).await?;
         events.send(TransportEvent::Connected).await?;
 
         let (mut sink, mut source) = socket.split();
@@ -164,7 +171,11 @@ struct TimedStream {
 }
 
 impl AsyncRead for TimedStream {
-    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         let result = std::task::ready!(Pin::new(&mut self.inner).poll_read(context, buffer));
         let ReadTime { start, elapsed_ms } = &*self.read_time;
         elapsed_ms.store(start.elapsed().as_millis() as u64, Ordering::Relaxed);
@@ -173,7 +184,11 @@ impl AsyncRead for TimedStream {
 }
 
 impl AsyncWrite for TimedStream {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.inner).poll_write(context, bytes)
     }
 

@@ -30,8 +30,11 @@ impl Dialer {
         if configured_urls.is_empty() {
             return Err(Error::InvalidOption("urls is empty".into()));
         }
-        if let Some(url) = configured_urls.iter().find(|url| !is_secure(url) && !is_plaintext(url)) {
-            return Err(Error::InvalidOption(format!("URL {url:?} must start with wss:// or ws://")));
+        if let Some(url) = configured_urls.iter().find(|url| !is_secure(url) && !is_plaintext(url))
+        {
+            return Err(Error::InvalidOption(format!(
+                "URL {url:?} must start with wss:// or ws://"
+            )));
         }
         let mut dialer = Self { configured_urls, nodes: Vec::new() };
         dialer.reorder_nodes(Vec::new());
@@ -57,7 +60,13 @@ impl Dialer {
         self.nodes.iter().all(|node| node.failure_count > 0)
     }
 
-    pub fn record_failure(&mut self, url: &str, retry_after: Duration, random: &mut Random, now: Duration) {
+    pub fn record_failure(
+        &mut self,
+        url: &str,
+        retry_after: Duration,
+        random: &mut Random,
+        now: Duration,
+    ) {
         if let Some(node) = self.nodes.iter_mut().find(|node| node.url == url) {
             node.failure_count = node.failure_count.saturating_add(1);
             let backoff = random.generate_backoff(node.failure_count, BACKOFF_MAX);

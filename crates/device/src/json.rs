@@ -30,9 +30,15 @@ enum JsonRequest {
         #[serde(default)]
         args: JsonObject,
     },
-    SetOnline { online: bool },
-    SetToken { token: String },
-    AcknowledgeRejection { mutation_id: MutationId },
+    SetOnline {
+        online: bool,
+    },
+    SetToken {
+        token: String,
+    },
+    AcknowledgeRejection {
+        mutation_id: MutationId,
+    },
     GetRejections,
     GetStatus,
 }
@@ -46,18 +52,29 @@ pub struct JsonAdapter {
 impl JsonAdapter {
     /// Returns a request that the caller must give to the device, or the line that refuses it.
     pub fn parse_request(&mut self, line: &[u8]) -> Result<Request, Json> {
-        let refuse = |id: &Json, error: serde_json::Error| format_error(id, &Error::InvalidRequest(error.to_string()));
-        let mut object: JsonObject = serde_json::from_slice(line).map_err(|error| refuse(&Json::Null, error))?;
+        let refuse = |id: &Json, error: serde_json::Error| {
+            format_error(id, &Error::InvalidRequest(error.to_string()))
+        };
+        let mut object: JsonObject =
+            serde_json::from_slice(line).map_err(|error| refuse(&Json::Null, error))?;
         let id = object.remove("id").unwrap_or_default();
         let request = serde_json::from_value(object.into()).map_err(|error| refuse(&id, error))?;
         self.request_ids.push_back(id);
         Ok(match request {
-            JsonRequest::Subscribe { query, args } => Request::Subscribe { name: query, arguments: args },
-            JsonRequest::Unsubscribe { query, args } => Request::Unsubscribe { name: query, arguments: args },
-            JsonRequest::Mutate { mutation, args } => Request::Mutate { name: mutation, arguments: args },
+            JsonRequest::Subscribe { query, args } => {
+                Request::Subscribe { name: query, arguments: args }
+            }
+            JsonRequest::Unsubscribe { query, args } => {
+                Request::Unsubscribe { name: query, arguments: args }
+            }
+            JsonRequest::Mutate { mutation, args } => {
+                Request::Mutate { name: mutation, arguments: args }
+            }
             JsonRequest::SetOnline { online } => Request::SetOnline(online),
             JsonRequest::SetToken { token } => Request::SetToken(token),
-            JsonRequest::AcknowledgeRejection { mutation_id } => Request::AcknowledgeRejection(mutation_id),
+            JsonRequest::AcknowledgeRejection { mutation_id } => {
+                Request::AcknowledgeRejection(mutation_id)
+            }
             JsonRequest::GetRejections => Request::GetRejections,
             JsonRequest::GetStatus => Request::GetStatus,
         })
@@ -73,7 +90,10 @@ impl JsonAdapter {
             Output::Event(event) => format_event(event),
             Output::Response(response) => {
                 let id = self.request_ids.pop_front().unwrap_or_default();
-                response.as_ref().map_or_else(|error| vec![format_error(&id, error)], |response| format_response(id, response))
+                match response {
+                    Ok(response) => format_response(id, response),
+                    Err(error) => vec![format_error(&id, error)],
+                }
             }
         }
     }
@@ -89,7 +109,9 @@ fn format_response(id: Json, response: &Response) -> Vec<Json> {
         Response::Done | Response::Subscribed { is_shared: false, .. } => {}
         Response::Subscribed { result, .. } => return vec![line, format_result(result, true)],
         Response::Saved(mutation_id) => line["mutation_id"] = json!(mutation_id),
-        Response::Rejections(reports) => line["rejections"] = reports.iter().map(format_rejection).collect(),
+        Response::Rejections(reports) => {
+            line["rejections"] = reports.iter().map(format_rejection).collect()
+        }
         Response::Status(status) => line["status"] = format_status(status),
     }
     vec![line]
@@ -99,13 +121,19 @@ fn format_event(event: &Event) -> Vec<Json> {
     match event {
         Event::Notification(changes) => {
             let numbered = changes.iter().zip(1..);
-            numbered.map(|(change, number)| format_result(&change.result, number == changes.len())).collect()
+            numbered
+                .map(|(change, number)| format_result(&change.result, number == changes.len()))
+                .collect()
         }
         Event::Rejection(report) => vec![format_rejection(report)],
         Event::Replay { first_mutation_id, mutation_count } => {
-            vec![json!({"event": "replay", "first_mutation_id": first_mutation_id, "mutation_count": mutation_count})]
+            vec![
+                json!({"event": "replay", "first_mutation_id": first_mutation_id, "mutation_count": mutation_count}),
+            ]
         }
-        Event::Connection(status) => vec![json!({"event": "connection", "connection": format_connection(*status)})],
+        Event::Connection(status) => {
+            vec![json!({"event": "connection", "connection": format_connection(*status)})]
+        }
         Event::Checkpoint(_) | Event::WriteSaved(_) => Vec::new(),
     }
 }
@@ -130,7 +158,10 @@ fn format_result(result: &QueryResult, is_last: bool) -> Json {
     line["pending_rows"] = pending_rows
         .map(|(index, row)| {
             let columns = result.columns.iter().zip(row.get_values());
-            let unknown: Vec<_> = columns.filter(|(_, value)| **value == Value::Unknown).map(|((name, _), _)| name).collect();
+            let unknown: Vec<_> = columns
+                .filter(|(_, value)| **value == Value::Unknown)
+                .map(|((name, _), _)| name)
+                .collect();
             json!({"index": index, "unknown_columns": unknown})
         })
         .collect();

@@ -27,7 +27,11 @@ impl Binding {
         Self { columns: plan.get_output_columns().into(), plan, parameters: parameters.into() }
     }
 
-    pub fn from_arguments(plan: &Arc<QueryPlan>, arguments: &JsonObject, claims: &JsonObject) -> Result<Self, Error> {
+    pub fn from_arguments(
+        plan: &Arc<QueryPlan>,
+        arguments: &JsonObject,
+        claims: &JsonObject,
+    ) -> Result<Self, Error> {
         if plan.parent.is_some() {
             return Err(Error::InvalidRequest(format!("{} is a derived query", plan.name)));
         }
@@ -139,7 +143,9 @@ impl Query {
             (Some(message), _) => QueryStatus::Error { message: message.clone() },
             (None, None) => QueryStatus::Loading,
             (None, Some(_)) if self.is_current => QueryStatus::Current,
-            (None, Some(confirmed)) => QueryStatus::Stale { confirmed_at_ms: confirmed.checkpoint.confirmed_at_ms },
+            (None, Some(confirmed)) => {
+                QueryStatus::Stale { confirmed_at_ms: confirmed.checkpoint.confirmed_at_ms }
+            }
         }
     }
 
@@ -153,13 +159,16 @@ impl Query {
 
     /// Whether the overlay holds a membership of another plan or other claims than the target's.
     pub fn is_rebinding(&self) -> bool {
-        self.confirmed.as_ref().is_some_and(|confirmed| Some(&confirmed.binding) != self.target.as_ref())
+        self.confirmed
+            .as_ref()
+            .is_some_and(|confirmed| Some(&confirmed.binding) != self.target.as_ref())
     }
 
     /// The stored membership that a new subscription may resume from.
     pub fn get_resume_base(&self) -> Option<(Digest, bool)> {
         let confirmed = self.confirmed.as_ref()?;
-        let can_resume = confirmed.record_id.is_some() && !self.needs_replacement && !self.is_rebinding();
+        let can_resume =
+            confirmed.record_id.is_some() && !self.needs_replacement && !self.is_rebinding();
         can_resume.then_some((confirmed.digest, confirmed.is_exhaustive))
     }
 }
@@ -175,13 +184,17 @@ impl Subscription {
     ) -> Option<()> {
         let summary_keys = self.summary_keys.take();
         let mut staged = match (&update.change, self.staged.take()) {
-            (MembershipChange::Replace(_), _) => StagedChange::new(true, (Digest::new(false), false)),
+            (MembershipChange::Replace(_), _) => {
+                StagedChange::new(true, (Digest::new(false), false))
+            }
             (_, Some(staged)) => staged,
             (_, None) => StagedChange::new(false, self.base?),
         };
         let mut editor = Editor { plan, staged: &mut staged, get_confirmed_entry };
         match update.change {
-            MembershipChange::Replace(entries) => entries.into_iter().try_for_each(|entry| editor.put_entry(entry))?,
+            MembershipChange::Replace(entries) => {
+                entries.into_iter().try_for_each(|entry| editor.put_entry(entry))?
+            }
             MembershipChange::Delta { base, .. } if base != editor.staged.digest => return None,
             MembershipChange::Delta { changes, .. } => {
                 changes.into_iter().try_for_each(|change| editor.apply_change(change))?;
@@ -234,7 +247,9 @@ impl<F: Fn(&[u8]) -> Option<Vec<u8>>> Editor<'_, F> {
     fn apply_change(&mut self, change: EntryChange) -> Option<()> {
         match change {
             EntryChange::Put(entry) => self.put_entry(entry),
-            EntryChange::Patch { key, patch } => self.put_entry(apply_patch(&self.get_entry(&key)?, &patch).ok()?.into()),
+            EntryChange::Patch { key, patch } => {
+                self.put_entry(apply_patch(&self.get_entry(&key)?, &patch).ok()?.into())
+            }
             EntryChange::Delete(key) => {
                 self.set_entry(key, None);
                 Some(())

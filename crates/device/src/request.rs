@@ -7,9 +7,18 @@ use crate::{Error, Event, JsonObject, MutationId, QueryResult, RejectionReport, 
 #[derive(Clone, Debug)]
 pub enum Request {
     /// Subscriptions with equal names and arguments share one query, and are counted.
-    Subscribe { name: String, arguments: JsonObject },
-    Unsubscribe { name: String, arguments: JsonObject },
-    Mutate { name: String, arguments: JsonObject },
+    Subscribe {
+        name: String,
+        arguments: JsonObject,
+    },
+    Unsubscribe {
+        name: String,
+        arguments: JsonObject,
+    },
+    Mutate {
+        name: String,
+        arguments: JsonObject,
+    },
     SetOnline(bool),
     SetToken(String),
     AcknowledgeRejection(MutationId),
@@ -21,7 +30,10 @@ pub enum Request {
 pub enum Response {
     Done,
     /// Unless the query was already subscribed, a notification with the same result follows.
-    Subscribed { result: Arc<QueryResult>, is_shared: bool },
+    Subscribed {
+        result: Arc<QueryResult>,
+        is_shared: bool,
+    },
     /// The write is durable, and the notification that shows it came before this response.
     Saved(MutationId),
     Rejections(Vec<RejectionReport>),

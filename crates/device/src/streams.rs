@@ -94,7 +94,8 @@ impl Streams {
     /// The end of the prefix of mutations that `sequences`, one per stream of `range`, cover.
     pub fn get_watermark(&self, range: Range<usize>, sequences: &[u64]) -> MutationId {
         let range_end = self.get_range_end(&range);
-        let reached = range.zip(sequences).map(|(i, &sequence)| (i, self.clamp_sequence(i, sequence)));
+        let reached =
+            range.zip(sequences).map(|(i, &sequence)| (i, self.clamp_sequence(i, sequence)));
         let mut incomplete = reached.filter(|&(index, id)| id < self.get_last_id_of(index));
         incomplete.next().map_or(range_end, |(_, id)| id)
     }

@@ -1,10 +1,12 @@
 //! One module per subcommand. The doc comment of each `Arguments` is its help text.
 
+mod device;
 mod serve;
 mod token;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Device(device::Arguments),
     Serve(serve::Arguments),
     Token(token::Arguments),
 }
@@ -12,6 +14,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Device(arguments) => block_on(device::run(arguments)),
             Self::Serve(arguments) => block_on(serve::run(arguments)),
             Self::Token(arguments) => token::run(arguments),
         }

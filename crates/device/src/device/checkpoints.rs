@@ -8,7 +8,7 @@ use muster_protocol::{Checkpoint, MembershipUpdate, Position, Rejection, StreamC
 
 use super::Device;
 use crate::query::{Confirmed, Query, StagedChange};
-use crate::store::{CheckpointRecord, QueryWrite};
+use crate::store::{CheckpointRecord, QueryWrite, RecordId};
 use crate::{AppliedCheckpoint, Error, Event, MutationId, QueryId};
 
 /// How long a held query keeps the others from advancing.
@@ -41,12 +41,15 @@ impl Device {
         }
         session.push_window.skip_through(watermark);
         let (mut rejections, deadline) = match session.held.take() {
-            Some(held) if watermark < held.watermark => return Err("the node's watermark moved backwards".into()),
+            Some(held) if watermark < held.watermark => {
+                return Err("the node's watermark moved backwards".into());
+            }
             Some(held) => (held.rejections, held.deadline),
             None => (BTreeMap::new(), Some(self.now.monotonic + HOLD_TIMEOUT)),
         };
         for rejection in checkpoint.rejections {
-            let cursor = StreamCursor { stream_id: rejection.stream_id, sequence: rejection.sequence };
+            let cursor =
+                StreamCursor { stream_id: rejection.stream_id, sequence: rejection.sequence };
             rejections.extend(self.streams.find_id(cursor).map(|id| (id, rejection)));
         }
 
@@ -63,7 +66,13 @@ impl Device {
         for (id, query) in &mut self.queries {
             query.is_current &= query_ids.contains(id);
         }
-        let held = HeldCheckpoint { position: checkpoint.position, watermark, rejections, query_ids, deadline };
+        let held = HeldCheckpoint {
+            position: checkpoint.position,
+            watermark,
+            rejections,
+            query_ids,
+            deadline,
+        };
         self.release_checkpoint(held).map_err(|error| error.to_string())
     }
 
@@ -86,18 +95,22 @@ impl Device {
         let subscription = subscription.as_mut()?;
         match update {
             None => subscription.base.map(drop),
-            Some(update) => subscription.stage_update(&target.as_ref()?.plan, update, |key| self.overlay.get_entry(id, key)),
+            Some(update) => subscription.stage_update(&target.as_ref()?.plan, update, |key| {
+                self.overlay.get_entry(id, key)
+            }),
         }
     }
 
     /// Applies as much of `held` as the rules allow, and keeps the rest.
     fn release_checkpoint(&mut self, mut held: HeldCheckpoint) -> Result<(), Error> {
-        held.query_ids.retain(|id| self.queries.get(id).is_some_and(|query| query.subscription.is_some()));
+        held.query_ids
+            .retain(|id| self.queries.get(id).is_some_and(|query| query.subscription.is_some()));
         held.deadline.take_if(|deadline| *deadline <= self.now.monotonic);
         // Until a replay is complete, a membership would hide writes that were confirmed before.
         let is_held = if held.watermark < self.verdicts.decided_id {
             held.deadline = None;
             let reports = self.save_verdicts(held.watermark, &held.rejections)?;
+            self.show_verdicts(std::mem::take(&mut held.rejections).into_keys().collect());
             reports.into_iter().for_each(|report| self.emit_event(Event::Rejection(report)));
             true
         } else {
@@ -137,8 +150,7 @@ impl Device {
         if saved.is_ok() {
             self.overlay.apply_checkpoint(prepared);
         } else {
-            let verdicts = self.prepare_checkpoint(&HeldCheckpoint { query_ids: BTreeSet::new(), rejections: held.rejections.clone(), ..*held })?;
-            self.overlay.apply_checkpoint(verdicts);
+            self.show_verdicts(held.rejections.keys().copied().collect());
         }
         self.ordinal = checkpoint.ordinal;
         if !held.rejections.is_empty() {
@@ -149,7 +161,11 @@ impl Device {
                 self.advance_query(id, record_id, checkpoint);
             }
             let (position, watermark) = (held.position, held.watermark);
-            self.emit_event(Event::Checkpoint(AppliedCheckpoint { position, watermark, query_ids }));
+            self.emit_event(Event::Checkpoint(AppliedCheckpoint {
+                position,
+                watermark,
+                query_ids,
+            }));
         }
         held_ids.iter().for_each(|&id| self.get_query(id).is_current = false);
         self.log_start = self.log_start.max(self.overlay.prune_log(Some(self.verdicts.decided_id)));
@@ -161,26 +177,46 @@ impl Device {
         Ok(!held.query_ids.is_empty())
     }
 
+    /// Gives the overlay the stored verdicts, without advancing any query.
+    pub(super) fn show_verdicts(&mut self, rejected_ids: Vec<MutationId>) {
+        let (ordinal, watermark) = (self.ordinal, self.verdicts.decided_id);
+        let checkpoint =
+            muster_overlay::Checkpoint { ordinal, watermark, rejected_ids, updates: Vec::new() };
+        let prepared =
+            self.overlay.prepare_checkpoint(checkpoint).expect("only an update can be invalid");
+        self.overlay.apply_checkpoint(prepared);
+    }
+
     /// Leaves out the queries that change their binding, which `advance_query` installs whole.
     fn prepare_checkpoint(&mut self, held: &HeldCheckpoint) -> Result<PreparedCheckpoint, Error> {
         let refuse = |error| Error::InvalidRequest(format!("a checkpoint from the node: {error}"));
         let mut updates = Vec::with_capacity(held.query_ids.len());
         for &id in &held.query_ids {
             let query = &self.queries[&id];
-            if let (None, Some(target)) = (&query.confirmed, &query.target) {
-                self.overlay.add_query(id, target.plan.clone(), target.parameters.to_vec()).map_err(refuse)?;
-            }
             if !query.is_rebinding() {
-                let change = query.get_staged().map_or(EntriesChange::Unchanged, StagedChange::to_entries_change);
+                let change = query
+                    .get_staged()
+                    .map_or(EntriesChange::Unchanged, StagedChange::to_entries_change);
                 updates.push(QueryUpdate { query: id, change });
             }
         }
         let rejected_ids = held.rejections.keys().copied().collect();
         let (ordinal, watermark) = (self.ordinal + 1, held.watermark);
-        self.overlay.prepare_checkpoint(muster_overlay::Checkpoint { ordinal, watermark, rejected_ids, updates }).map_err(refuse)
+        self.overlay
+            .prepare_checkpoint(muster_overlay::Checkpoint {
+                ordinal,
+                watermark,
+                rejected_ids,
+                updates,
+            })
+            .map_err(refuse)
     }
 
-    fn save_memberships(&mut self, query_ids: &[QueryId], checkpoint: &CheckpointRecord) -> Result<Vec<i64>, Error> {
+    fn save_memberships(
+        &mut self,
+        query_ids: &[QueryId],
+        checkpoint: &CheckpointRecord,
+    ) -> Result<Vec<RecordId>, Error> {
         if query_ids.is_empty() {
             return Ok(Vec::new());
         }
@@ -189,10 +225,14 @@ impl Device {
             .map(|id| {
                 let query = &self.queries[id];
                 match (query.get_staged(), &query.target, query.get_record_id()) {
-                    (Some(change), Some(binding), _) if change.is_replacement => QueryWrite::Replace { key: &query.key, binding, change },
+                    (Some(change), Some(binding), _) if change.is_replacement => {
+                        QueryWrite::Replace { key: &query.key, binding, change }
+                    }
                     (Some(change), _, Some(record_id)) => QueryWrite::Delta(record_id, change),
                     (None, _, Some(record_id)) => QueryWrite::Unchanged(record_id),
-                    _ => unreachable!("a subscription has a base only if its membership is stored or staged"),
+                    _ => unreachable!(
+                        "a subscription has a base only if its membership is stored or staged"
+                    ),
                 }
             })
             .collect();
@@ -200,22 +240,41 @@ impl Device {
     }
 
     /// Makes the staged change, which is stored, the query's confirmed state.
-    fn advance_query(&mut self, id: QueryId, record_id: i64, checkpoint: CheckpointRecord) {
+    fn advance_query(&mut self, id: QueryId, record_id: RecordId, checkpoint: CheckpointRecord) {
         let query = self.get_query(id);
-        let staged = query.subscription.as_mut().and_then(|subscription| subscription.staged.take());
+        let staged =
+            query.subscription.as_mut().and_then(|subscription| subscription.staged.take());
         let is_rebinding = query.is_rebinding();
-        (query.is_current, query.error, query.failure_count, query.needs_replacement) = (true, None, 0, false);
+        (query.is_current, query.error, query.failure_count, query.needs_replacement) =
+            (true, None, 0, false);
         match (staged, &query.target, &mut query.confirmed) {
             (Some(staged), Some(target), _) => {
-                let (binding, StagedChange { digest, is_exhaustive, .. }) = (target.clone(), &staged);
+                let (binding, StagedChange { digest, is_exhaustive, .. }) =
+                    (target.clone(), &staged);
                 let (digest, is_exhaustive) = (*digest, *is_exhaustive);
-                query.confirmed = Some(Confirmed { record_id: Some(record_id), binding: binding.clone(), digest, is_exhaustive, checkpoint });
+                query.confirmed = Some(Confirmed {
+                    record_id: Some(record_id),
+                    binding: binding.clone(),
+                    digest,
+                    is_exhaustive,
+                    checkpoint,
+                });
                 let CheckpointRecord { watermark, ordinal, .. } = checkpoint;
                 let progress = Progress { watermark, rolled_back_id: watermark, ordinal };
                 if is_rebinding
-                    && self.install_membership(id, &binding, Membership { entries: staged.get_put_entries(), is_exhaustive, progress }).is_err()
+                    && self
+                        .install_membership(
+                            id,
+                            &binding,
+                            Membership {
+                                entries: staged.get_put_entries(),
+                                is_exhaustive,
+                                progress,
+                            },
+                        )
+                        .is_err()
                 {
-                    self.get_query(id).confirmed = None;
+                    self.clear_membership(id);
                     self.restart_subscription(id);
                 }
             }

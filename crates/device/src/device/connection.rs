@@ -119,7 +119,9 @@ impl Device {
         self.received_byte_count += frame.len() as u64;
         let result = decode_server_frame(frame, SERVER_FRAME_SIZE_MAX)
             .map_err(|error| error.to_string())
-            .and_then(|messages| messages.into_iter().try_for_each(|message| self.receive_message(message)));
+            .and_then(|messages| {
+                messages.into_iter().try_for_each(|message| self.receive_message(message))
+            });
         if let Err(reason) = result {
             self.fail_link(reason, Duration::ZERO);
         }
@@ -156,8 +158,12 @@ impl Device {
                 self.verify_catalog();
                 self.receive_checkpoint(checkpoint)?;
             }
-            ServerMessage::RequestSummary(ids) => self.send_summaries(&ids).map_err(|error| error.to_string())?,
-            ServerMessage::SubscriptionError { id, error } => self.receive_subscription_error(id, error),
+            ServerMessage::RequestSummary(ids) => {
+                self.send_summaries(&ids).map_err(|error| error.to_string())?
+            }
+            ServerMessage::SubscriptionError { id, error } => {
+                self.receive_subscription_error(id, error)
+            }
             ServerMessage::PushReply(reply) => self.receive_push_reply(reply),
             ServerMessage::Heartbeat => {
                 self.link.timeout_count = 0;
@@ -165,6 +171,9 @@ impl Device {
                 self.renew_confirmation_times();
             }
             ServerMessage::Close { error, urls } => self.receive_close(error, urls),
+            ServerMessage::SetData { .. } => {
+                return Err("the node sent a large set, which was not requested".into());
+            }
         }
         Ok(())
     }
@@ -172,7 +181,10 @@ impl Device {
     fn receive_close(&mut self, error: WireError, urls: Vec<String>) {
         self.fail_link(error.message, Duration::from_millis(error.retry_after_ms.into()));
         self.dialer.prefer_urls(urls);
-        if matches!(error.code, ErrorCode::InvalidToken | ErrorCode::TokenExpired | ErrorCode::Revoked) {
+        if matches!(
+            error.code,
+            ErrorCode::InvalidToken | ErrorCode::TokenExpired | ErrorCode::Revoked
+        ) {
             self.is_token_refused = true;
             self.dialer.postpone_attempts(self.now.monotonic + TOKEN_RETRY_DELAY);
         }
@@ -193,7 +205,10 @@ impl Device {
             session.push_window.skip_through(verified_id);
             let streams = self.streams.get_states(session.stream_range.clone(), verified_id);
             let (token, device_id) = (self.token.clone()?, self.device_id);
-            messages.insert(0, ClientMessage::Hello(Hello { token, device_id, catalog, streams, subscriptions }));
+            messages.insert(
+                0,
+                ClientMessage::Hello(Hello { token, device_id, catalog, streams, subscriptions }),
+            );
         } else if !subscriptions.is_empty() {
             messages.push(ClientMessage::Subscribe(subscriptions));
         }
@@ -217,7 +232,8 @@ impl Device {
         self.dialer.clear_failures();
         self.link.timeout_count = 0;
         // An attempt or a connection that is overdue probably belongs to the link that was lost.
-        let overdue_after = if self.session.is_some() { SILENCE_TIMEOUT / 2 } else { Duration::from_millis(500) };
+        let overdue_after =
+            if self.session.is_some() { SILENCE_TIMEOUT / 2 } else { Duration::from_millis(500) };
         if !is_online || self.link.active_at + overdue_after <= self.now.monotonic {
             self.close_link();
         }
@@ -229,9 +245,13 @@ impl Device {
             self.dialer.clear_failures();
         }
         match &mut self.session {
-            Some(session) if session.is_welcomed => session.outbox.push_back(ClientMessage::RefreshToken(token.clone())),
+            Some(session) if session.is_welcomed => {
+                session.outbox.push_back(ClientMessage::RefreshToken(token.clone()))
+            }
             // The node may be about to refuse the old token, which would delay the next attempt.
-            Some(session) if session.has_sent_hello && self.token.as_ref() != Some(&token) => self.close_link(),
+            Some(session) if session.has_sent_hello && self.token.as_ref() != Some(&token) => {
+                self.close_link()
+            }
             _ => {}
         }
         self.token = Some(token);

@@ -9,8 +9,8 @@ mod writes;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use connection::{Link, Session};
 pub use connection::{Action, ConnectionId};
+use connection::{Link, Session};
 use foldhash::HashMap;
 use muster_overlay::Overlay;
 use muster_plan::Catalog;
@@ -92,7 +92,8 @@ impl Device {
         let dialer = Dialer::new(config.urls)?;
         let mut random = Random::new(&config.seed);
         let new_device_id = DeviceId(random.generate_bytes());
-        let (mut queue, state) = Queue::open(&config.store_path, config.storage.queue_size_max, new_device_id)?;
+        let (mut queue, state) =
+            Queue::open(&config.store_path, config.storage.queue_size_max, new_device_id)?;
         let mut claims = state.claims;
         if let Some(token) = &config.token {
             let token_claims = read_claims(token, &claims)?;
@@ -103,8 +104,11 @@ impl Device {
         }
         let mut confirmed_path = config.store_path.into_os_string();
         confirmed_path.push("-confirmed");
-        let (confirmed, ordinal) =
-            ConfirmedStore::open(confirmed_path.as_ref(), state.device_id, state.verdicts.decided_id)?;
+        let (confirmed, ordinal) = ConfirmedStore::open(
+            confirmed_path.as_ref(),
+            state.device_id,
+            state.verdicts.decided_id,
+        )?;
         let (catalog, catalog_state) = match config.catalog {
             Some(catalog) => (Some(catalog), CatalogState::Bundled),
             // A catalog that this build cannot read is downloaded again.
@@ -146,9 +150,13 @@ impl Device {
             sent_byte_count: 0,
             received_byte_count: 0,
             waiting_requests: VecDeque::new(),
-            outputs: reports.into_iter().map(|report| Output::Event(Event::Rejection(report))).collect(),
+            outputs: reports
+                .into_iter()
+                .map(|report| Output::Event(Event::Rejection(report)))
+                .collect(),
         };
         device.load_log(state.verdicts.decided_id)?;
+        device.show_verdicts(Vec::new());
         device.publish_changes();
         Ok(device)
     }
@@ -163,7 +171,8 @@ impl Device {
 
     /// The monotonic time at which to call [`Self::handle_timeout`].
     pub fn get_deadline(&self) -> Duration {
-        let deadlines = [self.get_link_deadline(), self.get_hold_deadline(), self.get_request_deadline()];
+        let deadlines =
+            [self.get_link_deadline(), self.get_hold_deadline(), self.get_request_deadline()];
         deadlines.into_iter().flatten().fold(self.maintenance_at, Duration::min)
     }
 
@@ -204,14 +213,16 @@ impl Device {
             now_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX))
         };
         let StorageLimits { query_retention, mutation_retention, .. } = self.storage_limits;
-        let subscribed_ids: Vec<_> = self.queries.values().filter_map(Query::get_record_id).collect();
+        let subscribed_ids: Vec<_> =
+            self.queries.values().filter_map(Query::get_record_id).collect();
         let stored_watermark = self
             .confirmed
             .expire_queries(&subscribed_ids, now_ms, get_cutoff(query_retention))
             .and_then(|()| self.confirmed.get_lowest_watermark())
             .inspect_err(|error| self.recover_confirmed_store(error))?;
         let watermark = stored_watermark.unwrap_or(MutationId::MAX).min(self.verdicts.verified_id);
-        self.queue.expire_mutations(self.queue.get_log_start(watermark)?, get_cutoff(mutation_retention))
+        self.queue
+            .expire_mutations(self.queue.get_log_start(watermark)?, get_cutoff(mutation_retention))
     }
 
     /// If `error` shows that the confirmed data is damaged, deletes it and downloads it again. The

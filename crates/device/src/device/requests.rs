@@ -17,7 +17,9 @@ const WAITING_REQUEST_COUNT_MAX: usize = 10_000;
 pub(super) enum CatalogState {
     Bundled,
     /// The stored catalog is missing or may be outdated. A request for a name that it lacks waits.
-    Waiting { deadline: Duration },
+    Waiting {
+        deadline: Duration,
+    },
     /// A node has sent or confirmed the catalog during this opening.
     Verified,
 }
@@ -59,22 +61,34 @@ impl Device {
         let is_waiting = match self.waiting_requests.front()? {
             // It can show `loading` instead, so it does not wait for a second round of attempts.
             Request::Subscribe { name, .. } => {
-                catalog.and_then(|catalog| catalog.find_query(name)).is_none() && !self.dialer.has_every_node_failed()
+                catalog.and_then(|catalog| catalog.find_query(name)).is_none()
+                    && !self.dialer.has_every_node_failed()
             }
-            Request::Mutate { name, .. } => catalog.and_then(|catalog| catalog.find_mutation(name)).is_none(),
+            Request::Mutate { name, .. } => {
+                catalog.and_then(|catalog| catalog.find_mutation(name)).is_none()
+            }
             _ => false,
         };
         let can_arrive = self.can_dial() && !self.is_token_refused;
-        (is_waiting && can_arrive && self.waiting_requests.len() < WAITING_REQUEST_COUNT_MAX).then_some(deadline)
+        (is_waiting && can_arrive && self.waiting_requests.len() < WAITING_REQUEST_COUNT_MAX)
+            .then_some(deadline)
     }
 
     fn run_request(&mut self, request: Request) -> Result<Response, Error> {
         match request {
-            Request::Subscribe { name, arguments } => return self.subscribe_query(&name, arguments),
-            Request::Mutate { name, arguments } => return self.save_write(&name, arguments).map(Response::Saved),
-            Request::GetRejections => return self.queue.load_rejections().map(Response::Rejections),
+            Request::Subscribe { name, arguments } => {
+                return self.subscribe_query(&name, arguments);
+            }
+            Request::Mutate { name, arguments } => {
+                return self.save_write(&name, arguments).map(Response::Saved);
+            }
+            Request::GetRejections => {
+                return self.queue.load_rejections().map(Response::Rejections);
+            }
             Request::GetStatus => return self.get_status().map(Response::Status),
-            Request::Unsubscribe { name, arguments } => self.unsubscribe_query(&name, &arguments)?,
+            Request::Unsubscribe { name, arguments } => {
+                self.unsubscribe_query(&name, &arguments)?
+            }
             Request::AcknowledgeRejection(id) => self.queue.delete_rejection(id)?,
             Request::SetToken(token) => self.set_token(token)?,
             Request::SetOnline(is_online) => {

@@ -20,14 +20,20 @@ const REFUSAL_BACKOFF_MAX: Duration = Duration::from_secs(2);
 const FAILURE_BACKOFF_MAX: Duration = Duration::from_secs(15);
 
 impl Device {
-    pub(super) fn subscribe_query(&mut self, name: &str, arguments: JsonObject) -> Result<Response, Error> {
+    pub(super) fn subscribe_query(
+        &mut self,
+        name: &str,
+        arguments: JsonObject,
+    ) -> Result<Response, Error> {
         let key = create_query_key(name, &arguments);
         if let Some(&id) = self.query_ids_by_key.get(&key) {
             self.get_query(id).subscriber_count += 1;
             return Ok(Response::Subscribed { result: self.create_result(id), is_shared: true });
         }
         if self.queries.len() == QUERY_COUNT_MAX {
-            return Err(Error::LimitExceeded(format!("{QUERY_COUNT_MAX} queries are already subscribed")));
+            return Err(Error::LimitExceeded(format!(
+                "{QUERY_COUNT_MAX} queries are already subscribed"
+            )));
         }
         let mut query = Query::new(key, name, arguments);
         query.target = self.create_binding(&query)?;
@@ -36,12 +42,18 @@ impl Device {
         self.load_membership(id, &mut query)?;
         self.query_ids_by_key.insert(query.key.clone(), id);
         self.queries.insert(id, query);
+        self.register_if_unconfirmed(id);
         Ok(Response::Subscribed { result: self.create_result(id), is_shared: false })
     }
 
-    pub(super) fn unsubscribe_query(&mut self, name: &str, arguments: &JsonObject) -> Result<(), Error> {
+    pub(super) fn unsubscribe_query(
+        &mut self,
+        name: &str,
+        arguments: &JsonObject,
+    ) -> Result<(), Error> {
         let key = create_query_key(name, arguments);
-        let &id = self.query_ids_by_key.get(&key).ok_or_else(|| Error::NotSubscribed(name.into()))?;
+        let &id =
+            self.query_ids_by_key.get(&key).ok_or_else(|| Error::NotSubscribed(name.into()))?;
         let query = self.get_query(id);
         query.subscriber_count -= 1;
         if query.subscriber_count == 0 {
@@ -61,11 +73,17 @@ impl Device {
     fn create_binding(&self, query: &Query) -> Result<Option<Binding>, Error> {
         let Some(catalog) = &self.catalog else { return Ok(None) };
         match catalog.find_query(&query.name) {
-            None if matches!(self.catalog_state, CatalogState::Waiting { .. }) && self.dialer.has_every_node_failed() => Ok(None),
+            None if matches!(self.catalog_state, CatalogState::Waiting { .. })
+                && self.dialer.has_every_node_failed() =>
+            {
+                Ok(None)
+            }
             None => Err(Error::UnknownQuery(query.name.to_string())),
-            Some(plan) if self.claims.is_empty() => parse_arguments(&plan.parameters, &query.arguments)
-                .map(|_| None)
-                .map_err(|error| Error::from_arguments(&plan.name, error)),
+            Some(plan) if self.claims.is_empty() => {
+                parse_arguments(&plan.parameters, &query.arguments)
+                    .map(|_| None)
+                    .map_err(|error| Error::from_arguments(&plan.name, error))
+            }
             Some(plan) => Binding::from_arguments(plan, &query.arguments, &self.claims).map(Some),
         }
     }
@@ -74,11 +92,14 @@ impl Device {
     pub(super) fn bind_queries(&mut self) {
         for id in self.queries.keys().copied().collect::<Vec<_>>() {
             let binding = self.create_binding(&self.queries[&id]);
-            let (target, error) = binding.map_or_else(|error| (None, Some(error.to_string())), |target| (target, None));
+            let (target, error) = binding
+                .map_or_else(|error| (None, Some(error.to_string())), |target| (target, None));
             if target.is_none() || target != self.queries[&id].target {
                 self.end_subscription(id);
                 let query = self.get_query(id);
-                (query.target, query.error, query.retry_at, query.failure_count) = (target, error, None, 0);
+                (query.target, query.error, query.retry_at, query.failure_count) =
+                    (target, error, None, 0);
+                self.register_if_unconfirmed(id);
             }
         }
     }
@@ -113,7 +134,6 @@ impl Device {
                 });
                 return Ok(());
             }
-            self.overlay.remove_query(id);
         }
         if let Err(error) = self.confirmed.delete_query(record.id) {
             self.recover_confirmed_store(&error);
@@ -121,18 +141,41 @@ impl Device {
         Ok(())
     }
 
-    pub(super) fn install_membership(&mut self, id: QueryId, binding: &Binding, membership: Membership) -> Result<(), OverlayError> {
+    pub(super) fn install_membership(
+        &mut self,
+        id: QueryId,
+        binding: &Binding,
+        membership: Membership,
+    ) -> Result<(), OverlayError> {
         self.overlay.add_query(id, binding.plan.clone(), binding.parameters.to_vec())?;
         self.overlay.set_membership(id, membership)
     }
 
     /// Deletes every membership of a revoked device. Its writes and rejections stay.
     pub(super) fn wipe_memberships(&mut self) {
-        for (&id, query) in &mut self.queries {
-            self.overlay.remove_query(id);
-            query.confirmed = None;
+        for id in self.queries.keys().copied().collect::<Vec<_>>() {
+            self.clear_membership(id);
         }
         self.reset_confirmed_store();
+    }
+
+    pub(super) fn clear_membership(&mut self, id: QueryId) {
+        self.get_query(id).confirmed = None;
+        self.register_if_unconfirmed(id);
+    }
+
+    /// The overlay knows a query before its first membership, so that writes store what it reads.
+    fn register_if_unconfirmed(&mut self, id: QueryId) {
+        let Some(query) = self.queries.get_mut(&id).filter(|query| query.confirmed.is_none())
+        else {
+            return;
+        };
+        self.overlay.remove_query(id);
+        if let Some(Binding { plan, parameters, .. }) = &query.target
+            && let Err(error) = self.overlay.add_query(id, plan.clone(), parameters.to_vec())
+        {
+            (query.target, query.error) = (None, Some(error.to_string()));
+        }
     }
 
     /// Assigns subscription ids to the queries that are due, and returns their messages.
@@ -142,15 +185,24 @@ impl Device {
         for (&query_id, query) in &mut self.queries {
             query.retry_at.take_if(|retry_at| *retry_at <= self.now.monotonic);
             let is_due = query.subscription.is_none() && query.retry_at.is_none();
-            let Some(target) = query.target.as_ref().filter(|_| is_due && size < FRAME_ARGUMENTS_SIZE_MAX) else {
+            let Some(target) =
+                query.target.as_ref().filter(|_| is_due && size < FRAME_ARGUMENTS_SIZE_MAX)
+            else {
                 continue;
             };
-            let (id, base, arguments) = (session.next_subscription_id, query.get_resume_base(), target.encode_arguments());
+            let (id, base, arguments) =
+                (session.next_subscription_id, query.get_resume_base(), target.encode_arguments());
             session.next_subscription_id += 1;
             session.query_ids.insert(id, query_id);
             size += arguments.len();
             let digest = base.map(|(digest, _)| digest);
-            subscriptions.push(muster_protocol::Subscription { id, definition: target.plan.id, arguments, digest });
+            subscriptions.push(muster_protocol::Subscription {
+                id,
+                definition: target.plan.id,
+                arguments,
+                digest,
+                is_large_set: false,
+            });
             query.subscription = Some(Subscription { id, base, summary_keys: None, staged: None });
         }
         subscriptions
@@ -160,7 +212,8 @@ impl Device {
     fn end_subscription(&mut self, id: QueryId) {
         let query = self.get_query(id);
         query.is_current = false;
-        if let (Some(subscription), Some(session)) = (query.subscription.take(), &mut self.session) {
+        if let (Some(subscription), Some(session)) = (query.subscription.take(), &mut self.session)
+        {
             session.query_ids.remove(&subscription.id);
             session.outbox.push_back(ClientMessage::Unsubscribe(vec![subscription.id]));
         }
@@ -170,12 +223,17 @@ impl Device {
     pub(super) fn restart_subscription(&mut self, id: QueryId) {
         self.end_subscription(id);
         if std::mem::replace(&mut self.get_query(id).needs_replacement, true) {
-            self.get_query(id).error = Some("the node sent a membership that does not match its digest".into());
+            self.get_query(id).error =
+                Some("the node sent a membership that does not match its digest".into());
             self.schedule_retry(id, Duration::ZERO, FAILURE_BACKOFF_MAX);
         }
     }
 
-    pub(super) fn receive_subscription_error(&mut self, subscription_id: SubscriptionId, error: WireError) {
+    pub(super) fn receive_subscription_error(
+        &mut self,
+        subscription_id: SubscriptionId,
+        error: WireError,
+    ) {
         let Some(id) = self.find_query_id(subscription_id) else { return };
         self.end_subscription(id);
         let retry_after = Duration::from_millis(error.retry_after_ms.into());
@@ -208,16 +266,22 @@ impl Device {
         }
     }
 
-    pub(super) fn send_summaries(&mut self, subscription_ids: &[SubscriptionId]) -> Result<(), Error> {
+    pub(super) fn send_summaries(
+        &mut self,
+        subscription_ids: &[SubscriptionId],
+    ) -> Result<(), Error> {
         for &id in subscription_ids {
             let Some(query_id) = self.find_query_id(id) else { continue };
             let query = &self.queries[&query_id];
-            let Some(record_id) = query.get_record_id().filter(|_| query.get_staged().is_none()) else {
+            let Some(record_id) = query.get_record_id().filter(|_| query.get_staged().is_none())
+            else {
                 self.restart_subscription(query_id);
                 continue;
             };
-            let (keys, short_hashes) =
-                self.confirmed.load_summary(record_id).inspect_err(|error| self.recover_confirmed_store(error))?;
+            let (keys, short_hashes) = self
+                .confirmed
+                .load_summary(record_id)
+                .inspect_err(|error| self.recover_confirmed_store(error))?;
             if let Some(subscription) = &mut self.get_query(query_id).subscription {
                 subscription.summary_keys = Some(keys);
             }
@@ -247,10 +311,16 @@ impl Device {
         let needs_result = |id: &QueryId, query: &Query| {
             changed_rows.binary_search_by_key(id, |(id, _)| *id).is_ok()
                 || query.shown.as_ref().is_none_or(|shown| {
-                    shown.status != query.get_status() || shown.position.is_some() != query.confirmed.is_some()
+                    shown.status != query.get_status()
+                        || shown.position.is_some() != query.confirmed.is_some()
                 })
         };
-        let ids: Vec<_> = self.queries.iter().filter(|(id, query)| needs_result(id, query)).map(|(&id, _)| id).collect();
+        let ids: Vec<_> = self
+            .queries
+            .iter()
+            .filter(|(id, query)| needs_result(id, query))
+            .map(|(&id, _)| id)
+            .collect();
         let mut changes = Vec::new();
         for id in ids {
             let result = self.create_result(id);

@@ -16,9 +16,14 @@ const PUSH_MUTATION_COUNT_MAX: u64 = 500;
 const PUSH_SIZE_MAX: usize = 256 << 10;
 
 impl Device {
-    pub(super) fn save_write(&mut self, name: &str, arguments: JsonObject) -> Result<MutationId, Error> {
+    pub(super) fn save_write(
+        &mut self,
+        name: &str,
+        arguments: JsonObject,
+    ) -> Result<MutationId, Error> {
         let catalog = self.catalog.as_ref().ok_or(Error::NoCatalog)?;
-        let plan = catalog.find_mutation(name).ok_or_else(|| Error::UnknownMutation(name.into()))?.clone();
+        let plan =
+            catalog.find_mutation(name).ok_or_else(|| Error::UnknownMutation(name.into()))?.clone();
         let parameters = parse_arguments(&plan.parameters, &arguments)
             .and_then(|values| bind_parameters(&plan.parameters, values, &self.claims))
             .map_err(|error| Error::from_arguments(&plan.name, error))?;
@@ -41,7 +46,13 @@ impl Device {
         self.streams.append_mutation();
         self.overlay.add_mutation(mutation, &images, false);
         let StreamCursor { stream_id, sequence } = cursor;
-        self.emit_event(Event::WriteSaved(SavedWrite { mutation_id, stream_id, sequence, name, arguments }));
+        self.emit_event(Event::WriteSaved(SavedWrite {
+            mutation_id,
+            stream_id,
+            sequence,
+            name,
+            arguments,
+        }));
         Ok(mutation_id)
     }
 
@@ -60,13 +71,21 @@ impl Device {
     pub(super) fn create_pushes(&mut self, messages: &mut Vec<ClientMessage>) -> Result<(), Error> {
         let Some(session) = &mut self.session else { return Ok(()) };
         let range_end = self.streams.get_range_end(&session.stream_range);
-        while let Some(first_id) = session.push_window.get_next_id(self.now.monotonic).filter(|&id| id <= range_end) {
-            let last_id = self.streams.get_stream_end(first_id).min(first_id + PUSH_MUTATION_COUNT_MAX - 1);
+        while let Some(first_id) =
+            session.push_window.get_next_id(self.now.monotonic).filter(|&id| id <= range_end)
+        {
+            let last_id =
+                self.streams.get_stream_end(first_id).min(first_id + PUSH_MUTATION_COUNT_MAX - 1);
             let (mutations, size) = self.queue.load_push(first_id..=last_id, PUSH_SIZE_MAX)?;
             session.push_window.record_push(first_id + mutations.len() as u64 - 1, size);
             let StreamCursor { stream_id, sequence } = self.streams.get_cursor(first_id);
             let previous = self.streams.get_previous_cursor(first_id);
-            messages.push(ClientMessage::Push(Push { stream_id, previous, first_sequence: sequence, mutations }));
+            messages.push(ClientMessage::Push(Push {
+                stream_id,
+                previous,
+                first_sequence: sequence,
+                mutations,
+            }));
         }
         Ok(())
     }
@@ -87,7 +106,9 @@ impl Device {
             }
             // If the server is even behind the verdicts, a checkpoint shows it and starts a replay.
             PushReply::Behind(cursor) => {
-                window.rewind_to(self.streams.get_id_at(cursor).unwrap_or(0).max(self.verdicts.verified_id));
+                window.rewind_to(
+                    self.streams.get_id_at(cursor).unwrap_or(0).max(self.verdicts.verified_id),
+                );
                 0
             }
             PushReply::Retry(error) => {
@@ -95,15 +116,22 @@ impl Device {
                 error.retry_after_ms
             }
         };
-        window.record_failure(Duration::from_millis(retry_after_ms.into()), &mut self.random, self.now.monotonic);
+        window.record_failure(
+            Duration::from_millis(retry_after_ms.into()),
+            &mut self.random,
+            self.now.monotonic,
+        );
     }
 
     #[cfg(feature = "test-faults")]
     fn retire_without_checkpoint(&mut self, watermark: MutationId) {
         use muster_overlay::{Checkpoint, EntriesChange, QueryUpdate};
         let confirmed = self.queries.iter().filter(|(_, query)| query.confirmed.is_some());
-        let updates = confirmed.map(|(&query, _)| QueryUpdate { query, change: EntriesChange::Unchanged }).collect();
-        let checkpoint = Checkpoint { ordinal: self.ordinal, watermark, rejected_ids: Vec::new(), updates };
+        let updates = confirmed
+            .map(|(&query, _)| QueryUpdate { query, change: EntriesChange::Unchanged })
+            .collect();
+        let checkpoint =
+            Checkpoint { ordinal: self.ordinal, watermark, rejected_ids: Vec::new(), updates };
         if let Ok(prepared) = self.overlay.prepare_checkpoint(checkpoint) {
             self.overlay.apply_checkpoint(prepared);
         }
@@ -122,7 +150,10 @@ impl Device {
                 reports.push(create_report(&mutation, rejection));
             }
         }
-        let verdicts = Verdicts { decided_id: self.verdicts.decided_id.max(watermark), verified_id: watermark };
+        let verdicts = Verdicts {
+            decided_id: self.verdicts.decided_id.max(watermark),
+            verified_id: watermark,
+        };
         if verdicts != self.verdicts || !reports.is_empty() {
             self.queue.save_verdicts(verdicts, &reports, self.now.unix_ms)?;
             self.verdicts = verdicts;
@@ -152,7 +183,10 @@ impl Device {
         let verdicts = Verdicts { verified_id: watermark, ..self.verdicts };
         self.queue.save_verdicts(verdicts, loss.as_slice(), self.now.unix_ms)?;
         self.verdicts = verdicts;
-        self.emit_event(Event::Replay { first_mutation_id, mutation_count: verified_id - watermark });
+        self.emit_event(Event::Replay {
+            first_mutation_id,
+            mutation_count: verified_id - watermark,
+        });
         if let Some(report) = loss {
             self.emit_event(Event::Rejection(report));
         }
@@ -165,7 +199,9 @@ fn create_report(mutation: &Mutation, rejection: &Rejection) -> RejectionReport 
     let values = mutation.plan.parameters.iter().zip(&mutation.parameters);
     let arguments = values
         .filter(|(parameter, _)| !parameter.is_claim)
-        .map(|(parameter, value)| (parameter.name.to_string(), value.to_json(&parameter.value_type)))
+        .map(|(parameter, value)| {
+            (parameter.name.to_string(), value.to_json(&parameter.value_type))
+        })
         .collect();
     RejectionReport {
         mutation_id: mutation.id,

@@ -83,11 +83,17 @@ impl QueryRecord {
 impl ConfirmedStore {
     /// Empties a file that is damaged, has an unknown format or does not match the write queue.
     /// Also returns the highest checkpoint ordinal.
-    pub fn open(path: &Path, device_id: DeviceId, decided_id: MutationId) -> Result<(Self, u64), Error> {
+    pub fn open(
+        path: &Path,
+        device_id: DeviceId,
+        decided_id: MutationId,
+    ) -> Result<(Self, u64), Error> {
         let mut store = Self { connection: open_connection(path)?, device_id, last_group: None };
         match store.prepare(decided_id) {
             Ok(ordinal) => Ok((store, ordinal)),
-            Err(Error::StoreCorrupt(_) | Error::StoreVersion { .. }) => store.reset().map(|()| (store, 0)),
+            Err(Error::StoreCorrupt(_) | Error::StoreVersion { .. }) => {
+                store.reset().map(|()| (store, 0))
+            }
             Err(error) => Err(error),
         }
     }
@@ -104,7 +110,9 @@ impl ConfirmedStore {
             |row| row.try_into(),
         )?;
         if DeviceId(owner) != self.device_id || watermark > decided_id {
-            return Err(Error::from_corruption("the confirmed data belongs to another write queue"));
+            return Err(Error::from_corruption(
+                "the confirmed data belongs to another write queue",
+            ));
         }
         Ok(ordinal)
     }
@@ -122,7 +130,11 @@ impl ConfirmedStore {
     }
 
     /// Finds a query and ends its retention period. `known_plan` saves parsing an equal one.
-    pub fn load_query(&mut self, key: &str, known_plan: Option<&Arc<QueryPlan>>) -> Result<Option<QueryRecord>, Error> {
+    pub fn load_query(
+        &mut self,
+        key: &str,
+        known_plan: Option<&Arc<QueryPlan>>,
+    ) -> Result<Option<QueryRecord>, Error> {
         let mut statement = self.connection.prepare_cached(
             "SELECT q.id, plan_id, parameters, digest, is_exhaustive, rolled_back_id, ordinal, epoch,
                     lsn, watermark, confirmed_at_ms, unsubscribed_at_ms IS NOT NULL
@@ -135,7 +147,9 @@ impl ConfirmedStore {
             Some(plan) if plan.id.0 == plan_id => plan.clone(),
             _ => {
                 let sql = "SELECT json FROM plans WHERE id = ?";
-                decode_json(&self.connection.query_row(sql, [plan_id], |row| row.get::<_, String>(0))?)?
+                decode_json(
+                    &self.connection.query_row(sql, [plan_id], |row| row.get::<_, String>(0))?,
+                )?
             }
         };
         let parameters = decode_row(&row.get::<_, Vec<u8>>(2)?).map_err(Error::from_corruption)?;
@@ -169,7 +183,8 @@ impl ConfirmedStore {
         let mut entries = Vec::new();
         let mut has_valid_keys = true;
         self.scan_entries(record.id, |key, entry| {
-            has_valid_keys &= record.binding.plan.get_entry_key(entry).is_ok_and(|actual| actual == key);
+            has_valid_keys &=
+                record.binding.plan.get_entry_key(entry).is_ok_and(|actual| actual == key);
             digest.add_entry(entry);
             entries.push(Bytes::copy_from_slice(entry));
         })?;
@@ -198,12 +213,21 @@ impl ConfirmedStore {
     }
 
     /// Advances the queries in one transaction, and returns their records after the fsync.
-    pub fn save_checkpoint(&mut self, checkpoint: &CheckpointRecord, writes: &[QueryWrite]) -> Result<Vec<RecordId>, Error> {
+    pub fn save_checkpoint(
+        &mut self,
+        checkpoint: &CheckpointRecord,
+        writes: &[QueryWrite],
+    ) -> Result<Vec<RecordId>, Error> {
         let last_group = self.last_group.take();
         let transaction = self.connection.transaction()?;
-        let ids = writes.iter().map(|write| write_query(&transaction, write)).collect::<Result<Vec<_>, _>>()?;
-        let has_replacement = writes.iter().any(|write| matches!(write, QueryWrite::Replace { .. }));
-        let reused_id = last_group.filter(|(_, last)| *last == ids && !has_replacement).map(|group| group.0);
+        let ids = writes
+            .iter()
+            .map(|write| write_query(&transaction, write))
+            .collect::<Result<Vec<_>, _>>()?;
+        let has_replacement =
+            writes.iter().any(|write| matches!(write, QueryWrite::Replace { .. }));
+        let reused_id =
+            last_group.filter(|(_, last)| *last == ids && !has_replacement).map(|group| group.0);
         let CheckpointRecord { ordinal, position, watermark, confirmed_at_ms } = checkpoint;
         let (epoch, lsn) = (position.epoch.cast_signed(), position.lsn.cast_signed());
         transaction
@@ -211,7 +235,8 @@ impl ConfirmedStore {
             .execute((reused_id, ordinal, epoch, lsn, watermark, confirmed_at_ms))?;
         let checkpoint_id = transaction.last_insert_rowid();
         if reused_id.is_none() {
-            let mut statement = transaction.prepare_cached("UPDATE queries SET checkpoint_id = ? WHERE id = ?")?;
+            let mut statement =
+                transaction.prepare_cached("UPDATE queries SET checkpoint_id = ? WHERE id = ?")?;
             for id in &ids {
                 statement.execute((checkpoint_id, id))?;
             }
@@ -229,7 +254,9 @@ impl ConfirmedStore {
     }
 
     pub fn get_lowest_watermark(&self) -> Result<Option<MutationId>, Error> {
-        Ok(self.connection.query_row("SELECT min(watermark) FROM checkpoints", [], |row| row.get(0))?)
+        Ok(self
+            .connection
+            .query_row("SELECT min(watermark) FROM checkpoints", [], |row| row.get(0))?)
     }
 
     pub fn delete_query(&mut self, id: RecordId) -> Result<(), Error> {
@@ -242,7 +269,12 @@ impl ConfirmedStore {
 
     /// Starts the retention period of the queries that are not in `subscribed_ids`, and deletes
     /// those whose period started before `before_ms`.
-    pub fn expire_queries(&mut self, subscribed_ids: &[RecordId], now_ms: u64, before_ms: u64) -> Result<(), Error> {
+    pub fn expire_queries(
+        &mut self,
+        subscribed_ids: &[RecordId],
+        now_ms: u64,
+        before_ms: u64,
+    ) -> Result<(), Error> {
         let transaction = self.connection.transaction()?;
         // Expiry precedes marking, so that no query is deleted by the call that first finds it unused.
         let expired_ids: Vec<RecordId> = transaction
@@ -265,7 +297,8 @@ impl ConfirmedStore {
             self.last_group = None;
             expired_ids.iter().try_for_each(|&id| delete_query(&transaction, id))?;
             delete_unused_checkpoints(&transaction)?;
-            transaction.execute("DELETE FROM plans WHERE id NOT IN (SELECT plan_id FROM queries)", [])?;
+            transaction
+                .execute("DELETE FROM plans WHERE id NOT IN (SELECT plan_id FROM queries)", [])?;
             transaction.pragma_query(None, "incremental_vacuum", |_| Ok(()))?;
         }
         Ok(transaction.commit()?)
@@ -281,10 +314,13 @@ fn write_query(transaction: &Transaction, write: &QueryWrite) -> Result<RecordId
                 .execute((change.digest.0, change.is_exhaustive, id))?;
             (id, change)
         }
-        QueryWrite::Replace { key, binding, change } => (replace_query(transaction, key, binding, change)?, change),
+        QueryWrite::Replace { key, binding, change } => {
+            (replace_query(transaction, key, binding, change)?, change)
+        }
     };
     let mut put = transaction.prepare_cached("REPLACE INTO entries VALUES (?, ?, ?)")?;
-    let mut delete = transaction.prepare_cached("DELETE FROM entries WHERE query_id = ? AND key = ?")?;
+    let mut delete =
+        transaction.prepare_cached("DELETE FROM entries WHERE query_id = ? AND key = ?")?;
     for (key, entry) in &change.entries {
         match entry {
             Some(entry) => put.execute((id, &key[..], &entry[..]))?,
@@ -295,7 +331,12 @@ fn write_query(transaction: &Transaction, write: &QueryWrite) -> Result<RecordId
 }
 
 /// Creates a record without entries, in place of any that has the same key.
-fn replace_query(transaction: &Transaction, key: &str, binding: &Binding, change: &StagedChange) -> Result<RecordId, Error> {
+fn replace_query(
+    transaction: &Transaction,
+    key: &str,
+    binding: &Binding,
+    change: &StagedChange,
+) -> Result<RecordId, Error> {
     let mut find_query = transaction.prepare_cached("SELECT id FROM queries WHERE key = ?")?;
     if let Some(id) = find_query.query_row([key], |row| row.get(0)).optional()? {
         delete_query(transaction, id)?;

@@ -72,7 +72,11 @@ pub(crate) struct StoredMutation {
 
 impl Queue {
     /// `new_device_id` is used only if the store is new.
-    pub fn open(path: &Path, size_max: u64, new_device_id: DeviceId) -> Result<(Self, QueueState), Error> {
+    pub fn open(
+        path: &Path,
+        size_max: u64,
+        new_device_id: DeviceId,
+    ) -> Result<(Self, QueueState), Error> {
         let mut connection = open_connection(path)?;
         prepare_file(&mut connection, &FORMAT)?;
         let page_size: u64 = connection.pragma_query_value(None, "page_size", |row| row.get(0))?;
@@ -82,9 +86,13 @@ impl Queue {
             [new_device_id.0],
         )?;
         let (device_id, claims, decided_id, verified_id): (_, String, _, _) = connection
-            .query_row("SELECT id, claims, decided_id, verified_id FROM device", [], |row| row.try_into())?;
+            .query_row("SELECT id, claims, decided_id, verified_id FROM device", [], |row| {
+                row.try_into()
+            })?;
         let last_mutation = connection
-            .query_row("SELECT id, ordinal FROM mutations ORDER BY id DESC LIMIT 1", [], |row| row.try_into())
+            .query_row("SELECT id, ordinal FROM mutations ORDER BY id DESC LIMIT 1", [], |row| {
+                row.try_into()
+            })
             .optional()?;
         let (last_id, ordinal) = last_mutation.unwrap_or((decided_id, 0));
         let streams = connection
@@ -108,7 +116,10 @@ impl Queue {
     }
 
     pub fn load_catalog(&self) -> Result<Option<Vec<u8>>, Error> {
-        Ok(self.connection.query_row("SELECT json FROM catalog", [], |row| row.get(0)).optional()?)
+        Ok(self
+            .connection
+            .query_row("SELECT json FROM catalog", [], |row| row.get(0))
+            .optional()?)
     }
 
     pub fn save_catalog(&mut self, json: &[u8]) -> Result<(), Error> {
@@ -143,7 +154,10 @@ impl Queue {
     }
 
     /// The stored mutations among `ids`, in order.
-    pub fn load_mutations(&mut self, ids: RangeInclusive<MutationId>) -> Result<Vec<StoredMutation>, Error> {
+    pub fn load_mutations(
+        &mut self,
+        ids: RangeInclusive<MutationId>,
+    ) -> Result<Vec<StoredMutation>, Error> {
         let mut statement = self.connection.prepare_cached(
             "SELECT id, plan_id, parameters, images, is_rejected FROM mutations
              WHERE id BETWEEN ? AND ? ORDER BY id",
@@ -155,29 +169,42 @@ impl Queue {
                 Entry::Occupied(entry) => entry.get().clone(),
                 Entry::Vacant(entry) => {
                     let sql = "SELECT json FROM plans WHERE id = ?";
-                    let json: String = self.connection.query_row(sql, [plan_id], |row| row.get(0))?;
+                    let json: String =
+                        self.connection.query_row(sql, [plan_id], |row| row.get(0))?;
                     entry.insert(decode_json(&json)?).clone()
                 }
             };
             let parameters = decode_row(&parameters).map_err(Error::from_corruption)?;
             let images = MutationImages::from_bytes(&images).map_err(Error::from_corruption)?;
-            mutations.push(StoredMutation { mutation: Mutation { id, plan, parameters }, images, is_rejected });
+            mutations.push(StoredMutation {
+                mutation: Mutation { id, plan, parameters },
+                images,
+                is_rejected,
+            });
         }
         Ok(mutations)
     }
 
     /// A non-empty prefix of `ids` as the wire carries it, and its size, which stops growing at
     /// `size_max`. A mutation that was rejected or has expired is a tombstone.
-    pub fn load_push(&self, ids: RangeInclusive<MutationId>, size_max: usize) -> Result<(Vec<PushedMutation>, usize), Error> {
+    pub fn load_push(
+        &self,
+        ids: RangeInclusive<MutationId>,
+        size_max: usize,
+    ) -> Result<(Vec<PushedMutation>, usize), Error> {
         let mut statement = self.connection.prepare_cached(
             "SELECT plan_id, parameters FROM mutations WHERE id = ? AND NOT is_rejected",
         )?;
         let (mut mutations, mut size) = (Vec::new(), 0);
         for id in ids {
-            let row: Option<(_, Vec<u8>)> = statement.query_row([id], |row| row.try_into()).optional()?;
+            let row: Option<(_, Vec<u8>)> =
+                statement.query_row([id], |row| row.try_into()).optional()?;
             mutations.push(row.map_or(PushedMutation::Tombstone, |(plan_id, parameters)| {
                 size += parameters.len();
-                PushedMutation::Run { definition: DefinitionId(plan_id), parameters: parameters.into() }
+                PushedMutation::Run {
+                    definition: DefinitionId(plan_id),
+                    parameters: parameters.into(),
+                }
             }));
             if size >= size_max {
                 break;
@@ -198,7 +225,12 @@ impl Queue {
         Ok(self.connection.prepare_cached(sql)?.query_row([watermark], |row| row.get(0))?)
     }
 
-    pub fn save_verdicts(&mut self, verdicts: Verdicts, reports: &[RejectionReport], now_ms: u64) -> Result<(), Error> {
+    pub fn save_verdicts(
+        &mut self,
+        verdicts: Verdicts,
+        reports: &[RejectionReport],
+        now_ms: u64,
+    ) -> Result<(), Error> {
         let transaction = self.connection.transaction()?;
         transaction
             .prepare_cached("UPDATE device SET decided_id = ?, verified_id = ?")?
@@ -207,13 +239,22 @@ impl Queue {
             .prepare_cached("REPLACE INTO decisions VALUES (?, ?)")?
             .execute((verdicts.decided_id, now_ms))?;
         for report in reports {
-            let RejectionReport { mutation_id, stream_id, sequence, name, arguments, code, reason } = report;
+            let RejectionReport { mutation_id, stream_id, sequence, name, arguments, code, reason } =
+                report;
             transaction
                 .prepare_cached("UPDATE mutations SET is_rejected = 1 WHERE id = ?")?
                 .execute([mutation_id])?;
             transaction
                 .prepare_cached("INSERT OR IGNORE INTO rejections VALUES (?, ?, ?, ?, ?, ?, ?)")?
-                .execute(params![mutation_id, stream_id.0, sequence, name, encode_json(arguments), code, reason])?;
+                .execute(params![
+                    mutation_id,
+                    stream_id.0,
+                    sequence,
+                    name,
+                    encode_json(arguments),
+                    code,
+                    reason
+                ])?;
         }
         Ok(transaction.commit()?)
     }
@@ -250,7 +291,11 @@ impl Queue {
     }
 
     /// Deletes the mutations up to `through_id` that were decided before `before_ms`.
-    pub fn expire_mutations(&mut self, through_id: MutationId, before_ms: u64) -> Result<(), Error> {
+    pub fn expire_mutations(
+        &mut self,
+        through_id: MutationId,
+        before_ms: u64,
+    ) -> Result<(), Error> {
         let transaction = self.connection.transaction()?;
         // A prefix of the decisions, so that one made with a wrong clock expires no earlier one.
         let expired_id: MutationId = transaction.query_row(
@@ -262,7 +307,8 @@ impl Queue {
         )?;
         if transaction.execute("DELETE FROM mutations WHERE id <= ?", [expired_id])? > 0 {
             transaction.execute("DELETE FROM decisions WHERE through_id <= ?", [expired_id])?;
-            transaction.execute("DELETE FROM plans WHERE id NOT IN (SELECT plan_id FROM mutations)", [])?;
+            transaction
+                .execute("DELETE FROM plans WHERE id NOT IN (SELECT plan_id FROM mutations)", [])?;
             transaction.execute(
                 "DELETE FROM streams WHERE first_mutation_id < (
                      SELECT first_mutation_id FROM streams WHERE first_mutation_id <= ?
