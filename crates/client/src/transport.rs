@@ -51,6 +51,7 @@ pub(crate) struct Connection {
 }
 
 impl Transport {
+    #[expect(deprecated, reason = "ring builds for every target without CMake")]
     pub fn new(
         connector: Arc<dyn Connector>,
         root_certificates: Vec<CertificateDer<'static>>,
