@@ -12,9 +12,12 @@ use crate::{Snapshot, Transaction};
 pub(crate) struct TransactionBuffer {
     transactions: VecDeque<Buffered>,
     change_count: usize,
+    pushed_count: u64,
 }
 
 struct Buffered {
+    /// How many transactions were pushed before it.
+    number: u64,
     xid: u32,
     /// `None` once the buffer has overflowed.
     transaction: Option<Arc<Transaction>>,
@@ -34,10 +37,22 @@ impl TransactionBuffer {
         }
         self.change_count += transaction.changes.len();
         self.transactions.push_back(Buffered {
+            number: self.pushed_count,
             xid: transaction.xid,
             transaction: Some(transaction),
             visible_from_fetch: None,
         });
+        self.pushed_count += 1;
+    }
+
+    pub fn get_pushed_count(&self) -> u64 {
+        self.pushed_count
+    }
+
+    /// Whether a snapshot has seen each of the first `count` transactions.
+    pub fn are_visible(&self, count: u64) -> bool {
+        let mut earlier = self.transactions.iter().take_while(|buffered| buffered.number < count);
+        earlier.all(|buffered| buffered.visible_from_fetch.is_some())
     }
 
     /// Notes what `snapshot` sees, and returns the other transactions in commit order, or `None` if

@@ -11,9 +11,12 @@ use muster_protocol::{DeviceId, Digest, Position, ServerMessage, StreamState, Su
 
 use crate::error::ViewError;
 use crate::maintainer::Maintainer;
+use crate::registry::Failure;
 use crate::session::Session;
 use crate::verdicts::{VerdictPlans, Verdicts};
-use crate::{EngineOptions, FetchError, FetchRequest, FetchResult, StreamEvent};
+use crate::{
+    EngineOptions, FetchError, FetchRequest, FetchResult, SetBuild, SetCommand, SetId, StreamEvent,
+};
 
 /// Chosen by the driver, and never reused.
 pub type SessionId = u64;
@@ -25,6 +28,8 @@ pub enum Output {
     /// Commit a barrier with this number or a higher one, until the stream carries it.
     Barrier(u64),
     Send(SessionId, ServerMessage),
+    /// Only if [`EngineOptions::large_sets`] is set.
+    Set(SetCommand),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,6 +56,7 @@ pub struct Engine {
     /// Sessions with the barrier that their first checkpoint follows, in barrier order.
     opening_sessions: VecDeque<(u64, SessionId)>,
     timers: BinaryHeap<Reverse<(Duration, SessionId)>>,
+    next_set_round_at: Duration,
     outputs: VecDeque<Output>,
 }
 
@@ -64,6 +70,7 @@ impl Engine {
             sessions: HashMap::default(),
             opening_sessions: VecDeque::new(),
             timers: BinaryHeap::new(),
+            next_set_round_at: Duration::ZERO,
             outputs: VecDeque::new(),
         }
     }
@@ -77,6 +84,16 @@ impl Engine {
 
     pub fn handle_fetch_result(&mut self, id: u64, result: Result<FetchResult, FetchError>) {
         self.maintainer.handle_fetch_result(id, result);
+    }
+
+    pub fn handle_set_build(&mut self, build_id: u64, result: Result<SetBuild, FetchError>) {
+        self.maintainer.handle_set_build(build_id, result);
+    }
+
+    /// The store has lost a set. It is built again now if it has subscribers, or else for the next.
+    pub fn handle_set_loss(&mut self, set: &SetId) {
+        let registry = &mut self.maintainer.registry;
+        registry.find_set(set).into_iter().for_each(|id| registry.reload_view(id));
     }
 
     pub fn open_session(
@@ -102,16 +119,43 @@ impl Engine {
         parameters: Vec<Value>,
         digest: Option<Digest>,
     ) {
+        self.add_subscription(session, id, &plan, parameters.into(), digest, false);
+    }
+
+    /// Subscribes a device that stores the membership as a large set.
+    pub fn subscribe_to_set(
+        &mut self,
+        session: SessionId,
+        id: SubscriptionId,
+        plan: Arc<QueryPlan>,
+        parameters: Vec<Value>,
+        digest: Option<Digest>,
+    ) {
+        self.add_subscription(session, id, &plan, parameters.into(), digest, true);
+    }
+
+    fn add_subscription(
+        &mut self,
+        session: SessionId,
+        id: SubscriptionId,
+        plan: &Arc<QueryPlan>,
+        parameters: Arc<[Value]>,
+        digest: Option<Digest>,
+        is_stored_as_set: bool,
+    ) {
         let registry = &mut self.maintainer.registry;
         let Some(state) = self.sessions.get_mut(&session) else { return };
         state.remove_subscription(session, id, registry);
-        if registry.is_refused(&plan, &parameters) {
+        if registry.is_refused(plan, &parameters) {
             let error = ViewError::OutOfMemory.to_wire_error(&plan.name);
             self.outputs
                 .push_back(Output::Send(session, ServerMessage::SubscriptionError { id, error }));
             return;
         }
-        let view = registry.subscribe(session, &plan, parameters);
+        let view = registry.subscribe(session, plan, parameters, is_stored_as_set);
+        let is_set = registry.get_view(view).is_some_and(|view| view.is_set());
+        // A device cannot apply a set's delta to a list, or a list's to a set.
+        let digest = digest.filter(|_| is_set == is_stored_as_set);
         state.add_subscription(id, view, digest, registry);
         registry.woken_sessions.push(session);
     }
@@ -156,14 +200,30 @@ impl Engine {
             self.outputs.push_back(Output::Fetch(request));
         }
         self.outputs.extend(self.maintainer.barriers.issue().map(Output::Barrier));
+        self.maintainer.start_set_builds();
+        if let Some(options) = self.options.large_sets
+            && self.get_set_round_deadline().is_some_and(|deadline| deadline <= now)
+        {
+            self.maintainer.registry.start_set_rounds();
+            self.next_set_round_at = now + options.interval;
+        }
         for session in self.take_due_sessions(now) {
             self.serve_session(session, now);
         }
+        self.outputs.extend(self.maintainer.registry.set_commands.drain(..).map(Output::Set));
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
         let timer = self.timers.peek().map(|Reverse((deadline, _))| *deadline);
-        timer.into_iter().chain(self.maintainer.get_deadline()).min()
+        timer
+            .into_iter()
+            .chain(self.maintainer.get_deadline())
+            .chain(self.get_set_round_deadline())
+            .min()
+    }
+
+    fn get_set_round_deadline(&self) -> Option<Duration> {
+        self.maintainer.registry.has_changed_sets().then_some(self.next_set_round_at)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -181,23 +241,30 @@ impl Engine {
     }
 
     fn report_failures(&mut self) {
-        for (session, view, plan, error) in std::mem::take(&mut self.maintainer.registry.failures) {
-            let Some(state) = self.sessions.get_mut(&session) else { continue };
-            if state.verdicts.has_view(view) {
-                state.verdicts.subscribe(
-                    session,
-                    &self.verdict_plans,
-                    &mut self.maintainer.registry,
-                );
-                self.maintainer.delay_fetches();
+        for failure in std::mem::take(&mut self.maintainer.registry.failures) {
+            for &session in &failure.subscribers {
+                self.report_failure(session, &failure);
             }
-            for id in state.remove_view(view) {
-                let error = error.to_wire_error(&plan.name);
+        }
+    }
+
+    fn report_failure(&mut self, session: SessionId, failure: &Failure) {
+        let Some(state) = self.sessions.get_mut(&session) else { return };
+        if state.verdicts.has_view(failure.id) {
+            state.verdicts.subscribe(session, &self.verdict_plans, &mut self.maintainer.registry);
+            self.maintainer.delay_fetches();
+        }
+        for id in state.remove_view(failure.id) {
+            if matches!(failure.error, ViewError::Large) {
+                let parameters = failure.parameters.clone();
+                self.add_subscription(session, id, &failure.plan, parameters, None, true);
+            } else {
+                let error = failure.error.to_wire_error(&failure.plan.name);
                 let message = ServerMessage::SubscriptionError { id, error };
                 self.outputs.push_back(Output::Send(session, message));
             }
-            self.maintainer.registry.woken_sessions.push(session);
         }
+        self.maintainer.registry.woken_sessions.push(session);
     }
 
     fn take_due_sessions(&mut self, now: Duration) -> Vec<SessionId> {
@@ -238,6 +305,7 @@ impl Engine {
         if let Some(checkpoint) = checkpoint {
             self.outputs.push_back(Output::Send(session, ServerMessage::Checkpoint(checkpoint)));
         }
+        state.update_set_targets(session, position, registry);
         if let Some(deadline) = deadline
             && state.timer.is_none_or(|timer| deadline < timer)
         {

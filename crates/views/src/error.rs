@@ -11,6 +11,9 @@ pub(crate) enum ViewError {
     TooManyRows(usize),
     #[error("the node's memory budget for views is used up")]
     OutOfMemory,
+    /// The engine moves the subscribers to a large set; no device sees this error.
+    #[error("the view has become a large set")]
+    Large,
 }
 
 impl From<EvaluationError> for ViewError {
@@ -30,7 +33,7 @@ impl ViewError {
         let (code, retry_after_ms) = match self {
             Self::Query(_) => (ErrorCode::QueryFailed, 5_000),
             Self::TooManyRows(_) => (ErrorCode::LimitExceeded, 60_000),
-            Self::OutOfMemory => (ErrorCode::Overloaded, 2_000),
+            Self::OutOfMemory | Self::Large => (ErrorCode::Overloaded, 2_000),
         };
         WireError { code, message: format!("query {query_name}: {self}"), retry_after_ms }
     }

@@ -15,6 +15,8 @@ mod router;
 mod row;
 mod scheduler;
 mod session;
+mod set;
+mod set_builds;
 mod stream;
 mod verdicts;
 mod version;
@@ -23,4 +25,7 @@ mod view;
 pub use engine::{Engine, Output, SessionId, Statistics};
 pub use fetch::*;
 pub use options::*;
+pub use set::{
+    SetBuild, SetCommand, SetId, SetRecord, SetRecordWriter, SetTarget, encode_set_entry,
+};
 pub use stream::*;

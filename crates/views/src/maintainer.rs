@@ -12,11 +12,13 @@ use crate::barrier::Barriers;
 use crate::buffer::TransactionBuffer;
 use crate::error::ViewError;
 use crate::registry::Registry;
-use crate::scheduler::{BatchKey, QueuedSlice};
+use crate::row::Key;
+use crate::scheduler::{BatchKey, Priority, QueuedSlice};
+use crate::set_builds::SetBuilds;
 use crate::view::{Delivery, SliceState, ViewId};
 use crate::{
-    Change, EngineOptions, FetchError, FetchRequest, FetchResult, Relation, SliceRequest, Snapshot,
-    StreamEvent, Transaction,
+    Change, EngineOptions, FetchError, FetchRequest, FetchResult, Relation, SetBuild, SliceRequest,
+    Snapshot, StreamEvent, Transaction,
 };
 
 /// How often a snapshot is taken only to empty the transaction buffer.
@@ -30,6 +32,7 @@ pub(crate) struct Maintainer {
     pub position: Option<Position>,
     options: EngineOptions,
     buffer: TransactionBuffer,
+    set_builds: SetBuilds,
     /// `None` for a fetch that only takes a snapshot.
     fetches_in_flight: BTreeMap<u64, Option<Batch>>,
     next_fetch_id: u64,
@@ -51,11 +54,12 @@ struct Batch {
 impl Maintainer {
     pub fn new(options: EngineOptions, snapshot_plan: Arc<QueryPlan>) -> Self {
         Self {
-            registry: Registry::new(options.memory_bytes_max),
+            registry: Registry::new(&options),
             barriers: Barriers::default(),
             position: None,
             options,
             buffer: TransactionBuffer::default(),
+            set_builds: SetBuilds::default(),
             fetches_in_flight: BTreeMap::new(),
             next_fetch_id: 0,
             merges: VecDeque::new(),
@@ -91,6 +95,7 @@ impl Maintainer {
                 self.merges.clear();
                 self.fetches_in_flight.clear();
                 self.buffer = TransactionBuffer::default();
+                self.set_builds.clear();
                 self.registry.scheduler.clear();
                 for id in self.registry.get_view_ids() {
                     self.registry.reload_view(id);
@@ -264,6 +269,40 @@ impl Maintainer {
         self.merges.push_back((self.barriers.request(), batch, snapshot));
     }
 
+    pub fn start_set_builds(&mut self) {
+        self.set_builds.start_builds(&mut self.registry, &self.buffer);
+    }
+
+    pub fn handle_set_build(&mut self, build_id: u64, result: Result<SetBuild, FetchError>) {
+        let Some(id) = self.set_builds.finish_build(build_id, &mut self.registry) else { return };
+        let build = match result {
+            Ok(build) if self.position.is_some_and(|position| position.epoch == build.epoch) => {
+                build
+            }
+            Err(FetchError::Query(message)) => {
+                return self.registry.fail_view(id, &ViewError::Query(message));
+            }
+            _ => return self.registry.reload_view(id),
+        };
+        let snapshot = Arc::new(build.snapshot);
+        let mut route = 0;
+        self.registry.update_view(id, |view, events| {
+            route = view.program.first_route;
+            view.get_set().into_iter().for_each(|set| set.finish_build(&snapshot, build.digest));
+            view.install_slice((0, &[]), &snapshot, &[], false, events).map(|()| true)
+        });
+        let priority = Priority::Hydration;
+        let key =
+            BatchKey { priority, route, is_anchor: true, row_count: None, isolated_view: None };
+        let slice =
+            QueuedSlice { view: id, link: Key::new(), lookup_values: Vec::new(), ticket: 0 };
+        self.merges.push_back((
+            self.barriers.request(),
+            Batch { key, slices: vec![slice] },
+            snapshot,
+        ));
+    }
+
     /// One view's parameters can fail a statement that other views share.
     fn isolate_failure(&mut self, batch: Batch, message: String) {
         if let [id] = get_distinct_views(&batch).collect::<Vec<_>>()[..] {
@@ -354,7 +393,8 @@ impl Maintainer {
             if key.row_count.is_some() {
                 request.order = program.plan.order.clone();
             }
-            let row_limit = self.options.view_row_count_max + 1;
+            let row_count_max = program.large_sets.map(|limits| limits.row_count);
+            let row_limit = row_count_max.unwrap_or(self.options.view_row_count_max) + 1;
             request.row_limit = Some(key.row_count.map_or(row_limit, |count| count.min(row_limit)));
             return Some(Batch { key, slices });
         }

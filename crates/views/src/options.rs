@@ -23,8 +23,25 @@ pub struct EngineOptions {
     pub checkpoint_timeout: Duration,
     /// How long a connection's first checkpoint waits for a view that the device has never had.
     pub first_hydration_timeout: Duration,
+    /// `None` if the driver has no set store, so that every view stays in memory.
+    pub large_sets: Option<LargeSetOptions>,
     #[cfg(feature = "test-faults")]
     pub faults: Faults,
+}
+
+/// A single-table query without LIMIT or count is a large set if it exceeds either size.
+#[derive(Clone, Copy, Debug)]
+pub struct LargeSetOptions {
+    pub row_count: usize,
+    pub byte_count: usize,
+    /// How often connected devices get a changed set's delta.
+    pub interval: Duration,
+}
+
+impl Default for LargeSetOptions {
+    fn default() -> Self {
+        Self { row_count: 10_000, byte_count: 2 << 20, interval: Duration::from_secs(2) }
+    }
 }
 
 #[cfg(feature = "test-faults")]
@@ -45,6 +62,7 @@ impl Default for EngineOptions {
             checkpoint_burst: 4,
             checkpoint_timeout: Duration::from_secs(1),
             first_hydration_timeout: Duration::from_millis(250),
+            large_sets: None,
             #[cfg(feature = "test-faults")]
             faults: Faults::default(),
         }

@@ -8,10 +8,11 @@
 use std::sync::Arc;
 
 use muster_plan::{
-    CompareOperator, Expr, LinkKind, QueryPlan, RowScope, Scope, Truth, Value, encode_sort_key,
-    encode_value, evaluate_conjuncts,
+    CompareOperator, Expr, LinkKind, Output, QueryPlan, RowScope, Scope, Truth, Value,
+    encode_sort_key, encode_value, evaluate_conjuncts,
 };
 
+use crate::LargeSetOptions;
 use crate::error::ViewError;
 use crate::row::KeyedRow;
 
@@ -21,6 +22,8 @@ pub(crate) struct Program {
     pub sources: Vec<SourceAccess>,
     /// The anchor is the root and alone decides the order, so rows beyond a boundary are not held.
     pub is_windowed: bool,
+    /// The size above which a view is a large set, if the plan's form allows one.
+    pub large_sets: Option<LargeSetOptions>,
     /// The router's index of `sources[0]`; the other sources follow it.
     pub first_route: usize,
 }
@@ -39,7 +42,11 @@ pub(crate) struct SourceAccess {
 }
 
 impl Program {
-    pub fn new(plan: Arc<QueryPlan>, first_route: usize) -> Self {
+    pub fn new(
+        plan: Arc<QueryPlan>,
+        first_route: usize,
+        large_sets: Option<LargeSetOptions>,
+    ) -> Self {
         let mut sources: Vec<SourceAccess> = (plan.sources.iter())
             .map(|source| SourceAccess {
                 equalities: source.filter.iter().filter_map(match_equality).collect(),
@@ -71,7 +78,10 @@ impl Program {
                     _ => matches!(expr, Expr::Exists(_)),
                 })
             });
-        Self { plan, anchor, sources, is_windowed, first_route }
+        let large_sets = large_sets.filter(|_| {
+            sources.len() == 1 && plan.limit.is_none() && matches!(plan.output, Output::Rows { .. })
+        });
+        Self { plan, anchor, sources, is_windowed, large_sets, first_route }
     }
 
     pub fn matches_filter(

@@ -1,6 +1,6 @@
 //! The node's views: sharing, subscribers, eviction, and the slices that they ask for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -9,7 +9,6 @@ use muster_protocol::MembershipChange;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
 
-use crate::SessionId;
 use crate::error::ViewError;
 use crate::program::Program;
 use crate::router::Router;
@@ -17,23 +16,42 @@ use crate::row::Key;
 use crate::scheduler::{BatchKey, FetchScheduler, Priority, QueuedSlice};
 use crate::version::Version;
 use crate::view::{SliceEvent, View, ViewId};
+use crate::{EngineOptions, LargeSetOptions, SessionId, SetCommand, SetId};
 
 pub(crate) struct Registry {
     pub router: Router,
     pub scheduler: FetchScheduler,
     /// Sessions with a view that became ready or changed.
     pub woken_sessions: Vec<SessionId>,
-    /// Views that were removed, for each of their subscribers.
-    pub failures: Vec<(SessionId, ViewId, Arc<QueryPlan>, ViewError)>,
+
+    pub failures: Vec<Failure>,
+    /// Large sets that need a build.
+    pub requested_sets: Vec<ViewId>,
+    pub set_commands: Vec<SetCommand>,
+    /// Large sets that changed after their last round.
+    changed_sets: BTreeSet<ViewId>,
+    large_sets: Option<LargeSetOptions>,
     programs: HashMap<DefinitionId, Arc<Program>>,
     views: SlotMap<ViewId, Registered>,
-    ids: HashMap<(DefinitionId, Key), ViewId>,
+    ids: HashMap<ViewKey, ViewId>,
     /// Views without subscribers, by the ticket of their last use.
     idle_views: BTreeMap<u64, ViewId>,
     unflushed_views: Vec<ViewId>,
     next_ticket: u64,
     memory_bytes: usize,
     memory_bytes_max: usize,
+}
+
+/// A definition, its encoded parameters, and whether the view is a large set.
+type ViewKey = (DefinitionId, Key, bool);
+
+/// A view that was removed while it had subscribers.
+pub(crate) struct Failure {
+    pub id: ViewId,
+    pub plan: Arc<QueryPlan>,
+    pub parameters: Arc<[Value]>,
+    pub subscribers: Vec<SessionId>,
+    pub error: ViewError,
 }
 
 struct Registered {
@@ -49,7 +67,7 @@ struct Registered {
 }
 
 impl Registry {
-    pub fn new(memory_bytes_max: usize) -> Self {
+    pub fn new(options: &EngineOptions) -> Self {
         Self {
             router: Router::default(),
             scheduler: FetchScheduler::default(),
@@ -62,7 +80,11 @@ impl Registry {
             unflushed_views: Vec::new(),
             next_ticket: 0,
             memory_bytes: 0,
-            memory_bytes_max,
+            memory_bytes_max: options.memory_bytes_max,
+            requested_sets: Vec::new(),
+            set_commands: Vec::new(),
+            changed_sets: BTreeSet::new(),
+            large_sets: options.large_sets,
         }
     }
 
@@ -86,23 +108,31 @@ impl Registry {
     pub fn is_refused(&self, plan: &QueryPlan, parameters: &[Value]) -> bool {
         self.memory_bytes > self.memory_bytes_max
             && self.idle_views.is_empty()
-            && !self.ids.contains_key(&create_view_key(plan, parameters))
+            && [false, true]
+                .iter()
+                .all(|&is_set| !self.ids.contains_key(&create_view_key(plan, parameters, is_set)))
     }
 
+    /// The view is a large set if the plan's form allows it, and `prefers_set` or the set exists.
     pub fn subscribe(
         &mut self,
         session: SessionId,
         plan: &Arc<QueryPlan>,
-        parameters: Vec<Value>,
+        parameters: Arc<[Value]>,
+        prefers_set: bool,
     ) -> ViewId {
-        let id = *self.ids.entry(create_view_key(plan, &parameters)).or_insert_with(|| {
-            let program = self.programs.entry(plan.id).or_insert_with(|| {
-                let program = Arc::new(Program::new(plan.clone(), self.router.routes.len()));
-                self.router.add_program(&program);
-                program
-            });
+        let program = self.programs.entry(plan.id).or_insert_with(|| {
+            let program = Program::new(plan.clone(), self.router.routes.len(), self.large_sets);
+            let program = Arc::new(program);
+            self.router.add_program(&program);
+            program
+        });
+        let mut key = create_view_key(plan, &parameters, true);
+        let is_set = program.large_sets.is_some() && (prefers_set || self.ids.contains_key(&key));
+        key.2 = is_set;
+        let id = *self.ids.entry(key).or_insert_with(|| {
             self.views.insert(Registered {
-                view: View::new(program.clone(), parameters.into()),
+                view: View::new(program.clone(), parameters, is_set),
                 subscribers: SmallVec::new(),
                 subscriber_count_peak: 0,
                 idle_ticket: 0,
@@ -194,15 +224,55 @@ impl Registry {
 
     pub fn fail_view(&mut self, id: ViewId, error: &ViewError) {
         let Some(registered) = self.remove_view(id) else { return };
-        let plan = &registered.view.program.plan;
-        let sessions = registered.subscribers.into_iter();
-        self.failures.extend(sessions.map(|session| (session, id, plan.clone(), error.clone())));
+        self.failures.push(Failure {
+            id,
+            plan: registered.view.program.plan.clone(),
+            parameters: registered.view.parameters,
+            subscribers: registered.subscribers.into_vec(),
+            error: error.clone(),
+        });
+    }
+
+    pub fn find_set(&self, SetId(definition, parameters): &SetId) -> Option<ViewId> {
+        self.ids.get(&(*definition, Key::from_slice(parameters), true)).copied()
+    }
+
+    pub fn has_changed_sets(&self) -> bool {
+        !self.changed_sets.is_empty()
+    }
+
+    /// Wakes all subscribers of each changed set at once, so that they share one delta.
+    pub fn start_set_rounds(&mut self) {
+        for id in std::mem::take(&mut self.changed_sets) {
+            if let Some(registered) = self.views.get_mut(id)
+                && let Some(set) = registered.view.get_set()
+            {
+                set.round += 1;
+                self.woken_sessions.extend_from_slice(&registered.subscribers);
+            }
+        }
+    }
+
+    fn flush_set(&mut self, id: ViewId) {
+        let Some(Registered { view, .. }) = self.views.get_mut(id) else { return };
+        let program = view.program.clone();
+        match view.get_set().map(|set| set.take_records(&program.plan)) {
+            Some(Err(error)) => self.fail_view(id, &error.into()),
+            Some(Ok(records)) => {
+                self.changed_sets.insert(id);
+                if !records.is_empty() {
+                    self.set_commands.push(SetCommand::Append { set: view.get_set_id(), records });
+                }
+            }
+            None => {}
+        }
     }
 
     /// Flushes the changed views, wakes their subscribers and evicts idle views over the budget.
     pub fn flush(&mut self) {
         for id in std::mem::take(&mut self.unflushed_views) {
             self.update_view(id, |view, events| view.flush(events).map(|()| false));
+            self.flush_set(id);
             let Some(registered) = self.views.get_mut(id) else { continue };
             registered.is_unflushed = false;
             self.memory_bytes -= registered.memory_bytes;
@@ -228,8 +298,8 @@ impl Registry {
         self.get_view(id)?.clear(&mut events);
         self.handle_slice_events(id, events);
         let registered = self.views.remove(id)?;
-        self.ids
-            .remove(&create_view_key(&registered.view.program.plan, &registered.view.parameters));
+        let view = &registered.view;
+        self.ids.remove(&create_view_key(&view.program.plan, &view.parameters, view.is_set()));
         self.idle_views.remove(&registered.idle_ticket);
         self.memory_bytes -= registered.memory_bytes;
         Some(registered)
@@ -246,6 +316,10 @@ impl Registry {
             match event {
                 SliceEvent::Added { source, link, lookup_values } => {
                     self.router.add_slice(id, view, source, &link);
+                    if view.is_set() {
+                        self.requested_sets.push(id);
+                        continue;
+                    }
                     let is_anchor = source == view.program.anchor;
                     let key = BatchKey {
                         priority: if is_shown { Priority::Update } else { Priority::Hydration },
@@ -272,6 +346,6 @@ impl Registry {
     }
 }
 
-fn create_view_key(plan: &QueryPlan, parameters: &[Value]) -> (DefinitionId, Key) {
-    (plan.id, Key::from_slice(&encode_row(parameters)))
+fn create_view_key(plan: &QueryPlan, parameters: &[Value], is_set: bool) -> ViewKey {
+    (plan.id, Key::from_slice(&encode_row(parameters)), is_set)
 }

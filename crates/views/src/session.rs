@@ -13,7 +13,7 @@ use crate::registry::Registry;
 use crate::verdicts::Verdicts;
 use crate::version::Version;
 use crate::view::ViewId;
-use crate::{EngineOptions, SessionId};
+use crate::{EngineOptions, SessionId, SetCommand, SetTarget};
 
 pub(crate) struct Session {
     pub verdicts: Verdicts,
@@ -22,6 +22,7 @@ pub(crate) struct Session {
     /// The deadline that is in the engine's timer queue.
     pub timer: Option<Duration>,
     subscriptions: Vec<Subscription>,
+    sets: Vec<SetSubscription>,
     /// For each unacknowledged checkpoint, the versions that it replaced. The device may still
     /// resume from them.
     unacknowledged: VecDeque<Vec<(ViewId, Arc<Version>)>>,
@@ -42,6 +43,14 @@ struct Subscription {
     is_behind: bool,
 }
 
+struct SetSubscription {
+    id: SubscriptionId,
+    view: ViewId,
+    initial_digest: Option<Digest>,
+    /// The set's round and the sequences of the last target.
+    last_target: Option<(u64, Vec<u64>)>,
+}
+
 /// What the device has of a view.
 enum Base {
     Absent,
@@ -59,6 +68,7 @@ impl Session {
             barrier,
             timer: None,
             subscriptions: Vec::new(),
+            sets: Vec::new(),
             unacknowledged: VecDeque::new(),
             has_sent_checkpoint: false,
             waiting_since: None,
@@ -73,6 +83,14 @@ impl Session {
         digest: Option<Digest>,
         registry: &mut Registry,
     ) {
+        if registry.get_view(view).is_some_and(|view| view.is_set()) {
+            return self.sets.push(SetSubscription {
+                id,
+                view,
+                initial_digest: digest,
+                last_target: None,
+            });
+        }
         let version = digest.and_then(|digest| registry.get_view(view)?.versions.resume(digest));
         let base = version.map(Base::Version).or(digest.map(Base::Digest)).unwrap_or(Base::Absent);
         self.subscriptions.push(Subscription {
@@ -94,16 +112,21 @@ impl Session {
         {
             subscription.release(session, registry);
         }
+        for set in self.sets.extract_if(.., |set| set.id == id) {
+            registry.unsubscribe(session, set.view);
+        }
     }
 
     /// Removes the subscriptions to a view that no longer exists, and returns their ids.
     pub fn remove_view(&mut self, view: ViewId) -> Vec<SubscriptionId> {
         let removed = self.subscriptions.extract_if(.., |subscription| subscription.view == view);
-        removed.map(|subscription| subscription.id).collect()
+        let removed_sets = self.sets.extract_if(.., |set| set.view == view);
+        removed.map(|subscription| subscription.id).chain(removed_sets.map(|set| set.id)).collect()
     }
 
     pub fn close(self, session: SessionId, registry: &mut Registry) {
         self.verdicts.unsubscribe(session, registry);
+        self.sets.iter().for_each(|set| registry.unsubscribe(session, set.view));
         for (view, version) in self.unacknowledged.into_iter().flatten() {
             registry.retain_version(view, version);
         }
@@ -165,12 +188,13 @@ impl Session {
         {
             return (Some(checkpoint), Some(now));
         }
-        let is_ready: Vec<bool> = self.subscriptions.iter().map(|s| s.is_ready(registry)).collect();
+
         let paced_at =
             self.paced_until.saturating_sub(options.checkpoint_interval * options.checkpoint_burst);
-        if now < paced_at && !self.is_urgent(&is_ready) {
+        if now < paced_at && !self.is_urgent(registry) {
             return (None, Some(paced_at));
         }
+        let is_ready: Vec<bool> = self.subscriptions.iter().map(|s| s.is_ready(registry)).collect();
         match self.get_timeout(&is_ready, options) {
             Some(timeout) => {
                 let deadline = *self.waiting_since.get_or_insert(now) + timeout;
@@ -192,10 +216,47 @@ impl Session {
         (checkpoint, None)
     }
 
+    /// Gives each large set a new target if it has none, if its round has advanced, or if the
+    /// device's backlog has been decided since its last one.
+    pub fn update_set_targets(
+        &mut self,
+        session: SessionId,
+        position: Position,
+        registry: &mut Registry,
+    ) {
+        if self.sets.is_empty()
+            || !self.has_sent_checkpoint
+            || self.verdicts.refresh(registry).is_none()
+            || self.verdicts.has_changes()
+        {
+            return;
+        }
+        let sequences = self.verdicts.get_sequences();
+        for SetSubscription { id, view, initial_digest, last_target } in &mut self.sets {
+            let Some(view) = registry.get_view(*view).filter(|view| view.is_ready()) else {
+                continue;
+            };
+            let Some(state) = view.get_set() else { continue };
+            let (round, Some(digest)) = (state.round, state.get_digest()) else { continue };
+            let is_due = last_target.as_ref().is_none_or(|(last_round, last_sequences)| {
+                *last_round != round
+                    || (*last_sequences != sequences && self.verdicts.is_backlog_decided())
+            });
+            if is_due {
+                *last_target = Some((round, sequences.clone()));
+                let sequences = sequences.clone();
+                let target =
+                    SetTarget { initial_digest: *initial_digest, digest, position, sequences };
+                let set = view.get_set_id();
+                registry.set_commands.push(SetCommand::Send { session, id: *id, set, target });
+            }
+        }
+    }
+
     /// Whether the user is waiting for this checkpoint, so that pacing does not apply.
-    fn is_urgent(&self, is_ready: &[bool]) -> bool {
+    fn is_urgent(&self, registry: &mut Registry) -> bool {
         (self.verdicts.has_changes() && self.verdicts.is_backlog_decided())
-            || self.subscriptions.iter().zip(is_ready).any(|(s, &is_ready)| is_ready && s.is_behind)
+            || self.subscriptions.iter().any(|s| s.is_behind && s.is_ready(registry))
     }
 
     /// How long the checkpoint waits for what is missing, so that the lists move together.

@@ -105,7 +105,7 @@ fn create_plan(
 
 /// What one session has told its device about its mutations.
 pub(crate) struct Verdicts {
-    parameters: Vec<Value>,
+    parameters: Arc<[Value]>,
     /// `decided_sequence` is the sequence of the last checkpoint.
     streams: Vec<StreamState>,
     stream_view: ViewId,
@@ -117,7 +117,7 @@ pub(crate) struct Verdicts {
 impl Verdicts {
     pub fn new(subject: &str, device_id: DeviceId, streams: Vec<StreamState>) -> Self {
         Self {
-            parameters: vec![Value::Text(subject.into()), Value::Uuid(device_id.0)],
+            parameters: [Value::Text(subject.into()), Value::Uuid(device_id.0)].into(),
             streams,
             stream_view: ViewId::default(),
             rejection_view: ViewId::default(),
@@ -133,7 +133,7 @@ impl Verdicts {
         ];
         for (view, plan) in views {
             if registry.get_view(*view).is_none() {
-                *view = registry.subscribe(session, plan, self.parameters.clone());
+                *view = registry.subscribe(session, plan, self.parameters.clone(), false);
             }
         }
     }
@@ -170,9 +170,13 @@ impl Verdicts {
         self.pair_sequences().all(|(stream, sequence)| sequence >= stream.last_sequence)
     }
 
+    pub fn get_sequences(&self) -> Vec<u64> {
+        self.pair_sequences().map(|(_, sequence)| sequence).collect()
+    }
+
     /// The sequences for a checkpoint, and the rejections after those of the previous one.
     pub fn take_changes(&mut self, rejection_version: &Version) -> (Vec<u64>, Vec<Rejection>) {
-        let sequences: Vec<u64> = self.pair_sequences().map(|(_, sequence)| sequence).collect();
+        let sequences = self.get_sequences();
         let mut rejections = Vec::new();
         if self.has_changes() {
             for (index, sequence, values) in self.decode_rows(rejection_version) {

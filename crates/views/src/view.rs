@@ -6,13 +6,14 @@
 
 use std::sync::Arc;
 
-use muster_plan::{RowScope, Value};
+use muster_plan::{RowScope, Value, encode_row};
 
 use crate::Snapshot;
 use crate::error::ViewError;
 use crate::join::JoinState;
 use crate::program::Program;
 use crate::row::{Key, SortedRows};
+use crate::set::{SetId, SetState, encode_set_entry};
 use crate::version::{Version, VersionStore};
 
 slotmap::new_key_type! { pub(crate) struct ViewId; }
@@ -74,18 +75,29 @@ pub(crate) struct View {
     boundary: Option<Box<[u8]>>,
     /// How many root rows a windowed view fetches.
     pub fetch_row_count: Option<usize>,
-    /// `None` for a single table, whose rows become entries directly.
-    join: Option<Box<JoinState>>,
+    content: Content,
     unready_slice_count: usize,
     /// The membership may have changed after the latest version was published.
     has_changes: bool,
 }
 
+enum Content {
+    /// One table, whose rows become entries directly.
+    Table,
+    Join(Box<JoinState>),
+    /// A large set, whose entries are in the set store.
+    Set(Box<SetState>),
+}
+
 impl View {
-    pub fn new(program: Arc<Program>, parameters: Arc<[Value]>) -> Self {
+    pub fn new(program: Arc<Program>, parameters: Arc<[Value]>, is_set: bool) -> Self {
         let window_size = program.plan.get_window_size().filter(|_| program.is_windowed);
         Self {
-            join: (program.sources.len() > 1).then(|| Box::new(JoinState::new(&program))),
+            content: match program.sources.len() {
+                1 if is_set => Content::Set(Box::default()),
+                1 => Content::Table,
+                _ => Content::Join(Box::new(JoinState::new(&program))),
+            },
             program,
             parameters,
             versions: VersionStore::default(),
@@ -106,6 +118,21 @@ impl View {
         self.has_changes
     }
 
+    pub fn is_set(&self) -> bool {
+        matches!(self.content, Content::Set(_))
+    }
+
+    pub fn get_set(&mut self) -> Option<&mut SetState> {
+        match &mut self.content {
+            Content::Set(set) => Some(set),
+            _ => None,
+        }
+    }
+
+    pub fn get_set_id(&self) -> SetId {
+        SetId(self.program.plan.id, encode_row(&self.parameters).into())
+    }
+
     /// Requests the anchor's rows unless the view is loaded.
     pub fn load(&mut self, events: &mut Vec<SliceEvent>) {
         if self.anchor.is_none() {
@@ -121,8 +148,10 @@ impl View {
         if self.anchor.take().is_some() {
             events.push(SliceEvent::Removed { source: self.program.anchor, link: Key::new() });
         }
-        if let Some(join) = &mut self.join {
-            join.clear(events);
+        match &mut self.content {
+            Content::Table => {}
+            Content::Join(join) => join.clear(events),
+            Content::Set(set) => set.clear(),
         }
         self.entries = SortedRows::default();
         self.boundary = None;
@@ -130,8 +159,10 @@ impl View {
     }
 
     pub fn get_slice_state(&mut self, source: usize, link: &[u8]) -> Option<&mut SliceState> {
-        match &mut self.join {
-            Some(join) if source != self.program.anchor => join.get_slice_state(source, link),
+        match &mut self.content {
+            Content::Join(join) if source != self.program.anchor => {
+                join.get_slice_state(source, link)
+            }
             _ => self.anchor.as_mut(),
         }
     }
@@ -149,11 +180,14 @@ impl View {
             return Ok(());
         };
         *state = SliceState::Merging(snapshot.clone());
+        if self.program.large_sets.is_some_and(|limits| rows.len() > limits.row_count) {
+            return Err(ViewError::Large);
+        }
         let (program, parameters) = (&*self.program, &*self.parameters);
         if is_truncated && let Some(last) = rows.last() {
             self.boundary = Some(program.create_root_sort_key(last, parameters)?.into());
         }
-        if let Some(join) = &mut self.join {
+        if let Content::Join(join) = &mut self.content {
             self.unready_slice_count += join.add_rows(program, source, rows, events)?;
         } else {
             let entries =
@@ -182,7 +216,12 @@ impl View {
         delivery: Delivery<'_>,
         events: &mut Vec<SliceEvent>,
     ) -> Result<bool, ViewError> {
-        if !self.get_slice_state(source, link).is_some_and(|state| state.accepts(delivery)) {
+        let is_set = self.is_set();
+        let is_accepted = self.get_slice_state(source, link).is_some_and(|state| {
+            // A build outlasts the transaction buffer, so a set collects its own changes meanwhile.
+            state.accepts(delivery) || (is_set && matches!(state, SliceState::Requested))
+        });
+        if !is_accepted {
             return Ok(false);
         }
         let (program, parameters) = (&*self.program, &*self.parameters);
@@ -191,7 +230,7 @@ impl View {
         }
         let boundary = self.boundary.as_deref().filter(|_| source == 0);
         let is_beyond = |sort_key: &[u8]| boundary.is_some_and(|boundary| sort_key > boundary);
-        if let Some(join) = &mut self.join {
+        if let Content::Join(join) = &mut self.content {
             if boundary.is_some() && is_beyond(&program.create_root_sort_key(row, parameters)?) {
                 return Ok(false);
             }
@@ -200,6 +239,11 @@ impl View {
             } else {
                 join.remove_row(program, source, row)?;
             }
+        } else if let Content::Set(set) = &mut self.content {
+            let Delivery::Release { xid } = delivery else { return Ok(false) };
+            let mut entry = Vec::new();
+            encode_set_entry(&program.plan, row, parameters, &mut entry)?;
+            set.add_image(xid, is_insertion, entry);
         } else if is_insertion {
             let entry = program.create_entry(&RowScope { row, parameters }, &[])?;
             if is_beyond(entry.get_key()) {
@@ -217,15 +261,21 @@ impl View {
     /// Does the work that a batch of changes left: drops unused slices, evaluates the affected
     /// entries, and trims or extends the window. It must run before [`Self::publish`].
     pub fn flush(&mut self, events: &mut Vec<SliceEvent>) -> Result<(), ViewError> {
-        if let Some(join) = &mut self.join {
+        if let Content::Join(join) = &mut self.content {
             self.unready_slice_count -= join.remove_unused_slices(&self.program, events)?;
+        }
+        if let Some(limits) = self.program.large_sets
+            && (self.entries.len() > limits.row_count
+                || self.entries.get_memory_bytes() > limits.byte_count)
+        {
+            return Err(ViewError::Large);
         }
         if !self.is_ready() {
             // Subscribers that wait for the view must be woken even if no entry changes.
             self.has_changes = true;
             return Ok(());
         }
-        if let Some(join) = &mut self.join {
+        if let Content::Join(join) = &mut self.content {
             self.has_changes |=
                 join.update_entries(&self.program, &self.parameters, &mut self.entries)?;
         }
@@ -237,12 +287,13 @@ impl View {
         // One entry beyond the window proves that the membership is not exhaustive.
         if self.boundary.is_some() && self.entries.len() <= window_size {
             // A join can discard any number of root rows, so its fetches grow without a bound.
-            let row_count_max = if self.join.is_some() { usize::MAX } else { window_size * 4 };
+            let row_count_max =
+                if matches!(self.content, Content::Join(_)) { usize::MAX } else { window_size * 4 };
             self.fetch_row_count = Some((row_count * 2).min(row_count_max));
             self.clear(events);
             self.load(events);
         } else if self.entries.len() > row_count * 2 {
-            if self.join.is_some() {
+            if matches!(self.content, Content::Join(_)) {
                 self.clear(events);
                 self.load(events);
             } else {
@@ -271,6 +322,10 @@ impl View {
         FIXED_BYTES
             + self.entries.get_memory_bytes()
             + self.versions.get_memory_bytes()
-            + self.join.as_ref().map_or(0, |join| join.get_memory_bytes())
+            + match &self.content {
+                Content::Table => 0,
+                Content::Join(join) => join.get_memory_bytes(),
+                Content::Set(set) => set.get_memory_bytes(),
+            }
     }
 }
