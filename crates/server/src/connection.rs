@@ -143,7 +143,7 @@ impl Connection {
             }
             ClientMessage::Push(push) => return pushes.enqueue_push(node, session, push).await,
             ClientMessage::RefreshToken(token) => return self.refresh_token(&token).await,
-            ClientMessage::Heartbeat => return Ok(()),
+            ClientMessage::Heartbeat | ClientMessage::Set(_) => return Ok(()),
             ClientMessage::Subscribe(subscriptions) => {
                 let subject = &session.token.load().subject;
                 node.admission.subscription_rate.consume(subject, subscriptions.len())?;

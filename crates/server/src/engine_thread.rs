@@ -227,6 +227,7 @@ impl Driver {
                 });
             }
             Output::Barrier(number) => self.database.request_barrier(number),
+            Output::Set(_) => {}
             Output::Send(id, message) => {
                 let Some(OpenSession { session, permit }) = self.sessions.get_mut(&id) else {
                     return;
