@@ -1,6 +1,8 @@
 //! The `muster` binary.
 
 mod commands;
+mod database;
+mod output;
 mod signals;
 
 use std::io::IsTerminal;

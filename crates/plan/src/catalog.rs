@@ -30,6 +30,13 @@ pub struct Parameter {
     pub is_claim: bool,
 }
 
+impl Parameter {
+    /// The name after the colon in the application's SQL.
+    pub fn get_sql_name(&self) -> String {
+        format!("{}{}", if self.is_claim { "auth_" } else { "" }, self.name)
+    }
+}
+
 impl Catalog {
     pub const FORMAT_VERSION: u32 = 1;
 

@@ -1,7 +1,7 @@
 //! Prints expressions as SQL, for the statements that hydrate views.
 
 use crate::{
-    Collation, ColumnRef, CompareOperator, Comparison, Expr, Function, Type, quote_literal,
+    Collation, ColumnRef, CompareOperator, Comparison, Expr, Function, SortKey, Type, quote_literal,
 };
 
 /// The SQL for the leaves of an expression. Each result must be typed, and usable as an operand
@@ -64,6 +64,18 @@ impl Expr {
         let mut has_column = false;
         self.visit(&mut |expr| has_column |= matches!(expr, Expr::Column(_)));
         has_column
+    }
+}
+
+impl SortKey {
+    /// The ORDER BY item that sorts by the expression `value_sql`.
+    pub fn to_sql(&self, value_sql: &str) -> String {
+        let mut sql = format!("({value_sql})");
+        if self.value_type.is_collatable() {
+            sql += &format!(" COLLATE {}", self.collation.to_sql());
+        }
+        let direction = if self.is_descending { "DESC" } else { "ASC" };
+        format!("{sql} {direction} NULLS {}", if self.nulls_first { "FIRST" } else { "LAST" })
     }
 }
 

@@ -150,12 +150,7 @@ fn create_statement(request: &FetchRequest) -> (String, Vec<Vec<Option<String>>>
     if !request.order.is_empty() {
         lookup += " ORDER BY ";
         lookup += &join(&request.order, |key| {
-            let mut sql = format!("({})", request.plan.fields[key.index].expr.to_sql(&names));
-            if key.value_type.is_collatable() {
-                sql += &format!(" COLLATE {}", key.collation.to_sql());
-            }
-            let direction = if key.is_descending { "DESC" } else { "ASC" };
-            format!("{sql} {direction} NULLS {}", if key.nulls_first { "FIRST" } else { "LAST" })
+            key.to_sql(&request.plan.fields[key.index].expr.to_sql(&names))
         });
     }
     if let Some(row_limit) = request.row_limit {
@@ -256,7 +251,7 @@ pub(crate) fn join<T>(items: impl IntoIterator<Item = T>, format: impl Fn(T) -> 
 }
 
 /// A value of any type in PostgreSQL's binary format.
-struct Binary<'a>(&'a [u8]);
+pub(crate) struct Binary<'a>(pub &'a [u8]);
 
 impl<'a> FromSql<'a> for Binary<'a> {
     fn from_sql(

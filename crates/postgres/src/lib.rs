@@ -1,5 +1,6 @@
 //! The PostgreSQL side of a Muster node: migrations, the change stream, fetches and pushes.
 
+mod audit;
 mod connection;
 mod database;
 mod error;
@@ -11,6 +12,7 @@ mod schema;
 mod settings;
 mod stream;
 
+pub use audit::{RowExplanation, explain_row, run_query_plan};
 pub use connection::connect;
 pub use database::{Database, Statistics};
 pub use error::Error;

@@ -39,7 +39,8 @@ pub(crate) struct BoundSubscription {
     pub digest: Option<Digest>,
 }
 
-pub(crate) fn format_definition_id(id: DefinitionId) -> String {
+/// The id as operators see it: 16 hexadecimal digits.
+pub fn format_definition_id(id: DefinitionId) -> String {
     format!("{:016x}", u64::from_be_bytes(id.0))
 }
 

@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::ServerError;
 use crate::definitions::BoundSubscription;
 use crate::metrics::Metrics;
 use crate::session::{Session, lock};
@@ -91,15 +92,15 @@ impl EngineHandle {
         let _ = self.commands.send(command).await;
     }
 
-    /// Runs `function` on the engine thread. `None` if the engine has stopped.
+    /// Runs `function` on the engine thread.
     pub async fn call_engine<T: Send + 'static>(
         &self,
         function: impl FnOnce(&mut Engine) -> T + Send + 'static,
-    ) -> Option<T> {
+    ) -> Result<T, ServerError> {
         let (sender, receiver) = oneshot::channel();
         self.send_command(Command::Call(Box::new(|engine| drop(sender.send(function(engine))))))
             .await;
-        receiver.await.ok()
+        receiver.await.or(Err(ServerError::EngineStopped))
     }
 
     /// Whether the engine has recently applied a released transaction.

@@ -101,7 +101,8 @@ fn parse_key(value: serde_json::Value) -> Option<Arc<VerificationKey>> {
 }
 
 async fn fetch_document(url: &str) -> Result<Vec<u8>, Box<dyn std::error::Error + Send + Sync>> {
-    crate::tls::install_crypto_provider();
+    // reqwest uses the process-wide provider, which may be installed already.
+    let _ = crate::tls::create_crypto_provider().install_default();
     // A redirect could lead to a plaintext URL.
     let client = reqwest::Client::builder()
         .redirect(reqwest::redirect::Policy::none())

@@ -2,6 +2,7 @@
 
 mod admin;
 mod admission;
+mod audit;
 mod auth;
 mod config;
 mod connection;
@@ -18,15 +19,19 @@ mod node;
 mod operations;
 mod pushes;
 mod registry;
+mod requests;
 mod routing;
 mod session;
 mod shards;
 mod tls;
 mod transport;
 
+pub use audit::{VerificationReport, ViewDifference};
 pub use config::*;
+pub use definitions::format_definition_id;
 pub use development::*;
 pub use error::ServerError;
 pub use lifecycle::run;
 pub use operations::*;
 pub use registry::NodeStatus;
+pub use requests::{SessionReport, SubscriptionReport};

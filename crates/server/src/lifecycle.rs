@@ -10,10 +10,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::admin::{NodeCell, serve_admin};
+use crate::audit::audit_periodically;
 use crate::auth::Verifier;
 use crate::listener::{accept_connections, bind_listener};
 use crate::node::Node;
 use crate::registry::{Registry, register_node, unregister_node};
+use crate::requests::answer_requests;
 use crate::tls::load_tls;
 use crate::{Config, ServerError};
 
@@ -49,6 +51,8 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         let _ = node_cell.set(node.clone());
         tasks.spawn(accept_connections(node.clone(), listener, tls));
         tasks.spawn(supervise_sessions(node.clone()));
+        tasks.spawn(answer_requests(node.clone()));
+        tasks.spawn(audit_periodically(node.clone()));
         tracing::info!(%address, url = node.url, "listening");
         let refresh = async {
             let shards = node.shards.as_ref().map(|shards| shards.refresh_periodically());

@@ -14,10 +14,9 @@ use crate::{ServerError, TlsConfig};
 const TICKET_LIFETIME_S: u32 = 24 * 3600;
 const TICKET_SALT_SIZE: usize = 16;
 
-/// Sets the process-wide provider, unless it is set already.
 #[expect(deprecated, reason = "the PostgreSQL client needs ring, and one provider is enough")]
-pub(crate) fn install_crypto_provider() {
-    let _ = rustls::crypto::ring::default_provider().install_default();
+pub(crate) fn create_crypto_provider() -> rustls::crypto::CryptoProvider {
+    rustls::crypto::ring::default_provider()
 }
 
 pub(crate) fn load_tls(config: &TlsConfig) -> Result<Arc<ServerConfig>, ServerError> {
@@ -30,10 +29,9 @@ pub(crate) fn load_tls(config: &TlsConfig) -> Result<Arc<ServerConfig>, ServerEr
         .map_err(|error| describe(certificate_file, error))?;
     let key = PrivateKeyDer::from_pem_file(key_file).map_err(|error| describe(key_file, error))?;
     let secret = blake3::derive_key("muster TLS session tickets, version 1", key.secret_der());
-    install_crypto_provider();
-    let mut server = ServerConfig::builder_with_protocol_versions(&[&rustls::version::TLS13])
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
+    let mut server = ServerConfig::builder_with_provider(create_crypto_provider().into())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
         .map_err(|error| describe(certificate_file, error))?;
     server.ticketer = Arc::new(Ticketer { secret });
     server.send_tls13_tickets = 1;

@@ -49,10 +49,10 @@ pub struct Statistics {
 /// Pass it any number of inputs, call [`Self::advance`], then drain [`Self::poll_output`]. Call
 /// `advance` again at [`Self::get_deadline`]. Inputs for a closed session are ignored.
 pub struct Engine {
-    options: EngineOptions,
-    maintainer: Maintainer,
+    pub(crate) options: EngineOptions,
+    pub(crate) maintainer: Maintainer,
     verdict_plans: VerdictPlans,
-    sessions: HashMap<SessionId, Session>,
+    pub(crate) sessions: HashMap<SessionId, Session>,
     /// Sessions with the barrier that their first checkpoint follows, in barrier order.
     opening_sessions: VecDeque<(u64, SessionId)>,
     timers: BinaryHeap<Reverse<(Duration, SessionId)>>,

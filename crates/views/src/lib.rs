@@ -5,6 +5,7 @@ mod buffer;
 mod engine;
 mod error;
 mod fetch;
+mod inspection;
 mod join;
 mod join_entry;
 mod maintainer;
@@ -24,6 +25,7 @@ mod view;
 
 pub use engine::{Engine, Output, SessionId, Statistics};
 pub use fetch::*;
+pub use inspection::*;
 pub use options::*;
 pub use set::{
     SetBuild, SetCommand, SetId, SetRecord, SetRecordWriter, SetTarget, encode_set_entry,

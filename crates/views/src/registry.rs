@@ -100,6 +100,14 @@ impl Registry {
         self.views.get_mut(id).map(|registered| &mut registered.view)
     }
 
+    pub fn find_view(&self, plan: &QueryPlan, parameters: &[Value]) -> Option<ViewId> {
+        self.ids.get(&create_view_key(plan, parameters, false)).copied()
+    }
+
+    pub fn iter_views(&self) -> impl Iterator<Item = &View> {
+        self.views.values().map(|registered| &registered.view)
+    }
+
     pub fn get_view_ids(&self) -> Vec<ViewId> {
         self.views.keys().collect()
     }

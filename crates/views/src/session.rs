@@ -13,7 +13,7 @@ use crate::registry::Registry;
 use crate::verdicts::Verdicts;
 use crate::version::Version;
 use crate::view::ViewId;
-use crate::{EngineOptions, SessionId, SetCommand, SetTarget};
+use crate::{EngineOptions, SessionId, SetCommand, SetTarget, SubscriptionState, ViewName};
 
 pub(crate) struct Session {
     pub verdicts: Verdicts,
@@ -251,6 +251,32 @@ impl Session {
                 registry.set_commands.push(SetCommand::Send { session, id: *id, set, target });
             }
         }
+    }
+
+    pub fn inspect(
+        &self,
+        is_barrier_released: bool,
+        options: &EngineOptions,
+        registry: &mut Registry,
+    ) -> Vec<SubscriptionState> {
+        let inspect_subscription = |subscription: &Subscription| {
+            let view = registry.get_view(subscription.view)?;
+            let is_sent = !subscription.is_behind
+                && !view.has_changes()
+                && view.versions.get_latest().is_some_and(|v| subscription.has_version(v));
+            let waiting_for = match subscription.base {
+                _ if !is_barrier_released => Some("the change stream to reach its connection"),
+                _ if !view.is_ready() => Some("rows from the database"),
+                Base::SummaryRequested => Some("the device's summary of its rows"),
+                _ if is_sent => None,
+                _ if self.unacknowledged.len() >= options.unacknowledged_count_max => {
+                    Some("the device to acknowledge earlier checkpoints")
+                }
+                _ => Some("the next checkpoint"),
+            };
+            Some(SubscriptionState { id: subscription.id, view: ViewName::new(view), waiting_for })
+        };
+        self.subscriptions.iter().filter_map(inspect_subscription).collect()
     }
 
     /// Whether the user is waiting for this checkpoint, so that pacing does not apply.

@@ -1,22 +1,52 @@
 //! One module per subcommand. The doc comment of each `Arguments` is its help text.
 
+mod definitions;
+mod deploy;
 mod device;
+mod grants;
+mod inspect;
+mod retire;
+mod revoke;
 mod serve;
+mod shards;
+mod status;
 mod token;
+mod uninstall;
+mod verify;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Definitions(definitions::Arguments),
+    Deploy(deploy::Arguments),
     Device(device::Arguments),
+    Grants(grants::Arguments),
+    Inspect(inspect::Arguments),
+    Retire(retire::Arguments),
+    Revoke(revoke::Arguments),
     Serve(serve::Arguments),
+    Shards(shards::Arguments),
+    Status(status::Arguments),
     Token(token::Arguments),
+    Uninstall(uninstall::Arguments),
+    Verify(verify::Arguments),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Definitions(arguments) => block_on(definitions::run(arguments)),
+            Self::Deploy(arguments) => block_on(deploy::run(arguments)),
             Self::Device(arguments) => block_on(device::run(arguments)),
+            Self::Grants(arguments) => block_on(grants::run(arguments)),
+            Self::Inspect(arguments) => block_on(inspect::run(arguments)),
+            Self::Retire(arguments) => block_on(retire::run(arguments)),
+            Self::Revoke(arguments) => block_on(revoke::run(arguments)),
             Self::Serve(arguments) => block_on(serve::run(arguments)),
+            Self::Shards(arguments) => block_on(shards::run(arguments)),
+            Self::Status(arguments) => block_on(status::run(arguments)),
             Self::Token(arguments) => token::run(arguments),
+            Self::Uninstall(arguments) => block_on(uninstall::run(arguments)),
+            Self::Verify(arguments) => block_on(verify::run(arguments)),
         }
     }
 }

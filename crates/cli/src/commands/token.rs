@@ -14,14 +14,14 @@ pub struct Arguments {
     #[arg(long)]
     subject: String,
     /// `--claim depot_id=3` binds `:auth_depot_id`. VALUE is JSON, or else a string.
-    #[arg(long = "claim", value_name = "NAME=VALUE", num_args = 1.., value_parser = parse_claim)]
+    #[arg(long = "claim", value_name = "NAME=VALUE", num_args = 1.., value_parser = parse_assignment)]
     claims: Vec<(String, Value)>,
     /// Seconds until the token expires.
     #[arg(long, default_value_t = 30 * 24 * 3600)]
     lifetime_s: u64,
 }
 
-fn parse_claim(text: &str) -> Result<(String, Value), String> {
+pub fn parse_assignment(text: &str) -> Result<(String, Value), String> {
     let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
     Ok((name.to_owned(), serde_json::from_str(value).unwrap_or_else(|_| value.into())))
 }

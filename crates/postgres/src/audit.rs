@@ -1,0 +1,175 @@
+//! A whole query plan as one SQL statement. It shares nothing with view maintenance, so it can
+//! check a view and explain a result.
+
+use futures_util::TryStreamExt;
+use muster_plan::{
+    ColumnRef, Expr, LinkKind, QueryPlan, SqlNames, Value, encode_value, quote_identifier,
+};
+use tokio_postgres::Client;
+
+use crate::Error;
+use crate::fetch::{Binary, join};
+
+struct PlanSql<'a> {
+    plan: &'a QueryPlan,
+    parameters: &'a [Value],
+}
+
+impl SqlNames for PlanSql<'_> {
+    fn get_column_sql(&self, ColumnRef { source, column }: ColumnRef) -> String {
+        let name = &self.plan.sources[source].table.columns[column].name;
+        format!("{}.{}", self.get_alias(source), quote_identifier(name))
+    }
+
+    fn get_parameter_sql(&self, index: usize) -> String {
+        let value_type = self.plan.parameters[index].value_type.strip_modifier();
+        Expr::Literal(self.parameters[index].clone(), value_type).to_sql(self)
+    }
+
+    fn get_exists_sql(&self, source: usize) -> String {
+        let (table, condition) = (self.get_table_sql(source), self.get_condition_sql(source));
+        format!("EXISTS (SELECT FROM {table} WHERE {condition})")
+    }
+}
+
+impl PlanSql<'_> {
+    /// The table's name, numbered if an earlier source has the same one.
+    fn get_alias(&self, source: usize) -> String {
+        let name = &self.plan.sources[source].table.name.name;
+        match self.plan.sources[..source].iter().any(|other| other.table.name.name == *name) {
+            true => quote_identifier(&format!("{source}_{name}")),
+            false => quote_identifier(name),
+        }
+    }
+
+    fn get_table_sql(&self, source: usize) -> String {
+        format!("{} AS {}", self.plan.sources[source].table.name.to_sql(), self.get_alias(source))
+    }
+
+    fn list_conjuncts(&self, source: usize) -> Vec<String> {
+        let own = &self.plan.sources[source];
+        let equalities = own.link.iter().flat_map(|link| {
+            link.columns.iter().map(|&(parent_column, column)| {
+                let parent = ColumnRef { source: link.parent, column: parent_column };
+                let own = ColumnRef { source, column };
+                format!("{} = {}", self.get_column_sql(own), self.get_column_sql(parent))
+            })
+        });
+        equalities.chain(own.filter.iter().chain(&own.residual).map(|e| e.to_sql(self))).collect()
+    }
+
+    fn get_condition_sql(&self, source: usize) -> String {
+        let conjuncts = self.list_conjuncts(source);
+        if conjuncts.is_empty() { "true".to_owned() } else { conjuncts.join(" AND ") }
+    }
+
+    fn list_joins(&self) -> impl Iterator<Item = (usize, LinkKind)> {
+        let sources = self.plan.sources.iter().enumerate();
+        let links = sources.filter_map(|(index, source)| Some((index, source.link.as_ref()?.kind)));
+        links.filter(|(_, kind)| *kind != LinkKind::Subquery)
+    }
+
+    fn get_from_sql(&self, keeps_unmatched_rows: bool) -> String {
+        self.list_joins().fold(self.get_table_sql(0), |sql, (source, kind)| {
+            let kind = if keeps_unmatched_rows || kind == LinkKind::LeftJoin { "LEFT" } else { "" };
+            let (table, condition) = (self.get_table_sql(source), self.get_condition_sql(source));
+            format!("{sql} {kind} JOIN {table} ON {condition}")
+        })
+    }
+
+    fn get_order_sql(&self) -> String {
+        join(&self.plan.order, |key| key.to_sql(&self.plan.fields[key.index].expr.to_sql(self)))
+    }
+}
+
+/// Passes the encoded fields of each of the query's first `row_limit` entries to `handle_row`.
+pub async fn run_query_plan(
+    client: &Client,
+    plan: &QueryPlan,
+    parameters: &[Value],
+    row_limit: Option<usize>,
+    mut handle_row: impl FnMut(&[u8]),
+) -> Result<(), Error> {
+    let names = PlanSql { plan, parameters };
+    let fields = join(&plan.fields, |field| {
+        format!(
+            "CAST({} AS {})",
+            field.expr.to_sql(&names),
+            field.value_type.strip_modifier().to_sql()
+        )
+    });
+    let (from, condition) = (names.get_from_sql(false), names.get_condition_sql(0));
+    let mut sql = format!("SELECT {fields} FROM {from} WHERE {condition}");
+    if let Some(row_limit) = row_limit {
+        sql += &format!(" ORDER BY {} LIMIT {row_limit}", names.get_order_sql());
+    }
+    let mut rows = std::pin::pin!(client.query_raw(&sql, [0i32; 0]).await?);
+    let mut encoded = Vec::new();
+    while let Some(row) = rows.try_next().await? {
+        encoded.clear();
+        for (index, field) in plan.fields.iter().enumerate() {
+            let value = match row.get(index) {
+                None => Value::Null,
+                Some(Binary(bytes)) => Value::from_postgres_binary(&field.value_type, bytes)
+                    .map_err(|error| Error::UnsupportedTable {
+                        table: plan.sources[0].table.name.to_string(),
+                        problem: format!("field {}: {error}", field.name),
+                    })?,
+            };
+            encode_value(&value, &mut encoded);
+        }
+        handle_row(&encoded);
+    }
+    Ok(())
+}
+
+/// Where one row of a query's root table stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RowExplanation {
+    Missing,
+    /// The SQL of the conditions that are not true for it.
+    Excluded(Vec<String>),
+    /// It matches. `rank` starts at 1, and may exceed the query's limit.
+    Matching {
+        rank: i64,
+    },
+}
+
+/// `key` has one value for each primary key column of the root table.
+pub async fn explain_row(
+    client: &Client,
+    plan: &QueryPlan,
+    parameters: &[Value],
+    key: &[Value],
+) -> Result<RowExplanation, Error> {
+    let names = PlanSql { plan, parameters };
+    let table = &plan.sources[0].table;
+    let equalities = table.key.iter().zip(key).map(|(&column, value)| {
+        let literal = Expr::Literal(value.clone(), table.columns[column].value_type.clone());
+        let column = names.get_column_sql(ColumnRef { source: 0, column });
+        format!("{column} = {}", literal.to_sql(&names))
+    });
+    let has_key = equalities.collect::<Vec<_>>().join(" AND ");
+    let mut conditions = names.list_conjuncts(0);
+    let inner_joins = names.list_joins().filter(|(_, kind)| *kind == LinkKind::InnerJoin);
+    conditions.extend(inner_joins.map(|(source, _)| names.get_exists_sql(source)));
+    let tests = join(&conditions, |condition| format!("({condition}) IS TRUE"));
+    let sql = format!("SELECT {tests} FROM {} WHERE {has_key}", names.get_from_sql(true));
+    let Some(row) = client.query_opt(&sql, &[]).await? else { return Ok(RowExplanation::Missing) };
+    let failed = conditions.into_iter().enumerate().filter(|(index, _)| !row.get::<_, bool>(index));
+    let failed: Vec<_> = failed.map(|(_, condition)| condition).collect();
+    if !failed.is_empty() {
+        return Ok(RowExplanation::Excluded(failed));
+    }
+    let sql = format!(
+        "SELECT rank FROM (SELECT row_number() OVER (ORDER BY {}) AS rank, {has_key} AS has_key \
+         FROM {} WHERE {}) AS ranked WHERE has_key",
+        names.get_order_sql(),
+        names.get_from_sql(false),
+        names.get_condition_sql(0),
+    );
+    Ok(match client.query_opt(&sql, &[]).await? {
+        Some(row) => RowExplanation::Matching { rank: row.get(0) },
+        None => RowExplanation::Missing,
+    })
+}

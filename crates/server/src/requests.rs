@@ -1,0 +1,120 @@
+//! Answers operators' questions, which arrive through `muster.node_requests`.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use muster_plan::JsonObject;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use tokio_postgres::types::Type;
+use uuid::Uuid;
+
+use crate::ServerError;
+use crate::audit::{format_parameters, verify_views};
+use crate::definitions::format_definition_id;
+use crate::node::Node;
+use crate::registry::POLL_INTERVAL;
+use crate::session::lock;
+
+const CONCURRENT_REQUEST_COUNT_MAX: usize = 4;
+
+/// A reply is the JSON of a `Result<_, String>`.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered with `Vec<SessionReport>`.
+    Inspect { subject: String },
+    /// Answered with `VerificationReport`.
+    Verify { query_names: Vec<String> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionReport {
+    pub device_id: Uuid,
+    pub connected_for_s: u64,
+    pub token_expires_at_s: u64,
+    /// The last sequence that the device had in each stream when it connected.
+    pub last_sequences: Vec<(Uuid, u64)>,
+    pub queued_mutation_count: usize,
+    /// Why the last push was not committed.
+    pub push_error: Option<String>,
+    pub unacknowledged_checkpoint_count: u64,
+    pub subscriptions: Vec<SubscriptionReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SubscriptionReport {
+    pub query: String,
+    pub definition_id: String,
+    /// By their names in the SQL, so claims start with `auth_`.
+    pub parameters: JsonObject,
+    pub waiting_for: Option<String>,
+}
+
+pub(crate) async fn answer_requests(node: Arc<Node>) {
+    let sql = "
+        WITH request AS (
+            SELECT id, content FROM muster.node_requests
+            WHERE created_at > now() - interval '1 minute'
+              AND id NOT IN (SELECT request_id FROM muster.node_replies WHERE url = $1)
+            LIMIT 1),
+        claim AS (INSERT INTO muster.node_replies SELECT id, $1 FROM request)
+        SELECT id, content FROM request";
+    let mut tasks = JoinSet::new();
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        while tasks.try_join_next().is_some() {}
+        // The registry reports this connection's failures.
+        if tasks.len() < CONCURRENT_REQUEST_COUNT_MAX
+            && let Ok(rows) = node.control.query(sql, &[(&node.url, Type::TEXT)]).await
+            && let Some(row) = rows.first()
+        {
+            tasks.spawn(answer_request(node.clone(), row.get(0), row.get(1)));
+        }
+    }
+}
+
+async fn answer_request(node: Arc<Node>, id: Uuid, content: String) {
+    let result = match serde_json::from_str(&content) {
+        Ok(Request::Inspect { subject }) => {
+            inspect_sessions(&node, &subject).await.map(|reports| serde_json::json!(reports))
+        }
+        Ok(Request::Verify { query_names }) => {
+            verify_views(&node, &query_names).await.map(|report| serde_json::json!(report))
+        }
+        Err(error) => Err(ServerError::Operation(format!("unknown request: {error}"))),
+    };
+    let reply = serde_json::json!(result.map_err(|error| error.to_string())).to_string();
+    let sql = "UPDATE muster.node_replies SET content = $3 WHERE request_id = $1 AND url = $2";
+    let parameters =
+        [(&id as _, Type::UUID), (&node.url as _, Type::TEXT), (&reply as _, Type::TEXT)];
+    if let Err(error) = node.control.query(sql, &parameters).await {
+        tracing::warn!(%error, "cannot answer an operator's request");
+    }
+}
+
+async fn inspect_sessions(node: &Node, subject: &str) -> Result<Vec<SessionReport>, ServerError> {
+    let mut reports = Vec::new();
+    for session in node.sessions.find_sessions(subject) {
+        let id = session.id;
+        let states = node.engine.call_engine(move |engine| engine.inspect_session(id)).await?;
+        let subscriptions = states.into_iter().map(|state| SubscriptionReport {
+            query: state.view.plan.name.to_string(),
+            definition_id: format_definition_id(state.view.plan.id),
+            parameters: format_parameters(&state.view),
+            waiting_for: state.waiting_for.map(str::to_owned),
+        });
+        reports.push(SessionReport {
+            device_id: Uuid::from_bytes(session.device_id.0),
+            connected_for_s: session.opened_at.elapsed().as_secs(),
+            token_expires_at_s: session.token.load().expires_at_s,
+            last_sequences: (session.streams.iter())
+                .map(|stream| (Uuid::from_bytes(stream.stream_id.0), stream.last_sequence))
+                .collect(),
+            queued_mutation_count: session.queued_mutation_count.load(Ordering::Relaxed),
+            push_error: lock(&session.push_error).clone(),
+            unacknowledged_checkpoint_count: session.unacknowledged_count.load(Ordering::Relaxed),
+            subscriptions: subscriptions.collect(),
+        });
+    }
+    Ok(reports)
+}

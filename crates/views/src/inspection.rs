@@ -1,0 +1,85 @@
+//! What operators and the audit can ask the engine.
+
+use std::sync::Arc;
+
+use muster_plan::{QueryPlan, Value};
+use muster_protocol::{Digest, SubscriptionId};
+
+use crate::engine::{Engine, SessionId};
+use crate::version::Version;
+use crate::view::View;
+
+/// Identifies a view by its query and every parameter.
+#[derive(Clone, Debug)]
+pub struct ViewName {
+    pub plan: Arc<QueryPlan>,
+    pub parameters: Arc<[Value]>,
+}
+
+impl ViewName {
+    pub(crate) fn new(view: &View) -> Self {
+        Self { plan: view.program.plan.clone(), parameters: view.parameters.clone() }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct SubscriptionState {
+    pub id: SubscriptionId,
+    pub view: ViewName,
+    /// Why the device does not have the view's latest membership, if it does not.
+    pub waiting_for: Option<&'static str>,
+}
+
+/// The membership of a ready view at one position.
+pub struct ViewMembership(Arc<Version>);
+
+impl ViewMembership {
+    pub fn get_digest(&self) -> Digest {
+        self.0.digest
+    }
+
+    pub fn is_exhaustive(&self) -> bool {
+        self.0.is_exhaustive
+    }
+
+    pub fn iter_entries(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.0.entries.iter().map(|entry| entry.get_row())
+    }
+}
+
+impl Engine {
+    pub fn inspect_session(&mut self, session: SessionId) -> Vec<SubscriptionState> {
+        let Some(state) = self.sessions.get(&session) else { return Vec::new() };
+        let is_released = self.maintainer.barriers.is_released(state.barrier);
+        state.inspect(is_released, &self.options, &mut self.maintainer.registry)
+    }
+
+    /// At most `count` views, from the one at `offset` in an arbitrary order.
+    pub fn list_views(&self, offset: usize, count: usize) -> Vec<ViewName> {
+        self.maintainer.registry.iter_views().skip(offset).take(count).map(ViewName::new).collect()
+    }
+
+    /// `None` unless the view exists and is ready.
+    pub fn get_membership(&mut self, view: &ViewName) -> Option<ViewMembership> {
+        let registry = &mut self.maintainer.registry;
+        registry.flush();
+        registry.publish(registry.find_view(&view.plan, &view.parameters)?).map(ViewMembership)
+    }
+
+    /// Hydrates the view again. Its subscribers keep their membership meanwhile.
+    pub fn rebuild_view(&mut self, view: &ViewName) {
+        let registry = &mut self.maintainer.registry;
+        if let Some(id) = registry.find_view(&view.plan, &view.parameters) {
+            registry.reload_view(id);
+        }
+    }
+
+    /// Once the returned barrier is released, the views reflect every commit before this call.
+    pub fn request_barrier(&mut self) -> u64 {
+        self.maintainer.barriers.request()
+    }
+
+    pub fn is_barrier_released(&self, barrier: u64) -> bool {
+        self.maintainer.barriers.is_released(barrier)
+    }
+}
