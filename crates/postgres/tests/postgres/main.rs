@@ -1,0 +1,11 @@
+//! Tests against real PostgreSQL servers.
+
+mod ddl;
+mod failover;
+mod fetch;
+mod proxy;
+mod push;
+mod schema;
+mod slots;
+mod stream;
+mod support;

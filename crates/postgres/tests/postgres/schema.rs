@@ -1,0 +1,164 @@
+//! Migrations, deployments, privileges, settings and removal.
+
+use futures_util::future::join_all;
+use muster_cluster::TestDatabase;
+use muster_postgres::*;
+
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_migrations_succeed_and_a_newer_schema_is_refused() {
+    let server = TestDatabase::start();
+    let url = server.get_url();
+    let run_migration = async || migrate(&mut connect(&url).await.unwrap()).await;
+    for result in join_all((0..8).map(|_| run_migration())).await {
+        result.unwrap();
+    }
+    server.run_sql("INSERT INTO muster.migrations VALUES (1000)");
+    assert!(matches!(run_migration().await, Err(Error::SchemaTooNew { .. })));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_node_loads_a_new_catalog_and_old_mutations_keep_working() {
+    let fixture = Fixture::start().await;
+    let (node, url) = (fixture.start_node().await, fixture.server.get_url());
+    let mutations = "-- name: add_item\nINSERT INTO items (id, quantity) VALUES (:id, 2 * :quantity);";
+    let newer = deploy(&url, QUERIES, mutations).await;
+    let mut catalogs = node.database.watch_catalogs();
+    let change = catalogs.wait_for(|catalogs| catalogs.len() == 2);
+    assert_eq!(*tokio::time::timeout(TIMEOUT, change).await.unwrap().unwrap()[1], newer);
+
+    let mutations = [(&fixture.catalog, 1), (&newer, 2)]
+        .map(|(catalog, id)| create_mutation(catalog, "add_item", &[("id", id), ("quantity", 5)]));
+    push_until_decided(&node.database, create_push(1, 1, mutations.into())).await;
+    assert_eq!(fixture.run_sql("SELECT array_agg(quantity ORDER BY id) FROM items"), "{5,10}");
+
+    deploy(&url, QUERIES, MUTATIONS).await;
+    let catalogs = load_catalogs(&fixture.connect().await).await.unwrap();
+    assert_eq!(Vec::from_iter(catalogs.iter().map(|c| c.id)), [newer.id, fixture.catalog.id]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deployment_refuses_a_table_that_the_stream_cannot_cover() {
+    let server = TestDatabase::start();
+    server.run_sql(SCHEMA);
+    let catalog = compile(&server.get_url(), QUERIES, MUTATIONS).await;
+    let mut client = connect(&server.get_url()).await.unwrap();
+    for (sql, expected) in [
+        ("ALTER TABLE items SET UNLOGGED", "logged"),
+        ("CREATE TABLE child () INHERITS (items)", "inheritance"),
+        ("ALTER TABLE items ENABLE ROW LEVEL SECURITY", "row-level security"),
+        ("ALTER TABLE items RENAME TO other", "does not exist"),
+    ] {
+        server.run_sql(&format!("DROP TABLE IF EXISTS items CASCADE; {SCHEMA} {sql}"));
+        let message = deploy_catalog(&mut client, &catalog).await.unwrap_err().to_string();
+        assert!(message.contains("public.items") && message.contains(expected), "{message}");
+    }
+    assert!(load_catalogs(&client).await.unwrap().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn generated_column_that_no_query_reads_leaves_the_table_writable() {
+    let schema = format!("{SCHEMA} ALTER TABLE items ADD twice int GENERATED ALWAYS AS (2 * id) STORED");
+    let fixture = Fixture::start_with(&schema, QUERIES, "").await;
+    let mut node = fixture.start_node().await;
+    fixture.run_sql("BEGIN; INSERT INTO items VALUES (1); UPDATE items SET id = 2; COMMIT");
+    assert_eq!(node.receive_summaries().await, ["items +1, items 1>2"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unsafe_setting_is_refused_with_its_fix() {
+    for (setting, fix) in [
+        (("wal_level", "replica"), "wal_level = logical"),
+        (("fsync", "off"), "fsync = on"),
+        (("max_replication_slots", "1"), "max_replication_slots = 20"),
+        (("synchronous_standby_names", "*"), "list the standbys"),
+    ] {
+        let server = TestDatabase::start_with_settings(&[setting]);
+        let error = Database::open(Options::new(&server.get_url())).await.err().unwrap();
+        assert!(matches!(error, Error::Setting { .. }) && error.to_string().contains(fix), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_works_with_only_the_printed_privileges() {
+    let fixture = Fixture::start().await;
+    fixture.run_sql("CREATE ROLE \"a node\" LOGIN PASSWORD 'secret'; CREATE TABLE secrets ()");
+    let url = format!("postgres://a%20node:secret@127.0.0.1:{}/postgres", fixture.server.get_port());
+    let error = Database::open(Options::new(&url)).await.err().unwrap().to_string();
+    assert!(error.contains("ALTER ROLE \"a node\" REPLICATION"), "{error}");
+
+    fixture.run_sql(&create_grant_sql(&fixture.connect().await, "a node").await.unwrap());
+    let mut node = Node::start(Options::new(&url)).await;
+    let add = create_mutation(&fixture.catalog, "add_item", &[("id", 1), ("quantity", 5)]);
+    push_until_decided(&node.database, create_push(1, 1, vec![add.clone(), add])).await;
+    assert_eq!(node.receive_summaries().await, ["write_streams, items +1, rejections"]);
+    assert_eq!(node.fetch_all("items").await.unwrap().slices[0].len(), 1);
+    let client = node.database.connect().await.unwrap();
+    assert!(client.batch_execute("SELECT FROM secrets").await.is_err());
+    assert!(client.batch_execute("DELETE FROM items").await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owner_who_is_not_a_superuser_can_deploy() {
+    let server = TestDatabase::start();
+    server.run_sql("CREATE ROLE app LOGIN REPLICATION PASSWORD 'secret'; CREATE DATABASE app OWNER app");
+    let url = format!("postgres://app:secret@127.0.0.1:{}/app", server.get_port());
+    let client = connect(&url).await.unwrap();
+    client.batch_execute(SCHEMA).await.unwrap();
+    deploy(&url, QUERIES, MUTATIONS).await;
+    let mut node = Node::start(Options::new(&url)).await;
+    client.batch_execute("INSERT INTO items VALUES (1)").await.unwrap();
+    assert_eq!(node.receive_summaries().await, ["items +1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uninstall_leaves_nothing_behind() {
+    let fixture = Fixture::start().await;
+    let (node, mut client) = (fixture.start_node().await, fixture.connect().await);
+    assert!(uninstall(&mut client).await.unwrap_err().to_string().contains("stop every node"));
+    drop(node);
+    fixture.wait_for_sql("NOT EXISTS (SELECT FROM pg_replication_slots WHERE active)").await;
+    uninstall(&mut client).await.unwrap();
+    let sql = "SELECT concat((SELECT count(*) FROM pg_replication_slots),
+        (SELECT count(*) FROM pg_publication), (SELECT count(*) FROM pg_event_trigger),
+        to_regnamespace('muster'), (SELECT relreplident FROM pg_class WHERE relname = 'items'))";
+    assert_eq!(fixture.run_sql(sql), "000d");
+    uninstall(&mut client).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_connection_uses_verified_tls() {
+    use std::os::unix::fs::PermissionsExt;
+    let fixture = Fixture::start().await;
+    let directory = std::path::PathBuf::from(fixture.run_sql("SHOW data_directory"));
+    let [certificate, other_certificate] =
+        [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+    // The server writes its own files, so that it owns them.
+    for (name, text) in [
+        ("server.crt", certificate.cert.pem()),
+        ("server.key", certificate.signing_key.serialize_pem()),
+        ("other.crt", other_certificate.cert.pem()),
+        ("pg_hba.conf", "hostssl all all all scram-sha-256".into()),
+    ] {
+        let path = directory.join(name);
+        if name == "pg_hba.conf" {
+            fixture.run_sql("ALTER SYSTEM SET ssl = on");
+        }
+        let lines = format!("SELECT string_to_table('{text}', E'\\n')");
+        fixture.run_sql(&format!("COPY ({lines}) TO '{}'", path.display()));
+        std::fs::set_permissions(path, PermissionsExt::from_mode(0o600)).unwrap();
+    }
+    let mut fixture = fixture;
+    fixture.server.restart();
+    let create_url = |name| {
+        let url = fixture.server.get_url();
+        format!("{url}?sslmode=verify-full&sslrootcert={}", directory.join(name).display())
+    };
+    assert!(connect(&create_url("other.crt")).await.is_err());
+    assert!(connect(&format!("{}?sslmode=disable", fixture.server.get_url())).await.is_err());
+    let mut node = Node::start(Options::new(&create_url("server.crt"))).await;
+    let add = create_mutation(&fixture.catalog, "add_item", &[("id", 1), ("quantity", 5)]);
+    push_until_decided(&node.database, create_push(1, 1, vec![add])).await;
+    assert_eq!(node.receive_summaries().await, ["write_streams, items +1"]);
+}

@@ -1,0 +1,129 @@
+//! Restarts, restores and the lifetime of replication slots on one server.
+
+use std::time::Duration;
+
+use muster_cluster::TestDatabase;
+use muster_postgres::Options;
+use muster_views::StreamEvent;
+
+use crate::proxy::Proxy;
+use crate::support::*;
+
+const SLOT_COUNT_SQL: &str = "(SELECT count(*) FROM pg_replication_slots)";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stream_resumes_after_a_lost_connection_and_in_a_new_epoch_after_a_crash() {
+    let mut fixture = Fixture::start().await;
+    let proxy = Proxy::start(&fixture.server).await;
+    let mut node = Node::start(Options::new(&proxy.url)).await;
+    let epoch = node.epoch;
+    fixture.run_sql("INSERT INTO items VALUES (1)");
+    assert_eq!(node.receive_summaries().await, ["items +1"]);
+
+    proxy.cut_connections();
+    node.wait_for_interruption().await;
+    fixture.run_sql("INSERT INTO items VALUES (2)");
+    assert_eq!(node.receive_summaries().await, ["items +2"]);
+    assert_eq!(node.epoch, epoch);
+
+    fixture.server.restart();
+    fixture.run_sql("INSERT INTO items VALUES (3)");
+    assert_eq!(node.receive_summaries().await, ["items +3"]);
+    assert_ne!(node.epoch, epoch);
+    assert_eq!(node.fetch_all("items").await.unwrap().epoch, node.epoch);
+}
+
+/// The copy has the same system identifier and timeline and a valid slot, and its WAL grows past
+/// the node's position before the node can connect.
+#[tokio::test(flavor = "multi_thread")]
+async fn h3_older_copy_of_the_data_directory_resets_the_stream() {
+    let mut fixture = Fixture::start().await;
+    let password = "CREATE ROLE node SUPERUSER LOGIN PASSWORD 'secret'";
+    fixture.run_sql(password);
+    let url = format!("postgres://node:secret@127.0.0.1:{}/postgres", fixture.server.get_port());
+    let mut node = Node::start(Options::new(&url)).await;
+    let epoch = node.epoch;
+    fixture.run_sql("ALTER ROLE node NOLOGIN");
+    fixture.server.get_process().save_disk().unwrap();
+    fixture.server.restart();
+    fixture.run_sql("ALTER ROLE node LOGIN; INSERT INTO items VALUES (1)");
+    assert_eq!(node.receive_summaries().await, ["items +1"]);
+
+    fixture.server.get_process().restore_old_disk().unwrap();
+    fixture.server.restart();
+    fixture.run_sql("INSERT INTO items SELECT generate_series(2, 20000); ALTER ROLE node LOGIN");
+    node.wait_for_interruption().await;
+    assert!(matches!(node.receive_event().await, StreamEvent::Reset(_)));
+    assert_ne!(node.epoch, epoch);
+    node.receive_transactions().await;
+    fixture.wait_for_sql(&format!("{SLOT_COUNT_SQL} = 1")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f27_dropped_or_advanced_slot_resets_the_stream() {
+    let fixture = Fixture::start().await;
+    fixture.run_sql("CREATE ROLE node SUPERUSER LOGIN PASSWORD 'secret'");
+    let url = format!("postgres://node:secret@127.0.0.1:{}/postgres", fixture.server.get_port());
+    let mut node = Node::start(Options::new(&url)).await;
+    for (id, damage) in [
+        (1, "pg_drop_replication_slot(slot_name)"),
+        (2, "pg_replication_slot_advance(slot_name, pg_current_wal_lsn())"),
+    ] {
+        fixture.run_sql(
+            "ALTER ROLE node NOLOGIN;
+             SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'node'",
+        );
+        node.wait_for_interruption().await;
+        fixture.run_sql(&format!(
+            "INSERT INTO items VALUES ({id}); SELECT {damage} FROM pg_replication_slots;
+             ALTER ROLE node LOGIN"
+        ));
+        assert!(matches!(node.receive_event().await, StreamEvent::Reset(_)), "{damage}");
+        assert_eq!(node.fetch_all("items").await.unwrap().slices[0].len(), id);
+        node.receive_transactions().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_node_starts_during_a_long_transaction_and_receives_it() {
+    let fixture = Fixture::start().await;
+    let (_first_node, client) = (fixture.start_node().await, fixture.connect().await);
+    client.batch_execute("BEGIN; INSERT INTO items VALUES (1)").await.unwrap();
+    let mut node = fixture.start_node().await;
+    client.batch_execute("COMMIT").await.unwrap();
+    assert_eq!(node.receive_summaries().await, ["items +1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slot_advances_and_is_dropped_by_close_or_by_another_node() {
+    let fixture = Fixture::start().await;
+    let abandoned_slot_timeout = Duration::from_secs(3);
+    let options = Options { abandoned_slot_timeout, ..Options::new(&fixture.server.get_url()) };
+    let node = Node::start(options).await;
+    drop(fixture.start_node().await);
+    let lsn = fixture.run_sql("SELECT pg_current_wal_lsn()");
+    let condition = format!("(SELECT bool_and(confirmed_flush_lsn > '{lsn}') FROM pg_replication_slots)");
+    fixture.wait_for_sql(&format!("{SLOT_COUNT_SQL} = 1 AND {condition}")).await;
+    node.database.close().await;
+    fixture.wait_for_sql(&format!("{SLOT_COUNT_SQL} = 0")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slot_is_temporary_when_nothing_limits_its_wal() {
+    let server = TestDatabase::start_with_settings(&[("max_slot_wal_keep_size", "-1")]);
+    let node = Node::start(Options::new(&server.get_url())).await;
+    assert_eq!(server.run_sql("SELECT temporary FROM pg_replication_slots").trim(), "t");
+    drop(node);
+    let client = muster_postgres::connect(&server.get_url()).await.unwrap();
+    wait_for_sql(&client, &format!("{SLOT_COUNT_SQL} = 0")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn crashed_nodes_do_not_exhaust_the_slots() {
+    let settings = [("max_slot_wal_keep_size", "1GB"), ("max_replication_slots", "3")];
+    let server = TestDatabase::start_with_settings(&settings);
+    for _ in 0..6 {
+        drop(Node::start(Options::new(&server.get_url())).await);
+    }
+    assert_ne!(server.run_sql(&format!("SELECT {SLOT_COUNT_SQL}")).trim(), "0");
+}
