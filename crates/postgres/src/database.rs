@@ -12,7 +12,7 @@ use crate::connection::Connector;
 use crate::fetch::Fetcher;
 use crate::pool::{Primary, Session};
 use crate::push::Pusher;
-use crate::settings::check_settings;
+use crate::settings::check_initial_settings;
 use crate::stream::ChangeStream;
 use crate::{Error, Options, PushOutcome, PushRequest, load_catalogs, migrate};
 
@@ -45,7 +45,7 @@ impl Database {
         let connector = Arc::new(Connector::parse(&options.url)?);
         let mut candidate = connector.find_primary().await?;
         let client = &mut candidate.connection.client;
-        check_settings(client, connector.endpoints.len()).await?;
+        check_initial_settings(client, connector.endpoints.len()).await?;
         migrate(client).await?;
         let (catalog_sender, catalogs) = watch::channel(load_catalogs(client).await?);
         let epoch = Session::new(candidate.connection, "").await?.epoch;

@@ -1,10 +1,14 @@
 //! The server settings that the guarantees depend on.
 
+use std::time::Duration;
+
 use tokio_postgres::Client;
 
 use crate::error::Error;
 
 const VERSION_MIN: i32 = 150_000;
+/// How many times, a second apart, a starting node looks for valid standby names.
+const STANDBY_POLL_COUNT_MAX: usize = 15;
 
 const SETTINGS_SQL: &str = "
     SELECT current_setting('server_version_num')::integer AS version,
@@ -28,6 +32,27 @@ pub(crate) enum SlotKind {
     Persistent,
     /// Persistent, and copied to the standbys by PostgreSQL 17 and later.
     Failover,
+}
+
+/// [`check_settings`] for a starting node. A cluster manager leaves the standby names invalid while
+/// no standby streams and for a few seconds afterwards, which is no error of the operator's.
+pub(crate) async fn check_initial_settings(client: &Client, host_count: usize) -> Result<(), Error> {
+    let sql = "SELECT current_setting('synchronous_standby_names'), EXISTS (
+        SELECT FROM pg_stat_get_wal_senders() WHERE pid NOT IN (
+            SELECT active_pid FROM pg_replication_slots WHERE active AND slot_type = 'logical'))";
+    for _ in 0..STANDBY_POLL_COUNT_MAX {
+        let row = client.query_one(sql, &[]).await?;
+        match parse_quorum_size(row.get(0), host_count) {
+            Err(_) if host_count > 1 && row.get(1) => {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            Err(error) if host_count > 1 => {
+                return Err(Error::NoPrimary(format!("the primary has no standby, and {error}")));
+            }
+            _ => break,
+        }
+    }
+    check_settings(client, host_count).await.map(drop)
 }
 
 /// Fails on a setting that would break a guarantee. `host_count` is that of the URL.

@@ -1,0 +1,218 @@
+//! A primary with two standbys, of which one must have each commit.
+
+use muster_cluster::{ClusterOptions, DatabaseCluster, Failover};
+use muster_plan::Catalog;
+use muster_postgres::{Options, PushOutcome, connect};
+use muster_views::StreamEvent;
+
+use crate::support::*;
+
+/// The first version whose slots survive a failover.
+const FAILOVER_SLOT_VERSION: u32 = 17;
+
+struct ClusterFixture {
+    cluster: DatabaseCluster,
+    catalog: Catalog,
+    primary: usize,
+}
+
+impl ClusterFixture {
+    async fn start(failover: Failover) -> Self {
+        let options = ClusterOptions { standby_count: 2, failover, ..ClusterOptions::default() };
+        let cluster = DatabaseCluster::start(options, None).unwrap();
+        let primary = cluster.wait_until_healthy(TIMEOUT).unwrap();
+        cluster.get_psql(primary).run_sql(SCHEMA).unwrap();
+        let catalog = deploy(&cluster.get_url(), QUERIES, MUTATIONS).await;
+        Self { cluster, catalog, primary }
+    }
+
+    async fn start_node(&self) -> Node {
+        Node::start(Options::new(&self.cluster.get_url())).await
+    }
+
+    #[track_caller]
+    fn run_sql(&self, member: usize, sql: &str) -> String {
+        self.cluster.get_psql(member).run_sql(sql).unwrap().trim().to_owned()
+    }
+
+    fn wait_for_sql(&self, member: usize, condition: &str) {
+        let sql = format!("SELECT {condition}");
+        muster_cluster::wait_until(condition, TIMEOUT, || Ok(self.run_sql(member, &sql) == "t"))
+            .unwrap();
+    }
+
+    fn list_standbys(&self) -> [usize; 2] {
+        [1, 2].map(|offset| (self.primary + offset) % 3)
+    }
+
+    fn disconnect_standby(&self, member: usize) {
+        self.run_sql(member, "ALTER SYSTEM SET primary_conninfo = ''; SELECT pg_reload_conf()");
+        self.wait_for_sql(member, "NOT EXISTS (SELECT FROM pg_stat_wal_receiver)");
+    }
+
+    /// Kills the primary and promotes `member`, whatever it lacks.
+    fn replace_primary(&mut self, member: usize) {
+        self.cluster.kill(self.primary).unwrap();
+        for standby in self.list_standbys() {
+            self.run_sql(standby, "ALTER SYSTEM RESET primary_conninfo; SELECT pg_reload_conf()");
+        }
+        self.cluster.promote(member).unwrap();
+        self.primary = member;
+    }
+}
+
+/// Returns whether the stream continued without a reset.
+async fn wait_for_new_epoch(node: &mut Node) -> bool {
+    let epoch = node.epoch;
+    loop {
+        match node.receive_event().await {
+            StreamEvent::Transaction(transaction) => assert_eq!(summarize(&transaction), ""),
+            event if node.epoch != epoch => return matches!(event, StreamEvent::Resume(_)),
+            _ => {}
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_standby_down_stalls_nothing_and_two_stall_the_stream() {
+    let mut fixture = ClusterFixture::start(Failover::Manual).await;
+    let mut node = fixture.start_node().await;
+    fixture.cluster.pause(1).unwrap();
+    fixture.run_sql(0, "INSERT INTO items VALUES (1)");
+    assert_eq!(node.receive_summaries().await, ["items +1"]);
+
+    fixture.cluster.pause(2).unwrap();
+    fixture.run_sql(0, "SET synchronous_commit = local; INSERT INTO items VALUES (2)");
+    node.wait_for_interruption().await;
+    fixture.cluster.resume(1).unwrap();
+    assert_eq!(node.receive_summaries().await, ["items +2"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cleared_standby_names_release_nothing() {
+    let fixture = ClusterFixture::start(Failover::Manual).await;
+    let mut node = fixture.start_node().await;
+    fixture.run_sql(0, "ALTER SYSTEM SET synchronous_standby_names = ''; SELECT pg_reload_conf()");
+    node.wait_for_interruption().await;
+    fixture.run_sql(0, "INSERT INTO items VALUES (1)");
+    fixture.run_sql(0, "ALTER SYSTEM RESET synchronous_standby_names; SELECT pg_reload_conf()");
+    assert_eq!(node.receive_summaries().await, ["items +1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn h1_unreplicated_commit_is_never_released_and_its_snapshot_has_the_old_epoch() {
+    let mut fixture = ClusterFixture::start(Failover::Manual).await;
+    let mut node = fixture.start_node().await;
+    fixture.run_sql(0, "SET synchronous_commit = remote_apply; INSERT INTO items VALUES (1)");
+    assert_eq!(node.receive_summaries().await, ["items +1"]);
+    let lsn = fixture.run_sql(0, "SELECT pg_current_wal_lsn()");
+    fixture.wait_for_sql(1, &format!("pg_last_wal_receive_lsn() >= '{lsn}'"));
+    fixture.disconnect_standby(2);
+    fixture.disconnect_standby(1);
+    fixture.run_sql(0, "SET synchronous_commit = local; INSERT INTO items VALUES (2)");
+    let lost = node.fetch_all("items").await.unwrap();
+    assert_eq!((lost.epoch, lost.slices[0].len()), (node.epoch, 2));
+    node.wait_for_interruption().await;
+
+    fixture.replace_primary(1);
+    wait_for_new_epoch(&mut node).await;
+    fixture.run_sql(1, "INSERT INTO items VALUES (3)");
+    assert_eq!(node.receive_summaries().await, ["items +3"]);
+    let result = node.fetch_all("items").await.unwrap();
+    assert_eq!((result.epoch, result.slices[0].len()), (node.epoch, 2));
+    assert_ne!(result.epoch, lost.epoch);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn f27_promoting_a_standby_that_lacks_released_commits_resets_the_stream() {
+    let mut fixture = ClusterFixture::start(Failover::Manual).await;
+    let mut node = fixture.start_node().await;
+    fixture.disconnect_standby(2);
+    fixture.run_sql(0, "INSERT INTO items VALUES (1)");
+    assert_eq!(node.receive_summaries().await, ["items +1"]);
+    fixture.cluster.wipe(1).unwrap();
+    fixture.cluster.kill(0).unwrap();
+    fixture.cluster.promote(2).unwrap();
+    fixture.cluster.restart(1).unwrap();
+    assert!(!wait_for_new_epoch(&mut node).await);
+    assert!(node.fetch_all("items").await.unwrap().slices[0].is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn h10_node_leaves_a_deposed_primary_that_keeps_its_connections() {
+    let mut fixture = ClusterFixture::start(Failover::Manual).await;
+    let mut node = fixture.start_node().await;
+    fixture.cluster.promote(1).unwrap();
+    fixture.wait_for_sql(0, "NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_priority > 0)");
+    fixture.run_sql(0, "SET synchronous_commit = local; INSERT INTO items VALUES (1)");
+    node.wait_for_interruption().await;
+    wait_for_new_epoch(&mut node).await;
+
+    let add = create_mutation(&fixture.catalog, "add_item", &[("id", 2), ("quantity", 0)]);
+    push_until_decided(&node.database, create_push(1, 1, vec![add])).await;
+    assert_eq!(node.receive_summaries().await, ["write_streams, items +2"]);
+    assert_eq!(fixture.run_sql(1, "SELECT id FROM items"), "2");
+}
+
+/// The commit waits for a replay that is paused, so it is durable and streamed but not visible.
+#[tokio::test(flavor = "multi_thread")]
+async fn h4_f22_commit_that_is_not_visible_yet_reaches_a_node_that_starts_after_it() {
+    let fixture = ClusterFixture::start(Failover::Manual).await;
+    let mut first_node = fixture.start_node().await;
+    let set_replay = |function| fixture.list_standbys().map(|member| fixture.run_sql(member, function));
+    set_replay("SELECT pg_wal_replay_pause()");
+    for member in fixture.list_standbys() {
+        fixture.wait_for_sql(member, "pg_get_wal_replay_pause_state() = 'paused'");
+    }
+    let client = connect(&fixture.cluster.get_url()).await.unwrap();
+    let sql = "SET synchronous_commit = remote_apply; INSERT INTO items VALUES (1)";
+    let commit = tokio::spawn(async move { client.batch_execute(sql).await });
+    while first_node.receive_summaries().await != ["items +1"] {}
+    // Enough heartbeats for the first node to acknowledge all that it is willing to.
+    for _ in 0..4 {
+        first_node.receive_event().await;
+    }
+
+    let mut node = Node::open(Options::new(&fixture.cluster.get_url())).await;
+    assert!(matches!(node.receive_event().await, StreamEvent::Reset(_)));
+    let result = node.fetch_all("items").await.unwrap();
+    let transactions = node.receive_transactions().await;
+    assert!(result.slices[0].is_empty());
+    assert_eq!(summarize(&transactions[0]), "items +1");
+    assert!(!result.snapshot.is_visible(transactions[0].xid));
+
+    // Without a slot to copy, the stream starts only once the commit is visible.
+    first_node.database.close().await;
+    node.database.close().await;
+    let mut node = Node::open(Options::new(&fixture.cluster.get_url())).await;
+    let waiting = "EXISTS (SELECT FROM pg_replication_slots WHERE slot_name LIKE '%_initial')";
+    fixture.wait_for_sql(0, waiting);
+    assert!(node.events.is_empty());
+    set_replay("SELECT pg_wal_replay_resume()");
+    assert!(matches!(node.receive_event().await, StreamEvent::Reset(_)));
+    assert_eq!(node.fetch_all("items").await.unwrap().slices[0].len(), 1);
+    commit.await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn automatic_failover_keeps_the_stream_where_slots_survive() {
+    let mut fixture = ClusterFixture::start(Failover::Automatic).await;
+    let mut node = fixture.start_node().await;
+    let has_failover_slots = fixture.cluster.get_major_version() >= FAILOVER_SLOT_VERSION;
+    for sequence in 1..=2 {
+        if has_failover_slots {
+            for member in fixture.list_standbys() {
+                let sql = "EXISTS (SELECT FROM pg_replication_slots WHERE synced AND NOT temporary)";
+                fixture.wait_for_sql(member, sql);
+            }
+        }
+        fixture.cluster.kill(fixture.primary).unwrap();
+        assert_eq!(wait_for_new_epoch(&mut node).await, has_failover_slots);
+        let add = create_mutation(&fixture.catalog, "add_item", &[("id", sequence), ("quantity", 0)]);
+        let outcome = push_until_decided(&node.database, create_push(1, sequence as u64, vec![add]));
+        assert_eq!(outcome.await, PushOutcome::Committed(create_cursor(1, sequence as u64)));
+        assert_eq!(node.receive_summaries().await, [format!("write_streams, items +{sequence}")]);
+        fixture.cluster.restart(fixture.primary).unwrap();
+        fixture.primary = fixture.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    }
+}
