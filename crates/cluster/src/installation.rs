@@ -76,7 +76,7 @@ impl Installation {
     }
 
     /// Returns a command that runs `program` as the database user.
-    pub(crate) fn create_command(&self, program: &str) -> Command {
+    pub fn create_command(&self, program: &str) -> Command {
         let mut command = Command::new(self.directory.join(program));
         use_database_user(&mut command);
         remove_libpq_variables(&mut command);

@@ -36,7 +36,10 @@ pub(crate) enum SlotKind {
 
 /// [`check_settings`] for a starting node. A cluster manager leaves the standby names invalid while
 /// no standby streams and for a few seconds afterwards, which is no error of the operator's.
-pub(crate) async fn check_initial_settings(client: &Client, host_count: usize) -> Result<(), Error> {
+pub(crate) async fn check_initial_settings(
+    client: &Client,
+    host_count: usize,
+) -> Result<(), Error> {
     let sql = "SELECT current_setting('synchronous_standby_names'), EXISTS (
         SELECT FROM pg_stat_get_wal_senders() WHERE pid NOT IN (
             SELECT active_pid FROM pg_replication_slots WHERE active AND slot_type = 'logical'))";

@@ -104,9 +104,13 @@ pub(super) async fn prepare_creation(client: &Client) -> Result<Option<String>, 
     for row in client.query(&sql, &[]).await? {
         drop_slot(client, row.get(0)).await?;
     }
+    // A slot from an earlier epoch may have sat on a standby, where PostgreSQL 15 lets replay
+    // remove the catalog rows that it needs.
     let sql = format!(
         "SELECT name FROM {SLOTS_SQL} WHERE is_valid AND confirmed_flush_lsn IS NOT NULL
-         AND (active OR pg_current_wal_lsn() - confirmed_flush_lsn < {COPY_LAG_BYTES_MAX})
+         AND (active OR pg_current_wal_lsn() - confirmed_flush_lsn < {COPY_LAG_BYTES_MAX}
+              AND confirmed_flush_lsn > (SELECT start_lsn FROM muster.epochs
+                                         WHERE started_at = pg_postmaster_start_time()))
          ORDER BY confirmed_flush_lsn DESC LIMIT 1"
     );
     Ok(client.query_opt(&sql, &[]).await?.map(|row| row.get(0)))

@@ -6,7 +6,10 @@ use crate::support::*;
 
 async fn expect_fetch_error(node: &Node, expected: &str) {
     let result = node.fetch_all("items").await;
-    assert!(matches!(&result, Err(FetchError::Query(text)) if text.contains(expected)), "{result:?}");
+    assert!(
+        matches!(&result, Err(FetchError::Query(text)) if text.contains(expected)),
+        "{result:?}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

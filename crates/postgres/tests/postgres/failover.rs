@@ -132,6 +132,7 @@ async fn f27_promoting_a_standby_that_lacks_released_commits_resets_the_stream()
     assert_eq!(node.receive_summaries().await, ["items +1"]);
     fixture.cluster.wipe(1).unwrap();
     fixture.cluster.kill(0).unwrap();
+    fixture.run_sql(2, "ALTER SYSTEM RESET primary_conninfo");
     fixture.cluster.promote(2).unwrap();
     fixture.cluster.restart(1).unwrap();
     assert!(!wait_for_new_epoch(&mut node).await);
@@ -159,7 +160,8 @@ async fn h10_node_leaves_a_deposed_primary_that_keeps_its_connections() {
 async fn h4_f22_commit_that_is_not_visible_yet_reaches_a_node_that_starts_after_it() {
     let fixture = ClusterFixture::start(Failover::Manual).await;
     let mut first_node = fixture.start_node().await;
-    let set_replay = |function| fixture.list_standbys().map(|member| fixture.run_sql(member, function));
+    let set_replay =
+        |function| fixture.list_standbys().map(|member| fixture.run_sql(member, function));
     set_replay("SELECT pg_wal_replay_pause()");
     for member in fixture.list_standbys() {
         fixture.wait_for_sql(member, "pg_get_wal_replay_pause_state() = 'paused'");
@@ -202,14 +204,17 @@ async fn automatic_failover_keeps_the_stream_where_slots_survive() {
     for sequence in 1..=2 {
         if has_failover_slots {
             for member in fixture.list_standbys() {
-                let sql = "EXISTS (SELECT FROM pg_replication_slots WHERE synced AND NOT temporary)";
+                let sql =
+                    "EXISTS (SELECT FROM pg_replication_slots WHERE synced AND NOT temporary)";
                 fixture.wait_for_sql(member, sql);
             }
         }
         fixture.cluster.kill(fixture.primary).unwrap();
         assert_eq!(wait_for_new_epoch(&mut node).await, has_failover_slots);
-        let add = create_mutation(&fixture.catalog, "add_item", &[("id", sequence), ("quantity", 0)]);
-        let outcome = push_until_decided(&node.database, create_push(1, sequence as u64, vec![add]));
+        let add =
+            create_mutation(&fixture.catalog, "add_item", &[("id", sequence), ("quantity", 0)]);
+        let outcome =
+            push_until_decided(&node.database, create_push(1, sequence as u64, vec![add]));
         assert_eq!(outcome.await, PushOutcome::Committed(create_cursor(1, sequence as u64)));
         assert_eq!(node.receive_summaries().await, [format!("write_streams, items +{sequence}")]);
         fixture.cluster.restart(fixture.primary).unwrap();

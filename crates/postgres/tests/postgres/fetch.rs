@@ -7,10 +7,12 @@ use crate::support::*;
 
 const OWNER_QUERIES: &str = "
 -- name: by_owner
+-- access: public
 SELECT id, body FROM items WHERE owner = :owner AND quantity > 0
 ORDER BY body DESC NULLS LAST, id LIMIT 2;
 
 -- name: ratio
+-- access: public
 SELECT id FROM items WHERE 10 / :divisor > quantity;";
 
 fn create_slice(parameter: Value, lookup_values: &[i64]) -> SliceRequest {

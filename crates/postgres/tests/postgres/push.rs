@@ -9,8 +9,7 @@ use crate::proxy::Proxy;
 use crate::support::*;
 
 const ITEMS_SQL: &str = "SELECT string_agg(id || '=' || quantity, ' ' ORDER BY id) FROM items";
-const REJECTIONS_SQL: &str =
-    "SELECT string_agg(sequence || ':' || code, ' ' ORDER BY subject, sequence) FROM muster.rejections";
+const REJECTIONS_SQL: &str = "SELECT string_agg(sequence || ':' || code, ' ' ORDER BY subject, sequence) FROM muster.rejections";
 
 impl Fixture {
     fn create_add(&self, id: i64, quantity: i64) -> Mutation {
@@ -69,7 +68,8 @@ async fn rejection_undoes_only_its_own_mutation_and_records_the_arguments() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn text_arguments_stay_text() {
-    let mutations = "-- name: write\nINSERT INTO items (id, body) VALUES (:id, :body);";
+    let mutations =
+        "-- name: write\n-- access: public\nINSERT INTO items (id, body) VALUES (:id, :body);";
     let fixture = Fixture::start_with(SCHEMA, QUERIES, mutations).await;
     let node = fixture.start_node().await;
     let plan = &fixture.catalog.mutations[0];
@@ -98,7 +98,10 @@ async fn overlapping_push_applies_only_the_new_mutations_and_a_gap_applies_none(
     assert_eq!(push(create(7, 1)).await, PushOutcome::Behind(create_cursor(1, 5)));
     assert_eq!(fixture.run_sql(ITEMS_SQL), "1=95");
     for first_sequence in [0, u64::MAX] {
-        assert!(matches!(node.database.push(create(first_sequence, 1)).await, PushOutcome::Retry(_)));
+        assert!(matches!(
+            node.database.push(create(first_sequence, 1)).await,
+            PushOutcome::Retry(_)
+        ));
     }
 }
 
@@ -129,10 +132,12 @@ async fn deferred_constraint_is_checked_at_the_end_of_each_mutation() {
     );
     let mutations = "
 -- name: add_pair
+-- access: public
 INSERT INTO items (id, owner, quantity) VALUES (:a, :owner, :a);
 INSERT INTO items (id, quantity) VALUES (:b, :b);
 
 -- name: swap
+-- access: public
 UPDATE items SET quantity = :b WHERE id = :a;
 UPDATE items SET quantity = :a WHERE id = :b;";
     let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
@@ -207,7 +212,8 @@ async fn f12_h11_paused_node_holds_no_lock_and_the_retry_applies_nothing_twice()
     let fixture = Fixture::start().await;
     fixture.run_sql("INSERT INTO items VALUES (1, 1, 10)");
     let proxy = Proxy::start(&fixture.server).await;
-    let (paused_node, node) = (Node::start(Options::new(&proxy.url)).await, fixture.start_node().await);
+    let (paused_node, node) =
+        (Node::start(Options::new(&proxy.url)).await, fixture.start_node().await);
     let request = create_push(1, 1, vec![fixture.create_take(1, 1)]);
     proxy.freeze_next_push();
     let unanswered = paused_node.database.push(request.clone());

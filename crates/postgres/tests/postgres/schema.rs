@@ -22,7 +22,7 @@ async fn concurrent_migrations_succeed_and_a_newer_schema_is_refused() {
 async fn running_node_loads_a_new_catalog_and_old_mutations_keep_working() {
     let fixture = Fixture::start().await;
     let (node, url) = (fixture.start_node().await, fixture.server.get_url());
-    let mutations = "-- name: add_item\nINSERT INTO items (id, quantity) VALUES (:id, 2 * :quantity);";
+    let mutations = "-- name: add_item\n-- access: public\nINSERT INTO items (id, quantity) VALUES (:id, 2 * :quantity);";
     let newer = deploy(&url, QUERIES, mutations).await;
     let mut catalogs = node.database.watch_catalogs();
     let change = catalogs.wait_for(|catalogs| catalogs.len() == 2);
@@ -59,7 +59,8 @@ async fn deployment_refuses_a_table_that_the_stream_cannot_cover() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn generated_column_that_no_query_reads_leaves_the_table_writable() {
-    let schema = format!("{SCHEMA} ALTER TABLE items ADD twice int GENERATED ALWAYS AS (2 * id) STORED");
+    let schema =
+        format!("{SCHEMA} ALTER TABLE items ADD twice int GENERATED ALWAYS AS (2 * id) STORED");
     let fixture = Fixture::start_with(&schema, QUERIES, "").await;
     let mut node = fixture.start_node().await;
     fixture.run_sql("BEGIN; INSERT INTO items VALUES (1); UPDATE items SET id = 2; COMMIT");
@@ -76,7 +77,10 @@ async fn unsafe_setting_is_refused_with_its_fix() {
     ] {
         let server = TestDatabase::start_with_settings(&[setting]);
         let error = Database::open(Options::new(&server.get_url())).await.err().unwrap();
-        assert!(matches!(error, Error::Setting { .. }) && error.to_string().contains(fix), "{error}");
+        assert!(
+            matches!(error, Error::Setting { .. }) && error.to_string().contains(fix),
+            "{error}"
+        );
     }
 }
 
@@ -84,7 +88,8 @@ async fn unsafe_setting_is_refused_with_its_fix() {
 async fn node_works_with_only_the_printed_privileges() {
     let fixture = Fixture::start().await;
     fixture.run_sql("CREATE ROLE \"a node\" LOGIN PASSWORD 'secret'; CREATE TABLE secrets ()");
-    let url = format!("postgres://a%20node:secret@127.0.0.1:{}/postgres", fixture.server.get_port());
+    let url =
+        format!("postgres://a%20node:secret@127.0.0.1:{}/postgres", fixture.server.get_port());
     let error = Database::open(Options::new(&url)).await.err().unwrap().to_string();
     assert!(error.contains("ALTER ROLE \"a node\" REPLICATION"), "{error}");
 
@@ -102,7 +107,9 @@ async fn node_works_with_only_the_printed_privileges() {
 #[tokio::test(flavor = "multi_thread")]
 async fn owner_who_is_not_a_superuser_can_deploy() {
     let server = TestDatabase::start();
-    server.run_sql("CREATE ROLE app LOGIN REPLICATION PASSWORD 'secret'; CREATE DATABASE app OWNER app");
+    server.run_sql(
+        "CREATE ROLE app LOGIN REPLICATION PASSWORD 'secret'; CREATE DATABASE app OWNER app",
+    );
     let url = format!("postgres://app:secret@127.0.0.1:{}/app", server.get_port());
     let client = connect(&url).await.unwrap();
     client.batch_execute(SCHEMA).await.unwrap();

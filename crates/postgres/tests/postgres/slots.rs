@@ -102,7 +102,8 @@ async fn slot_advances_and_is_dropped_by_close_or_by_another_node() {
     let node = Node::start(options).await;
     drop(fixture.start_node().await);
     let lsn = fixture.run_sql("SELECT pg_current_wal_lsn()");
-    let condition = format!("(SELECT bool_and(confirmed_flush_lsn > '{lsn}') FROM pg_replication_slots)");
+    let condition =
+        format!("(SELECT bool_and(confirmed_flush_lsn > '{lsn}') FROM pg_replication_slots)");
     fixture.wait_for_sql(&format!("{SLOT_COUNT_SQL} = 1 AND {condition}")).await;
     node.database.close().await;
     fixture.wait_for_sql(&format!("{SLOT_COUNT_SQL} = 0")).await;

@@ -4,6 +4,8 @@ use muster_cluster::TestDatabase;
 use muster_plan::Value;
 use muster_postgres::{Options, PushOutcome};
 use muster_views::{Change, StreamEvent};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 use crate::support::*;
 
@@ -72,7 +74,7 @@ async fn f25_values_are_equal_through_a_fetch_and_the_stream() {
         CREATE DOMAIN price AS numeric(30, 10);
         CREATE TABLE samples (id bigint PRIMARY KEY, a price, b real, c double precision, d date,
             e timestamptz, f mood, g mood[], h text[], i jsonb, j interval, k bytea, shape point)"#;
-    let query = "-- name: samples\nSELECT id, a, b, c, d, e, f, g, h, i, j, k FROM samples;";
+    let query = "-- name: samples\n-- access: public\nSELECT id, a, b, c, d, e, f, g, h, i, j, k FROM samples;";
     let fixture = Fixture::start_with(schema, query, "").await;
     let mut node = fixture.start_node().await;
     fixture.run_sql(
@@ -113,7 +115,7 @@ async fn undecodable_value_invalidates_its_table_and_the_stream_continues() {
 #[tokio::test(flavor = "multi_thread")]
 async fn oversized_transaction_invalidates_only_its_largest_table() {
     let schema = format!("{SCHEMA} CREATE TABLE flags (id integer PRIMARY KEY)");
-    let queries = format!("{QUERIES}\n-- name: flags\nSELECT id FROM flags;");
+    let queries = format!("{QUERIES}\n-- name: flags\n-- access: public\nSELECT id FROM flags;");
     let fixture = Fixture::start_with(&schema, &queries, "").await;
     let options = Options::new(&fixture.server.get_url());
     let mut node = Node::start(Options { transaction_bytes_max: 100_000, ..options }).await;
@@ -139,16 +141,13 @@ async fn f6_lagging_stream_delivers_a_write_with_its_watermark() {
     let fixture = Fixture::start().await;
     let mut node = fixture.start_node().await;
     let walsender_id = fixture.run_sql("SELECT active_pid FROM pg_replication_slots");
-    let send_signal = |signal| {
-        let status = std::process::Command::new("kill").args([signal, &walsender_id]).status();
-        assert!(status.unwrap().success());
-    };
-    send_signal("-STOP");
+    let walsender_id = Pid::from_raw(walsender_id.parse().unwrap());
+    kill(walsender_id, Signal::SIGSTOP).unwrap();
     let mutation = create_mutation(&fixture.catalog, "add_item", &[("id", 1), ("quantity", 1)]);
     let outcome = push_until_decided(&node.database, create_push(1, 1, vec![mutation])).await;
     assert_eq!(outcome, PushOutcome::Committed(create_cursor(1, 1)));
     node.wait_for_interruption().await;
-    send_signal("-CONT");
+    kill(walsender_id, Signal::SIGCONT).unwrap();
     assert!(matches!(node.receive_event().await, StreamEvent::Resume(_)));
     assert_eq!(node.receive_summaries().await, ["write_streams, items +1"]);
 }
@@ -164,7 +163,10 @@ async fn f21_snapshot_tells_which_commits_a_fetch_includes_across_wraparound() {
     let (slow_client, client) = (fixture.connect().await, fixture.connect().await);
     let mut has_wrapped = false;
     for id in (0..).step_by(2) {
-        slow_client.batch_execute(&format!("BEGIN; INSERT INTO items VALUES ({id})")).await.unwrap();
+        slow_client
+            .batch_execute(&format!("BEGIN; INSERT INTO items VALUES ({id})"))
+            .await
+            .unwrap();
         // The next xid is far ahead, so that one round has an xid on each side of the wraparound.
         let sql = "DO $$ BEGIN FOR n IN 1 .. 5000 LOOP PERFORM pg_current_xact_id(); COMMIT; \
                    END LOOP; END $$";

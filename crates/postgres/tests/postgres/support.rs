@@ -21,16 +21,20 @@ pub const SCHEMA: &str = r#"
 
 pub const QUERIES: &str = "
 -- name: items
+-- access: public
 SELECT id, owner, quantity, body FROM items;";
 
 pub const MUTATIONS: &str = "
 -- name: add_item
+-- access: public
 INSERT INTO items (id, quantity) VALUES (:id, :quantity);
 
 -- name: take
+-- access: public
 UPDATE items SET quantity = quantity - :amount WHERE id = :id;
 
 -- name: transfer
+-- access: public
 UPDATE items SET quantity = quantity + :amount WHERE id = :target_id;
 UPDATE items SET quantity = quantity - :amount WHERE id = :source_id;";
 

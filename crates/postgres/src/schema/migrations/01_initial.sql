@@ -40,12 +40,13 @@ CREATE TABLE muster.rejections (
 -- time, so each of the three begins a new epoch.
 CREATE UNLOGGED TABLE muster.epochs (
     started_at timestamptz PRIMARY KEY,
-    epoch      bigint NOT NULL
+    epoch      bigint NOT NULL,
+    start_lsn  pg_lsn NOT NULL DEFAULT pg_current_wal_lsn()
 );
 
 CREATE FUNCTION muster.get_epoch() RETURNS bigint LANGUAGE sql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-    INSERT INTO muster.epochs
+    INSERT INTO muster.epochs (started_at, epoch)
     VALUES (pg_postmaster_start_time(), ('x' || left(md5(gen_random_uuid()::text), 13))::bit(52)::bigint)
     ON CONFLICT DO NOTHING;
     SELECT epoch FROM muster.epochs WHERE started_at = pg_postmaster_start_time();
