@@ -2,7 +2,7 @@
 -- so the result does not depend on the number of workers.
 --
 --   rows, devices     the size of the whole fleet; device n (from 0) is technician n + 1
---   regions           default: one per 2,000 devices, and at least 2
+--   regions           default: one per 2,000 devices, and at least 2 and shard_count
 --   depot_size_zipf   skew of the technicians per depot within a region; 0 is even
 --   shard_index, shard_count    region r is on shard (r - 1) % shard_count; regions, depots,
 --                               technicians and parts are on every shard
@@ -11,12 +11,12 @@
 
 \if :{?rows} \else \set rows 740000 \endif
 \if :{?devices} \else \set devices 200 \endif
+\if :{?shard_count} \else \set shard_count 1 \endif
 \if :{?regions} \else
-    SELECT greatest(2, :devices / 2000) AS regions \gset
+    SELECT greatest(2, :devices / 2000, :shard_count) AS regions \gset
 \endif
 \if :{?depot_size_zipf} \else \set depot_size_zipf 0 \endif
 \if :{?seed} \else \set seed 0 \endif
-\if :{?shard_count} \else \set shard_count 1 \endif
 \if :{?shard_index} \else \set shard_index 0 \endif
 \if :{?worker_count} \else \set worker_count 1 \endif
 \if :{?worker_index} \else \set worker_index 0 \endif

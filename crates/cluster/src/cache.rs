@@ -45,7 +45,7 @@ pub fn lock_file(path: &Path) -> Result<File> {
 }
 
 /// Takes an exclusive lock on `path`, or returns `None` if another holder has a lock on it.
-pub(crate) fn try_lock_file(path: &Path) -> Result<Option<File>> {
+pub fn try_lock_file(path: &Path) -> Result<Option<File>> {
     let file = open_lock_file(path)?;
     Ok(file.try_lock().is_ok().then_some(file))
 }

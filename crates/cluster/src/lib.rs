@@ -22,7 +22,7 @@ mod test_database;
 mod tools;
 mod watchdog;
 
-pub use cache::{CACHE_DIRECTORY_VARIABLE, get_cache_directory, lock_file};
+pub use cache::{CACHE_DIRECTORY_VARIABLE, get_cache_directory, lock_file, try_lock_file};
 pub use cluster::{ClusterOptions, DatabaseCluster, Failover};
 pub use command::wait_until;
 pub use directory::{TemporaryDirectory, copy_directory};

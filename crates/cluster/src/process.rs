@@ -2,7 +2,7 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
-use std::io::{Read, Seek, SeekFrom};
+use std::io::{Read, Seek, SeekFrom, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -169,6 +169,23 @@ impl SupervisedProcess {
         wait_until(&format!("{} listens on {address}", self.options.name), timeout, || {
             self.check_running()?;
             Ok(TcpStream::connect(address).is_ok())
+        })
+    }
+
+    /// Waits until `GET /ready` on `address` answers 200, as a node's admin listener does once it
+    /// serves. Fails early, with the end of the log, if the process exits.
+    pub fn wait_until_ready(&mut self, address: SocketAddr, timeout: Duration) -> Result<()> {
+        let request_status = || -> std::io::Result<[u8; 12]> {
+            let mut stream = TcpStream::connect(address)?;
+            stream.set_read_timeout(Some(timeout))?;
+            stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n")?;
+            let mut status_line = [0; 12];
+            stream.read_exact(&mut status_line).map(|()| status_line)
+        };
+        let ProcessOptions { name, log_path, .. } = &self.options;
+        wait_until(&format!("{name} is ready (see {})", log_path.display()), timeout, || {
+            self.check_running()?;
+            Ok(request_status().is_ok_and(|status_line| status_line.ends_with(b" 200")))
         })
     }
 

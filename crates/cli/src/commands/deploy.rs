@@ -1,6 +1,8 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use muster_plan::Catalog;
+use muster_postgres::Client;
 use muster_server::format_definition_id;
 
 use crate::database::DatabaseArguments;
@@ -18,10 +20,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut client = arguments.database.connect().await?;
-    let compilation = muster_catalog::check_application(&client, &arguments.app).await?;
-    compilation.diagnostics.iter().for_each(|diagnostic| eprintln!("{diagnostic}"));
-    let catalog = compilation.catalog.context("the application was refused")?;
-    muster_postgres::deploy_catalog(&mut client, &catalog).await?;
+    let catalog = deploy_application(&mut client, &arguments.app).await?;
     println!(
         "deployed catalog {}: {} queries, {} mutations",
         format_definition_id(catalog.id),
@@ -29,4 +28,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         catalog.mutations.len()
     );
     Ok(())
+}
+
+/// Compiles the application, prints its diagnostics and deploys it.
+pub async fn deploy_application(client: &mut Client, app: &Path) -> anyhow::Result<Catalog> {
+    let compilation = muster_catalog::check_application(client, app).await?;
+    compilation.diagnostics.iter().for_each(|diagnostic| eprintln!("{diagnostic}"));
+    let catalog = compilation.catalog.context("the application was refused")?;
+    muster_postgres::deploy_catalog(client, &catalog).await?;
+    Ok(catalog)
 }

@@ -2,6 +2,7 @@
 
 mod definitions;
 mod deploy;
+mod dev;
 mod device;
 mod grants;
 mod inspect;
@@ -18,6 +19,7 @@ mod verify;
 pub enum Command {
     Definitions(definitions::Arguments),
     Deploy(deploy::Arguments),
+    Dev(dev::Arguments),
     Device(device::Arguments),
     Grants(grants::Arguments),
     Inspect(inspect::Arguments),
@@ -36,6 +38,7 @@ impl Command {
         match self {
             Self::Definitions(arguments) => block_on(definitions::run(arguments)),
             Self::Deploy(arguments) => block_on(deploy::run(arguments)),
+            Self::Dev(arguments) => block_on(dev::run(arguments)),
             Self::Device(arguments) => block_on(device::run(arguments)),
             Self::Grants(arguments) => block_on(grants::run(arguments)),
             Self::Inspect(arguments) => block_on(inspect::run(arguments)),

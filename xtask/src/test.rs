@@ -1,0 +1,64 @@
+use std::time::Instant;
+
+use anyhow::ensure;
+use clap::builder::PossibleValuesParser;
+use muster_cluster::{FailoverTools, install_postgres};
+
+use crate::command::{create_cargo_command, run_command};
+
+/// Install what the tests need, then run every check.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Run only these steps.
+    #[arg(value_parser = PossibleValuesParser::new(STEPS.iter().map(|step| step.name)))]
+    steps: Vec<String>,
+}
+
+/// A step installs its own tools, so that it can run alone.
+struct Step {
+    name: &'static str,
+    run: fn() -> anyhow::Result<()>,
+}
+
+const STEPS: &[Step] = &[
+    Step { name: "format", run: check_format },
+    Step { name: "clippy", run: run_clippy },
+    Step { name: "rust", run: run_rust_tests },
+];
+
+/// A failed step does not stop the later ones.
+pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
+    let is_selected = |step: &&Step| {
+        arguments.steps.is_empty() || arguments.steps.iter().any(|name| name == step.name)
+    };
+    let mut outcomes = Vec::new();
+    for step in STEPS.iter().filter(is_selected) {
+        eprintln!("== {}", step.name);
+        let start = Instant::now();
+        let result = (step.run)();
+        outcomes.push((step.name, start.elapsed().as_secs(), result));
+    }
+    eprintln!();
+    for (name, seconds, result) in &outcomes {
+        let verdict =
+            result.as_ref().map_or_else(|error| format!("FAILED: {error:#}"), |()| "ok".into());
+        eprintln!("{name:<10} {seconds:>5} s  {verdict}");
+    }
+    let failure_count = outcomes.iter().filter(|(_, _, result)| result.is_err()).count();
+    ensure!(failure_count == 0, "{failure_count} of {} steps failed", outcomes.len());
+    Ok(())
+}
+
+fn check_format() -> anyhow::Result<()> {
+    run_command(&mut create_cargo_command("fmt --all --check"))
+}
+
+fn run_clippy() -> anyhow::Result<()> {
+    run_command(&mut create_cargo_command("clippy --workspace --all-targets -- -D warnings"))
+}
+
+fn run_rust_tests() -> anyhow::Result<()> {
+    install_postgres()?;
+    FailoverTools::install_with_system_packages()?;
+    run_command(&mut create_cargo_command("test --workspace --no-fail-fast"))
+}
