@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_plan::Catalog;
+use muster_plan::{Catalog, Value};
 use muster_views::{FetchError, FetchRequest, FetchResult, StreamEvent};
 use tokio::sync::{mpsc, watch};
 use tokio_postgres::Client;
@@ -77,6 +77,15 @@ impl Database {
 
     pub async fn fetch(&self, request: FetchRequest) -> Result<FetchResult, FetchError> {
         self.inner.fetcher.fetch(request).await
+    }
+
+    /// Like `fetch` for one slice of any size. Its rows go to `batches`, and not into the result.
+    pub async fn scan(
+        &self,
+        request: FetchRequest,
+        batches: mpsc::Sender<Vec<Vec<Value>>>,
+    ) -> Result<FetchResult, FetchError> {
+        self.inner.fetcher.scan(request, batches).await
     }
 
     /// Queues `request` before it returns, so pushes of one device run in call order and the caller

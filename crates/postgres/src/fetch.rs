@@ -8,7 +8,7 @@ use muster_plan::{
     Column, ColumnRef, SqlNames, Table, Type, Value, quote_identifier, quote_literal,
 };
 use muster_views::{FetchError, FetchRequest, FetchResult, Snapshot};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{self as postgres_types, FromSql, Kind};
 
@@ -22,10 +22,16 @@ const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
 const SETTINGS: &str = "SET lock_timeout = '2s'";
 /// The result columns before those of the table: slice number, snapshot, and the table's problem.
 const HEADER_COLUMN_COUNT: usize = 3;
+const SCAN_TIMEOUT: Duration = Duration::from_secs(3600);
+const SCAN_BATCH_ROW_COUNT: usize = 512;
 
 pub(crate) struct Fetcher {
     pool: Pool,
+    /// Scans take minutes, so they never use the connections of the lists.
+    scan_pool: Pool,
 }
+
+type Batches = mpsc::Sender<Vec<Vec<Value>>>;
 
 impl Fetcher {
     pub fn new(
@@ -34,27 +40,54 @@ impl Fetcher {
         options: &Options,
     ) -> Self {
         let size = options.fetch_connection_count;
-        Self { pool: Pool::new(connector, primary, size, STATEMENT_TIMEOUT, SETTINGS) }
+        Self {
+            pool: Pool::new(connector.clone(), primary.clone(), size, STATEMENT_TIMEOUT, SETTINGS),
+            scan_pool: Pool::new(
+                connector,
+                primary,
+                options.scan_connection_count,
+                SCAN_TIMEOUT,
+                SETTINGS,
+            ),
+        }
     }
 
     pub async fn fetch(&self, request: FetchRequest) -> Result<FetchResult, FetchError> {
+        Self::run_request(&self.pool, request, None).await
+    }
+
+    pub async fn scan(
+        &self,
+        request: FetchRequest,
+        batches: Batches,
+    ) -> Result<FetchResult, FetchError> {
+        Self::run_request(&self.scan_pool, request, Some(batches)).await
+    }
+
+    async fn run_request(
+        pool: &Pool,
+        request: FetchRequest,
+        batches: Option<Batches>,
+    ) -> Result<FetchResult, FetchError> {
         let operation = async move |session: &mut Session| {
             if request.slices.is_empty() {
                 let snapshot = take_snapshot(session).await?;
                 return Ok(Ok(FetchResult { epoch: session.epoch, snapshot, slices: Vec::new() }));
             }
             let (sql, arrays) = create_statement(&request);
-            let result = read_slices(session, &request, &sql, &arrays).await;
+            let result = read_slices(session, &request, &sql, &arrays, batches.as_ref()).await;
             match result.as_ref().map_err(Error::get_code) {
                 // A column's type has changed since the statement was prepared.
                 Err(Some(&SqlState::FEATURE_NOT_SUPPORTED)) => {
                     session.discard_statement(&sql);
-                    Ok(classify_result(read_slices(session, &request, &sql, &arrays).await))
+                    Ok(classify_result(
+                        read_slices(session, &request, &sql, &arrays, batches.as_ref()).await,
+                    ))
                 }
                 _ => Ok(classify_result(result)),
             }
         };
-        let result = self.pool.run(operation).await;
+        let result = pool.run(operation).await;
         result.unwrap_or_else(|error| Err(FetchError::Transient(error.to_string())))
     }
 }
@@ -182,6 +215,7 @@ async fn read_slices(
     request: &FetchRequest,
     sql: &str,
     arrays: &[Vec<Option<String>>],
+    batches: Option<&Batches>,
 ) -> Result<FetchResult, Error> {
     let table = &request.plan.sources[request.source].table;
     let create_error =
@@ -216,8 +250,19 @@ async fn read_slices(
             });
         }
         slices[slice_index].push(values);
+        if slices[0].len() >= SCAN_BATCH_ROW_COUNT {
+            send_batch(batches, &mut slices[0]).await?;
+        }
     }
+    send_batch(batches, &mut slices[0]).await?;
     Ok(FetchResult { epoch: session.epoch, snapshot, slices })
+}
+
+/// Moves `rows` to the receiver of a scan. A fetch keeps them.
+async fn send_batch(batches: Option<&Batches>, rows: &mut Vec<Vec<Value>>) -> Result<(), Error> {
+    let Some(batches) = batches else { return Ok(()) };
+    let result = batches.send(std::mem::take(rows)).await;
+    result.map_err(|_| Error::Interrupted("the scan's receiver has stopped".into()))
 }
 
 /// The type of `column`'s values in a result, which must still be the one that the plan expects,

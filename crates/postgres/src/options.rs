@@ -7,6 +7,8 @@ pub struct Options {
     /// A connection URL with one or more hosts.
     pub url: String,
     pub fetch_connection_count: usize,
+    /// For the scans that build large sets.
+    pub scan_connection_count: usize,
     pub push_connection_count: usize,
     /// A push that would make the queue longer than this is answered with `Retry`.
     pub queued_mutation_count_max: usize,
@@ -31,6 +33,7 @@ impl Options {
         Self {
             url: url.to_owned(),
             fetch_connection_count: 8,
+            scan_connection_count: 4,
             push_connection_count: 8,
             queued_mutation_count_max: 500_000,
             transaction_bytes_max: 256 << 20,

@@ -18,6 +18,11 @@ impl Digest {
         self.add(xxh3_128(entry).wrapping_neg());
     }
 
+    /// Adds the entries of a digest that started as `Digest::new(false)`.
+    pub fn add_digest(&mut self, other: Digest) {
+        self.add(u128::from_le_bytes(other.0));
+    }
+
     pub fn change_exhaustive(&mut self, from: bool, to: bool) {
         self.add(u128::from(to).wrapping_sub(from.into()));
     }

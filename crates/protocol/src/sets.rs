@@ -167,7 +167,13 @@ pub fn get_chunk_hash(digest: Digest) -> [u8; 8] {
     (u128::from_le_bytes(digest.0) as u64).to_le_bytes()
 }
 
-/// Appends an entry to a chunk, or an [`EntryChange`] to a delta, before compression.
+/// Appends an entry to a chunk before compression: its length, then its bytes.
+pub fn append_entry(entry: &[u8], output: &mut Vec<u8>) {
+    append_item(&entry.len(), output);
+    output.extend_from_slice(entry);
+}
+
+/// Appends a postcard value, such as an [`EntryChange`] to a delta before compression.
 pub fn append_item(item: &(impl Serialize + ?Sized), output: &mut Vec<u8>) {
     postcard::to_io(item, output).expect("entries and changes are serializable");
 }

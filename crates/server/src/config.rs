@@ -97,6 +97,13 @@ pub struct Limits {
     /// The memory of the views.
     pub view_memory_mb: usize,
     pub view_row_count_max: usize,
+    /// A single-table query with more rows, or more than 2 MB, is a large set. With 0, none is.
+    pub set_row_count: usize,
+    /// The disk and the memory of the large sets.
+    pub set_disk_mb: u64,
+    pub set_memory_mb: u64,
+    /// Large sets that are read from PostgreSQL at the same time, each on its own connection.
+    pub set_build_count: usize,
     /// The memory of the pushes that are not answered yet.
     pub push_memory_mb: usize,
     /// Long backlogs wait while the change stream lags more; short ones, four times as much.
@@ -119,6 +126,10 @@ impl Default for Limits {
             opening_count_max: 512,
             view_memory_mb: 4096,
             view_row_count_max: 2_000_000,
+            set_row_count: 0,
+            set_disk_mb: 32_768,
+            set_memory_mb: 1024,
+            set_build_count: 4,
             push_memory_mb: 512,
             stream_lag_ms_max: 500,
             fetch_connection_count: 8,

@@ -2,10 +2,12 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use muster_protocol::{ClientMessage, ErrorCode, Hello, ServerMessage, Subscription, WireError};
+use muster_protocol::{
+    ClientMessage, ErrorCode, Hello, ServerMessage, SetRequest, Subscription, WireError,
+};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -14,7 +16,8 @@ use crate::engine_thread::Command;
 use crate::error::{Refusal, create_error};
 use crate::node::Node;
 use crate::pushes::PushQueue;
-use crate::session::{Session, lock};
+use crate::session::{Session, SessionQueues, lock};
+use crate::sets::{SetInput, send_sets};
 use crate::transport::{Disconnect, Reader, Writer};
 
 /// The first frame may carry a backlog over a slow link.
@@ -52,15 +55,17 @@ async fn run_connection(
     let Some(ClientMessage::Hello(hello)) = messages.next() else {
         return Err(create_error(ErrorCode::MalformedMessage, "expected Hello first").into());
     };
-    let (connection, outbox) = Box::pin(Connection::open(node, hello)).await?;
+    let (connection, SessionQueues { outbox, set_inputs }) =
+        Box::pin(Connection::open(node, hello)).await?;
     let (pushes, answer_pushes) = PushQueue::new(node, &connection.session);
     tokio::select! {
-        biased;
-        refusal = connection.session.wait_until_closed() => Err(refusal.into()),
-        result = connection.read_frames(reader, messages, &pushes) => result,
-        () = answer_pushes => Err(Disconnect::Lost),
-        result = connection.write_frames(writer, outbox) => result,
-    }
+            biased;
+            refusal = connection.session.wait_until_closed() => Err(refusal.into()),
+            result = connection.read_frames(reader, messages, &pushes) => result,
+            () = answer_pushes => Err(Disconnect::Lost),
+            result = connection.write_frames(writer, outbox) => result,
+    result = send_sets(&node.sets.store, &connection.session, set_inputs) => result,
+        }
 }
 
 /// A session that is in the node's table. Dropping it removes it from there and from the engine.
@@ -80,7 +85,7 @@ impl Drop for Connection {
 
 impl Connection {
     /// The checks are ordered by cost, and none before admission touches the database.
-    async fn open(node: &Arc<Node>, hello: Hello) -> Result<(Self, Outbox), Refusal> {
+    async fn open(node: &Arc<Node>, hello: Hello) -> Result<(Self, SessionQueues), Refusal> {
         let Hello { token, device_id, catalog, streams, subscriptions } = hello;
         if streams.len() > STREAM_COUNT_MAX {
             let message = format!("Hello has more than {STREAM_COUNT_MAX} streams");
@@ -96,7 +101,7 @@ impl Connection {
         node.admission.subscription_rate.consume(&token.subject, cost)?;
 
         let id = node.next_session_id.fetch_add(1, Ordering::Relaxed);
-        let (session, outbox) = Session::new(id, device_id, token, shard_key, streams);
+        let (session, queues) = Session::new(id, device_id, token, shard_key, streams);
         node.sessions.insert(&session, node.config.limits.subject_connection_count_max)?;
         node.metrics.sessions.inc();
         let connection = Self { node: node.clone(), session: session.clone() };
@@ -112,7 +117,7 @@ impl Connection {
         }
         let subscriptions = connection.bind_subscriptions(subscriptions)?;
         node.engine.send_command(Command::Open { session, subscriptions, permit }).await;
-        Ok((connection, outbox))
+        Ok((connection, queues))
     }
 
     async fn read_frames(
@@ -143,7 +148,14 @@ impl Connection {
             }
             ClientMessage::Push(push) => return pushes.enqueue_push(node, session, push).await,
             ClientMessage::RefreshToken(token) => return self.refresh_token(&token).await,
-            ClientMessage::Heartbeat | ClientMessage::Set(_) => return Ok(()),
+            ClientMessage::Heartbeat => return Ok(()),
+            ClientMessage::Set(request) => {
+                if let SetRequest::Acknowledge(count) = request {
+                    take_acknowledged(&session.unacknowledged_set_bytes, count.into())?;
+                }
+                session.send_set_input(SetInput::Request(request));
+                return Ok(());
+            }
             ClientMessage::Subscribe(subscriptions) => {
                 let subject = &session.token.load().subject;
                 node.admission.subscription_rate.consume(subject, subscriptions.len())?;
@@ -152,18 +164,14 @@ impl Connection {
             ClientMessage::Unsubscribe(mut ids) => {
                 let mut subscriptions = lock(&session.subscriptions);
                 ids.retain(|id| subscriptions.remove(id).is_some());
+                session.send_set_input(SetInput::Unsubscribe(ids.clone()));
                 Command::Unsubscribe(session.id, ids)
             }
             ClientMessage::Summary { id, short_hashes } => {
                 Command::Summary(session.id, id, short_hashes)
             }
             ClientMessage::AcknowledgeCheckpoint => {
-                // Acknowledging in advance would let checkpoints pile up in the outbox.
-                let decrement = |count: u64| count.checked_sub(1);
-                let count = &session.unacknowledged_count;
-                count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, decrement).map_err(
-                    |_| create_error(ErrorCode::MalformedMessage, "no checkpoint to acknowledge"),
-                )?;
+                take_acknowledged(&session.unacknowledged_count, 1)?;
                 Command::Acknowledge(session.id)
             }
         };
@@ -240,7 +248,23 @@ impl Connection {
                     as u64;
             self.session.unacknowledged_count.fetch_add(checkpoint_count, Ordering::Relaxed);
             self.node.metrics.checkpoints.inc_by(checkpoint_count);
+            for message in &messages {
+                if let ServerMessage::SetData(piece) = message {
+                    self.session
+                        .unacknowledged_set_bytes
+                        .fetch_add(piece.len() as u64, Ordering::Relaxed);
+                }
+            }
             writer.write_messages(messages).await?;
         }
     }
+}
+
+/// Acknowledging in advance would let messages pile up in the outbox.
+fn take_acknowledged(unacknowledged: &AtomicU64, count: u64) -> Result<u64, WireError> {
+    let result = unacknowledged
+        .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |sent| sent.checked_sub(count));
+    result.map_err(|_| {
+        create_error(ErrorCode::MalformedMessage, "the device acknowledged more than was sent")
+    })
 }

@@ -37,6 +37,7 @@ pub(crate) struct BoundSubscription {
     pub plan: Arc<QueryPlan>,
     pub parameters: Vec<Value>,
     pub digest: Option<Digest>,
+    pub is_large_set: bool,
 }
 
 /// The id as operators see it: 16 hexadecimal digits.
@@ -110,8 +111,8 @@ impl Definitions {
         let arguments = decode_row(&subscription.arguments).map_err(|error| refuse(&error))?;
         let parameters = bind_parameters(&plan.parameters, arguments, &token.claims)
             .map_err(|error| refuse(&error))?;
-        let Subscription { id, digest, .. } = *subscription;
-        Ok(BoundSubscription { id, plan: plan.clone(), parameters, digest })
+        let Subscription { id, digest, is_large_set, .. } = *subscription;
+        Ok(BoundSubscription { id, plan: plan.clone(), parameters, digest, is_large_set })
     }
 
     /// Fails only if a later attempt can succeed. What can never run becomes a rejection, so that

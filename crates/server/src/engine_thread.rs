@@ -8,7 +8,8 @@ use foldhash::HashMap;
 use muster_postgres::Database;
 use muster_protocol::{ServerMessage, SubscriptionId};
 use muster_views::{
-    Engine, EngineOptions, FetchError, FetchResult, Output, Statistics, StreamEvent,
+    Engine, EngineOptions, FetchError, FetchResult, Output, SetBuild, SetCommand, Statistics,
+    StreamEvent,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -18,6 +19,7 @@ use crate::ServerError;
 use crate::definitions::BoundSubscription;
 use crate::metrics::Metrics;
 use crate::session::{Session, lock};
+use crate::sets::{SetInput, Sets};
 
 const COMMAND_QUEUE_SIZE: usize = 4096;
 /// The inputs of each kind that one step takes, so that none starves the others.
@@ -60,6 +62,7 @@ impl EngineHandle {
         options: EngineOptions,
         database: Database,
         events: mpsc::Receiver<StreamEvent>,
+        sets: Arc<Sets>,
         metrics: Arc<Metrics>,
     ) -> Self {
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_SIZE);
@@ -76,6 +79,7 @@ impl EngineHandle {
             database,
             runtime: runtime.clone(),
             fetch_results,
+            sets,
             sessions: HashMap::default(),
             shared: shared.clone(),
             metrics,
@@ -119,7 +123,10 @@ impl EngineHandle {
     }
 }
 
-type FetchCompletion = (u64, Result<FetchResult, FetchError>);
+enum FetchCompletion {
+    Rows(u64, Result<FetchResult, FetchError>),
+    Set(u64, Result<SetBuild, FetchError>),
+}
 
 struct OpenSession {
     session: Arc<Session>,
@@ -131,6 +138,7 @@ struct Driver {
     database: Database,
     runtime: Handle,
     fetch_results: mpsc::Sender<FetchCompletion>,
+    sets: Arc<Sets>,
     sessions: HashMap<u64, OpenSession>,
     shared: Arc<Shared>,
     metrics: Arc<Metrics>,
@@ -156,8 +164,13 @@ impl Driver {
             }
             let step_started_at = Instant::now();
             take_batch(event, &mut events).for_each(|event| self.handle_event(event));
-            for (id, result) in take_batch(fetch_result, &mut fetch_results) {
-                self.engine.handle_fetch_result(id, result);
+            for completion in take_batch(fetch_result, &mut fetch_results) {
+                match completion {
+                    FetchCompletion::Rows(id, result) => {
+                        self.engine.handle_fetch_result(id, result)
+                    }
+                    FetchCompletion::Set(id, result) => self.engine.handle_set_build(id, result),
+                }
             }
             take_batch(command, &mut commands).for_each(|command| self.handle_command(command));
             self.engine.advance(started_at.elapsed());
@@ -195,8 +208,12 @@ impl Driver {
                 self.handle_command(Command::Subscribe(id, subscriptions));
             }
             Command::Subscribe(session, subscriptions) => {
-                for BoundSubscription { id, plan, parameters, digest } in subscriptions {
-                    self.engine.subscribe(session, id, plan, parameters, digest);
+                for BoundSubscription { id, plan, parameters, digest, is_large_set } in
+                    subscriptions
+                {
+                    let subscribe =
+                        if is_large_set { Engine::subscribe_to_set } else { Engine::subscribe };
+                    subscribe(&mut self.engine, session, id, plan, parameters, digest);
                 }
             }
             Command::Unsubscribe(session, ids) => {
@@ -215,6 +232,26 @@ impl Driver {
         }
     }
 
+    fn handle_set_command(&mut self, command: SetCommand) {
+        match command {
+            SetCommand::Build { build_id, set, plan, parameters } => {
+                self.sets.store.register_build(&set, build_id);
+                let (sets, database) = (self.sets.clone(), self.database.clone());
+                let results = self.fetch_results.clone();
+                self.runtime.spawn(async move {
+                    let result = sets.build_set(&database, (set, build_id), plan, parameters).await;
+                    let _ = results.send(FetchCompletion::Set(build_id, result)).await;
+                });
+            }
+            SetCommand::Append { set, records } => self.sets.store.append_records(&set, records),
+            SetCommand::Send { session, id, set, target } => {
+                if let Some(open) = self.sessions.get(&session) {
+                    open.session.send_set_input(SetInput::Target(id, set, target));
+                }
+            }
+        }
+    }
+
     fn handle_output(&mut self, output: Output) {
         match output {
             Output::Fetch(request) => {
@@ -224,11 +261,11 @@ impl Driver {
                     let (id, started_at) = (request.id, Instant::now());
                     let result = database.fetch(request).await;
                     fetch_seconds.observe(started_at.elapsed().as_secs_f64());
-                    let _ = results.send((id, result)).await;
+                    let _ = results.send(FetchCompletion::Rows(id, result)).await;
                 });
             }
             Output::Barrier(number) => self.database.request_barrier(number),
-            Output::Set(_) => {}
+            Output::Set(command) => self.handle_set_command(command),
             Output::Send(id, message) => {
                 let Some(OpenSession { session, permit }) = self.sessions.get_mut(&id) else {
                     return;

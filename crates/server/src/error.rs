@@ -10,6 +10,8 @@ use crate::ConfigError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
+    #[error("cannot use data_directory: {0}")]
+    Sets(#[from] muster_sets::SetError),
     #[error(transparent)]
     Config(#[from] ConfigError),
     #[error("cannot listen on {address}: {error}")]

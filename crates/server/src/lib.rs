@@ -22,6 +22,7 @@ mod registry;
 mod requests;
 mod routing;
 mod session;
+mod sets;
 mod shards;
 mod tls;
 mod transport;

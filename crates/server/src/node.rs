@@ -9,7 +9,7 @@ use foldhash::HashSet;
 use muster_plan::DefinitionId;
 use muster_postgres::Database;
 use muster_protocol::{DeviceId, ErrorCode, WireError};
-use muster_views::EngineOptions;
+use muster_views::{EngineOptions, LargeSetOptions};
 
 use crate::admission::Admission;
 use crate::auth::{Token, Verifier};
@@ -21,6 +21,7 @@ use crate::metrics::Metrics;
 use crate::registry::{NodeStatus, Revocations};
 use crate::routing::{Route, Router};
 use crate::session::{Session, SessionTable, lock};
+use crate::sets::Sets;
 use crate::shards::Shards;
 use crate::{Config, ServerError};
 
@@ -30,6 +31,7 @@ pub(crate) struct Node {
     pub database: Database,
     pub control: ControlConnection,
     pub engine: EngineHandle,
+    pub sets: Arc<Sets>,
     pub verifier: Verifier,
     pub admission: Admission,
     pub definitions: ArcSwap<Definitions>,
@@ -49,6 +51,7 @@ impl Node {
         config: Config,
         url: String,
         verifier: Verifier,
+        sets: Arc<Sets>,
         (database, events): (Database, tokio::sync::mpsc::Receiver<muster_views::StreamEvent>),
     ) -> Self {
         let Config { limits, routing, database_url, .. } = &config;
@@ -56,6 +59,10 @@ impl Node {
             memory_bytes_max: limits.view_memory_mb << 20,
             view_row_count_max: limits.view_row_count_max,
             fetch_count_max: limits.fetch_connection_count,
+            large_sets: (limits.set_row_count > 0).then(|| LargeSetOptions {
+                row_count: limits.set_row_count,
+                ..LargeSetOptions::default()
+            }),
             #[cfg(feature = "test-faults")]
             faults: muster_views::Faults {
                 send_unready_view_as_empty: config.faults.send_unready_view_as_empty,
@@ -65,7 +72,14 @@ impl Node {
         let metrics = Arc::new(Metrics::new());
         let create_shards = || Shards::new(database_url, &routing.shard_database_urls);
         Self {
-            engine: EngineHandle::start(options, database.clone(), events, metrics.clone()),
+            engine: EngineHandle::start(
+                options,
+                database.clone(),
+                events,
+                sets.clone(),
+                metrics.clone(),
+            ),
+            sets,
             control: ControlConnection::new(database_url, Durability::Disposable),
             admission: Admission::new(limits),
             definitions: ArcSwap::default(),
@@ -90,6 +104,7 @@ impl Node {
     {
         let mut options = muster_postgres::Options::new(&config.database_url);
         options.fetch_connection_count = config.limits.fetch_connection_count;
+        options.scan_connection_count = config.limits.set_build_count;
         options.push_connection_count = config.limits.push_connection_count;
         #[cfg(feature = "test-faults")]
         {

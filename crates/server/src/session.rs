@@ -12,6 +12,7 @@ use tokio::sync::{SetOnce, mpsc};
 
 use crate::auth::Token;
 use crate::error::{Refusal, create_error};
+use crate::sets::SetInput;
 
 /// Holds an error for every subscription and a reply for every push, with room to spare.
 const OUTBOX_SIZE: usize = 4096;
@@ -33,12 +34,21 @@ pub(crate) struct Session {
     pub subscriptions: Mutex<HashMap<SubscriptionId, DefinitionId>>,
     /// The checkpoints that were written to the socket and not acknowledged.
     pub unacknowledged_count: AtomicU64,
+    /// The same for bytes of set data.
+    pub unacknowledged_set_bytes: AtomicU64,
     /// The mutations in pushes that are not answered yet.
     pub queued_mutation_count: AtomicUsize,
     /// Why the last push was not committed.
     pub push_error: Mutex<Option<String>>,
     outbox: mpsc::Sender<Box<ServerMessage>>,
+    set_inputs: mpsc::Sender<Box<SetInput>>,
     refusal: SetOnce<Refusal>,
+}
+
+/// The receiving ends, which the connection's task reads.
+pub(crate) struct SessionQueues {
+    pub outbox: mpsc::Receiver<Box<ServerMessage>>,
+    pub set_inputs: mpsc::Receiver<Box<SetInput>>,
 }
 
 impl Session {
@@ -48,7 +58,8 @@ impl Session {
         token: Token,
         shard_key: Option<String>,
         streams: Vec<StreamState>,
-    ) -> (Arc<Self>, mpsc::Receiver<Box<ServerMessage>>) {
+    ) -> (Arc<Self>, SessionQueues) {
+        let (set_inputs, set_receiver) = mpsc::channel(OUTBOX_SIZE);
         let (outbox, receiver) = mpsc::channel(OUTBOX_SIZE);
         let session = Self {
             id,
@@ -59,12 +70,14 @@ impl Session {
             streams,
             subscriptions: Mutex::default(),
             unacknowledged_count: 0.into(),
+            unacknowledged_set_bytes: 0.into(),
             queued_mutation_count: 0.into(),
             push_error: Mutex::default(),
             outbox,
+            set_inputs,
             refusal: SetOnce::new(),
         };
-        (Arc::new(session), receiver)
+        (Arc::new(session), SessionQueues { outbox: receiver, set_inputs: set_receiver })
     }
 
     /// Never blocks. A device that lets its outbox fill is disconnected, and it gets no message
@@ -75,6 +88,14 @@ impl Session {
         }
         if !self.refusal.initialized() && self.outbox.try_send(message.into()).is_err() {
             let message = format!("the device left {OUTBOX_SIZE} messages unread");
+            self.close(create_error(ErrorCode::LimitExceeded, message).into());
+        }
+    }
+
+    /// Never blocks.
+    pub fn send_set_input(&self, input: SetInput) {
+        if self.set_inputs.try_send(input.into()).is_err() {
+            let message = format!("more than {OUTBOX_SIZE} set requests are waiting");
             self.close(create_error(ErrorCode::LimitExceeded, message).into());
         }
     }

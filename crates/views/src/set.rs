@@ -66,11 +66,17 @@ pub struct SetRecordWriter {
     digest: Digest,
     changes: Vec<u8>,
     records: Vec<SetRecord>,
+    byte_count: usize,
 }
 
 impl SetRecordWriter {
     pub fn new(digest: Digest) -> Self {
-        Self { digest, changes: Vec::new(), records: Vec::new() }
+        Self { digest, changes: Vec::new(), records: Vec::new(), byte_count: 0 }
+    }
+
+    /// The size of the finished records.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
     }
 
     /// `old` and `new` are entries with the same key.
@@ -103,6 +109,7 @@ impl SetRecordWriter {
         if !self.changes.is_empty() {
             let changes = Bytes::copy_from_slice(&self.changes);
             self.records.push(SetRecord { digest: self.digest, changes });
+            self.byte_count += self.changes.len();
             self.changes.clear();
         }
     }

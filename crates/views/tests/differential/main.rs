@@ -125,7 +125,8 @@ async fn check_history(seed: u64) {
         while is_confirmed.contains(&false) || (checkpoint_count > 0 && !writer.is_finished()) {
             assert!(Instant::now() < deadline, "seed {seed}: the views did not become ready");
             for node in &mut nodes {
-                node.run_step(&mut rng, |xid| expected.lock().unwrap().contains_key(&Some(xid))).await;
+                node.run_step(&mut rng, |xid| expected.lock().unwrap().contains_key(&Some(xid)))
+                    .await;
             }
             let node = &mut nodes[active];
             while let Some((xid, message)) = node.messages.pop_front() {

@@ -1,0 +1,146 @@
+//! Builds a set from the rows of one scan.
+
+use std::sync::Arc;
+
+use muster_plan::{QueryPlan, Value};
+use muster_protocol::{Digest, SetKeyEncoder};
+use muster_views::{SetId, SetRecord, SetRecordWriter, encode_set_entry};
+
+use crate::pack::PackWriter;
+use crate::state::{KeyedEntry, StateReader};
+use crate::stored_set::StoredSet;
+use crate::{SetError, SetStore};
+
+/// How much a build writes between two checks of the disk budget.
+const BUDGET_CHECK_SIZE: u64 = 16 << 20;
+
+/// Holds one chunk in memory, whatever the set's size. Its methods block on the disk.
+pub struct SetBuilder {
+    store: SetStore,
+    set: SetId,
+    build_id: u64,
+    plan: Arc<QueryPlan>,
+    parameters: Arc<[Value]>,
+    keys: SetKeyEncoder,
+    writer: PackWriter,
+    checked_size: u64,
+    comparison: Option<Comparison>,
+    entry: Vec<u8>,
+}
+
+/// The difference between the set that the node had and the scan. It becomes one more delta, so
+/// devices resume across a node's restart or a lost stream without reconciling.
+struct Comparison {
+    stored: Arc<StoredSet>,
+    old_digest: Digest,
+    reader: StateReader,
+    next_old: Option<KeyedEntry>,
+    records: SetRecordWriter,
+    size_max: u64,
+}
+
+impl SetBuilder {
+    pub(crate) fn new(
+        store: SetStore,
+        (set, build_id): (SetId, u64),
+        plan: Arc<QueryPlan>,
+        parameters: Arc<[Value]>,
+        stored: Option<Arc<StoredSet>>,
+    ) -> Result<Self, SetError> {
+        Ok(Self {
+            writer: PackWriter::create(&store.get_temporary_directory())?,
+            keys: SetKeyEncoder::new(&plan),
+            comparison: stored.and_then(|stored| Comparison::new(stored).ok()),
+            store,
+            set,
+            build_id,
+            plan,
+            parameters,
+            checked_size: 0,
+            entry: Vec::new(),
+        })
+    }
+
+    /// Rows have the source's columns and arrive in the order of [`SetKeyEncoder::get_field_order`].
+    pub fn add_rows(&mut self, rows: &[Vec<Value>]) -> Result<(), SetError> {
+        self.store.check_build(&self.set, self.build_id)?;
+        let key_columns = &self.plan.sources[0].table.key;
+        let mut key = Vec::with_capacity(key_columns.len());
+        for row in rows {
+            key.clear();
+            key.extend(key_columns.iter().map(|&column| row[column].clone()));
+            let set_key = self.keys.encode_values(&key)?;
+            self.entry.clear();
+            encode_set_entry(&self.plan, row, &self.parameters, &mut self.entry)?;
+            self.writer.add_entry(&set_key, &self.entry)?;
+            self.comparison.take_if(|comparison| {
+                comparison.add_entry(&self.plan, Some((&set_key, &self.entry))).is_err()
+            });
+        }
+        if self.writer.get_file_size() >= self.checked_size + BUDGET_CHECK_SIZE {
+            self.checked_size = self.writer.get_file_size();
+            self.store.enforce_budgets()?;
+        }
+        Ok(())
+    }
+
+    /// Call it only after the whole scan has succeeded.
+    pub fn finish(self) -> Result<Digest, SetError> {
+        let pack = self.writer.finish()?;
+        let digest = pack.0.index.digest;
+        let difference =
+            self.comparison.and_then(|comparison| comparison.finish(&self.plan, digest));
+        self.store.commit_build(&self.set, self.build_id, self.plan, pack, difference)?;
+        Ok(digest)
+    }
+}
+
+impl Comparison {
+    fn new(stored: Arc<StoredSet>) -> Result<Self, SetError> {
+        let (mut reader, _, old_digest) = stored.read_head()?;
+        let size_max = stored.content.lock().get_log_size_max();
+        let (next_old, records) = (reader.read_entry()?, SetRecordWriter::new(old_digest));
+        Ok(Self { stored, old_digest, reader, next_old, records, size_max })
+    }
+
+    /// `None` marks the end of the scan. Fails if the old files are corrupt or too different.
+    fn add_entry(&mut self, plan: &QueryPlan, new: Option<(&[u8], &[u8])>) -> Result<(), SetError> {
+        let mut same_key_entry = None;
+        while let Some((key, old)) = self
+            .next_old
+            .take_if(|(key, _)| new.is_none_or(|(new_key, _)| key.as_slice() <= new_key))
+        {
+            self.next_old = self.reader.read_entry()?;
+            if new.is_some_and(|(new_key, _)| key == new_key) {
+                same_key_entry = Some(old);
+            } else {
+                self.add_change(plan, Some(&old), None)?;
+            }
+        }
+        self.add_change(plan, same_key_entry.as_deref(), new.map(|(_, entry)| entry))
+    }
+
+    fn add_change(
+        &mut self,
+        plan: &QueryPlan,
+        old: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<(), SetError> {
+        self.records.add_change(plan, old, new)?;
+        if self.records.get_byte_count() as u64 > self.size_max {
+            return Err(SetError::Corrupt("the difference exceeds the log's limit".into()));
+        }
+        Ok(())
+    }
+
+    fn finish(
+        mut self,
+        plan: &QueryPlan,
+        digest: Digest,
+    ) -> Option<(Arc<StoredSet>, Vec<SetRecord>)> {
+        self.add_entry(plan, None).ok()?;
+        let records = self.records.finish();
+        (records.last().map_or(self.old_digest, |record| record.digest) == digest)
+            .then_some((self.stored, records))
+    }
+}

@@ -1,0 +1,258 @@
+//! Brings the large sets of one connection to the targets that the engine gives.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use muster_protocol::{
+    BucketMask, CHUNK_REQUEST_COUNT_MAX, ChunkRequest, Digest, SetKeyEncoder, SetMessage,
+    SetRequest, Sketch, SubscriptionId, append_entry, compress_items, encode_set_message,
+};
+use muster_views::{SetId, SetTarget};
+
+use crate::pack::Pack;
+use crate::state::read_keyed_chunk;
+use crate::store::MessageKey;
+use crate::stored_set::StoredSet;
+use crate::window::Window;
+use crate::{SetError, SetStore};
+
+/// A device can ask only for chunks of a manifest that was sent for one of its own subscriptions.
+pub struct SetSender {
+    store: SetStore,
+    transfers: VecDeque<Transfer>,
+    /// Encoded messages that are not in a piece yet.
+    unsent: Bytes,
+    window: Window,
+}
+
+struct Transfer {
+    id: SubscriptionId,
+    set: SetId,
+    stored: Arc<StoredSet>,
+    progress: Progress,
+    /// The target that the deltas lead to. It is reached before `next_target` is looked at, so a
+    /// device on a slow link still gets confirmations.
+    target: Option<SetTarget>,
+    next_target: Option<SetTarget>,
+}
+
+enum Progress {
+    /// The digest that the device has once it has applied what was sent.
+    At(Option<Digest>),
+    Reconciling {
+        pack: Arc<Pack>,
+        requests: VecDeque<ChunkRequest>,
+    },
+}
+
+impl SetSender {
+    pub fn new(store: SetStore) -> Self {
+        Self { store, transfers: VecDeque::new(), unsent: Bytes::new(), window: Window::default() }
+    }
+
+    /// A target for a set that the store has lost is ignored: another follows the rebuild.
+    pub fn set_target(&mut self, id: SubscriptionId, set: SetId, target: SetTarget) {
+        let Some(stored) = self.store.get_set(&set) else { return };
+        stored.content.lock().used_at = Instant::now();
+        if let Some(transfer) = self.find_transfer(id) {
+            (transfer.stored, transfer.next_target) = (stored, Some(target));
+        } else {
+            let progress = Progress::At(target.initial_digest);
+            let next_target = Some(target);
+            self.transfers.push_back(Transfer {
+                id,
+                set,
+                stored,
+                progress,
+                target: None,
+                next_target,
+            });
+        }
+    }
+
+    pub fn remove_subscription(&mut self, id: SubscriptionId) {
+        self.transfers.retain(|transfer| transfer.id != id);
+    }
+
+    pub fn handle_request(&mut self, request: SetRequest, now: Duration) -> Result<(), SetError> {
+        let refuse = |reason: String| Err(SetError::InvalidRequest(reason));
+        let (id, base, added) = match request {
+            SetRequest::Acknowledge(count) if self.window.acknowledge(count as usize, now) => {
+                return Ok(());
+            }
+            SetRequest::Acknowledge(count) => {
+                return refuse(format!("{count} bytes are not in flight"));
+            }
+            SetRequest::Chunks { id, base, requests } => (id, base, Some(requests)),
+            SetRequest::BaseComplete { id, base } => (id, base, None),
+        };
+        let Some(transfer) = self.find_transfer(id) else { return Ok(()) };
+        let Progress::Reconciling { pack, requests } = &mut transfer.progress else {
+            return Ok(());
+        };
+        match added {
+            _ if pack.index.digest != base => {}
+            None => {
+                transfer.progress = Progress::At(Some(base));
+                transfer.target = transfer.next_target.take().or(transfer.target.take());
+            }
+            Some(added) if requests.len() + added.len() > CHUNK_REQUEST_COUNT_MAX => {
+                return refuse(format!("more than {CHUNK_REQUEST_COUNT_MAX} chunks are requested"));
+            }
+            Some(added) => {
+                if let Some(request) =
+                    added.iter().find(|r| r.index as usize >= pack.index.chunks.len())
+                {
+                    return refuse(format!("the manifest has no chunk {}", request.index));
+                }
+                requests.extend(added);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether [`Self::poll_piece`] may block on the disk.
+    pub fn needs_disk(&self) -> bool {
+        self.window.get_piece_size().is_some()
+            && self.transfers.iter().any(|transfer| {
+                matches!(&transfer.progress, Progress::Reconciling { requests, .. } if !requests.is_empty())
+            })
+    }
+
+    /// The next piece of set data, if there is one and the window has room for it.
+    pub fn poll_piece(&mut self, now: Duration) -> Option<Bytes> {
+        let piece_size = self.window.get_piece_size()?;
+        if self.unsent.len() < piece_size {
+            let mut buffer = self.unsent.to_vec();
+            while buffer.len() < piece_size
+                && let Some(message) = self.poll_message()
+            {
+                encode_set_message(&message, &mut buffer);
+            }
+            self.unsent = buffer.into();
+        }
+        let size = self.unsent.len().min(piece_size);
+        (size > 0).then(|| {
+            self.window.add_piece(size, now);
+            self.unsent.split_to(size)
+        })
+    }
+
+    /// Takes the transfers in turn, so that a download does not hold up another set's deltas.
+    fn poll_message(&mut self) -> Option<SetMessage> {
+        for _ in 0..self.transfers.len() {
+            self.transfers.rotate_left(1);
+            let transfer = &mut self.transfers[0];
+            match transfer.poll_message(&self.store) {
+                Ok(None) => {}
+                Ok(message) => return message,
+                Err(error) => {
+                    self.store.discard_set(&transfer.set, &transfer.stored, &error);
+                    (transfer.progress, transfer.target) = (Progress::At(None), None);
+                    if self.store.get_set(&transfer.set).is_none() {
+                        transfer.next_target = None;
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    fn find_transfer(&mut self, id: SubscriptionId) -> Option<&mut Transfer> {
+        self.transfers.iter_mut().find(|transfer| transfer.id == id)
+    }
+}
+
+impl Transfer {
+    fn poll_message(&mut self, store: &SetStore) -> Result<Option<SetMessage>, SetError> {
+        loop {
+            let digest = match &mut self.progress {
+                Progress::At(digest) => *digest,
+                Progress::Reconciling { pack, requests } => {
+                    let Some(request) = requests.pop_front() else { return Ok(None) };
+                    return answer_request(store, &self.stored, pack, self.id, request).map(Some);
+                }
+            };
+            let Some(target) = self.target.take().or_else(|| self.next_target.take()) else {
+                return Ok(None);
+            };
+            if digest == Some(target.digest) {
+                let SetTarget { digest, position, sequences, .. } = target;
+                return Ok(Some(SetMessage::Confirm { id: self.id, digest, position, sequences }));
+            }
+            if let Some(message) = self.advance_towards(store, digest, target.digest)? {
+                self.target = Some(target);
+                return Ok(Some(message));
+            }
+        }
+    }
+
+    /// `None` if the target is outdated: the log has lost it, or the device is already past it.
+    fn advance_towards(
+        &mut self,
+        store: &SetStore,
+        digest: Option<Digest>,
+        target: Digest,
+    ) -> Result<Option<SetMessage>, SetError> {
+        let content = self.stored.content.lock();
+        let log = &content.log;
+        let Some(target_state) = log.find_state(target, u64::MAX) else { return Ok(None) };
+        let Some(start) = digest.and_then(|digest| log.find_state(digest, target_state)) else {
+            if digest.is_some_and(|digest| log.find_state(digest, u64::MAX).is_some()) {
+                return Ok(None);
+            }
+            let pack = content.pack.clone();
+            let (digest, chunks) = (pack.index.digest, pack.index.chunks.clone());
+            self.progress = Progress::Reconciling { pack, requests: VecDeque::new() };
+            return Ok(Some(SetMessage::Manifest { id: self.id, digest, chunks }));
+        };
+        let end = log.find_segment_end(start..target_state);
+        let (base, digest) = (log.get_digest(start), log.get_digest(end));
+        let key = MessageKey::Delta { log_id: content.log_id, states: (start, end) };
+        drop(content);
+        let encoded = store.get_or_encode_message(&key, || {
+            let content = self.stored.content.lock();
+            if content.log.get_states().start > start {
+                return Err(SetError::Superseded);
+            }
+            let parts: Vec<&[u8]> =
+                content.log.get_records(start..end).map(|r| &r.changes[..]).collect();
+            let items = parts.concat();
+            drop(content);
+            Ok((BucketMask::ALL, compress_items(&items)))
+        });
+        // The log was trimmed between the two locks.
+        let Ok((_, changes)) = encoded else { return self.advance_towards(store, None, target) };
+        self.progress = Progress::At(Some(digest));
+        Ok(Some(SetMessage::Delta { id: self.id, base, digest, changes }))
+    }
+}
+
+fn answer_request(
+    store: &SetStore,
+    stored: &StoredSet,
+    pack: &Pack,
+    id: SubscriptionId,
+    ChunkRequest { index, sketch }: ChunkRequest,
+) -> Result<SetMessage, SetError> {
+    let Some(sketch) = sketch else {
+        let entries = pack.read_chunk(index as usize)?;
+        return Ok(SetMessage::Chunk { id, index, mask: BucketMask::ALL, entries });
+    };
+    let (log_id, base) = (stored.content.lock().log_id, pack.index.digest);
+    let key = MessageKey::Chunk { log_id, base, index, sketch: sketch.clone().into() };
+    let (mask, entries) = store.get_or_encode_message(&key, || {
+        let keys = SetKeyEncoder::new(&stored.plan);
+        let chunk = read_keyed_chunk(&stored.plan, &keys, pack, index as usize)?;
+        let mut own_sketch = Sketch::default();
+        chunk.iter().for_each(|(set_key, entry)| own_sketch.add_entry(set_key, entry));
+        let (mask, mut items) = (own_sketch.compare(&sketch), Vec::new());
+        for (_, entry) in chunk.iter().filter(|(set_key, _)| mask.selects(set_key)) {
+            append_entry(entry, &mut items);
+        }
+        Ok((mask, compress_items(&items)))
+    })?;
+    Ok(SetMessage::Chunk { id, index, mask, entries })
+}

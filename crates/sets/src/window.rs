@@ -1,0 +1,75 @@
+//! Limits the set data in flight to one device.
+//!
+//! Lists share the connection, and bytes that have left the node cannot be overtaken. So the window
+//! grows only while acknowledgements show less than [`QUEUE_DELAY_TARGET`] of queueing, in the link
+//! or in the device's store, and shrinks above it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const QUEUE_DELAY_TARGET: Duration = Duration::from_millis(200);
+const SIZE_MIN: usize = 4 << 10;
+const INITIAL_SIZE: usize = 16 << 10;
+const SIZE_MAX: usize = 16 << 20;
+const PIECE_SIZE_MAX: usize = 512 << 10;
+
+pub(crate) struct Window {
+    size: usize,
+    in_flight_size: usize,
+    /// The unacknowledged size of each piece, and when it was sent.
+    pieces: VecDeque<(usize, Duration)>,
+    round_trip_min: Duration,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            size: INITIAL_SIZE,
+            in_flight_size: 0,
+            pieces: VecDeque::new(),
+            round_trip_min: Duration::MAX,
+        }
+    }
+}
+
+impl Window {
+    /// The size of the next piece, or `None` if the window is full.
+    pub fn get_piece_size(&self) -> Option<usize> {
+        let piece_size = (self.size / 4).min(PIECE_SIZE_MAX);
+        (self.in_flight_size + piece_size <= self.size).then_some(piece_size)
+    }
+
+    pub fn add_piece(&mut self, size: usize, now: Duration) {
+        self.in_flight_size += size;
+        self.pieces.push_back((size, now));
+    }
+
+    /// Returns false if fewer than `byte_count` bytes are in flight.
+    pub fn acknowledge(&mut self, byte_count: usize, now: Duration) -> bool {
+        if byte_count > self.in_flight_size {
+            return false;
+        }
+        let is_limiting = self.in_flight_size * 2 >= self.size;
+        self.in_flight_size -= byte_count;
+        let (mut remaining, mut round_trip) = (byte_count, Duration::ZERO);
+        while remaining > 0
+            && let Some((size, sent_at)) = self.pieces.front_mut()
+        {
+            let acknowledged = remaining.min(*size);
+            (*size, remaining, round_trip) =
+                (*size - acknowledged, remaining - acknowledged, now - *sent_at);
+            self.round_trip_min = self.round_trip_min.min(round_trip);
+            if *size == 0 {
+                self.pieces.pop_front();
+            }
+        }
+        let queue_delay = round_trip.saturating_sub(self.round_trip_min);
+        // 1 doubles the window in a round trip, and -0.5 halves it.
+        let gain = (1.0 - queue_delay.div_duration_f64(QUEUE_DELAY_TARGET)).max(-0.5);
+        if gain < 0.0 || is_limiting {
+            let size = self.size as f64 + gain * byte_count as f64;
+            self.size = (size as usize).clamp(SIZE_MIN, SIZE_MAX);
+        }
+        true
+    }
+}
