@@ -1,0 +1,83 @@
+//! A database or a tablet that is restored from a backup.
+
+use crate::harness::*;
+
+fn restore_database(cluster: &mut Cluster) {
+    cluster.database.get_process().restore_old_disk().unwrap();
+    cluster.database.restart();
+}
+
+#[test]
+fn h2_a_note_lost_in_a_restore_is_pushed_again_before_its_edit() {
+    let mut cluster = Cluster::start(1);
+    let mut device = cluster.start_device(1, &[NOTES]);
+    cluster.database.get_process().save_disk().unwrap();
+    let start = device.events.len();
+    device.create_note(1, 1, "Confirmed");
+    cluster.wait_until_settled(&mut device);
+    device.restart(false);
+    restore_database(&mut cluster);
+    assert_eq!(cluster.run_sql("SELECT count(*) FROM notes"), "0");
+
+    device.edit_note(1, "Edited");
+    device.set_online(true);
+    cluster.wait_until_settled(&mut device);
+    assert_eq!(cluster.run_sql("SELECT body, revision FROM notes"), "Edited|2");
+    assert_eq!(
+        device.get_history(NOTES, start, |result| result["rows"][0]["body"].clone()),
+        ["Confirmed", "Edited"]
+    );
+    assert!(device.events.iter().any(|event| event["event"] == "replay"));
+    assert_eq!(device.get_rejections(), [] as [Json; 0]);
+}
+
+#[test]
+fn h13_a_replay_skips_a_rejected_write_and_applies_later_ones() {
+    let mut cluster = Cluster::start(1);
+    let mut device = cluster.start_device(1, &[OPEN_JOBS, NOTES]);
+    cluster.database.get_process().save_disk().unwrap();
+    device.set_online(false);
+    device.close_job(1);
+    cluster.reassign_job(1, 2);
+    for number in 1..=3 {
+        device.restart(true);
+        device.create_note(number, 2, "Later");
+        cluster.wait_until_settled(&mut device);
+    }
+    let start = device.events.len();
+
+    restore_database(&mut cluster);
+    cluster.wait_for_sql("SELECT count(*) FROM notes", "3");
+    cluster.wait_until_settled(&mut device);
+    assert_eq!(device.get_numbers(OPEN_JOBS), [1, 2, 3]);
+    assert_eq!(device.get_history(NOTES, start, read_numbers), [[1, 2, 3]]);
+    assert_eq!(device.get_rejections().len(), 1);
+}
+
+#[test]
+fn a_tablet_and_its_clone_apply_shared_writes_once_and_their_own_writes_too() {
+    let cluster = Cluster::start(1);
+    let mut original = cluster.start_device(1, &[STOCK]);
+    original.set_online(false);
+    original.log_part(1);
+    let mut options = original.options.clone();
+    options.store_path = cluster.get_path("clone.store");
+    for suffix in ["", "-wal", "-confirmed", "-confirmed-wal"] {
+        let [from, to] = [&original.options, &options]
+            .map(|options| format!("{}{suffix}", options.store_path.display()));
+        std::fs::copy(from, to).unwrap();
+    }
+    original.log_part(2);
+    original.set_online(true);
+    cluster.wait_until_settled(&mut original);
+
+    options.extra_arguments.push("--offline".into());
+    let mut clone = DeviceProcess::start(options);
+    clone.subscribe(STOCK, json!({}));
+    clone.log_part(3);
+    clone.set_online(true);
+    original.log_part(4);
+    cluster.wait_until_settled(&mut original);
+    cluster.wait_until_settled(&mut clone);
+    assert_eq!((cluster.get_stock(3), clone.get_rejections()), (996, vec![]));
+}

@@ -1,0 +1,43 @@
+//! A Wicklow cluster with the rows of `rows.sql`, its devices, and proxies that delay traffic.
+//! Every method panics on failure, and every wait has a generous timeout.
+
+// Not every test file uses every control.
+#![allow(dead_code)]
+
+mod cluster;
+mod device;
+mod message_proxy;
+mod tcp_proxy;
+
+use std::process::{Command, Output};
+use std::time::Duration;
+
+pub use cluster::*;
+pub use device::*;
+pub use message_proxy::*;
+pub use serde_json::{Value as Json, json};
+pub use tcp_proxy::*;
+
+pub const MUSTER: &str = env!("CARGO_BIN_EXE_muster");
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+pub const OPEN_JOBS: &str = "my_open_jobs_by_priority";
+pub const CLOSED_JOBS: &str = "my_recently_closed_jobs";
+pub const JOB_DETAILS: &str = "my_open_job_details";
+pub const NOTES: &str = "my_recent_notes";
+pub const STOCK: &str = "depot_stock_by_part_name";
+pub const OCCURRED_AT: &str = "2027-01-06T12:00:00Z";
+
+/// The UUID that the SQL function `make_id(number)` of `rows.sql` returns.
+pub fn make_id(number: u64) -> String {
+    format!("00000000-0000-0000-0000-{number:012}")
+}
+
+#[track_caller]
+pub fn wait_until(condition: &str, mut is_met: impl FnMut() -> bool) {
+    muster_cluster::wait_until(condition, TIMEOUT, || Ok(is_met())).unwrap();
+}
+
+/// Runs `muster` to its end, with an empty standard input.
+pub fn run_muster(arguments: &[&str]) -> Output {
+    Command::new(MUSTER).args(arguments).output().unwrap()
+}

@@ -1,0 +1,8 @@
+//! Tests with real processes: PostgreSQL, `muster serve` and `muster device`.
+
+mod device_process;
+mod device_reads;
+mod device_restores;
+mod device_tokens;
+mod device_writes;
+mod harness;
