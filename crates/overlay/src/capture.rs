@@ -180,7 +180,10 @@ impl<'a> Capture<'a> {
                     test_filter(query, source, &row.after),
                 ) {
                     (Truth::NotTrue, Truth::NotTrue) => false,
-                    (_, Truth::NotTrue) => !query.sources[source].is_monotone,
+                    (_, Truth::NotTrue) => {
+                        !query.sources[source].is_monotone
+                            || query.sources[source].needs_complete_lookup
+                    }
                     (before, after) => {
                         before != after || changes_structure(query, source, &self.writes[index])
                     }
@@ -234,7 +237,12 @@ impl<'a> Capture<'a> {
             let value_lists = row.get_distinct_values(&compiled.parent_link_columns);
             let is_key_link =
                 compiled.table.extract_key(&compiled.link_columns, &value_lists[0]).is_some();
-            for child_row in self.find_rows(&compiled.table, &compiled.link_columns, &value_lists) {
+            let child_rows = self.find_rows(&compiled.table, &compiled.link_columns, &value_lists);
+            // A row that was written without an image has none to store.
+            let is_storable = child_rows.iter().all(|row| {
+                row.before.presence != Presence::Unknown || row.after.presence != Presence::Unknown
+            });
+            for child_row in child_rows {
                 // A row that fails the filter still matters if it is the only candidate, or if the
                 // rejection of an earlier mutation could make it pass.
                 if is_key_link
@@ -250,9 +258,9 @@ impl<'a> Capture<'a> {
                 }
             }
             for values in value_lists.iter().filter(|values| {
-                !compiled.is_monotone && !is_key_link && encode_lookup_key(*values).is_some()
+                compiled.needs_complete_lookup && encode_lookup_key(*values).is_some()
             }) {
-                if self.local.is_lookup_complete(query, child, values) {
+                if is_storable && self.local.is_lookup_complete(query, child, values) {
                     self.complete_lookups.insert(query.get_lookup_fingerprint(child, values));
                 }
             }

@@ -40,6 +40,9 @@ pub(crate) struct CompiledSource {
     pub list_index: usize,
     /// Losing a row of this source can only remove entries.
     pub is_monotone: bool,
+    /// A result can depend on knowing that no other row matches. Otherwise a member always has a
+    /// valid witness list, and a non-member needs only one match.
+    pub needs_complete_lookup: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -97,7 +100,8 @@ impl CompiledQuery {
             pairs.sort_by_key(|(_, column)| {
                 table.key.iter().position(|key_column| key_column == column)
             });
-            let (parent_link_columns, link_columns) = pairs.into_iter().unzip();
+            let (parent_link_columns, link_columns): (Vec<usize>, Vec<usize>) =
+                pairs.into_iter().unzip();
             let is_monotone = match kind {
                 None => true,
                 Some(LinkKind::LeftJoin) => false,
@@ -106,6 +110,17 @@ impl CompiledQuery {
                     sources[parent].is_monotone && is_tested_positively(&plan, index)
                 }
             };
+            let outer_reads = find_outer_reads(&plan, index);
+            let keeps_its_list = || {
+                parent == 0
+                    && outer_reads.columns.is_empty()
+                    && parent_link_columns
+                        .iter()
+                        .all(|column| sources[0].table.key.contains(column))
+            };
+            let needs_complete_lookup = index > 0
+                && !table.key.iter().all(|column| link_columns.contains(column))
+                && !(is_monotone && keeps_its_list());
             if index > 0 {
                 sources[parent].children.push(index);
             }
@@ -118,10 +133,11 @@ impl CompiledQuery {
                 link_columns,
                 filter_reads: get_reads(&source.filter),
                 residual_reads: get_reads(&source.residual),
-                outer_reads: find_outer_reads(&plan, index),
+                outer_reads,
                 origins: find_origins(&plan, index, &parameters),
                 list_index: get_list_index(&plan, index),
                 is_monotone,
+                needs_complete_lookup,
             });
         }
         let field_reads = plan.fields.iter().map(|field| Reads::new([&field.expr])).collect();

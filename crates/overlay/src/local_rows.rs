@@ -73,8 +73,10 @@ impl LocalRows<'_> {
             let range = self.get_range(same_watermark[0].0.watermark);
             image.merge_older(&self.log.replay_row(row, Some(confirmed), &range).into_image());
         }
-        if copies.is_empty() {
-            image = self.log.replay_row(row, None, &self.get_oldest_range()).into_image();
+        // The log also has the rows that older memberships lack, such as inserted ones.
+        let oldest_range = self.get_oldest_range();
+        if copies.iter().all(|(progress, _)| progress.watermark > oldest_range.watermark) {
+            image.merge_older(&self.log.replay_row(row, None, &oldest_range).into_image());
         }
         self.images.entry(row.clone()).or_insert(Rc::new(image)).clone()
     }

@@ -189,7 +189,14 @@ impl Log {
             .range(
                 (fingerprint, range.watermark.saturating_add(1))..=(fingerprint, MutationId::MAX),
             )
-            .any(|(_, id)| !range.rebase.rolled_back_ids.contains(id))
+            .any(|(_, id)| {
+                !range.rebase.rolled_back_ids.contains(id)
+                    && range
+                        .rebase
+                        .mutations
+                        .get(id)
+                        .is_none_or(|rebased| !rebased.complete_lookups.is_empty())
+            })
     }
 
     /// Appends a superset of the keys of the rows in `range` whose `columns` ever have `values`.

@@ -114,7 +114,7 @@ impl ConfirmedQuery {
         let rows = QueryRows::new(&self.query, &self.members, log, &self.range);
         let (mut roots, mut indirect_roots) = (AffectedRoots::default(), AffectedRoots::default());
         let has_known_links = self.query.has_known_links();
-        let has_negation = self.query.sources.iter().any(|source| !source.is_monotone);
+        let has_lookups = self.query.sources.iter().any(|source| source.needs_complete_lookup);
         for (row, previous) in &changed_rows {
             let Some(previous) = previous.as_deref() else {
                 roots.add_row(&rows, row, None);
@@ -125,7 +125,7 @@ impl ConfirmedQuery {
             }
             let state = rows.get_state(row);
             // An equal state can still come with a lookup that is now known to be complete.
-            if *state == *previous && !has_negation {
+            if *state == *previous && !has_lookups {
                 continue;
             }
             let is_unwritten = has_known_links && !state.is_written && !previous.is_written;

@@ -35,6 +35,7 @@ impl Rebase {
     ) -> Self {
         let mut rebase = Self { rolled_back_ids, mutations: HashMap::default() };
         let mut corrections: HashMap<RowId, Correction> = HashMap::default();
+        let mut rolled_back: Vec<&LoggedMutation> = Vec::new();
         for stored in mutations {
             let mut images = None;
             let mut rejected_id = 0;
@@ -53,9 +54,22 @@ impl Rebase {
                         .or_default(),
                 );
             }
-            let rebased = images.map(|images| Arc::new(stored.with_images(images)));
+            // A rolled-back write may have taken a row out of a lookup before it was stored.
+            let has_incomplete_lookups = !stored.complete_lookups.is_empty()
+                && rolled_back.iter().any(|earlier| {
+                    earlier.id > stored.decided_id
+                        && earlier.iter_written_rows().any(|row| !stored.images.contains_key(row))
+                });
+            let rebased = images
+                .or_else(|| has_incomplete_lookups.then(|| stored.images.clone()))
+                .map(|images| {
+                    let mut rebased = stored.with_images(images);
+                    rebased.complete_lookups.retain(|_| !has_incomplete_lookups);
+                    Arc::new(rebased)
+                });
             let is_rolled_back = rebase.rolled_back_ids.contains(&stored.id);
             if is_rolled_back {
+                rolled_back.push(stored);
                 record_corrections(
                     &mut corrections,
                     rebased.as_ref().unwrap_or(stored),

@@ -53,19 +53,13 @@ impl<'a> Evaluator<'a> {
         let is_required = self.rows.query.sources[source].kind == Some(LinkKind::InnerJoin);
         let unknown_row = Rc::new(RowState::default());
         let [before, after] = PHASES.map(|phase| {
-            let find_row = |truth, is_eligible: &dyn Fn(&Binding) -> bool| {
-                let row = rows.iter().find(|(binding, verdict)| {
-                    verdict.get_truth(phase) == truth && is_eligible(binding)
-                });
-                row.and_then(|(binding, _)| binding.after.clone())
-            };
-            match verdict.get_truth(phase) {
-                Truth::True => find_row(Truth::True, &|_| true),
-                // A confirmed partner stays, like a member. Otherwise a left join may have none.
-                Truth::Unknown => {
-                    find_row(Truth::Unknown, &|binding| is_required || binding.confirmed.is_some())
-                        .or(Some(unknown_row.clone()))
-                }
+            let truth = verdict.get_truth(phase);
+            let partner = rows.iter().find(|(_, verdict)| verdict.get_truth(phase) == truth);
+            let partner = partner.and_then(|(binding, _)| binding.after.clone());
+            match truth {
+                Truth::True => partner,
+                // If the entry exists, so does the partner of an inner join. A left join may have none.
+                Truth::Unknown => partner.filter(|_| is_required).or(Some(unknown_row.clone())),
                 Truth::NotTrue => None,
             }
         });
@@ -115,7 +109,7 @@ impl<'a> Evaluator<'a> {
                 self.test_row(
                     source,
                     &link,
-                    Some(&row),
+                    &row,
                     Binding::new(rows.get_state(&row), Some(path)),
                     &mut matches,
                 );
@@ -135,7 +129,7 @@ impl<'a> Evaluator<'a> {
                 self.test_row(
                     source,
                     &link,
-                    Some(&row),
+                    &row,
                     Binding::new(rows.get_state(&row), None),
                     &mut matches,
                 );
@@ -145,12 +139,12 @@ impl<'a> Evaluator<'a> {
         matches
     }
 
-    /// Adds a row to `matches` if it is linked to the parent. `row` is `None` for a guaranteed partner.
+    /// Adds a row to `matches` if it is linked to the parent.
     fn test_row(
         &mut self,
         source: usize,
         link: &ParentLink,
-        row: Option<&RowId>,
+        row: &RowId,
         binding: Binding<'a>,
         matches: &mut Matches<'a>,
     ) {
@@ -163,18 +157,22 @@ impl<'a> Evaluator<'a> {
             compare_link(&link.values[index], &state.get_values(columns, PHASES[index]))
         };
         let before = if is_listed { Truth::True } else { compare(0) };
-        let linked =
-            Verdict { before, after: if is_changed { compare(1) } else { before }, is_changed };
-        let is_missing = !is_listed && state.presence_after == Presence::Unknown;
+        let linked = Verdict::new(before, if is_changed { compare(1) } else { before }, is_changed);
+        let is_presence_unknown = state.presence_after == Presence::Unknown;
+        let is_missing = is_presence_unknown && !state.is_written;
         if is_missing || linked.before != Truth::True && linked.after != Truth::True {
             return;
         }
-        self.written_rows.extend(row.filter(|_| state.is_written).cloned());
+        if state.is_written {
+            self.written_rows.push(row.clone());
+        }
         self.bind_row(source, binding.clone());
-        let mut verdict = Verdict::from_presence(&state)
-            .and(linked)
-            .and(self.test_filter(source, state.confirmed_sources.contains(&source)))
-            .and(self.test_residual(source, is_listed));
+        let is_guaranteed = is_presence_unknown && self.has_foreign_key(source);
+        let mut verdict =
+            if is_guaranteed { Verdict::TRUE } else { Verdict::from_presence(&state) }
+                .and(linked)
+                .and(self.test_filter(source, state.confirmed_sources.contains(&source)))
+                .and(self.test_residual(source, is_listed));
         if link.is_confirmed && !is_listed {
             // Admission: the server left the row out, so only a write can make it a match.
             if link.is_unchanged && (verdict.before == Truth::True || !verdict.is_changed) {
@@ -183,6 +181,10 @@ impl<'a> Evaluator<'a> {
             verdict.before = Truth::NotTrue;
         }
         matches.verdict = matches.verdict.or(verdict);
+        // A row whose link is unknown may be a match, but its columns are not the partner's.
+        let restrict = |linked, truth| if linked == Truth::True { truth } else { Truth::NotTrue };
+        verdict.before = restrict(linked.before, verdict.before);
+        verdict.after = restrict(linked.after, verdict.after);
         matches.rows.push((binding, verdict));
     }
 
@@ -194,10 +196,7 @@ impl<'a> Evaluator<'a> {
         has_list: [bool; 2],
         matches: &mut Matches<'a>,
     ) {
-        let query = self.rows.query;
-        let compiled = &query.sources[source];
-        let has_foreign_key =
-            query.plan.sources[source].link.as_ref().is_some_and(|link| link.has_foreign_key);
+        let compiled = &self.rows.query.sources[source];
         for (index, values) in link.values.iter().enumerate() {
             if has_list[index]
                 || matches.verdict.get_truth(PHASES[index]) == Truth::True
@@ -207,7 +206,7 @@ impl<'a> Evaluator<'a> {
             }
             let mut verdict =
                 Verdict { before: Truth::Unknown, after: Truth::Unknown, is_changed: false };
-            if has_foreign_key && self.is_link_not_null(source, values) {
+            if self.has_foreign_key(source) && self.is_link_not_null(source, values) {
                 let mut image = Image::new(Presence::Present);
                 compiled
                     .link_columns
@@ -221,6 +220,10 @@ impl<'a> Evaluator<'a> {
             }
             matches.verdict = matches.verdict.or(verdict.restrict_to(PHASES[index]));
         }
+    }
+
+    fn has_foreign_key(&self, source: usize) -> bool {
+        self.rows.query.plan.sources[source].link.as_ref().is_some_and(|link| link.has_foreign_key)
     }
 
     fn is_link_not_null(&self, source: usize, values: &[Value]) -> bool {
@@ -276,7 +279,7 @@ impl<'a> Evaluator<'a> {
             });
             return Verdict::from_presence(&state).get_truth(phase) == Truth::NotTrue || is_tested;
         }
-        !compiled.is_monotone
+        compiled.needs_complete_lookup
             && rows
                 .log
                 .is_lookup_complete(rows.query.get_lookup_fingerprint(source, values), rows.range)

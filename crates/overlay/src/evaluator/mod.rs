@@ -174,7 +174,8 @@ impl Evaluator<'_> {
         for &source in &reads.subqueries {
             let verdict = self.witnesses[source].unwrap_or_else(|| self.test_subquery(source));
             self.witnesses[source] = Some(verdict);
-            is_changed |= verdict.before != verdict.after;
+            is_changed |=
+                Verdict::new(verdict.before, verdict.after, verdict.is_changed).is_changed;
         }
         is_changed
             || reads.columns.iter().any(|&column| {
@@ -219,7 +220,7 @@ impl Evaluator<'_> {
                     truth => truth,
                 },
             };
-            verdict = verdict.and(Verdict { before, after, is_changed });
+            verdict = verdict.and(Verdict::new(before, after, is_changed));
         }
         verdict
     }

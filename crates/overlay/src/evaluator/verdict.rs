@@ -9,7 +9,7 @@ use crate::tables::Presence;
 pub(super) struct Verdict {
     pub before: Truth,
     pub after: Truth,
-    /// A pending write changed an input.
+    /// A pending write changed, or may have changed, the truth of some operand.
     pub is_changed: bool,
 }
 
@@ -29,6 +29,14 @@ impl Verdict {
     pub const NOT_TRUE: Self =
         Self { before: Truth::NotTrue, after: Truth::NotTrue, is_changed: false };
 
+    pub fn new(before: Truth, after: Truth, has_changed_input: bool) -> Self {
+        Self {
+            before,
+            after,
+            is_changed: before != after || has_changed_input && after == Truth::Unknown,
+        }
+    }
+
     pub fn from_presence(state: &RowState) -> Self {
         let [before, after] =
             [state.presence_before, state.presence_after].map(|presence| match presence {
@@ -36,7 +44,7 @@ impl Verdict {
                 Presence::Absent => Truth::NotTrue,
                 Presence::Unknown => Truth::Unknown,
             });
-        Self { before, after, is_changed: before != after }
+        Self::new(before, after, false)
     }
 
     pub fn get_truth(self, phase: Phase) -> Truth {
