@@ -18,7 +18,8 @@ use crate::{Error, Options, PushOutcome, PushRequest, load_catalogs, migrate};
 
 #[derive(Clone, Debug, Default)]
 pub struct Statistics {
-    /// The time that the last heartbeat took from its commit to its release.
+    /// The time that the last barrier took from its commit to its release, or the age of the oldest
+    /// unreleased one if that is more.
     pub stream_lag: Duration,
     pub queued_mutation_count: usize,
 }

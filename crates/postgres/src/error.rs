@@ -50,6 +50,17 @@ impl Error {
             _ => None,
         }
     }
+
+    /// The message for logs and devices. A trigger's own text can quote any column, so it is omitted.
+    pub(crate) fn to_redacted_string(&self) -> String {
+        if let Self::Postgres(error) = self
+            && let Some(error) = error.as_db_error()
+            && error.routine() == Some("exec_stmt_raise")
+        {
+            return format!("a function raised SQLSTATE {}", error.code().code());
+        }
+        self.to_string()
+    }
 }
 
 /// `tokio_postgres::Error` displays only its kind; the server's message is in its source.

@@ -18,5 +18,7 @@ pub use database::{Database, Statistics};
 pub use error::Error;
 pub use options::*;
 pub use push::{Mutation, PushOutcome, PushRequest};
-pub use schema::{create_grant_sql, deploy_catalog, load_catalogs, migrate, uninstall};
+pub use schema::{
+    create_deployment_sql, create_grant_sql, deploy_catalog, load_catalogs, migrate, uninstall,
+};
 pub use tokio_postgres::Client;

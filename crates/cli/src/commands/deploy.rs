@@ -16,10 +16,18 @@ pub struct Arguments {
     app: PathBuf,
     #[command(flatten)]
     database: DatabaseArguments,
+    /// Print the SQL script of the deployment instead of running it.
+    #[arg(long)]
+    print_sql: bool,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut client = arguments.database.connect().await?;
+    if arguments.print_sql {
+        let catalog = compile_application(&client, &arguments.app).await?;
+        print!("{}", muster_postgres::create_deployment_sql(&client, &catalog).await?);
+        return Ok(());
+    }
     let catalog = deploy_application(&mut client, &arguments.app).await?;
     println!(
         "deployed catalog {}: {} queries, {} mutations",
@@ -32,9 +40,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 /// Compiles the application, prints its diagnostics and deploys it.
 pub async fn deploy_application(client: &mut Client, app: &Path) -> anyhow::Result<Catalog> {
-    let compilation = muster_catalog::check_application(client, app).await?;
-    compilation.diagnostics.iter().for_each(|diagnostic| eprintln!("{diagnostic}"));
-    let catalog = compilation.catalog.context("the application was refused")?;
+    let catalog = compile_application(client, app).await?;
     muster_postgres::deploy_catalog(client, &catalog).await?;
     Ok(catalog)
+}
+
+async fn compile_application(client: &Client, app: &Path) -> anyhow::Result<Catalog> {
+    let compilation = muster_catalog::check_application(client, app).await?;
+    compilation.diagnostics.iter().for_each(|diagnostic| eprintln!("{diagnostic}"));
+    compilation.catalog.context("the application was refused")
 }

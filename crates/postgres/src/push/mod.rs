@@ -13,7 +13,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
 
 use self::batch::Batch;
-pub(crate) use self::functions::create_push_functions;
+pub(crate) use self::functions::create_push_sql;
 use self::queue::{Job, Queue};
 use crate::Options;
 use crate::connection::Connector;

@@ -75,8 +75,9 @@ impl Queue {
                 None
             }
             Err(error) => {
-                tracing::warn!(%error, subject = ?job.request.subject, "a push must be retried");
-                Some(PushOutcome::Retry(error.to_string()))
+                let error = error.to_redacted_string();
+                tracing::warn!(error, subject = ?job.request.subject, "a push must be retried");
+                Some(PushOutcome::Retry(error))
             }
         };
         let jobs = self.jobs_by_key.entry(key).or_default();

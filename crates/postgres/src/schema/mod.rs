@@ -2,7 +2,7 @@
 
 mod deploy;
 
-pub use deploy::{deploy_catalog, load_catalogs};
+pub use deploy::{create_deployment_sql, deploy_catalog, load_catalogs};
 use muster_plan::quote_identifier;
 use tokio_postgres::{Client, GenericClient, Transaction};
 
@@ -12,8 +12,16 @@ use crate::stream::drop_unused_slots;
 /// The schema's version is the number of these that have run. A released one never changes.
 const MIGRATIONS: &[&str] =
     &[include_str!("migrations/01_initial.sql"), include_str!("migrations/02_cluster.sql")];
-/// The advisory lock that serializes migrations and deployments: "muster" in ASCII.
-const SCHEMA_LOCK_KEY: i64 = 0x6d75_7374_6572;
+/// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
+/// timeout releases the locks of a paused process. The event trigger is bypassed because the
+/// transaction records the tables' states itself.
+const BEGIN_SQL: &str = "\
+SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+SET LOCAL idle_in_transaction_session_timeout = '30s';
+SET LOCAL muster.is_handling_ddl = on;
+SELECT pg_advisory_xact_lock(x'6d7573746572'::bigint);
+";
+const PUBLICATION_SQL: &str = include_str!("publication.sql");
 pub(crate) const PUBLICATION: &str = "muster";
 
 /// Creates or upgrades the `muster` schema. Concurrent calls are safe, and a call that finds the
@@ -23,21 +31,18 @@ pub async fn migrate(client: &mut Client) -> Result<(), Error> {
         return Ok(());
     }
     let transaction = begin_schema_change(client).await?;
-    let version = read_version(&transaction).await?;
-    if version == 0 {
-        let sql = "CREATE SCHEMA IF NOT EXISTS muster;
-            CREATE TABLE muster.migrations (
-                version integer PRIMARY KEY, applied_at timestamptz NOT NULL DEFAULT now())";
-        transaction.batch_execute(sql).await?;
-    }
-    for (number, sql) in (1i32..).zip(MIGRATIONS).skip(version) {
-        transaction.batch_execute(sql).await?;
-        transaction.execute("INSERT INTO muster.migrations VALUES ($1)", &[&number]).await?;
-    }
-    if version == 0 {
-        deploy::publish_tables(&transaction, []).await?;
-    }
+    transaction.batch_execute(&create_migration_sql(read_version(&transaction).await?)).await?;
     Ok(transaction.commit().await?)
+}
+
+/// The statements that bring the schema from `version` to the newest.
+fn create_migration_sql(version: usize) -> String {
+    let mut sql = String::new();
+    for (number, migration) in (1..).zip(MIGRATIONS).skip(version) {
+        sql += &format!("{migration}\nINSERT INTO muster.migrations VALUES ({number});\n\n");
+    }
+    // A node streams from the publication even before the first deployment.
+    if version == 0 { sql + PUBLICATION_SQL } else { sql }
 }
 
 async fn read_version(client: &impl GenericClient) -> Result<usize, Error> {
@@ -54,17 +59,8 @@ async fn read_version(client: &impl GenericClient) -> Result<usize, Error> {
 }
 
 async fn begin_schema_change(client: &mut Client) -> Result<Transaction<'_>, Error> {
-    let level = tokio_postgres::IsolationLevel::ReadCommitted;
-    let transaction = client.build_transaction().isolation_level(level).start().await?;
-    // The idle timeout releases the locks of a paused process. The event trigger is bypassed
-    // because the transaction records the tables' states itself.
-    let sql = format!(
-        "SET LOCAL idle_in_transaction_session_timeout = '30s';
-         SET LOCAL standard_conforming_strings = on;
-         SET LOCAL muster.is_handling_ddl = on;
-         SELECT pg_advisory_xact_lock({SCHEMA_LOCK_KEY})"
-    );
-    transaction.batch_execute(&sql).await?;
+    let transaction = client.transaction().await?;
+    transaction.batch_execute(BEGIN_SQL).await?;
     Ok(transaction)
 }
 

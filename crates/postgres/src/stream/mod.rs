@@ -14,7 +14,6 @@ mod session;
 mod slot;
 mod types;
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -25,6 +24,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::barrier::LagMeter;
 use self::output::{Output, Progress};
 use self::session::Follower;
 pub(crate) use self::slot::drop_unused_slots;
@@ -49,7 +49,13 @@ struct Context {
     primary: watch::Sender<Primary>,
     catalogs: watch::Sender<Vec<Arc<Catalog>>>,
     progress: Mutex<Progress>,
-    lag_microseconds: AtomicU64,
+    lag_meter: Mutex<LagMeter>,
+}
+
+impl Context {
+    fn get_lag(&self) -> Duration {
+        self.lag_meter.lock().unwrap().get_lag(self.start_time.elapsed())
+    }
 }
 
 pub(crate) struct ChangeStream {
@@ -74,7 +80,7 @@ impl ChangeStream {
             primary,
             catalogs,
             progress: Mutex::new(Progress::new()),
-            lag_microseconds: AtomicU64::new(0),
+            lag_meter: Mutex::default(),
         });
         let (sender, events) = mpsc::channel(EVENT_COUNT_MAX);
         let stop = CancellationToken::new();
@@ -91,7 +97,7 @@ impl ChangeStream {
     }
 
     pub fn get_lag(&self) -> Duration {
-        Duration::from_micros(self.context.lag_microseconds.load(Ordering::Relaxed))
+        self.context.get_lag()
     }
 
     pub async fn close(&self) {

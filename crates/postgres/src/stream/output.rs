@@ -1,8 +1,6 @@
 //! The events that the engine receives, and how far they have got.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use muster_protocol::Position;
 use muster_views::{Change, Snapshot, StreamEvent, Transaction};
@@ -124,8 +122,7 @@ impl Output {
         self.release_count += 1;
         if let Some(barrier) = barrier {
             let now = self.context.start_time.elapsed();
-            let lag = now.saturating_sub(Duration::from_micros(barrier.sent_microseconds));
-            self.context.lag_microseconds.store(lag.as_micros() as u64, Ordering::Relaxed);
+            self.context.lag_meter.lock().unwrap().handle_release(barrier, now);
         }
         let mut progress = self.context.progress.lock().unwrap();
         progress.last_commit = Some(commit);

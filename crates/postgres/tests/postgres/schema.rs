@@ -39,6 +39,22 @@ async fn running_node_loads_a_new_catalog_and_old_mutations_keep_working() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn printed_script_deploys_the_catalog() {
+    let server = TestDatabase::start();
+    server.run_sql(SCHEMA);
+    let catalog = compile(&server.get_url(), QUERIES, MUTATIONS).await;
+    let client = connect(&server.get_url()).await.unwrap();
+    let script = create_deployment_sql(&client, &catalog).await.unwrap();
+    assert_eq!(server.run_sql("SELECT to_regnamespace('muster')").trim(), "");
+    server.run_sql(&script);
+    assert_eq!(*load_catalogs(&client).await.unwrap()[0], catalog);
+    let mut node = Node::start(Options::new(&server.get_url())).await;
+    let add = create_mutation(&catalog, "add_item", &[("id", 1), ("quantity", 5)]);
+    push_until_decided(&node.database, create_push(1, 1, vec![add])).await;
+    assert_eq!(node.receive_summaries().await, ["write_streams, items +1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn deployment_refuses_a_table_that_the_stream_cannot_cover() {
     let server = TestDatabase::start();
     server.run_sql(SCHEMA);

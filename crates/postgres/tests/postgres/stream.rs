@@ -147,6 +147,7 @@ async fn f6_lagging_stream_delivers_a_write_with_its_watermark() {
     let outcome = push_until_decided(&node.database, create_push(1, 1, vec![mutation])).await;
     assert_eq!(outcome, PushOutcome::Committed(create_cursor(1, 1)));
     node.wait_for_interruption().await;
+    assert!(node.database.get_statistics().stream_lag > std::time::Duration::from_secs(1));
     kill(walsender_id, Signal::SIGCONT).unwrap();
     assert!(matches!(node.receive_event().await, StreamEvent::Resume(_)));
     assert_eq!(node.receive_summaries().await, ["write_streams, items +1"]);

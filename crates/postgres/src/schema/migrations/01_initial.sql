@@ -1,3 +1,10 @@
+CREATE SCHEMA IF NOT EXISTS muster;
+
+CREATE TABLE muster.migrations (
+    version    integer PRIMARY KEY,
+    applied_at timestamptz NOT NULL DEFAULT now()
+);
+
 CREATE TABLE muster.catalogs (
     id          bytea PRIMARY KEY,
     deployment  bigint NOT NULL UNIQUE,  -- the highest is the newest catalog
@@ -171,4 +178,47 @@ BEGIN
     PERFORM muster.prepare_partitions();
     PERFORM muster.record_table_states();
     PERFORM set_config('muster.is_handling_ddl', 'off', true);
+END $$;
+
+-- Deployment ------------------------------------------------------------------------------------
+
+-- Adds a table to the publication with REPLICA IDENTITY FULL, and fails if the change stream still
+-- would not carry the named columns of all its rows.
+CREATE PROCEDURE muster.publish_table(new_schema text, new_table text, column_names text[])
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    id regclass := to_regclass(format('%I.%I', new_schema, new_table));
+    cause text;
+BEGIN
+    INSERT INTO muster.tables (schema_name, table_name, previous_identity)
+    VALUES (new_schema, new_table, (
+        SELECT CASE relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' ELSE coalesce(
+            (SELECT 'USING INDEX ' || quote_ident(relname)
+             FROM pg_index JOIN pg_class AS i ON i.oid = indexrelid
+             WHERE indrelid = id AND indisreplident), 'DEFAULT') END
+        FROM pg_class WHERE oid = id))
+    ON CONFLICT DO NOTHING;
+
+    IF EXISTS (SELECT FROM muster.table_states WHERE problem LIKE '%run muster deploy'
+               AND (schema_name, table_name) = (new_schema, new_table)) THEN
+        -- The exclusive locks wait for every transaction that has written to the table.
+        EXECUTE format('LOCK %1$s; ALTER TABLE %1$s REPLICA IDENTITY FULL', id);
+        IF EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication AS p ON p.oid = prpubid
+                   WHERE pubname = 'muster' AND prrelid = id) THEN
+            EXECUTE format('ALTER PUBLICATION muster DROP TABLE ONLY %s', id);
+        END IF;
+        EXECUTE format('ALTER PUBLICATION muster ADD TABLE ONLY %s', id);
+    END IF;
+    PERFORM muster.prepare_partitions();
+    PERFORM muster.record_table_states();
+
+    SELECT coalesce(problem, (
+        SELECT 'a query reads its generated column ' || min(attname::text) || ', which needs PostgreSQL 18'
+        FROM pg_attribute
+        WHERE attrelid = id AND attname::text = ANY (column_names) AND attgenerated <> ''
+          AND current_setting('server_version_num')::integer < 180000))
+    INTO cause FROM muster.tables WHERE (schema_name, table_name) = (new_schema, new_table);
+    IF cause IS NOT NULL THEN
+        RAISE 'table %.% cannot be replicated: %', new_schema, new_table, cause;
+    END IF;
 END $$;
