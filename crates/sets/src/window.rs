@@ -73,3 +73,39 @@ impl Window {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fills a link for 60 simulated seconds. Returns the share of its rate that was used, and the
+    /// longest time that a checkpoint would have queued behind set data.
+    fn fill_link(bytes_per_s: f64) -> (f64, Duration) {
+        let (round_trip, end) = (Duration::from_millis(80), Duration::from_secs(60));
+        let (mut window, mut acknowledgements) = (Window::default(), VecDeque::new());
+        let (mut now, mut idle_at, mut queue_delay_max) = Default::default();
+        let mut byte_count = 0;
+        while now < end {
+            while let Some(size) = window.get_piece_size() {
+                window.add_piece(size, now);
+                idle_at = Duration::max(idle_at, now)
+                    + Duration::from_secs_f64(size as f64 / bytes_per_s);
+                acknowledgements.push_back((idle_at + round_trip, size));
+                queue_delay_max = Duration::max(queue_delay_max, idle_at - now);
+            }
+            let (time, size) = acknowledgements.pop_front().unwrap();
+            (now, byte_count) = (time, byte_count + size);
+            assert!(window.acknowledge(size, now));
+        }
+        (byte_count as f64 / bytes_per_s / end.as_secs_f64(), queue_delay_max)
+    }
+
+    #[test]
+    fn the_window_fills_any_link_without_a_long_queue() {
+        for bytes_per_s in [25e3, 250e3, 10e6, 100e6] {
+            let (utilisation, queue_delay) = fill_link(bytes_per_s);
+            assert!(utilisation > 0.95, "{bytes_per_s} bytes/s: {utilisation}");
+            assert!(queue_delay < Duration::from_secs(1), "{bytes_per_s} bytes/s: {queue_delay:?}");
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The set store and the sender, on real files.
+
+mod fixture;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use muster_protocol::{ChunkRequest, Position, SetRequest};
+use muster_sets::{SetError, SetSender, SetStore};
+use muster_views::{SetId, SetTarget};
+use tempfile::{TempDir, tempdir};
+
+use crate::fixture::{Device, Table, open_store};
+
+const UNLIMITED: usize = usize::MAX;
+
+/// A store with a set of 5 MB, and a device that has it. Also returns the download's size.
+fn start_synchronised() -> (TempDir, SetStore, Table, Device, usize) {
+    let (directory, table, mut device) =
+        (tempdir().unwrap(), Table::new(50_000), Device::default());
+    let store = open_store(directory.path(), u64::MAX);
+    table.build(&store).unwrap();
+    let transfer = device.synchronise(&store, &table, UNLIMITED);
+    assert!(transfer.is_confirmed && transfer.has_manifest);
+    (directory, store, table, device, transfer.byte_count)
+}
+
+fn find_file(directory: &Path, name: &str) -> PathBuf {
+    let mut paths =
+        std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path().join(name));
+    paths.find(|path| path.exists()).unwrap()
+}
+
+fn corrupt_file(path: &Path) {
+    let mut bytes = std::fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_known_digest_gets_only_its_deltas() {
+    let (_directory, store, mut table, mut device, _) = start_synchronised();
+    assert!(device.synchronise(&store, &table, UNLIMITED).byte_count < 50);
+    table.change_rows(2000, &[&store]);
+    let transfer = device.synchronise(&store, &table, UNLIMITED);
+    assert!(transfer.is_confirmed && !transfer.has_manifest);
+    assert!(transfer.byte_count < 2000 * 100, "{transfer:?}");
+}
+
+#[test]
+fn a_node_that_never_had_the_digest_sends_little_more_than_the_difference() {
+    let (_directory, _store, mut table, mut device, download_size) = start_synchronised();
+    table.change_rows(100, &[]);
+    let other_directory = tempdir().unwrap();
+    let other_store = open_store(other_directory.path(), u64::MAX);
+    table.build(&other_store).unwrap();
+    let transfer = device.synchronise(&other_store, &table, UNLIMITED);
+    assert!(transfer.is_confirmed && transfer.has_manifest);
+    assert!(transfer.byte_count < download_size / 30, "{transfer:?} of {download_size}");
+}
+
+#[test]
+fn an_interrupted_download_resumes_on_another_node() {
+    let (_directory, store, mut table, _, download_size) = start_synchronised();
+    let mut device = Device::default();
+    assert!(!device.synchronise(&store, &table, download_size * 3 / 4).is_confirmed);
+    table.change_rows(20, &[]);
+    let other_directory = tempdir().unwrap();
+    let other_store = open_store(other_directory.path(), u64::MAX);
+    table.build(&other_store).unwrap();
+    let transfer = device.synchronise(&other_store, &table, UNLIMITED);
+    assert!(transfer.is_confirmed && transfer.byte_count < download_size / 3, "{transfer:?}");
+}
+
+#[test]
+fn a_restarted_node_turns_the_changes_that_it_missed_into_a_delta() {
+    let (directory, store, mut table, mut device, _) = start_synchronised();
+    table.change_rows(300, &[&store]);
+    assert_eq!(store.run_maintenance(), []);
+    table.change_rows(300, &[&store]);
+    assert_eq!(store.run_maintenance(), []);
+    table.change_rows(300, &[]);
+    let store = open_store(directory.path(), u64::MAX);
+    table.build(&store).unwrap();
+    let transfer = device.synchronise(&store, &table, UNLIMITED);
+    assert!(transfer.is_confirmed && !transfer.has_manifest);
+}
+
+#[test]
+fn compaction_keeps_recent_digests_and_bounds_the_log() {
+    let (_directory, store, mut table, mut old_device, _) = start_synchronised();
+    let mut device = Device::default();
+    for round in 0..10 {
+        table.change_rows(4000, &[&store]);
+        assert_eq!(store.run_maintenance(), []);
+        let transfer = device.synchronise(&store, &table, UNLIMITED);
+        assert!(transfer.is_confirmed);
+        assert_eq!(transfer.has_manifest, round == 0);
+    }
+    assert!(store.get_statistics().memory_bytes < 4 << 20);
+    let transfer = old_device.synchronise(&store, &table, UNLIMITED);
+    assert!(transfer.is_confirmed && transfer.has_manifest);
+}
+
+#[test]
+fn a_corrupt_chunk_is_never_sent_and_the_set_is_rebuilt() {
+    let (directory, store, table, _, _) = start_synchronised();
+    corrupt_file(&find_file(directory.path(), "base"));
+    let mut device = Device::default();
+    assert!(!device.synchronise(&store, &table, UNLIMITED).is_confirmed);
+    assert_eq!(store.run_maintenance(), std::slice::from_ref(&table.set));
+    table.build(&store).unwrap();
+    assert!(device.synchronise(&store, &table, UNLIMITED).is_confirmed);
+}
+
+#[test]
+fn a_corrupt_log_is_read_up_to_the_damage() {
+    let (directory, store, mut table, mut device, _) = start_synchronised();
+    table.change_rows(500, &[&store]);
+    store.run_maintenance();
+    corrupt_file(&find_file(directory.path(), "log"));
+    let store = open_store(directory.path(), u64::MAX);
+    table.build(&store).unwrap();
+    let transfer = device.synchronise(&store, &table, UNLIMITED);
+    assert!(transfer.is_confirmed && !transfer.has_manifest);
+}
+
+#[test]
+fn the_disk_budget_evicts_unused_sets_and_refuses_builds_beyond_the_used_ones() {
+    let (directory, _, mut table, _, download_size) = start_synchronised();
+    let old_base = find_file(directory.path(), "base");
+    let store = open_store(directory.path(), download_size as u64 / 2);
+    table.set = SetId(table.set.0, "second".into());
+    table.build(&store).unwrap();
+    assert!(!old_base.exists());
+    table.set = SetId(table.set.0, "third".into());
+    assert!(matches!(table.build(&store), Err(SetError::OverBudget(_))));
+}
+
+#[test]
+fn a_superseded_build_stores_nothing() {
+    let (directory, table) = (tempdir().unwrap(), Table::new(10));
+    let store = open_store(directory.path(), u64::MAX);
+    store.register_build(&table.set, 1);
+    let builder = store.start_build(table.set.clone(), 1, table.plan.clone(), [].into()).unwrap();
+    store.register_build(&table.set, 2);
+    assert!(matches!(builder.finish(), Err(SetError::Superseded)));
+    assert_eq!(store.get_statistics().set_count, 0);
+}
+
+#[test]
+fn an_empty_set_is_confirmed() {
+    let (_directory, store, mut table, mut device, _) = start_synchronised();
+    table.rows.clear();
+    table.build(&store).unwrap();
+    assert!(device.synchronise(&store, &table, UNLIMITED).is_confirmed);
+}
+
+#[test]
+fn a_device_gets_no_chunk_outside_its_own_manifests() {
+    let (_directory, store, table, _, _) = start_synchronised();
+    let (mut sender, base, now) = (SetSender::new(store), table.get_digest(), Duration::ZERO);
+    let request = |id, index| SetRequest::Chunks {
+        id,
+        base,
+        requests: vec![ChunkRequest { index, sketch: None }],
+    };
+    sender.handle_request(request(7, 0), now).unwrap();
+    assert_eq!(sender.poll_piece(now), None);
+    let target = SetTarget {
+        initial_digest: None,
+        digest: base,
+        position: Position::default(),
+        sequences: vec![],
+    };
+    sender.set_target(7, table.set.clone(), target);
+    while sender.poll_piece(now).is_some() {}
+    assert!(sender.handle_request(request(7, 1_000_000), now).is_err());
+    assert!(sender.handle_request(SetRequest::Acknowledge(u32::MAX), now).is_err());
+}
