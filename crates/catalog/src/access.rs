@@ -10,6 +10,7 @@ use muster_plan::{CompareOperator, Expr, Function, Type};
 use crate::binder::{Binder, Block};
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Problem, Result};
+use crate::expr_tree::contains_unknown;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Term {
@@ -204,9 +205,7 @@ impl Analysis<'_, '_> {
                 // A device may add any elements to an array parameter that has one matching element.
                 Some(Term::Parameter(_)) if !is_equality => {}
                 Some(term) if is_claim || is_identifier => drop(restricted.insert(term)),
-                None if matches!(to, Expr::Literal(..))
-                    && !crate::expr_tree::contains_unknown(to) =>
-                {
+                None if matches!(to, Expr::Literal(..)) && !contains_unknown(to) => {
                     self.apply_role_check(from, restricted);
                 }
                 _ => {}

@@ -107,6 +107,7 @@ fn bind_insert(
 ) -> Result<Block> {
     binder.add_relation(target)?;
     let block = binder.open_block(&source.from, source.condition.as_ref())?;
+    binder.possible_aggregate_count = 0;
     let mut values = Vec::new();
     for item in &source.items {
         match item {
@@ -118,9 +119,8 @@ fn bind_insert(
         }
     }
     // An aggregate has a row even if WHERE matches none, so such a WHERE guards nothing.
-    let has_unknown = values.iter().flatten().any(|typed| contains_unknown(&typed.expr));
-    let reads_no_row = !values.iter().flatten().any(|typed| reads_rows(&typed.expr));
-    let may_aggregate = has_unknown && reads_no_row && source.group_by.is_empty();
+    let reads_row = values.iter().flatten().any(|typed| reads_rows(&typed.expr));
+    let may_aggregate = binder.possible_aggregate_count > 0 && !reads_row;
     let block = if may_aggregate { Block { conjuncts: Vec::new(), ..block } } else { block };
 
     let column_count = binder.relations[TARGET].table.columns.len();

@@ -43,7 +43,15 @@ impl Binder<'_> {
         let result = self.bind_kind(&node.kind, polarity, node.line);
         // A subquery that failed has left its names open.
         self.namespaces.truncate(namespace_count);
-        self.leave_to_server(result, node.line)
+        let typed = self.leave_to_server(result, node.line)?;
+        let may_aggregate = match &node.kind {
+            NodeKind::Call(name, arguments) => {
+                name.starts_with(char::is_alphabetic) && !arguments.is_empty()
+            }
+            kind => matches!(kind, NodeKind::Count { .. } | NodeKind::Unsupported(_)),
+        };
+        self.possible_aggregate_count += usize::from(may_aggregate && typed.is_unknown());
+        Ok(typed)
     }
 
     fn bind_list(&mut self, nodes: &[Node]) -> Result<Vec<Typed>> {
@@ -212,7 +220,11 @@ impl Binder<'_> {
         let Some(operand_type) = operand_type else {
             let types = describe_types([left, right]);
             let message = format!("this comparison of {types} is not supported");
-            return Err(Problem::unsupported(right.line, message, "compare values of one type"));
+            return Err(Problem::unsupported(
+                right.line,
+                message,
+                "cast both to one comparable type",
+            ));
         };
         let usage = if is_equality { CollationUse::Equality } else { CollationUse::Order };
         let collation = match operand_type.is_collatable() {

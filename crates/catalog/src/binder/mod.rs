@@ -75,6 +75,9 @@ pub(crate) struct Binder<'a> {
     /// The outermost query level is first.
     namespaces: Vec<Namespace>,
     bound_node_count: usize,
+    /// How many calls outside subqueries were left to the server and could be aggregates.
+    /// A SELECT with an aggregate has a row even if its WHERE matches none.
+    pub possible_aggregate_count: usize,
 }
 
 impl Typed {
@@ -111,6 +114,7 @@ impl<'a> Binder<'a> {
             parameter_types,
             namespaces: Vec::new(),
             bound_node_count: 0,
+            possible_aggregate_count: 0,
         }
     }
 

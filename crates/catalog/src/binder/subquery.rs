@@ -86,9 +86,11 @@ impl Binder<'_> {
         select: &Select,
         items: &[SelectItem],
     ) -> Result<(Block, Vec<Typed>)> {
+        let outer_count = self.possible_aggregate_count;
         let block = self.open_block(&select.from, select.condition.as_ref())?;
         let outputs = self.bind_items(items)?.into_iter().map(|(_, typed)| typed).collect();
         self.close_block();
+        self.possible_aggregate_count = outer_count;
         if let Some(Node { kind: NodeKind::Parameter(index), .. }) = &select.limit {
             self.parameter_types[*index].get_or_insert(Type::Int8);
         }

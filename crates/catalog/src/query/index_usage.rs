@@ -18,7 +18,7 @@ pub(super) fn check_indexes(
     let mut warnings = Vec::new();
     for source in &tree.sources {
         let mut columns: Vec<usize> =
-            source.filter.iter().flat_map(list_searched_columns).collect();
+            source.filter.iter().filter_map(get_searched_column).collect();
         match &source.link {
             // The lookup of a join uses its unique key.
             Some(link) if link.kind != LinkKind::Subquery => continue,
@@ -41,13 +41,14 @@ pub(super) fn check_indexes(
             }
         }
         let relation = &binder.relations[source.relation];
-        let is_usable = |index: &IndexSchema| {
-            let is_searched = matches!(index.columns[0], Some(first) if columns.contains(&first));
-            let is_selective = columns.is_empty() && index.predicate.is_some();
-            (is_searched || is_selective) && is_predicate_implied(binder, source, index)
-        };
+        let mut indexes: Vec<_> = relation.table.indexes.iter().collect();
+        indexes.retain(|index| is_predicate_implied(binder, source, index));
+        let indexed: Vec<_> = indexes.iter().filter_map(|index| index.columns[0]).collect();
+        let has_index = columns.iter().any(|column| indexed.contains(column))
+            || source.filter.iter().any(|expr| is_searchable(expr, &indexed))
+            || (columns.is_empty() && indexes.iter().any(|index| index.predicate.is_some()));
         let is_whole_table = columns.is_empty() && source.filter.is_empty();
-        if !is_whole_table && !relation.table.indexes.iter().any(is_usable) {
+        if !is_whole_table && !has_index {
             let table = &relation.table.name;
             let fix = match columns.first() {
                 Some(&column) => {
@@ -64,8 +65,20 @@ pub(super) fn check_indexes(
     warnings
 }
 
-/// The columns that `expr` compares with constants in a way that an index can search.
-fn list_searched_columns(expr: &Expr) -> Vec<usize> {
+/// Whether indexes that start with `indexed` columns find every row for which `expr` is true.
+fn is_searchable(expr: &Expr, indexed: &[usize]) -> bool {
+    match expr {
+        Expr::And(operands) => operands.iter().any(|operand| is_searchable(operand, indexed)),
+        Expr::Or(operands) => operands.iter().all(|operand| is_searchable(operand, indexed)),
+        Expr::IsNull(operand) => {
+            matches!(**operand, Expr::Column(own) if indexed.contains(&own.column))
+        }
+        _ => get_searched_column(expr).is_some_and(|column| indexed.contains(&column)),
+    }
+}
+
+/// The column that `expr` compares with constants in a way that an index can search.
+fn get_searched_column(expr: &Expr) -> Option<usize> {
     use CompareOperator::{IsDistinctFrom, NotEqual};
     let operands = match expr {
         Expr::Compare { comparison, left, right }
@@ -79,18 +92,13 @@ fn list_searched_columns(expr: &Expr) -> Vec<usize> {
             arguments,
             ..
         } => [&arguments[0], &arguments[1]],
-        Expr::Or(operands) | Expr::And(operands) => {
-            let lists: Vec<_> = operands.iter().map(list_searched_columns).collect();
-            let has_gap = matches!(expr, Expr::Or(_)) && lists.iter().any(Vec::is_empty);
-            return if has_gap { Vec::new() } else { lists.concat() };
-        }
-        _ => return Vec::new(),
+        _ => return None,
     };
     match operands {
         [Expr::Column(own), other] | [other, Expr::Column(own)] if !reads_rows(other) => {
-            vec![own.column]
+            Some(own.column)
         }
-        _ => Vec::new(),
+        _ => None,
     }
 }
 
@@ -125,9 +133,8 @@ fn implies(known: &Expr, required: &Expr) -> bool {
     {
         return left == right && values.iter().all(|value| allowed.contains(value));
     }
-    let is_compared =
-        |column| !matches!(known, Expr::Or(_)) && list_searched_columns(known).contains(&column);
-    known == required || get_not_null_column(required).is_some_and(is_compared)
+    known == required
+        || get_not_null_column(required).is_some_and(|own| get_searched_column(known) == Some(own))
 }
 
 fn get_not_null_column(expr: &Expr) -> Option<usize> {

@@ -1,9 +1,11 @@
-//! One PostgreSQL server for all tests, with a database per test.
+//! One PostgreSQL server with a database per test, and shortcuts to the compiler.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use muster_catalog::{Compilation, Schema, compile};
 use muster_cluster::TestDatabase;
+use muster_plan::Catalog;
 use tokio_postgres::{Client, Config, NoTls};
 
 static SERVER: LazyLock<TestDatabase> = LazyLock::new(TestDatabase::start);
@@ -22,4 +24,23 @@ pub async fn create_database_with_options(options: &str, schema_sql: &str) -> Cl
     tokio::spawn(connection);
     client.batch_execute(schema_sql).await.unwrap();
     client
+}
+
+/// Compiles one definition named `subject`, whose SQL starts at line 3.
+pub fn compile_public(schema: &Schema, sql: &str) -> Compilation {
+    compile_definition(schema, &format!("-- access: public\n{sql}"))
+}
+
+/// Compiles one definition named `subject`: a query if it contains no write.
+pub fn compile_definition(schema: &Schema, sql: &str) -> Compilation {
+    let file = format!("-- name: subject\n{sql}");
+    match ["INSERT", "UPDATE", "DELETE"].iter().any(|keyword| sql.contains(keyword)) {
+        true => compile(schema, "", &file),
+        false => compile(schema, &file, ""),
+    }
+}
+
+#[track_caller]
+pub fn expect_catalog(compilation: Compilation, sql: &str) -> Catalog {
+    compilation.catalog.unwrap_or_else(|| panic!("{sql}\n{}", compilation.diagnostics[0]))
 }

@@ -45,7 +45,7 @@ pub async fn deploy_application(client: &mut Client, app: &Path) -> anyhow::Resu
     Ok(catalog)
 }
 
-async fn compile_application(client: &Client, app: &Path) -> anyhow::Result<Catalog> {
+pub async fn compile_application(client: &Client, app: &Path) -> anyhow::Result<Catalog> {
     let compilation = muster_catalog::check_application(client, app).await?;
     compilation.diagnostics.iter().for_each(|diagnostic| eprintln!("{diagnostic}"));
     compilation.catalog.context("the application was refused")

@@ -1,5 +1,6 @@
 //! One module per subcommand. The doc comment of each `Arguments` is its help text.
 
+mod check;
 mod definitions;
 mod deploy;
 mod dev;
@@ -17,6 +18,7 @@ mod verify;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Check(check::Arguments),
     Definitions(definitions::Arguments),
     Deploy(deploy::Arguments),
     Dev(dev::Arguments),
@@ -36,6 +38,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Check(arguments) => block_on(check::run(arguments)),
             Self::Definitions(arguments) => block_on(definitions::run(arguments)),
             Self::Deploy(arguments) => block_on(deploy::run(arguments)),
             Self::Dev(arguments) => block_on(dev::run(arguments)),

@@ -1,5 +1,6 @@
 //! Tests with real processes: PostgreSQL, `muster serve` and `muster device`.
 
+mod check;
 mod device_process;
 mod device_reads;
 mod device_restores;

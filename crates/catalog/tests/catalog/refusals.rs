@@ -1,0 +1,203 @@
+//! Refusals and warnings, with their lines.
+
+use muster_catalog::fixtures::get_wicklow_schema;
+use muster_catalog::{Severity, check_application, compile, load_schema};
+
+use crate::support::*;
+
+const SCHEMA_SQL: &str = r#"
+CREATE COLLATION loose (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+CREATE COLLATION system (provider = libc, locale = 'C.UTF-8');
+CREATE TABLE t (
+    id integer PRIMARY KEY, other_id integer, at timestamptz, address inet, document jsonb,
+    loose_text text COLLATE loose, system_text text COLLATE system, c_text text COLLATE "C",
+    icu_text text COLLATE "und-x-icu", doubled integer GENERATED ALWAYS AS (id * 2) STORED
+);
+CREATE TABLE keyless (id integer);
+CREATE TABLE deferred (id integer PRIMARY KEY DEFERRABLE);
+CREATE TABLE address_keyed (id inet PRIMARY KEY);
+CREATE UNLOGGED TABLE scratch (id integer PRIMARY KEY);
+CREATE TABLE secured (id integer PRIMARY KEY);
+ALTER TABLE secured ENABLE ROW LEVEL SECURITY;
+CREATE VIEW summary AS SELECT id FROM t;
+CREATE TABLE base (id integer PRIMARY KEY);
+CREATE TABLE child () INHERITS (base);
+CREATE TABLE whole (id integer PRIMARY KEY) PARTITION BY RANGE (id);
+CREATE UNLOGGED TABLE part PARTITION OF whole DEFAULT;
+CREATE TABLE logged_whole (id integer PRIMARY KEY) PARTITION BY RANGE (id);
+CREATE TABLE logged_part PARTITION OF logged_whole DEFAULT;
+CREATE FOREIGN DATA WRAPPER wrapper;
+CREATE SERVER elsewhere FOREIGN DATA WRAPPER wrapper;
+CREATE FOREIGN TABLE remote (id integer) SERVER elsewhere;
+"#;
+
+/// The SQL, whose last line is the one to be reported, and a part of the message.
+const REFUSALS: &[(&str, &str)] = &[
+    ("SELECT id\nFROM missing", "does not exist"),
+    ("SELECT id FROM t\nWHERE missing = 1", "\"missing\" does not exist"),
+    ("SELECT a.id FROM t a JOIN t b ON b.id = a.other_id\nWHERE id = 1", "ambiguous"),
+    ("SELECT id\nFROM keyless", "no primary key"),
+    ("SELECT id\nFROM deferred", "deferrable"),
+    ("SELECT count(*)\nFROM address_keyed", "unsupported type inet"),
+    ("SELECT id FROM t WHERE EXISTS\n(SELECT FROM address_keyed)", "unsupported type inet"),
+    ("SELECT id\nFROM scratch", "unlogged"),
+    ("SELECT id\nFROM whole", "unlogged partition"),
+    ("SELECT id\nFROM logged_part", "is a partition"),
+    ("SELECT id\nFROM base", "inheritance"),
+    ("SELECT id\nFROM remote", "foreign"),
+    ("SELECT id\nFROM summary", "view"),
+    ("SELECT id FROM t WHERE id IN\n(SELECT id FROM secured)", "row-level security"),
+    ("SELECT id,\naddress FROM t", "unsupported type inet"),
+    ("SELECT id,\ndoubled FROM t", "generated"),
+    ("SELECT system_text FROM t\nORDER BY system_text", "neither \"C\" nor an ICU"),
+    ("SELECT id FROM t\nWHERE system_text < 'a'", "neither \"C\" nor an ICU"),
+    ("SELECT id FROM t\nWHERE lower(system_text) = 'a'", "neither \"C\" nor an ICU"),
+    ("SELECT id FROM t\nWHERE loose_text = 'a'", "nondeterministic"),
+    ("SELECT count(*) FROM t\nGROUP BY loose_text", "nondeterministic"),
+    ("SELECT id FROM t\nWHERE c_text < icu_text", "different collations"),
+    ("SELECT id FROM t\nWHERE at < now()", "now changes"),
+    ("SELECT id FROM t\nWHERE at < CURRENT_TIMESTAMP", "current_timestamp changes"),
+    ("SELECT id FROM t\nWHERE at < 'now'", "UTC offset"),
+    ("SELECT id FROM t\nWHERE at < '2030-01-01 00:00'", "UTC offset"),
+    ("SELECT id FROM t\nWHERE at::date = :day", "cast from"),
+    ("SELECT id FROM t\nWHERE at = CAST(:at AS timestamptz(0))", "unsupported"),
+    ("SELECT id FROM t\nWHERE random() < 0.5", "random() is not supported"),
+    ("SELECT id FROM t\nWHERE c_text ~ 'a'", "is not supported"),
+    ("SELECT id FROM t\nWHERE id", "must be boolean"),
+    ("SELECT id FROM t\nWHERE :p IS NULL", "type of :p"),
+    ("SELECT id FROM t\nWHERE id = $1", "has no name"),
+    ("SELECT id FROM t\nORDER BY at", "not selected"),
+    ("SELECT document FROM t\nORDER BY 1", "jsonb"),
+    ("SELECT id FROM t\nORDER BY 2", "no position 2"),
+    ("SELECT id FROM t LIMIT 5\nOFFSET 5", "OFFSET"),
+    ("SELECT id FROM t\nLIMIT :n", "LIMIT must be"),
+    ("SELECT id,\nid + 1 FROM t", "no name"),
+    ("SELECT id,\nother_id AS id FROM t", "two result columns"),
+    ("SELECT id FROM t WHERE id NOT IN\n(SELECT other_id FROM t)", "NOT IN"),
+    ("SELECT id FROM t WHERE NOT (id = 1 OR other_id IN\n(SELECT id FROM t))", "NOT IN"),
+    ("SELECT id FROM t WHERE (other_id IN\n(SELECT id FROM t)) IS NULL", "NOT IN"),
+    ("SELECT id FROM t WHERE id IN\n(SELECT id FROM t LIMIT 1)", "LIMIT"),
+    ("SELECT id FROM t WHERE EXISTS\n(SELECT count(*) FROM t)", "count()"),
+    ("SELECT id FROM t WHERE id =\n(SELECT id FROM t)", "scalar subquery"),
+    ("SELECT id FROM t a WHERE EXISTS\n(SELECT FROM t b WHERE b.id > a.id)", "no equality"),
+    ("SELECT\nEXISTS (SELECT FROM t) AS any_row FROM t", "only in WHERE"),
+    ("SELECT a.id FROM t a\nJOIN t b ON b.other_id = a.other_id", "not many-to-one"),
+    ("SELECT a.id FROM t a\nLEFT JOIN t b ON b.other_id = a.id", "not many-to-one"),
+    ("SELECT a.id FROM t a\nFULL JOIN t b ON b.id = a.id", "this join"),
+    ("SELECT\nsum(id) FROM t", "aggregate sum"),
+    ("SELECT\ncount(DISTINCT id) FROM t", "DISTINCT"),
+    ("SELECT count(*),\nid FROM t", "neither a count"),
+    ("SELECT count(*) FROM t GROUP BY id\nHAVING count(*) > 1", "HAVING"),
+    ("SELECT DISTINCT other_id FROM t", "DISTINCT"),
+    ("SELECT row_number() OVER () FROM t", "window function"),
+    ("SELECT TOP 5 id FROM t", "another SQL dialect"),
+    ("SELECT id FROM t UNION SELECT id FROM t", "UNION"),
+    ("WITH a AS (SELECT id FROM t) SELECT id FROM a", "WITH"),
+    ("SELECT id FROM t FOR SHARE", "locking"),
+    ("SELECT id FROM t;\nSELECT id FROM t", "exactly one SELECT"),
+    ("SELECT id FROM t\nWHERE id = = 1", "syntax error"),
+    ("SELECT id FROM t\nWHERE c_text = 'open", "syntax error"),
+    ("DROP TABLE t", "kind of statement"),
+    ("UPDATE t SET at = NULL WHERE other_id = :id", "does not follow"),
+    ("UPDATE t SET at = NULL WHERE id = :id OR id = 1", "does not follow"),
+    ("UPDATE t\nSET id = 2 WHERE id = :id", "changes the key"),
+    ("UPDATE t\nSET missing = 2 WHERE id = :id", "does not exist"),
+    ("UPDATE t\nSET address = :address WHERE id = :id", "type of :address"),
+    ("UPDATE summary SET id = 1", "view"),
+    ("DELETE FROM keyless WHERE id = :id", "no primary key"),
+    ("DELETE FROM t WHERE id = :id RETURNING id", "RETURNING"),
+    ("INSERT INTO t (other_id) VALUES (1)", "does not follow"),
+    ("INSERT INTO t (id) SELECT other_id FROM t WHERE id = :id", "does not follow"),
+    ("INSERT INTO t (id) VALUES (1), (2)", "several rows"),
+    ("INSERT INTO t (id) VALUES (1, 2)", "1 columns and 2 values"),
+    ("INSERT INTO t (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET at = NULL", "DO UPDATE"),
+];
+
+#[tokio::test]
+async fn refusals_name_the_line_and_the_cause() {
+    let schema = load_schema(&create_database(SCHEMA_SQL).await).await.unwrap();
+    let mismatches = REFUSALS.iter().filter_map(|(sql, expected)| {
+        let compilation = compile_public(&schema, sql);
+        let is_expected = matches!(compilation.diagnostics.as_slice(), [diagnostic]
+            if diagnostic.message.contains(expected) && diagnostic.line == 2 + sql.lines().count());
+        (!is_expected || compilation.catalog.is_some())
+            .then(|| format!("{sql}\n{:?}", compilation.diagnostics))
+    });
+    assert_eq!(mismatches.collect::<Vec<_>>().join("\n\n"), "");
+    for sql in [
+        "SELECT loose_text FROM t WHERE system_text = 'a' AND system_text LIKE 'a%'",
+        "SELECT system_text FROM t ORDER BY system_text COLLATE \"C\"",
+        "SELECT id FROM t WHERE c_text < icu_text COLLATE \"und-x-icu\"",
+        "DELETE FROM secured WHERE id = :id",
+        "UPDATE t SET at = now() WHERE id = :id AND system_text < :name AND id IN (SELECT id FROM summary)",
+    ] {
+        expect_catalog(compile_public(&schema, sql), sql);
+    }
+}
+
+#[tokio::test]
+async fn default_collation_is_the_database_collation() {
+    let schema_sql = "CREATE TABLE t (id text PRIMARY KEY)";
+    for (options, is_accepted) in [
+        ("LOCALE 'C.UTF-8' ENCODING 'UTF8'", false),
+        ("LOCALE 'C' LOCALE_PROVIDER icu ICU_LOCALE 'de' ENCODING 'UTF8'", true),
+        ("LOCALE 'C' ENCODING 'LATIN1'", false),
+    ] {
+        let client = create_database_with_options(options, schema_sql).await;
+        let schema = load_schema(&client).await.unwrap();
+        let catalog = compile_public(&schema, "SELECT id FROM t ORDER BY id").catalog;
+        let collation = catalog.map(|catalog| catalog.queries[0].order[0].collation.clone());
+        let is_german = matches!(&collation, Some(muster_plan::Collation::Icu { locale, .. }) if &**locale == "de");
+        assert_eq!((collation.is_some(), is_german), (is_accepted, is_accepted), "{options}");
+    }
+}
+
+#[tokio::test]
+async fn postgresql_errors_appear_at_their_line() {
+    let client = create_database(SCHEMA_SQL).await;
+    let directory = tempfile::tempdir().unwrap();
+    let queries = "-- name: everything\n-- access: public\nSELECT id, c_text FROM t WHERE id > :low;\n\
+                   -- name: derived\nSELECT id FROM everything WHERE c_text = :word;";
+    let mutations = "-- name: change\n-- access: public\nUPDATE t SET c_text = 'éééééééééééééééé'\n\
+                     WHERE id = :id AND\n  missing_function(id)\nAND true";
+    std::fs::write(directory.path().join("queries.sql"), queries).unwrap();
+    std::fs::write(directory.path().join("mutations.sql"), mutations).unwrap();
+    let compilation = check_application(&client, directory.path()).await.unwrap();
+    assert!(compilation.catalog.is_none());
+    let [diagnostic] = compilation.diagnostics.as_slice() else { panic!("{compilation:?}") };
+    assert_eq!((&diagnostic.file, diagnostic.line), (&directory.path().join("mutations.sql"), 5));
+    assert!(diagnostic.message.contains("missing_function(integer) does not exist"));
+}
+
+#[test]
+fn query_without_a_usable_index_gets_a_warning() {
+    let schema = get_wicklow_schema();
+    for (sql, warning_count) in [
+        ("SELECT id FROM jobs WHERE title = :title", 1),
+        ("SELECT id FROM jobs WHERE technician_id = :id", 1),
+        ("SELECT id FROM jobs WHERE technician_id = :id AND status = 'on_hold'", 0),
+        ("SELECT id FROM jobs WHERE site_id = :id OR title = :title", 1),
+        ("SELECT id FROM jobs WHERE site_id = :id OR job_number = :id", 0),
+        ("SELECT id, title FROM jobs ORDER BY title LIMIT 5", 1),
+        ("SELECT id FROM jobs ORDER BY id LIMIT 5", 0),
+        (
+            "SELECT id FROM assets a WHERE site_id = :id AND EXISTS (SELECT FROM jobs WHERE asset_id = a.id)",
+            1,
+        ),
+    ] {
+        let compilation = compile_public(&schema, sql);
+        assert!(compilation.catalog.is_some(), "{sql}");
+        assert_eq!(compilation.diagnostics.len(), warning_count, "{sql}");
+        assert!(compilation.diagnostics.iter().all(|own| own.severity == Severity::Warning));
+    }
+}
+
+#[test]
+fn every_refused_definition_is_reported() {
+    let queries = "SELECT 1;\n-- name: a\n-- access: public\nSELECT count(*) FROM regions;\n\
+                   -- name: A\n-- access: public\nSELECT id FROM regions;\n-- name: 1st\n\
+                   -- name: empty\n-- name: over_count\nSELECT * FROM a;";
+    let compilation = compile(&get_wicklow_schema(), queries, "-- name: read\nSELECT 1");
+    let lines: Vec<_> = compilation.diagnostics.iter().map(|own| own.line).collect();
+    assert_eq!(lines, [1, 5, 8, 9, 10, 2]);
+}
