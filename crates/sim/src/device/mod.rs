@@ -1,0 +1,290 @@
+//! One simulated device, from its first sync to its final results.
+
+mod results;
+mod session;
+mod user;
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use muster_checker::log::{self, LogWriter, StoreOrigin, get_time_us};
+use muster_client::{Client, Options};
+use muster_plan::Catalog;
+use muster_server::DevelopmentCredentials;
+use rand::Rng;
+use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
+use session::Session;
+use user::User;
+
+use crate::child::Progress;
+use crate::fleet::DevicePlan;
+use crate::link::{Link, LinkState};
+use crate::metrics::{Metric, MetricsWriter};
+use crate::random::{Random, create_random, sample_interval};
+use crate::reservations::Backlog;
+use crate::roles::TestFault;
+use crate::schedule::{ScheduleReceiver, add_duration, add_seconds, get_stop_us, sleep_until};
+use crate::script::{GeneratorState, Simulation};
+use crate::workload::{Action, Target, Workload};
+
+const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3_600);
+/// The `unique_integer` values that one process can generate for one device.
+const UNIQUE_INTEGERS_PER_START: i64 = 5_000;
+/// An idle device reports its results at most this often.
+const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a host gives to one process of devices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcessConfig {
+    pub workload: Workload,
+    pub app_directory: PathBuf,
+    pub catalog_path: PathBuf,
+    pub credentials_directory: PathBuf,
+    pub output_directory: PathBuf,
+    /// The URLs of each shard's nodes.
+    pub node_urls: Vec<Vec<String>>,
+    pub test_faults: Vec<TestFault>,
+    /// Each device, with the directory of its store.
+    pub devices: Vec<(DevicePlan, PathBuf)>,
+    /// The processes that ran these devices before this one.
+    pub restart_count: u32,
+    pub store: StoreOrigin,
+}
+
+/// What the devices of one process share.
+pub struct DeviceContext {
+    pub config: ProcessConfig,
+    pub simulation: Simulation,
+    pub catalog: Catalog,
+    pub credentials: DevelopmentCredentials,
+    pub certificate: CertificateDer<'static>,
+    pub metrics: MetricsWriter,
+    pub schedule: ScheduleReceiver,
+}
+
+struct Device<'a> {
+    context: &'a DeviceContext,
+    workload: &'a Workload,
+    plan: &'a DevicePlan,
+    session: Session<'a>,
+    user: User<'a>,
+    link: Link,
+    clock_error_us: i64,
+}
+
+pub async fn run_device(context: &DeviceContext, index: usize) -> Result<()> {
+    let (plan, store_directory) = &context.config.devices[index];
+    let mut device = Device::open(context, plan, store_directory).await?;
+    let is_first_start = context.config.restart_count == 0;
+    if is_first_start && !plan.is_new {
+        device.set_link(LinkState::Unlimited).await?;
+        let outage = context.schedule.wait_for_phase(|schedule| schedule.outage_us);
+        device.session.wait_until(Session::is_idle, outage).await?;
+    }
+    Progress::Synced { device: plan.index }.print();
+
+    let outage = context.schedule.wait_for_phase(|schedule| schedule.outage_us);
+    device.session.wait_for(outage).await?;
+    let outage_us = context.schedule.wait_for_time(|schedule| schedule.outage_us).await;
+    device.user.state.clock_offset_us =
+        context.simulation.get_clock_offset_us(outage_us) + device.clock_error_us;
+    let is_offline = plan.arrival_s.is_some();
+    device.set_link(if is_offline { LinkState::Down } else { LinkState::Limited }).await?;
+    if is_first_start {
+        device.write_backlog().await?;
+    }
+
+    let start = context.schedule.wait_for_time(|schedule| schedule.start_us);
+    let start_us = device.session.wait_for(start).await?;
+    let faults = inject_link_faults(context, plan, device.link.clone(), start_us);
+    tokio::try_join!(device.run_window(start_us), faults.map(Ok))?;
+    device.report_until_finish().await?;
+    device.session.finish().await
+}
+
+impl<'a> Device<'a> {
+    /// Opens the store with the link down, and subscribes.
+    async fn open(
+        context: &'a DeviceContext,
+        plan: &'a DevicePlan,
+        store_directory: &Path,
+    ) -> Result<Self> {
+        let config = &context.config;
+        let workload = &config.workload;
+        let log_cell = Arc::new(OnceLock::<Arc<LogWriter>>::new());
+        let link_log = log_cell.clone();
+        let random = create_device_random(config, plan, "link");
+        let link = Link::new(workload.network.clone(), LinkState::Down, random, move |event| {
+            // A full disk also fails the device's next record, which ends the run.
+            let _ = link_log.get().map(|log| log.append(log::Event::Link(event)));
+        });
+
+        let error_us = (workload.online.clock_error_s * 1e6) as i64;
+        let clock_error_us =
+            create_device_random(config, plan, "clock").random_range(-error_us..=error_us);
+        let (subject, claims) = (format!("device-{}", plan.index), plan.get_claims());
+        let token = context.credentials.create_token(&subject, &claims, TOKEN_LIFETIME)?;
+        std::fs::create_dir_all(store_directory)?;
+        let urls = config.node_urls[plan.shard as usize].clone();
+        let mut options = Options::new(store_directory.join("store.db"), urls, Some(token));
+        options.catalog = Some(context.catalog.clone());
+        options.root_certificates = vec![context.certificate.clone()];
+        options.connector = Arc::new(link.clone());
+        options.is_online = false;
+        options.faults.retire_on_ack = config.test_faults.contains(&TestFault::RetireOnAck);
+        options.faults.skip_hold = config.test_faults.contains(&TestFault::SkipHold);
+        options.faults.skip_admission = config.test_faults.contains(&TestFault::SkipAdmission);
+        options.faults.clock_offset_ms = clock_error_us / 1_000;
+        let (client, events) = Client::open_with_events(options).await?;
+
+        let last_local_id = client.get_status().await?.last_mutation_id;
+        let start = log::Start {
+            format_version: log::FORMAT_VERSION,
+            device: plan.index,
+            shard: plan.shard,
+            subject,
+            claims,
+            store: match config.store {
+                StoreOrigin::Restored { .. } => StoreOrigin::Restored { last_local_id },
+                store => store,
+            },
+        };
+        let log = Arc::new(LogWriter::open(&config.output_directory, start)?);
+        log_cell.get_or_init(|| log.clone());
+        let mut session = Session::new(context, plan, (client, events), log, link.clone()).await?;
+
+        let mut state = GeneratorState::new(create_device_random(config, plan, "user"));
+        state.unique_stride = workload.dataset.devices.into();
+        state.unique_offset = i64::from(plan.index)
+            + i64::from(config.restart_count) * UNIQUE_INTEGERS_PER_START * state.unique_stride;
+        let mut user = User::new(context, plan, state);
+        user.subscribe_to_all(&mut session).await?;
+        Ok(Self { context, workload, plan, session, user, link, clock_error_us })
+    }
+
+    async fn set_link(&mut self, state: LinkState) -> Result<()> {
+        self.link.set_state(state);
+        let is_online = state != LinkState::Down || self.workload.network.is_outage_silent;
+        Ok(self.session.client.set_online(is_online).await?)
+    }
+
+    async fn write_backlog(&mut self) -> Result<()> {
+        let mut write_count = 0;
+        // Arrivals follow the schedule, so a backlog that is late is cut short.
+        while write_count < self.plan.backlog_size.into() && !self.context.schedule.has_started() {
+            ensure!(
+                self.user.make_write(&mut self.session).await?,
+                "no [[writes]] activity of simulation.toml finds a row in the device's results"
+            );
+            write_count += 1;
+        }
+        let device = self.plan.index;
+        self.context.metrics.append(&Metric::Backlog { device, write_count })?;
+        let reservations = self.user.reservations.clone();
+        Progress::BacklogWritten(Backlog { device, write_count, reservations }).print();
+        Ok(())
+    }
+
+    /// Reconnects on schedule, then writes and changes queries until the writers stop.
+    async fn run_window(&mut self, start_us: u64) -> Result<()> {
+        let arrival_us = add_seconds(start_us, self.plan.arrival_s.unwrap_or(0.0));
+        if self.plan.arrival_s.is_some() {
+            self.session.wait_for(sleep_until(arrival_us)).await?;
+            self.session.begin_arrival(arrival_us).await?;
+            self.set_link(LinkState::Limited).await?;
+        }
+        let online = &self.workload.online;
+        let rates = [online.writes_per_device_per_hour, online.query_changes_per_device_per_hour];
+        let stop_us = get_stop_us(self.workload, start_us);
+        let mut time_us = arrival_us.max(get_time_us());
+        while let Some(kind) =
+            sample_event(&mut self.user.state.random, rates, 3_600.0, &mut time_us)
+            && time_us.max(get_time_us()) < stop_us
+        {
+            self.session.wait_for(sleep_until(time_us)).await?;
+            match kind {
+                0 => _ = self.user.make_write(&mut self.session).await?,
+                _ => self.user.change_queries(&mut self.session).await?,
+            }
+        }
+        self.session.wait_for(sleep_until(stop_us)).await
+    }
+
+    /// Reports the results whenever they change, so that `run` can finish before the deadline.
+    async fn report_until_finish(&mut self) -> Result<()> {
+        let finish = self.context.schedule.wait_for_finish(self.workload).shared();
+        let mut reported_event_count = None;
+        while finish.peek().is_none() {
+            if self.session.is_idle() {
+                let results = self.session.summarize_results();
+                Progress::Idle { device: self.plan.index, results }.print();
+                reported_event_count = Some(self.session.get_event_count());
+                let interval = tokio::time::timeout(IDLE_REPORT_INTERVAL, finish.clone());
+                let _ = self.session.wait_for(interval).await?;
+            }
+            let has_changed = |session: &Session| {
+                session.is_idle() && reported_event_count != Some(session.get_event_count())
+            };
+            self.session.wait_until(has_changed, finish.clone()).await?;
+        }
+        Ok(())
+    }
+}
+
+fn create_device_random(config: &ProcessConfig, plan: &DevicePlan, purpose: &str) -> Random {
+    let index = u64::from(config.restart_count) << 32 | u64::from(plan.index);
+    create_random(config.workload.seed, purpose, index)
+}
+
+/// Advances `time_us` to the next event of two Poisson processes, and returns the index of its
+/// rate. The rates are per `period_s`.
+fn sample_event(
+    random: &mut Random,
+    rates: [f64; 2],
+    period_s: f64,
+    time_us: &mut u64,
+) -> Option<usize> {
+    let total = Some(rates[0] + rates[1]).filter(|&total| total > 0.0)?;
+    *time_us = add_duration(*time_us, sample_interval(random, total / period_s));
+    Some(usize::from(!random.random_bool(rates[0] / total)))
+}
+
+/// Returns after the last fault.
+async fn inject_link_faults(context: &DeviceContext, plan: &DevicePlan, link: Link, start_us: u64) {
+    let (workload, link) = (&context.config.workload, &link);
+    let mut partitions = Vec::new();
+    let mut random = create_random(workload.seed, "partitions", plan.index.into());
+    for fault in &workload.faults {
+        let is_partition = (fault.action, fault.target) == (Action::Partition, Target::Devices);
+        if is_partition && random.random_bool(fault.fraction) {
+            partitions.push(async move {
+                sleep_until(add_seconds(start_us, fault.at_s)).await;
+                link.begin_partition();
+                sleep_until(add_seconds(start_us, fault.at_s + fault.duration_s)).await;
+                link.end_partition();
+            });
+        }
+    }
+    let connection_faults = async {
+        let network = &workload.network;
+        let rates =
+            [network.disconnects_per_device_per_minute, network.half_open_per_device_per_minute];
+        let mut random = create_device_random(&context.config, plan, "connection faults");
+        let mut time_us = start_us.max(get_time_us());
+        while let Some(kind) = sample_event(&mut random, rates, 60.0, &mut time_us)
+            && time_us < get_stop_us(workload, start_us)
+        {
+            sleep_until(time_us).await;
+            match kind {
+                0 => link.cut_connections(),
+                _ => link.silence_connections(),
+            }
+        }
+    };
+    tokio::join!(join_all(partitions), connection_faults);
+}

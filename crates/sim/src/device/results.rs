@@ -1,0 +1,137 @@
+//! Follows one subscription's results, and turns each into a log record.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use muster_checker::log::{self, ResultDigest, RowDelta, ShownResult, Status, SubscriptionId};
+use muster_client::{MutationId, Position, QueryResult, QueryStatus, Row, Subscription};
+use muster_plan::{JsonObject, Value};
+
+use crate::metrics::hash_key;
+
+/// A result that changes more rows than this gives no freshness sample.
+const CHANGED_KEY_COUNT_MAX: usize = 1_000;
+
+/// Invariant: `row_hashes` describes the rows of `result`, the last one that was logged.
+pub struct TrackedQuery {
+    pub id: SubscriptionId,
+    pub name: String,
+    pub arguments: JsonObject,
+    pub subscription: Subscription,
+    pub is_large_set: bool,
+    pub is_sampled: bool,
+    /// The watermark of the last checkpoint since the link returned.
+    pub confirmed_watermark: Option<MutationId>,
+    pub result: Option<Arc<QueryResult>>,
+    pub row_hashes: Vec<u64>,
+}
+
+impl TrackedQuery {
+    pub fn is_current(&self) -> bool {
+        self.result.as_ref().is_some_and(|result| result.status == QueryStatus::Current)
+    }
+
+    pub fn get_digest(&self) -> ResultDigest {
+        ResultDigest::from_row_hashes(self.row_hashes.iter().copied())
+    }
+
+    /// Adds the keys of the rows that changed to `changed_keys`.
+    pub fn record_result(
+        &mut self,
+        result: Arc<QueryResult>,
+        changed_keys: &mut Vec<u64>,
+    ) -> ShownResult {
+        let last = self.result.replace(result.clone());
+        let last_rows = last.as_ref().map_or(&[][..], |last| &last.rows);
+        let mut delta = RowDelta::default();
+        let mut changed_rows = Vec::new();
+        let mut row_hashes = Vec::with_capacity(result.rows.len());
+        let mut next_index = 0;
+        let matches = match_rows(last_rows, &result.rows);
+        for ((index, row), last_index) in (0..).zip(result.rows.iter()).zip(matches) {
+            if let Some(last_index) = last_index {
+                delta.removed.extend(next_index as u32..last_index as u32);
+                next_index = last_index + 1;
+                row_hashes.push(self.row_hashes[last_index]);
+                continue;
+            }
+            let logged = to_logged_row(&result, row);
+            row_hashes.push(log::hash_row(&logged.values));
+            changed_rows.push(row);
+            if self.is_sampled {
+                delta.added.push((index, logged));
+            }
+        }
+        delta.removed.extend(next_index as u32..last_rows.len() as u32);
+        self.row_hashes = row_hashes;
+
+        changed_rows.extend(delta.removed.iter().map(|&index| &last_rows[index as usize]));
+        let was_confirmed = last.as_ref().is_some_and(|last| last.position.is_some());
+        if was_confirmed && !self.is_large_set && changed_rows.len() <= CHANGED_KEY_COUNT_MAX {
+            let keys = changed_rows.iter().map(|row| hash_key(&get_json_value(&result, row, 0)));
+            changed_keys.extend(keys);
+        }
+        ShownResult {
+            subscription: self.id,
+            status: match result.status {
+                QueryStatus::Loading => Status::Loading,
+                QueryStatus::Stale { .. } => Status::Stale,
+                QueryStatus::Current => Status::Current,
+                QueryStatus::Error { .. } => Status::Error,
+            },
+            is_complete: result.is_complete,
+            position: result.position.map(to_logged_position),
+            watermark: result.watermark,
+            digest: Some(self.get_digest()),
+            delta: self.is_sampled.then_some(delta),
+        }
+    }
+}
+
+/// For each new row, the index of an equal old row. The indexes ascend.
+fn match_rows(old_rows: &[Arc<Row>], new_rows: &[Arc<Row>]) -> Vec<Option<usize>> {
+    let is_same = |(old, new): &(&Arc<Row>, &Arc<Row>)| Arc::ptr_eq(old, new);
+    let prefix_length = old_rows.iter().zip(new_rows).take_while(is_same).count();
+    let (old_rest, new_rest) = (&old_rows[prefix_length..], &new_rows[prefix_length..]);
+    let suffix_length =
+        old_rest.iter().rev().zip(new_rest.iter().rev()).take_while(is_same).count();
+    let old_end = old_rows.len() - suffix_length;
+    let mut next_index = prefix_length;
+    let mut indexes_by_key: Option<HashMap<&[u8], usize>> = None;
+    let middle = new_rest[..new_rest.len() - suffix_length].iter().map(|row| {
+        // Nearly every row is at or just after `next_index`, so the map is rarely built.
+        let mut nearby = next_index..old_end.min(next_index + 8);
+        let index = nearby.find(|&i| old_rows[i].get_key() == row.get_key()).or_else(|| {
+            let index_rows =
+                || (prefix_length..old_end).map(|i| (old_rows[i].get_key(), i)).collect();
+            indexes_by_key.get_or_insert_with(index_rows).get(row.get_key()).copied()
+        })?;
+        let old = &old_rows[index];
+        let is_equal = Arc::ptr_eq(old, row)
+            || (old.get_values(), old.has_pending_writes())
+                == (row.get_values(), row.has_pending_writes());
+        (index >= next_index && is_equal).then(|| {
+            next_index = index + 1;
+            index
+        })
+    });
+    (0..prefix_length).map(Some).chain(middle).chain((old_end..old_rows.len()).map(Some)).collect()
+}
+
+pub fn get_json_value(result: &QueryResult, row: &Row, column: usize) -> serde_json::Value {
+    row.get_values()[column].to_json(&result.columns[column].1)
+}
+
+fn to_logged_row(result: &QueryResult, row: &Row) -> log::Row {
+    let columns = 0..result.columns.len();
+    let unknown = columns.clone().filter(|&column| row.get_values()[column] == Value::Unknown);
+    log::Row {
+        values: columns.map(|column| get_json_value(result, row, column)).collect(),
+        unknown: unknown.map(|column| column as u32).collect(),
+        has_pending_writes: row.has_pending_writes(),
+    }
+}
+
+pub fn to_logged_position(Position { epoch, lsn }: Position) -> log::Position {
+    log::Position { epoch, lsn }
+}

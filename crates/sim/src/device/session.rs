@@ -1,0 +1,314 @@
+//! One opening of a device's store: it calls the SDK, and logs and measures what the SDK reports.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use muster_checker::log::{self, LogWriter, ShownResult, SubscriptionId, get_time_us};
+use muster_client::{
+    AppliedCheckpoint, Client, ConnectionStatus, Event, Events, MutationId, QueryId, ResultChange,
+};
+use muster_plan::JsonObject;
+
+use super::results::{TrackedQuery, to_logged_position};
+use super::{DeviceContext, DevicePlan};
+use crate::child::{Progress, ResultSummary};
+use crate::link::Link;
+use crate::metrics::{Finished, Metric, Settled};
+
+/// Invariant: events are read only in this type's methods, and never during `subscribe`, so every
+/// event about a query follows that query's `Subscribe` in the log.
+pub struct Session<'a> {
+    context: &'a DeviceContext,
+    plan: &'a DevicePlan,
+    pub client: Client,
+    events: Events,
+    log: Arc<LogWriter>,
+    link: Link,
+    pub queries: Vec<TrackedQuery>,
+    next_subscription_id: SubscriptionId,
+    last_saved_id: MutationId,
+    watermark: MutationId,
+    is_connected: bool,
+    /// The next notification is caused by a checkpoint.
+    follows_checkpoint: bool,
+    arrival: Option<Arrival>,
+    event_count: u64,
+}
+
+/// A return of the link after which the device has not fully settled.
+struct Arrival {
+    time_us: u64,
+    last_pending_id: MutationId,
+    frame_bytes: u64,
+    wire_bytes: u64,
+    have_lists_settled: bool,
+}
+
+impl<'a> Session<'a> {
+    pub async fn new(
+        context: &'a DeviceContext,
+        plan: &'a DevicePlan,
+        (client, events): (Client, Events),
+        log: Arc<LogWriter>,
+        link: Link,
+    ) -> Result<Self> {
+        let status = client.get_status().await?;
+        Ok(Self {
+            context,
+            plan,
+            client,
+            events,
+            log,
+            link,
+            queries: Vec::new(),
+            next_subscription_id: 0,
+            last_saved_id: status.last_mutation_id,
+            watermark: status.watermark,
+            is_connected: false,
+            follows_checkpoint: false,
+            arrival: None,
+            event_count: 0,
+        })
+    }
+
+    /// Replaces the subscription to `name`, if there is one with other arguments.
+    pub async fn subscribe(&mut self, name: &str, arguments: JsonObject) -> Result<()> {
+        let subscription = (self.client.subscribe(name, arguments.clone().into()).await)
+            .with_context(|| format!("cannot subscribe to {name} with {arguments:?}"))?;
+        if self.find_query(subscription.get_query_id()).is_some() {
+            return Ok(());
+        }
+        if let Some(index) = self.queries.iter().position(|query| query.name == name) {
+            let subscription = self.queries.swap_remove(index).id;
+            self.log.append(log::Event::Unsubscribe { subscription })?;
+        }
+        let id = self.next_subscription_id;
+        self.next_subscription_id += 1;
+        self.log.append(log::Event::Subscribe {
+            subscription: id,
+            query: name.to_owned(),
+            arguments: arguments.clone(),
+            columns: subscription.get_result().columns.iter().map(|c| c.0.to_string()).collect(),
+        })?;
+        let is_large_set = self.context.simulation.large_sets.iter().any(|large| large == name);
+        self.queries.push(TrackedQuery {
+            id,
+            name: name.to_owned(),
+            arguments,
+            subscription,
+            is_large_set,
+            is_sampled: self.plan.is_sampled && !is_large_set,
+            confirmed_watermark: None,
+            result: None,
+            row_hashes: Vec::new(),
+        });
+        Ok(())
+    }
+
+    /// Returns once the write is saved and logged.
+    pub async fn mutate(&mut self, name: &str, arguments: JsonObject) -> Result<()> {
+        self.log.append(log::Event::WriteAttempt {
+            mutation: name.to_owned(),
+            arguments: arguments.clone(),
+            claims: self.plan.get_claims(),
+        })?;
+        match self.client.mutate(name, arguments.into()).await {
+            Ok(id) => {
+                self.wait_until(|session| session.last_saved_id >= id, std::future::pending()).await
+            }
+            Err(error) => {
+                self.log.append(log::Event::WriteFailed { error: error.to_string() })?;
+                Err(error).with_context(|| format!("mutate {name} failed"))
+            }
+        }
+    }
+
+    /// Handles events until `future` completes.
+    pub async fn wait_for<T>(&mut self, future: impl Future<Output = T>) -> Result<T> {
+        let mut future = pin!(future);
+        loop {
+            tokio::select! {
+                biased;
+                event = self.events.receive_event() => self.handle_event(event?).await?,
+                output = &mut future => return Ok(output),
+            }
+        }
+    }
+
+    /// Handles events until `condition` holds, or until `timeout` completes.
+    pub async fn wait_until(
+        &mut self,
+        condition: impl Fn(&Self) -> bool,
+        timeout: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let mut timeout = pin!(timeout);
+        while !condition(self) {
+            tokio::select! {
+                () = &mut timeout => break,
+                event = self.events.receive_event() => self.handle_event(event?).await?,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_event_count(&self) -> u64 {
+        self.event_count
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.watermark >= self.last_saved_id && self.queries.iter().all(TrackedQuery::is_current)
+    }
+
+    /// Starts the settle time at `time_us`. The link must still be down.
+    pub async fn begin_arrival(&mut self, time_us: u64) -> Result<()> {
+        self.queries.iter_mut().for_each(|query| query.confirmed_watermark = None);
+        self.arrival = Some(Arrival {
+            time_us,
+            last_pending_id: self.last_saved_id,
+            frame_bytes: self.count_frame_bytes().await?,
+            wire_bytes: self.link.get_byte_count(),
+            have_lists_settled: false,
+        });
+        Ok(())
+    }
+
+    async fn count_frame_bytes(&mut self) -> Result<u64> {
+        let status = self.client.get_status().await?;
+        Ok(status.sent_byte_count + status.received_byte_count)
+    }
+
+    fn find_query(&mut self, query_id: QueryId) -> Option<&mut TrackedQuery> {
+        self.queries.iter_mut().find(|query| query.subscription.get_query_id() == query_id)
+    }
+
+    async fn handle_event(&mut self, event: Event) -> Result<()> {
+        self.event_count += 1;
+        match event {
+            Event::Notification(changes) => self.handle_notification(changes)?,
+            Event::Checkpoint(checkpoint) => self.handle_checkpoint(checkpoint).await?,
+            Event::WriteSaved(write) => {
+                (self.last_saved_id, self.follows_checkpoint) = (write.mutation_id, false);
+                self.log.append(log::Event::WriteSaved {
+                    local_id: write.mutation_id,
+                    stream_id: uuid::Uuid::from_bytes(write.stream_id.0).to_string(),
+                    sequence: write.sequence,
+                })?;
+            }
+            Event::Rejection(report) => self.log.append(log::Event::Rejection {
+                local_id: report.mutation_id,
+                code: report.code,
+                reason: report.reason,
+            })?,
+            Event::Replay { first_mutation_id, .. } => self.watermark = first_mutation_id - 1,
+            Event::Connection(status) => self.is_connected = status == ConnectionStatus::Connected,
+        }
+        self.link.set_expects_reply(self.is_connected && self.watermark < self.last_saved_id);
+        Ok(())
+    }
+
+    fn handle_notification(&mut self, changes: Vec<ResultChange>) -> Result<()> {
+        let time_us = get_time_us();
+        let mut keys = Vec::new();
+        let mut results = Vec::new();
+        for ResultChange { result, .. } in changes {
+            if let Some(query) = self.find_query(result.query_id) {
+                results.push(query.record_result(result, &mut keys));
+            }
+        }
+        if !results.is_empty() {
+            self.log.append(log::Event::Notification(results))?;
+        }
+        let is_in_window = self.context.schedule.has_started();
+        if self.follows_checkpoint && is_in_window && !keys.is_empty() {
+            keys.sort_unstable();
+            keys.dedup();
+            let device = self.plan.index;
+            self.context.metrics.append(&Metric::Changed { device, time_us, keys })?;
+        }
+        Ok(())
+    }
+
+    async fn handle_checkpoint(&mut self, checkpoint: AppliedCheckpoint) -> Result<()> {
+        let time_us = get_time_us();
+        let AppliedCheckpoint { position, watermark, query_ids } = checkpoint;
+        (self.watermark, self.follows_checkpoint) = (watermark, true);
+        let mut subscriptions = Vec::new();
+        for query_id in query_ids {
+            if let Some(query) = self.find_query(query_id) {
+                query.confirmed_watermark = Some(watermark);
+                subscriptions.push(query.id);
+            }
+        }
+        let position = to_logged_position(position);
+        self.log.append(log::Event::Checkpoint { position, watermark, subscriptions })?;
+        self.measure_settling(time_us).await
+    }
+
+    /// Every connection since the arrival began after it, so each of their checkpoints includes
+    /// the commits from before the arrival. The checker verifies that.
+    async fn measure_settling(&mut self, time_us: u64) -> Result<()> {
+        let Some(mut arrival) = self.arrival.take() else { return Ok(()) };
+        for is_all in [false, true] {
+            let has_settled = (self.queries.iter().filter(|query| is_all || !query.is_large_set))
+                .all(|query| query.confirmed_watermark >= Some(arrival.last_pending_id));
+            if !has_settled || (!is_all && arrival.have_lists_settled) {
+                continue;
+            }
+            arrival.have_lists_settled = true;
+            let settled = Settled {
+                device: self.plan.index,
+                is_all,
+                arrival_us: arrival.time_us,
+                time_us,
+                frame_bytes: self.count_frame_bytes().await? - arrival.frame_bytes,
+                wire_bytes: self.link.get_byte_count() - arrival.wire_bytes,
+            };
+            self.context.metrics.append(&Metric::Settled(settled))?;
+            if is_all {
+                Progress::Settled { device: self.plan.index }.print();
+                return Ok(());
+            }
+        }
+        self.arrival = Some(arrival);
+        Ok(())
+    }
+
+    pub fn summarize_results(&self) -> Vec<ResultSummary> {
+        let summarize = |query: &TrackedQuery| ResultSummary {
+            query: query.name.clone(),
+            arguments: query.arguments.clone(),
+            unordered_digest: query.get_digest().unordered,
+        };
+        self.queries.iter().map(summarize).collect()
+    }
+
+    /// Logs the final results and closes the store.
+    pub async fn finish(mut self) -> Result<()> {
+        self.wait_for(async {}).await?;
+        let status = self.client.get_status().await?;
+        let results: Vec<ShownResult> = (self.queries.iter_mut())
+            .map(|query| {
+                let result =
+                    query.result.clone().unwrap_or_else(|| query.subscription.get_result());
+                query.record_result(result, &mut Vec::new())
+            })
+            .collect();
+        self.log.append(log::Event::Final(results))?;
+        let problem = (!self.is_idle()).then(|| {
+            let behind = Vec::from_iter(self.queries.iter().filter(|query| !query.is_current()));
+            let first =
+                behind.first().map(|q| (&q.name, q.subscription.get_result().status.clone()));
+            format!("{} queries are not current, such as {first:?}; {status:?}", behind.len())
+        });
+        self.context.metrics.append(&Metric::Finished(Finished {
+            device: self.plan.index,
+            problem,
+            saved_count: status.last_mutation_id,
+            decided_count: status.watermark,
+            rejected_count: status.rejection_count,
+        }))?;
+        self.client.close().await;
+        Ok(())
+    }
+}

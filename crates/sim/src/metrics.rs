@@ -1,0 +1,190 @@
+//! Measurements. Each process appends JSON lines to its own `metrics-NAME.jsonl`, with times from
+//! its host's clock, so the files of many hosts merge by being listed together.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use muster_checker::log::get_time_us;
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Metric {
+    FormatVersion(u32),
+    Host(HostMetric),
+    Usage(Usage),
+    Backlog {
+        device: u32,
+        write_count: u64,
+    },
+    /// The dispatcher caused conflicts for this many backlog writes.
+    Conflicts {
+        write_count: u64,
+    },
+    Settled(Settled),
+    /// A dispatcher is about to commit a change to a row of `device`'s lists.
+    Commit {
+        device: u32,
+        time_us: u64,
+        key: u64,
+    },
+    /// A checkpoint changed the shown rows with these keys.
+    Changed {
+        device: u32,
+        time_us: u64,
+        keys: Vec<u64>,
+    },
+    Dispatched {
+        transaction_count: u64,
+        failure_count: u64,
+    },
+    Finished(Finished),
+    TableRows(BTreeMap<String, u64>),
+    Fault {
+        time_us: u64,
+        description: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostMetric {
+    pub start_us: u64,
+    pub core_count: usize,
+    pub device_count: usize,
+    pub full_device_count: usize,
+    pub process_count: usize,
+    pub query_count: usize,
+    pub reconnecting_devices: Vec<u32>,
+    pub reconnecting_full_devices: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Node,
+    Database,
+    Devices,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    pub role: Role,
+    /// Identifies the series: one run of one process.
+    pub series: u64,
+    pub time_us: u64,
+    pub cpu_s: f64,
+    pub rss_bytes: u64,
+    /// The devices that the process holds.
+    pub device_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settled {
+    pub device: u32,
+    /// The large sets have settled too.
+    pub is_all: bool,
+    pub arrival_us: u64,
+    pub time_us: u64,
+    /// WebSocket payload since the arrival, in both directions.
+    pub frame_bytes: u64,
+    /// TCP payload since the arrival, with the TLS and WebSocket handshakes.
+    pub wire_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finished {
+    pub device: u32,
+    /// Why the device has not converged, if it has not.
+    pub problem: Option<String>,
+    pub saved_count: u64,
+    pub decided_count: u64,
+    pub rejected_count: u64,
+}
+
+/// The key of a row in [`Metric::Commit`] and [`Metric::Changed`], from its first column.
+pub fn hash_key(value: &serde_json::Value) -> u64 {
+    muster_checker::log::hash_row(std::slice::from_ref(value))
+}
+
+#[derive(Clone)]
+pub struct MetricsWriter(Arc<File>);
+
+impl MetricsWriter {
+    pub fn create(directory: &Path, name: &str) -> Result<Self> {
+        fs::create_dir_all(directory)?;
+        let path = directory.join(format!("metrics-{name}-{:08x}.jsonl", rand::random::<u32>()));
+        let file = (File::options().append(true).create_new(true).open(&path))
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        let writer = Self(Arc::new(file));
+        writer.append(&Metric::FormatVersion(FORMAT_VERSION))?;
+        Ok(writer)
+    }
+
+    pub fn append(&self, metric: &Metric) -> Result<()> {
+        let mut line = serde_json::to_vec(metric)?;
+        line.push(b'\n');
+        (&*self.0).write_all(&line).context("cannot write a metric")
+    }
+
+    /// Records this process's CPU time and resident set until it exits.
+    pub fn sample_own_usage(&self, role: Role, device_count: usize, interval: Duration) {
+        let writer = self.clone();
+        let series = rand::random();
+        std::thread::spawn(move || -> Result<()> {
+            loop {
+                let usage = getrusage(UsageWho::RUSAGE_SELF)?;
+                let cpu_s =
+                    (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6;
+                let (time_us, rss_bytes) = (get_time_us(), read_rss_bytes()?);
+                let usage = Usage { role, series, time_us, cpu_s, rss_bytes, device_count };
+                writer.append(&Metric::Usage(usage))?;
+                std::thread::sleep(interval);
+            }
+        });
+    }
+}
+
+fn read_rss_bytes() -> Result<u64> {
+    let status = fs::read_to_string("/proc/self/status")?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).context("no VmRSS")?;
+    Ok(line.trim_end_matches("kB").trim().parse::<u64>()? * 1024)
+}
+
+/// Reads the metrics files in `directory` and below it.
+pub fn read_metrics(directory: &Path, metrics: &mut Vec<Metric>) -> Result<()> {
+    let entries =
+        directory.read_dir().with_context(|| format!("cannot read {}", directory.display()))?;
+    for entry in entries {
+        let path: PathBuf = entry?.path();
+        if path.is_dir() {
+            read_metrics(&path, metrics)?;
+        } else if path
+            .file_name()
+            .is_some_and(|name| name.as_encoded_bytes().starts_with(b"metrics-"))
+        {
+            for line in BufReader::new(File::open(&path)?).lines() {
+                match serde_json::from_str(&line?) {
+                    Ok(Metric::FormatVersion(version)) => anyhow::ensure!(
+                        version == FORMAT_VERSION,
+                        "{} has format version {version}; expected {FORMAT_VERSION}",
+                        path.display()
+                    ),
+                    Ok(metric) => metrics.push(metric),
+                    // SIGKILL can cut the last line short.
+                    Err(error) if error.is_eof() => {}
+                    Err(error) => return Err(error).context(format!("invalid {}", path.display())),
+                }
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,377 @@
+//! The report of a run, computed from the metrics of all roles and the checker's verdict.
+
+mod summary;
+mod usage;
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result};
+use muster_checker::{CheckReport, Promise, Violation};
+use serde::Serialize;
+use usage::measure_usage;
+
+use crate::metrics::{Finished, HostMetric, Metric, Role, Settled};
+use crate::schedule::{get_deadline_us, get_stop_us};
+use crate::workload::Workload;
+
+/// Above this share of their cores, the device hosts delay the devices that they measure.
+const DEVICE_CPU_FRACTION_MAX: f64 = 0.7;
+const EXAMPLE_COUNT_MAX: usize = 5;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// Empty if the run passed.
+    pub failures: Vec<String>,
+    devices: usize,
+    full_devices: usize,
+    light_devices: usize,
+    device_processes: usize,
+    reconnected_devices: usize,
+    unsettled_devices: usize,
+    queries_per_device: usize,
+    mutations: Mutations,
+    lists_settle_ms: Percentiles,
+    all_settle_ms: Percentiles,
+    full_lists_settle_ms: Percentiles,
+    full_all_settle_ms: Percentiles,
+    freshness_ms: Percentiles,
+    results_shown: u64,
+    results_checked: u64,
+    violations: Violations,
+    /// The mean WebSocket payload from a link's return until the device has settled.
+    bytes_per_reconnect: u64,
+    /// The same with TLS, and with the TLS and WebSocket handshakes.
+    wire_bytes_per_reconnect: u64,
+    /// From the start of the window until the last device has settled and the writers have stopped.
+    measured_s: f64,
+    cpu_s: CpuSeconds,
+    peak_rss_mb: PeakRss,
+    node_cpu_ms_per_device: f64,
+    node_rss_kb_per_device: f64,
+    /// The backlogs' writes over the time until the last device's lists have settled.
+    mutations_per_s: f64,
+    device_host_cores: usize,
+    device_host_cpu_fraction: f64,
+    is_timing_valid: bool,
+    dispatcher: DispatcherCounts,
+    faults: Vec<InjectedFault>,
+    table_rows: BTreeMap<String, u64>,
+    violation_examples: Vec<Violation>,
+    unsettled_examples: Vec<String>,
+    workload: Workload,
+}
+
+#[derive(Debug, Default, Serialize)]
+struct Mutations {
+    pushed: u64,
+    applied: u64,
+    rejected: u64,
+    in_backlogs: u64,
+    /// The backlog writes for which the dispatcher caused a conflict.
+    conflicts: u64,
+}
+
+/// A value is `null` if there is no sample, or if it is that of a device that never settled.
+#[derive(Debug, PartialEq, Serialize)]
+struct Percentiles {
+    count: usize,
+    p50: Option<f64>,
+    p99: Option<f64>,
+    max: Option<f64>,
+}
+
+#[derive(Debug, Serialize)]
+struct Violations {
+    total: u64,
+    #[serde(flatten)]
+    by_promise: BTreeMap<Promise, u64>,
+}
+
+#[derive(Debug, Serialize)]
+struct CpuSeconds {
+    nodes: f64,
+    database: f64,
+    devices: f64,
+}
+
+/// The largest of any one node, and of any device process divided by its devices.
+#[derive(Debug, Serialize)]
+struct PeakRss {
+    node: f64,
+    device: f64,
+}
+
+#[derive(Debug, Default, Serialize)]
+struct DispatcherCounts {
+    transactions: u64,
+    failures: u64,
+}
+
+#[derive(Debug, Serialize)]
+struct InjectedFault {
+    at_s: f64,
+    description: String,
+}
+
+/// The metrics, by kind.
+#[derive(Default)]
+struct Collected<'a> {
+    hosts: Vec<&'a HostMetric>,
+    /// The first settling of each device's lists (`false`) and of all its queries (`true`).
+    settled: HashMap<(u32, bool), &'a Settled>,
+    finished: HashMap<u32, &'a Finished>,
+    /// The times at which each device showed a change to each key.
+    changes: HashMap<(u32, u64), Vec<u64>>,
+    /// Device, time and key.
+    commits: Vec<(u32, u64, u64)>,
+    mutations: Mutations,
+    dispatcher: DispatcherCounts,
+    faults: Vec<(u64, &'a String)>,
+    table_rows: BTreeMap<String, u64>,
+}
+
+impl<'a> Collected<'a> {
+    fn add_metric(&mut self, metric: &'a Metric) {
+        match metric {
+            Metric::Host(host) => self.hosts.push(host),
+            Metric::Settled(settled) => {
+                let first = self.settled.entry((settled.device, settled.is_all)).or_insert(settled);
+                *first = std::cmp::min_by_key(*first, settled, |settled| settled.time_us);
+            }
+            Metric::Finished(finished) => {
+                self.finished.insert(finished.device, finished);
+                self.mutations.pushed += finished.saved_count;
+                self.mutations.applied +=
+                    finished.decided_count.saturating_sub(finished.rejected_count);
+                self.mutations.rejected += finished.rejected_count;
+            }
+            Metric::Changed { device, time_us, keys } => {
+                keys.iter().for_each(|&key| {
+                    self.changes.entry((*device, key)).or_default().push(*time_us)
+                });
+            }
+            &Metric::Commit { device, time_us, key } => self.commits.push((device, time_us, key)),
+            Metric::Backlog { write_count, .. } => self.mutations.in_backlogs += write_count,
+            Metric::Conflicts { write_count } => self.mutations.conflicts += write_count,
+            Metric::Dispatched { transaction_count, failure_count } => {
+                self.dispatcher.transactions += transaction_count;
+                self.dispatcher.failures += failure_count;
+            }
+            Metric::Fault { time_us, description } => self.faults.push((*time_us, description)),
+            Metric::TableRows(counts) => {
+                counts.iter().for_each(|(name, count)| {
+                    *self.table_rows.entry(name.clone()).or_default() += count
+                });
+            }
+            Metric::FormatVersion(_) | Metric::Usage(_) => {}
+        }
+    }
+
+    fn measure_settling<'d>(
+        &self,
+        devices: impl IntoIterator<Item = &'d u32>,
+        is_all: bool,
+    ) -> Percentiles {
+        Percentiles::new(devices.into_iter().map(
+            |&device| match self.settled.get(&(device, is_all)) {
+                Some(settled) => settled.time_us.saturating_sub(settled.arrival_us) as f64 / 1e3,
+                None => f64::INFINITY,
+            },
+        ))
+    }
+
+    /// A commit counts if its device was online throughout or had settled, and showed the change.
+    fn measure_freshness(&self, reconnecting: &[u32], link_delay_ms: f64) -> Percentiles {
+        Percentiles::new(self.commits.iter().filter_map(|&(device, commit_us, key)| {
+            if reconnecting.binary_search(&device).is_ok() {
+                self.settled
+                    .get(&(device, false))
+                    .filter(|settled| settled.time_us <= commit_us)?;
+            }
+            let times_us = self.changes.get(&(device, key))?;
+            let delay_us =
+                times_us.iter().filter_map(|time_us| time_us.checked_sub(commit_us)).min()?;
+            Some((delay_us as f64 / 1e3 - link_delay_ms).max(0.0))
+        }))
+    }
+
+    fn list_unsettled(&self, device_count: u32, reconnecting: &[u32]) -> Vec<String> {
+        let describe = |device: u32| {
+            let is_reconnecting = reconnecting.binary_search(&device).is_ok();
+            let problem = match self.finished.get(&device) {
+                None => "it has no final results",
+                Some(Finished { problem: Some(problem), .. }) => problem,
+                _ if is_reconnecting && !self.settled.contains_key(&(device, true)) => {
+                    "it never settled"
+                }
+                _ => return None,
+            };
+            Some(format!("device {device}: {problem}"))
+        };
+        (0..device_count).filter_map(describe).collect()
+    }
+}
+
+impl Percentiles {
+    fn new(samples: impl Iterator<Item = f64>) -> Self {
+        let mut samples = Vec::from_iter(samples);
+        samples.sort_by(f64::total_cmp);
+        let get_percentile = |percent: usize| {
+            samples.get((samples.len() * percent).div_ceil(100).checked_sub(1)?).copied().map(round)
+        };
+        Self {
+            count: samples.len(),
+            p50: get_percentile(50),
+            p99: get_percentile(99),
+            max: get_percentile(100),
+        }
+    }
+}
+
+fn round(value: f64) -> f64 {
+    (value * 1e3).round() / 1e3
+}
+
+impl Report {
+    pub fn create(workload: &Workload, metrics: &[Metric], check: CheckReport) -> Result<Self> {
+        let mut collected = Collected::default();
+        metrics.iter().for_each(|metric| collected.add_metric(metric));
+        let hosts = &collected.hosts;
+        let first_host =
+            hosts.first().context("the output directory has no device host's metrics")?;
+        let start_us = first_host.start_us;
+        let sum_hosts =
+            |get: fn(&HostMetric) -> usize| hosts.iter().map(|host| get(host)).sum::<usize>();
+        let mut reconnecting =
+            Vec::from_iter(hosts.iter().flat_map(|host| &host.reconnecting_devices).copied());
+        reconnecting.sort_unstable();
+        let full = || hosts.iter().flat_map(|host| &host.reconnecting_full_devices);
+        let unsettled = collected.list_unsettled(workload.dataset.devices, &reconnecting);
+
+        let list_settled = |is_all| collected.settled.values().filter(move |s| s.is_all == is_all);
+        let find_last_us = |is_all| match list_settled(is_all).count() < reconnecting.len() {
+            true => get_deadline_us(workload, start_us),
+            false => list_settled(is_all).map(|settled| settled.time_us).max().unwrap_or(start_us),
+        };
+        let end_us = find_last_us(true).max(get_stop_us(workload, start_us));
+        let to_seconds = |time_us: u64| (time_us as f64 - start_us as f64) / 1e6;
+        let [nodes, database, devices] = [Role::Node, Role::Database, Role::Devices]
+            .map(|role| measure_usage(metrics, role, start_us, end_us));
+        let settled_count = list_settled(true).count().max(1) as u64;
+        let device_count = sum_hosts(|host| host.device_count);
+        let core_count = sum_hosts(|host| host.core_count);
+        let device_cpu_fraction = devices.cpu_s / (to_seconds(end_us) * core_count as f64);
+        let promises = [Promise::P1, Promise::P2, Promise::P3, Promise::P4, Promise::P5];
+        let mut by_promise = BTreeMap::from(promises.map(|promise| (promise, 0)));
+        by_promise.extend(&check.violation_counts);
+
+        let mut report = Self {
+            failures: Vec::new(),
+            devices: device_count,
+            full_devices: sum_hosts(|host| host.full_device_count),
+            light_devices: sum_hosts(|host| host.device_count - host.full_device_count),
+            device_processes: sum_hosts(|host| host.process_count),
+            reconnected_devices: reconnecting.len(),
+            unsettled_devices: unsettled.len(),
+            queries_per_device: first_host.query_count,
+            lists_settle_ms: collected.measure_settling(&reconnecting, false),
+            all_settle_ms: collected.measure_settling(&reconnecting, true),
+            full_lists_settle_ms: collected.measure_settling(full(), false),
+            full_all_settle_ms: collected.measure_settling(full(), true),
+            freshness_ms: collected
+                .measure_freshness(&reconnecting, workload.network.round_trip_ms / 2.0),
+            results_shown: check.results_shown,
+            results_checked: check.results_checked,
+            violations: Violations { total: check.count_violations(), by_promise },
+            bytes_per_reconnect: list_settled(true).map(|s| s.frame_bytes).sum::<u64>()
+                / settled_count,
+            wire_bytes_per_reconnect: list_settled(true).map(|s| s.wire_bytes).sum::<u64>()
+                / settled_count,
+            measured_s: round(to_seconds(end_us)),
+            cpu_s: CpuSeconds {
+                nodes: round(nodes.cpu_s),
+                database: round(database.cpu_s),
+                devices: round(devices.cpu_s),
+            },
+            peak_rss_mb: PeakRss {
+                node: round(nodes.peak_rss_bytes / 1e6),
+                device: round(devices.peak_rss_bytes / 1e6),
+            },
+            node_cpu_ms_per_device: round(nodes.cpu_s * 1e3 / settled_count as f64),
+            node_rss_kb_per_device: round(nodes.peak_total_rss_bytes / 1e3 / device_count as f64),
+            mutations_per_s: round(
+                collected.mutations.in_backlogs as f64 / to_seconds(find_last_us(false)).max(1e-6),
+            ),
+            device_host_cores: core_count,
+            device_host_cpu_fraction: round(device_cpu_fraction),
+            is_timing_valid: device_cpu_fraction <= DEVICE_CPU_FRACTION_MAX,
+            faults: (collected.faults.iter())
+                .map(|&(time_us, text)| InjectedFault {
+                    at_s: round(to_seconds(time_us)),
+                    description: text.clone(),
+                })
+                .collect(),
+            violation_examples: check.examples,
+            unsettled_examples: unsettled.into_iter().take(EXAMPLE_COUNT_MAX).collect(),
+            workload: workload.clone(),
+            mutations: collected.mutations,
+            dispatcher: collected.dispatcher,
+            table_rows: collected.table_rows,
+        };
+        report.failures = report.list_failures();
+        Ok(report)
+    }
+
+    fn list_failures(&self) -> Vec<String> {
+        let mut failures = Vec::new();
+        if self.violations.total > 0 {
+            failures.push(format!("{} violations", self.violations.total));
+        }
+        if self.results_checked == 0 {
+            failures.push("no result was checked".to_owned());
+        }
+        if self.unsettled_devices > 0 {
+            failures.push(format!("{} unsettled devices", self.unsettled_devices));
+        }
+        let Mutations { pushed, rejected, in_backlogs, .. } = self.mutations;
+        let fraction = self.workload.backlog.conflict_fraction;
+        if !is_rejection_count_plausible(rejected, pushed, in_backlogs.min(pushed), fraction) {
+            failures.push(format!(
+                "{rejected} of {pushed} writes were rejected, which is far from conflict_fraction = {fraction}"
+            ));
+        }
+        failures
+    }
+}
+
+/// The slack is for the writes that devices and the live dispatcher reject for each other.
+fn is_rejection_count_plausible(
+    rejected: u64,
+    pushed: u64,
+    in_backlogs: u64,
+    fraction: f64,
+) -> bool {
+    let expected = in_backlogs as f64 * fraction;
+    let minimum = 0.5 * expected - 20.0;
+    let maximum =
+        1.5 * expected + 0.02 * in_backlogs as f64 + 0.2 * (pushed - in_backlogs) as f64 + 20.0;
+    (minimum..=maximum).contains(&(rejected as f64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unsettled_device_is_infinite_in_the_percentiles() {
+        let samples = (1..100).map(f64::from).chain([f64::INFINITY]);
+        let json = serde_json::to_string(&Percentiles::new(samples)).unwrap();
+        assert_eq!(json, r#"{"count":100,"p50":50.0,"p99":99.0,"max":null}"#);
+    }
+
+    #[test]
+    fn rejecting_every_write_or_none_is_implausible() {
+        let is_plausible = |rejected| is_rejection_count_plausible(rejected, 6_000, 6_000, 0.05);
+        assert_eq!([0, 300, 6_000].map(is_plausible), [false, true, false]);
+    }
+}

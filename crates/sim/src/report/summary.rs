@@ -1,0 +1,122 @@
+//! The report as text.
+
+use std::fmt::{Display, Formatter, Result};
+
+use super::{Percentiles, Report};
+
+impl Display for Percentiles {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        match (self.p50, self.p99, self.max) {
+            (Some(p50), Some(p99), Some(max)) => {
+                write!(
+                    output,
+                    "p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms ({} samples)",
+                    self.count
+                )
+            }
+            _ => write!(output, "no samples"),
+        }
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        let Self { mutations, cpu_s, .. } = self;
+        let mut write_line = |label: &str, text: String| writeln!(output, "  {label:<18}{text}");
+        write_line("", String::new())?;
+        write_line(
+            "Devices",
+            format!(
+                "{} ({} full, {} light) with {} queries each; {} reconnected, {} unsettled",
+                self.devices,
+                self.full_devices,
+                self.light_devices,
+                self.queries_per_device,
+                self.reconnected_devices,
+                self.unsettled_devices,
+            ),
+        )?;
+        write_line(
+            "Database",
+            format!(
+                "{} rows; {} dispatcher transactions, {} failed",
+                self.table_rows.values().sum::<u64>(),
+                self.dispatcher.transactions,
+                self.dispatcher.failures,
+            ),
+        )?;
+        write_line(
+            "Mutations",
+            format!(
+                "{} pushed, {} applied, {} rejected; {:.0}/s",
+                mutations.pushed, mutations.applied, mutations.rejected, self.mutations_per_s,
+            ),
+        )?;
+        for fault in &self.faults {
+            write_line("Fault", format!("at {:.1} s: {}", fault.at_s, fault.description))?;
+        }
+        write_line("Lists settled", self.lists_settle_ms.to_string())?;
+        write_line("All settled", self.all_settle_ms.to_string())?;
+        if self.light_devices > 0 {
+            write_line("Full: lists", self.full_lists_settle_ms.to_string())?;
+            write_line("Full: all", self.full_all_settle_ms.to_string())?;
+        }
+        write_line("Freshness", self.freshness_ms.to_string())?;
+        write_line(
+            "Bytes",
+            format!(
+                "{} per reconnect, {} with TLS and handshakes",
+                self.bytes_per_reconnect, self.wire_bytes_per_reconnect,
+            ),
+        )?;
+        write_line(
+            "CPU",
+            format!(
+                "in {:.1} s: nodes {:.2} s ({:.2} ms per device), database {:.2} s, devices {:.2} s ({:.0}% of {} cores)",
+                self.measured_s,
+                cpu_s.nodes,
+                self.node_cpu_ms_per_device,
+                cpu_s.database,
+                cpu_s.devices,
+                100.0 * self.device_host_cpu_fraction,
+                self.device_host_cores,
+            ),
+        )?;
+        write_line(
+            "Peak memory",
+            format!(
+                "node {:.0} MB (all nodes: {:.0} kB per device), device {:.1} MB",
+                self.peak_rss_mb.node, self.node_rss_kb_per_device, self.peak_rss_mb.device,
+            ),
+        )?;
+        if !self.is_timing_valid {
+            write_line(
+                "Warning",
+                "the times are invalid: the device hosts exceeded 70% CPU".to_owned(),
+            )?;
+        }
+        write_line(
+            "Checked",
+            format!("{} of {} shown results", self.results_checked, self.results_shown),
+        )?;
+        let counts = self
+            .violations
+            .by_promise
+            .iter()
+            .map(|(promise, count)| format!("{promise:?} {count}"));
+        write_line(
+            "Violations",
+            format!("{} ({})", self.violations.total, Vec::from_iter(counts).join(", ")),
+        )?;
+        for violation in &self.violation_examples {
+            write_line(
+                &format!("{:?}", violation.promise),
+                format!("device {}: {}", violation.device, violation.message),
+            )?;
+        }
+        for example in &self.unsettled_examples {
+            write_line("Unsettled", example.clone())?;
+        }
+        write_line("Result", if self.failures.is_empty() { "PASS" } else { "FAIL" }.to_owned())
+    }
+}

@@ -1,0 +1,61 @@
+//! The roles of a run. Each is a subcommand that takes addresses and times as arguments, accepts
+//! no command over the network, and writes logs that merge with those of the others.
+
+mod check;
+mod database;
+mod device_host;
+mod device_process;
+mod dispatcher;
+mod node;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+pub use check::*;
+pub use database::*;
+pub use device_host::*;
+pub use device_process::*;
+pub use dispatcher::*;
+use muster_plan::Catalog;
+pub use node::*;
+use serde::{Deserialize, Serialize};
+
+use crate::schedule::ScheduleArguments;
+use crate::workload::WorkloadArguments;
+
+#[derive(Debug, clap::Args)]
+pub struct RoleArguments {
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    /// The database of one shard. Repeat it for each shard, in order.
+    #[arg(long = "database-url", required = true)]
+    database_urls: Vec<String>,
+    /// Receives the logs and the metrics.
+    #[arg(long)]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    schedule: ScheduleArguments,
+}
+
+/// A deliberate bug, which the checker must catch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum TestFault {
+    RetireOnAck,
+    UnreadyViewAsEmpty,
+    SkipDeduplication,
+    SkipHold,
+    SkipAdmission,
+}
+
+impl TestFault {
+    pub fn to_argument(self) -> String {
+        let value = clap::ValueEnum::to_possible_value(&self).expect("no variant is skipped");
+        format!("--test-fault={}", value.get_name())
+    }
+}
+
+pub async fn load_catalog(database_url: &str) -> Result<Arc<Catalog>> {
+    let client = muster_postgres::connect(database_url).await?;
+    muster_postgres::load_catalogs(&client).await?.pop().context("no catalog is deployed")
+}

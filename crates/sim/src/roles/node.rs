@@ -1,0 +1,84 @@
+//! The `credentials` and `node` roles.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use muster_server::DevelopmentCredentials;
+
+use super::TestFault;
+use crate::metrics::{MetricsWriter, Role};
+use crate::script::Simulation;
+use crate::workload::WorkloadArguments;
+
+const USAGE_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, clap::Args)]
+pub struct CredentialsArguments {
+    directory: PathBuf,
+    /// A host name or address of a node. Repeat it for each.
+    #[arg(long = "host")]
+    hosts: Vec<String>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct NodeArguments {
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    /// The database of one shard. Repeat it for each shard, in order.
+    #[arg(long = "database-url", required = true)]
+    database_urls: Vec<String>,
+    #[arg(long, default_value_t = 0)]
+    shard: usize,
+    /// The address for devices.
+    #[arg(long)]
+    listen: SocketAddr,
+    /// The URL at which devices reach this node, if it is not `wss://LISTEN`.
+    #[arg(long)]
+    public_url: Option<String>,
+    /// The address for `/ready` and `/metrics`.
+    #[arg(long)]
+    admin_listen: Option<SocketAddr>,
+    /// The directory that `muster-sim credentials` filled.
+    #[arg(long)]
+    credentials_directory: PathBuf,
+    #[arg(long)]
+    data_directory: PathBuf,
+    /// Receives the metrics.
+    #[arg(long)]
+    output_directory: PathBuf,
+    #[arg(long = "test-fault")]
+    test_faults: Vec<TestFault>,
+}
+
+pub fn create_credentials(arguments: &CredentialsArguments) -> Result<()> {
+    DevelopmentCredentials::create(&arguments.directory, &arguments.hosts)?;
+    Ok(())
+}
+
+pub async fn run_node(arguments: NodeArguments, shutdown: impl Future<Output = ()>) -> Result<()> {
+    let workload = arguments.workload.load_workload()?;
+    let simulation = Simulation::load(&arguments.workload.find_app_directory(&workload)?)?;
+    let database_url =
+        arguments.database_urls.get(arguments.shard).context("--shard has no --database-url")?;
+    let credentials = DevelopmentCredentials::load(&arguments.credentials_directory)?;
+    let mut config = credentials.create_config(database_url, arguments.listen, true);
+    config.public_url = arguments.public_url;
+    config.admin_listen = arguments.admin_listen;
+    config.data_directory = Some(arguments.data_directory);
+    config.limits = workload.server.limits.try_into().context("invalid server.limits")?;
+    config.routing.affinity_claim = simulation.affinity_claim;
+    config.routing.contention_claim = simulation.contention_claim;
+    if arguments.database_urls.len() > 1 && simulation.shard_claim.is_some() {
+        config.routing.shard_claim = simulation.shard_claim;
+        config.routing.shard_database_urls = arguments.database_urls;
+    }
+    let has_fault = |fault| arguments.test_faults.contains(&fault);
+    config.faults.send_unready_view_as_empty = has_fault(TestFault::UnreadyViewAsEmpty);
+    config.faults.skip_deduplication = has_fault(TestFault::SkipDeduplication);
+
+    let metrics = MetricsWriter::create(&arguments.output_directory, "node")?;
+    metrics.sample_own_usage(Role::Node, 0, USAGE_INTERVAL);
+    Ok(muster_server::run(config, shutdown).await?)
+}

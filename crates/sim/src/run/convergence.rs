@@ -1,0 +1,125 @@
+//! Lets a run finish as soon as every device shows what a fresh query returns, instead of at the
+//! deadline. It decides only when to stop; the verdict is the checker's.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
+use futures_util::TryStreamExt;
+use futures_util::future::try_join_all;
+use muster_checker::log::hash_row;
+use muster_plan::{Catalog, JsonObject, Value};
+use tokio_postgres::types::{FromSql, Type};
+
+use crate::child::ResultSummary;
+use crate::fleet::DevicePlan;
+use crate::sql::Connection;
+
+const CONNECTION_COUNT: usize = 8;
+
+/// A shard, a query, and the values of its parameters as JSON.
+type ViewKey = (u32, String, JsonObject);
+
+pub struct ConvergenceProbe<'a> {
+    catalog: &'a Catalog,
+    fleet: &'a [DevicePlan],
+    database_urls: &'a [String],
+    query_sql: HashMap<String, String>,
+    expected_digests: HashMap<ViewKey, u64>,
+}
+
+impl<'a> ConvergenceProbe<'a> {
+    pub fn new(
+        queries_sql: &str,
+        catalog: &'a Catalog,
+        fleet: &'a [DevicePlan],
+        database_urls: &'a [String],
+    ) -> Self {
+        let definitions = muster_catalog::split_definitions(queries_sql).into_iter();
+        let query_sql = definitions.map(|definition| (definition.name, definition.sql)).collect();
+        Self { catalog, fleet, database_urls, query_sql, expected_digests: HashMap::new() }
+    }
+
+    /// Nothing may be writing. Returns the number of results that differ from a fresh query.
+    pub async fn count_differences(
+        &mut self,
+        results: &HashMap<u32, Vec<ResultSummary>>,
+    ) -> Result<usize> {
+        let mut shown = Vec::new();
+        for (&device, summaries) in results {
+            let device = &self.fleet[device as usize];
+            for summary in summaries {
+                let plan = self.catalog.find_query(&summary.query).context("unknown query")?;
+                // A derived query has no SQL of its own, and follows its parent at once.
+                if plan.parent.is_some() {
+                    continue;
+                }
+                let mut parameters = summary.arguments.clone();
+                for claim in plan.parameters.iter().filter(|parameter| parameter.is_claim) {
+                    let name = format!("auth_{}", claim.name);
+                    parameters.insert(
+                        name.clone(),
+                        device.variables.get(&name).cloned().unwrap_or_default(),
+                    );
+                }
+                shown.push((
+                    (device.shard, summary.query.clone(), parameters),
+                    summary.unordered_digest,
+                ));
+            }
+        }
+        let is_different = |digests: &HashMap<ViewKey, u64>, (key, digest): &(ViewKey, u64)| {
+            digests.get(key) != Some(digest)
+        };
+        let different = shown.iter().filter(|result| is_different(&self.expected_digests, result));
+        let keys: std::collections::HashSet<&ViewKey> = different.map(|result| &result.0).collect();
+        let keys = Vec::from_iter(keys);
+        let batches = keys.chunks(keys.len().div_ceil(CONNECTION_COUNT).max(1));
+        let digests = try_join_all(batches.map(|keys| self.compute_digests(keys))).await?;
+        self.expected_digests.extend(keys.into_iter().cloned().zip(digests.into_iter().flatten()));
+        Ok(shown.iter().filter(|result| is_different(&self.expected_digests, result)).count())
+    }
+
+    async fn compute_digests(&self, keys: &[&ViewKey]) -> Result<Vec<u64>> {
+        let mut connections =
+            try_join_all(self.database_urls.iter().map(|url| Connection::open(url))).await?;
+        let mut digests = Vec::new();
+        for (shard, query, parameters) in keys {
+            let columns =
+                self.catalog.find_query(query).context("unknown query")?.get_output_columns();
+            let connection = &mut connections[*shard as usize];
+            let resolve = |name: &str| Ok(parameters.get(name).cloned().unwrap_or_default());
+            let (statement, values) = connection.bind(&self.query_sql[query], resolve).await?;
+            let mut rows = std::pin::pin!(connection.client.query_raw(&statement, &values).await?);
+            let mut digest = 0_u64;
+            while let Some(row) = rows.try_next().await? {
+                let values = columns.iter().enumerate().map(|(index, (_, column_type))| {
+                    let value = match row.try_get(index)? {
+                        Some(BinaryValue(bytes)) => {
+                            Value::from_postgres_binary(column_type, bytes)?
+                        }
+                        None => Value::Null,
+                    };
+                    Ok(value.to_json(column_type))
+                });
+                digest = digest.wrapping_add(hash_row(&values.collect::<Result<Vec<_>>>()?));
+            }
+            digests.push(digest);
+        }
+        Ok(digests)
+    }
+}
+
+struct BinaryValue<'a>(&'a [u8]);
+
+impl<'a> FromSql<'a> for BinaryValue<'a> {
+    fn from_sql(
+        _: &Type,
+        bytes: &'a [u8],
+    ) -> Result<Self, Box<dyn std::error::Error + Sync + Send>> {
+        Ok(Self(bytes))
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+}

@@ -1,0 +1,263 @@
+//! `muster-sim run`: composes all roles on this machine.
+
+mod convergence;
+mod faults;
+mod nodes;
+mod phases;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use convergence::ConvergenceProbe;
+use futures_util::future::try_join_all;
+use muster_cluster::{ClusterOptions, TemporaryDirectory};
+use muster_server::DevelopmentCredentials;
+use nodes::{Node, NodeOptions};
+use phases::{Phases, RunState, collect_progress};
+use tokio::sync::{mpsc, watch};
+
+use crate::child::ChildRole;
+use crate::fleet::{DevicePlan, load_fleet};
+use crate::metrics::MetricsWriter;
+use crate::roles::{CheckArguments, Database, TestFault, load_catalog, run_check};
+use crate::schedule::{Schedule, ScheduleReceiver};
+use crate::script::Simulation;
+use crate::workload::{Action, Workload, WorkloadArguments};
+
+const NODE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Debug, clap::Args)]
+pub struct RunArguments {
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    /// Receives the report as JSON.
+    #[arg(long)]
+    report: Option<PathBuf>,
+    /// Keeps the logs of the devices and nodes in this new or empty directory.
+    #[arg(long)]
+    output_directory: Option<PathBuf>,
+    /// Holds the databases and stores during the run.
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    data_directory: PathBuf,
+    /// Defaults to 1 up to 1,000 devices, and to 100 beyond.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    devices_per_process: Option<u32>,
+    /// Pins all nodes to these CPUs, such as `0-3,8`.
+    #[arg(long)]
+    node_cpus: Option<String>,
+    /// Pins all PostgreSQL servers to these CPUs.
+    #[arg(long)]
+    database_cpus: Option<String>,
+    /// Pins the devices and the dispatcher to these CPUs.
+    #[arg(long)]
+    device_cpus: Option<String>,
+    /// Switches on a deliberate bug, which the checker must catch. Repeat it for several.
+    #[arg(long = "test-fault")]
+    test_faults: Vec<TestFault>,
+}
+
+/// Invariant: every process stops when this is dropped, the nodes first.
+pub struct Cluster {
+    nodes: Vec<Node>,
+    databases: Vec<Database>,
+    metrics: MetricsWriter,
+}
+
+struct Run<'a> {
+    arguments: &'a RunArguments,
+    workload: Workload,
+    app_directory: PathBuf,
+    data_directory: &'a Path,
+    output_directory: PathBuf,
+}
+
+pub fn print_progress(text: &str) {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    eprintln!("{:7.1} s {text}", START.elapsed().as_secs_f64());
+}
+
+pub async fn run_workload(arguments: RunArguments) -> Result<()> {
+    let workload = arguments.workload.load_workload()?;
+    let app_directory = arguments.workload.find_app_directory(&workload)?;
+    let simulation = Simulation::load(&app_directory)?;
+    if let Some(path) = &arguments.report {
+        // A report from an earlier run must not pass for this one's.
+        std::fs::write(path, "").with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let temporary_directory = TemporaryDirectory::create_in(&arguments.data_directory)?;
+    let data_directory = temporary_directory.get_path();
+    let output_directory =
+        arguments.output_directory.clone().unwrap_or(data_directory.join("output"));
+    std::fs::create_dir_all(&output_directory)?;
+    let is_empty = output_directory.read_dir()?.next().is_none();
+    ensure!(is_empty, "--output-directory {} is not empty", output_directory.display());
+    let run =
+        Run { arguments: &arguments, workload, app_directory, data_directory, output_directory };
+
+    let metrics = MetricsWriter::create(&run.output_directory, "run")?;
+    let databases = run.start_databases(&metrics).await?;
+    let database_urls = Vec::from_iter(databases.iter().map(|database| database.url.clone()));
+    let fleet = load_fleet(&run.workload, &simulation, &database_urls).await?;
+    assign_shard_keys(&simulation, &fleet, &database_urls).await?;
+    let mut cluster = Cluster { nodes: run.start_nodes(&database_urls).await?, databases, metrics };
+    run.run_fleet(&cluster, &fleet, &database_urls).await?;
+    cluster.nodes.clear();
+
+    print_progress("checking the logs");
+    let Run { output_directory, .. } = run;
+    let RunArguments { workload, report, .. } = arguments;
+    run_check(CheckArguments { workload, database_urls, output_directory, report }).await
+}
+
+impl Run<'_> {
+    async fn start_databases(&self, metrics: &MetricsWriter) -> Result<Vec<Database>> {
+        let Workload { dataset, server, app, .. } = &self.workload;
+        let server_count = server.shards * (1 + self.workload.get_standby_count());
+        print_progress(&format!(
+            "starting {server_count} PostgreSQL servers with {} rows of {app}",
+            dataset.rows
+        ));
+        try_join_all((0..server.shards).map(|shard| {
+            let options = ClusterOptions {
+                directory: Some(self.data_directory.join(format!("shard-{shard}"))),
+                cpu_affinity: self.arguments.database_cpus.clone(),
+                ..ClusterOptions::default()
+            };
+            Database::start(&self.workload, &self.app_directory, shard, options, metrics)
+        }))
+        .await
+    }
+
+    /// The arguments that nodes and device hosts share.
+    fn list_shared_arguments(&self) -> Vec<String> {
+        let mut arguments = self.arguments.workload.to_arguments();
+        arguments.push(format!("--output-directory={}", self.output_directory.display()));
+        arguments.push(format!("--credentials-directory={}", self.data_directory.display()));
+        arguments.extend(self.arguments.test_faults.iter().map(|fault| fault.to_argument()));
+        arguments
+    }
+
+    async fn start_nodes(&self, database_urls: &[String]) -> Result<Vec<Node>> {
+        let server = &self.workload.server;
+        print_progress(&format!("starting {} nodes", server.shards * server.nodes));
+        DevelopmentCredentials::create(self.data_directory, &[])?;
+        let options = NodeOptions {
+            arguments: self.list_shared_arguments(),
+            database_urls,
+            cpu_list: self.arguments.node_cpus.clone(),
+            data_directory: self.data_directory,
+            output_directory: &self.output_directory,
+            can_partition: (self.workload.faults.iter())
+                .any(|fault| fault.action == Action::Partition && fault.target.is_node()),
+        };
+        let indexes =
+            (0..server.shards).flat_map(|shard| (0..server.nodes).map(move |index| (shard, index)));
+        let nodes =
+            try_join_all(indexes.map(|(shard, index)| Node::start(&options, shard, index))).await?;
+        try_join_all(nodes.iter().map(Node::wait_until_ready)).await?;
+        Ok(nodes)
+    }
+
+    /// The arguments of the device host and of the dispatcher.
+    fn list_role_arguments(&self, nodes: &[Node], database_urls: &[String]) -> [Vec<String>; 2] {
+        let mut host = vec![
+            "devices".to_owned(),
+            format!("--data-directory={}", self.data_directory.display()),
+        ];
+        host.extend(self.list_shared_arguments());
+        host.extend(
+            self.arguments
+                .devices_per_process
+                .map(|count| format!("--devices-per-process={count}")),
+        );
+        for shard_nodes in nodes.chunk_by(|left, right| left.shard == right.shard) {
+            let urls = Vec::from_iter(shard_nodes.iter().map(|node| &*node.url));
+            host.push(format!("--node-urls={}", urls.join(",")));
+        }
+        let mut dispatcher = vec![
+            "dispatcher".to_owned(),
+            format!("--output-directory={}", self.output_directory.display()),
+        ];
+        dispatcher.extend(self.arguments.workload.to_arguments());
+        [host, dispatcher].map(|mut arguments| {
+            arguments.extend(database_urls.iter().map(|url| format!("--database-url={url}")));
+            arguments.push("--is-child".to_owned());
+            arguments
+        })
+    }
+
+    /// Runs the devices and the dispatcher until they have exited.
+    async fn run_fleet(
+        &self,
+        cluster: &Cluster,
+        fleet: &[DevicePlan],
+        database_urls: &[String],
+    ) -> Result<()> {
+        let catalog = load_catalog(&database_urls[0]).await?;
+        let queries_sql =
+            std::fs::read_to_string(self.app_directory.join(muster_catalog::QUERIES_FILE))?;
+        let probe = ConvergenceProbe::new(&queries_sql, &catalog, fleet, database_urls);
+        let schedule = watch::Sender::new(Schedule::default());
+        let state = watch::Sender::new(RunState::default());
+        let (sender, receiver) = mpsc::channel(1_024);
+        let roles =
+            self.list_role_arguments(&cluster.nodes, database_urls).map(async |arguments| {
+                let (cpu_list, schedule) =
+                    (self.arguments.device_cpus.as_deref(), ScheduleReceiver(schedule.subscribe()));
+                ChildRole::start(&arguments, cpu_list, schedule, sender.clone())?
+                    .wait_for_exit()
+                    .await
+            });
+        let phases =
+            Phases { workload: &self.workload, cluster, fleet, schedule: &schedule, state: &state };
+        let watch_nodes = async {
+            loop {
+                try_join_all(cluster.nodes.iter().map(Node::check_process)).await?;
+                tokio::time::sleep(NODE_POLL_INTERVAL).await;
+            }
+        };
+        let sample_databases = async {
+            let _ = schedule.subscribe().wait_for(|schedule| schedule.start_us.is_some()).await;
+            try_join_all(
+                cluster.databases.iter().map(|database| database.sample_usage(&cluster.metrics)),
+            )
+            .await
+        };
+        tokio::select! {
+            result = async { tokio::try_join!(try_join_all(roles), phases.run_phases(probe)) } => result.map(drop),
+            result = watch_nodes => result,
+            result = sample_databases => result.map(drop),
+            () = collect_progress(receiver, &state) => Ok(()),
+        }
+    }
+}
+
+/// Records which shard serves each value of the shard claim.
+async fn assign_shard_keys(
+    simulation: &Simulation,
+    fleet: &[DevicePlan],
+    database_urls: &[String],
+) -> Result<()> {
+    let Some(claim) = simulation.shard_claim.as_ref().filter(|_| database_urls.len() > 1) else {
+        return Ok(());
+    };
+    let mut shards = BTreeMap::new();
+    for device in fleet {
+        let value =
+            device.get_claims().remove(claim).with_context(|| format!("no claim {claim}"))?;
+        let key = crate::sql::to_text(&value);
+        let shard = *shards.entry(key).or_insert(device.shard);
+        ensure!(
+            shard == device.shard,
+            "{claim} = {value} is on shards {shard} and {}",
+            device.shard
+        );
+    }
+    for (key, shard) in shards {
+        muster_server::assign_shard_key(database_urls, &key, shard as usize).await?;
+    }
+    Ok(())
+}

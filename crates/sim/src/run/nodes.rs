@@ -1,0 +1,161 @@
+//! The node processes of a local run.
+
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use muster_cluster::{PortReservation, ProcessOptions, SupervisedProcess};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{JoinSet, spawn_blocking};
+
+use crate::child::get_executable_path;
+use crate::link::{Link, LinkState};
+use crate::random::create_random;
+use crate::workload::Network;
+
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// What all nodes have in common.
+pub struct NodeOptions<'a> {
+    pub arguments: Vec<String>,
+    pub database_urls: &'a [String],
+    pub cpu_list: Option<String>,
+    pub data_directory: &'a Path,
+    pub output_directory: &'a Path,
+    /// Routes each node's connections, to devices and to its database, through its [`Link`].
+    pub can_partition: bool,
+}
+
+pub struct Node {
+    pub name: String,
+    pub shard: u32,
+    pub url: String,
+    pub link: Link,
+    process: Arc<Mutex<SupervisedProcess>>,
+    admin_port: PortReservation,
+    _ports: Vec<PortReservation>,
+    _proxies: JoinSet<()>,
+}
+
+impl Node {
+    pub async fn start(options: &NodeOptions<'_>, shard: u32, index: u32) -> Result<Self> {
+        let name = format!("node-{shard}-{index}");
+        let (port, admin_port) = (PortReservation::reserve()?, PortReservation::reserve()?);
+        let listen_port = port.get_port();
+        let link = Link::new(
+            Network::default(),
+            LinkState::Unlimited,
+            create_random(0, "node", 0),
+            |_| {},
+        );
+        let mut ports = vec![port];
+        let mut proxies = JoinSet::new();
+        let mut public_port = listen_port;
+        let mut database_urls = options.database_urls.to_vec();
+        if options.can_partition {
+            let mut add_proxy = async |target_port: u16| {
+                let port = PortReservation::reserve()?;
+                let proxy_port = port.get_port();
+                let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, proxy_port)).await?;
+                proxies.spawn(forward_connections(listener, link.clone(), target_port));
+                ports.push(port);
+                anyhow::Ok(proxy_port)
+            };
+            public_port = add_proxy(listen_port).await?;
+            let url = &mut database_urls[shard as usize];
+            for &port in url.parse::<tokio_postgres::Config>()?.get_ports() {
+                let proxy_port = add_proxy(port).await?;
+                *url =
+                    url.replace(&format!("127.0.0.1:{port}"), &format!("127.0.0.1:{proxy_port}"));
+            }
+        }
+
+        let url = format!("wss://127.0.0.1:{public_port}");
+        let data_directory: PathBuf = options.data_directory.join(&name);
+        std::fs::create_dir_all(&data_directory)?;
+        let mut arguments = vec![
+            "node".to_owned(),
+            format!("--shard={shard}"),
+            format!("--listen=127.0.0.1:{listen_port}"),
+            format!("--public-url={url}"),
+            format!("--admin-listen=127.0.0.1:{}", admin_port.get_port()),
+            format!("--data-directory={}", data_directory.display()),
+        ];
+        arguments.extend(database_urls.iter().map(|url| format!("--database-url={url}")));
+        arguments.extend_from_slice(&options.arguments);
+        let process = SupervisedProcess::start(ProcessOptions {
+            name: name.clone(),
+            program: get_executable_path(),
+            arguments: arguments.into_iter().map(Into::into).collect(),
+            log_path: options.output_directory.join(format!("{name}.log")),
+            cpu_affinity: options.cpu_list.clone(),
+            data_directory: Some(data_directory),
+            ..ProcessOptions::default()
+        })?;
+        let process = Arc::new(Mutex::new(process));
+        Ok(Self { name, shard, url, link, process, admin_port, _ports: ports, _proxies: proxies })
+    }
+
+    pub async fn control<T: Send + 'static>(
+        &self,
+        action: impl FnOnce(&mut SupervisedProcess) -> muster_cluster::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let process = self.process.clone();
+        let run_action =
+            move || action(&mut process.lock().unwrap_or_else(PoisonError::into_inner));
+        Ok(spawn_blocking(run_action).await??)
+    }
+
+    /// Fails if the process has exited although no fault killed it.
+    pub async fn check_process(&self) -> Result<()> {
+        self.control(|process| process.get_process_id().map_or(Ok(()), |_| process.check_running()))
+            .await
+    }
+
+    /// Grows with the devices that the node serves. `None` while it is down.
+    pub async fn count_open_files(&self) -> Result<Option<usize>> {
+        let process_id = self.control(|process| Ok(process.get_process_id())).await?;
+        Ok(process_id
+            .and_then(|id| Some(std::fs::read_dir(format!("/proc/{id}/fd")).ok()?.count())))
+    }
+
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        let poll = async {
+            while !self.is_ready().await.unwrap_or(false) {
+                self.control(SupervisedProcess::check_running).await?;
+                tokio::time::sleep(Duration::from_millis(25)).await;
+            }
+            Ok(())
+        };
+        match tokio::time::timeout(READY_TIMEOUT, poll).await {
+            Ok(result) => result,
+            Err(error) => {
+                let log = self.control(|process| Ok(process.read_log_tail())).await?;
+                Err(error)
+                    .with_context(|| format!("{} is not ready; its log ends:\n{log}", self.name))
+            }
+        }
+    }
+
+    async fn is_ready(&self) -> std::io::Result<bool> {
+        let mut stream =
+            TcpStream::connect((Ipv4Addr::LOCALHOST, self.admin_port.get_port())).await?;
+        stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").await?;
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).await?;
+        Ok(status_line.ends_with(b" 200"))
+    }
+}
+
+async fn forward_connections(listener: TcpListener, link: Link, target_port: u16) {
+    while let Ok((stream, _)) = listener.accept().await {
+        let link = link.clone();
+        tokio::spawn(async move {
+            stream.set_nodelay(true)?;
+            link.attach(stream, "127.0.0.1", target_port).await
+        });
+    }
+}

@@ -1,0 +1,376 @@
+//! The workload file: the size of a run, its traffic and its faults.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+/// Up to this fleet size, each device is full, has its own process and logs its rows.
+pub const SMALL_FLEET_SIZE: u32 = 1_000;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkloadArguments {
+    /// The workload file.
+    pub workload: PathBuf,
+    /// Overrides a workload key, such as `dataset.devices=50` or `faults.0.at_s=2`.
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub overrides: Vec<String>,
+    /// Holds the directory that the workload's `app` names. Defaults to the `examples` directory
+    /// beside the workload file or one of its parents, then to `./examples`.
+    #[arg(long)]
+    pub apps_directory: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    #[serde(default)]
+    pub seed: u64,
+    pub app: String,
+    pub dataset: Dataset,
+    #[serde(default)]
+    pub server: Server,
+    #[serde(default)]
+    pub outage: Outage,
+    #[serde(default)]
+    pub backlog: Backlog,
+    #[serde(default)]
+    pub dispatcher: Dispatcher,
+    #[serde(default)]
+    pub online: Online,
+    #[serde(default)]
+    pub network: Network,
+    #[serde(default)]
+    pub check: Check,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Dataset {
+    pub rows: u64,
+    pub devices: u32,
+    pub regions: Option<u32>,
+    #[serde(default)]
+    pub depot_size_zipf: f64,
+    pub full_devices: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Server {
+    pub nodes: u32,
+    pub shards: u32,
+    pub standbys: Option<u32>,
+    pub views: Views,
+    /// The `[limits]` table of each node's configuration.
+    pub limits: toml::Table,
+}
+
+impl Default for Server {
+    fn default() -> Self {
+        Self { nodes: 1, shards: 1, standbys: None, views: Views::Warm, limits: toml::Table::new() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Views {
+    Warm,
+    Cold,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Outage {
+    pub device_fraction: f64,
+    pub new_device_fraction: f64,
+    pub dispatcher_writes: u64,
+    pub reconnect_window_s: f64,
+    pub arrival: Arrival,
+    /// How long the writers continue after the window and the last fault.
+    pub tail_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Arrival {
+    #[default]
+    Uniform,
+    FrontLoaded,
+    Instant,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Backlog {
+    pub distribution: Distribution,
+    pub mean: f64,
+    pub max: Option<u32>,
+    pub conflict_fraction: f64,
+    pub row_zipf: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Distribution {
+    #[default]
+    Constant,
+    Lognormal,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Dispatcher {
+    pub writes_per_s: f64,
+    pub technician_zipf: f64,
+    pub bulk_transaction_rows: u64,
+    pub bulk_interval_s: f64,
+    /// One transaction writes at the start of the window and commits this much later.
+    pub open_transaction_s: f64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Online {
+    pub writes_per_device_per_hour: f64,
+    pub query_changes_per_device_per_hour: f64,
+    /// Each device's clock is wrong by up to this much, in either direction.
+    pub clock_error_s: f64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    pub round_trip_ms: f64,
+    /// 0 is unlimited.
+    pub kbit_per_s: f64,
+    pub disconnects_per_device_per_minute: f64,
+    pub lost_reply_fraction: f64,
+    pub half_open_per_device_per_minute: f64,
+    /// The application does not call `set_online`, so the SDK finds the returned link by retrying.
+    pub is_outage_silent: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Check {
+    /// The fraction of the devices that log their rows and not only digests.
+    pub sample_fraction: Option<f64>,
+    /// The time that the devices have to converge after the writers stop.
+    pub convergence_timeout_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    #[serde(default)]
+    pub at_s: f64,
+    pub action: Action,
+    pub target: Target,
+    #[serde(default)]
+    pub fraction: f64,
+    #[serde(default)]
+    pub duration_s: f64,
+    /// The shard of a node or database target.
+    #[serde(default)]
+    pub shard: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Kill,
+    Pause,
+    Partition,
+    Wipe,
+    RestoreOldDisk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    Node,
+    StreamLeader,
+    DatabasePrimary,
+    DatabaseStandby,
+    Devices,
+}
+
+impl Target {
+    pub fn is_database(self) -> bool {
+        matches!(self, Self::DatabasePrimary | Self::DatabaseStandby)
+    }
+
+    pub fn is_node(self) -> bool {
+        matches!(self, Self::Node | Self::StreamLeader)
+    }
+}
+
+impl WorkloadArguments {
+    pub fn load_workload(&self) -> Result<Workload> {
+        let path = self.workload.display();
+        let text = std::fs::read_to_string(&self.workload)
+            .with_context(|| format!("cannot read the workload {path}"))?;
+        Workload::parse(&text, &self.overrides).with_context(|| format!("invalid workload {path}"))
+    }
+
+    pub fn find_app_directory(&self, workload: &Workload) -> Result<PathBuf> {
+        let workload_path = std::path::absolute(&self.workload)?;
+        let candidates: Vec<PathBuf> = match &self.apps_directory {
+            Some(directory) => vec![directory.clone()],
+            None => (workload_path.ancestors().skip(1).map(|parent| parent.join("examples")))
+                .chain(["examples".into()])
+                .collect(),
+        };
+        let directory = (candidates.iter().map(|directory| directory.join(&workload.app)))
+            .find(|directory| directory.is_dir())
+            .with_context(|| {
+                format!(
+                    "app = {:?} is in none of {candidates:?}; set --apps-directory",
+                    workload.app
+                )
+            })?;
+        Ok(std::path::absolute(directory)?)
+    }
+
+    /// The arguments that give a child process the same workload and application.
+    pub fn to_arguments(&self) -> Vec<String> {
+        let mut arguments = vec![self.workload.display().to_string()];
+        arguments.extend(self.overrides.iter().map(|entry| format!("--set={entry}")));
+        let apps_directory = self.apps_directory.iter();
+        arguments.extend(apps_directory.map(|path| format!("--apps-directory={}", path.display())));
+        arguments
+    }
+}
+
+impl Workload {
+    pub fn parse(text: &str, overrides: &[String]) -> Result<Self> {
+        // The text is parsed directly first, so that an error in it names its line.
+        let mut workload: Self = toml::from_str(text)?;
+        if !overrides.is_empty() {
+            let mut document = toml::Value::try_from(&workload)?;
+            for entry in overrides {
+                apply_override(&mut document, entry).with_context(|| format!("--set {entry}"))?;
+            }
+            workload = document.try_into().context("after --set")?;
+        }
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    fn validate(&self) -> Result<()> {
+        validate_numbers("", &toml::Value::try_from(self)?)?;
+        let Server { nodes, shards, .. } = self.server;
+        ensure!(nodes > 0 && shards > 0, "server.nodes and server.shards must be at least 1");
+        ensure!(self.dataset.devices >= shards, "dataset.devices must be at least server.shards");
+        ensure!(self.dataset.regions != Some(0), "dataset.regions must be at least 1");
+        for (index, fault) in self.faults.iter().enumerate() {
+            ensure!(fault.shard < shards, "faults.{index}.shard must be below server.shards");
+            ensure!(
+                (fault.target == Target::Devices) == (fault.fraction > 0.0),
+                "faults.{index}.fraction must be above 0 if target = \"devices\", and only then"
+            );
+            ensure!(
+                !fault.target.is_database() || self.get_standby_count() > 0,
+                "faults.{index} targets the database, so server.standbys must be at least 1"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn has_database_fault(&self) -> bool {
+        self.faults.iter().any(|fault| fault.target.is_database())
+    }
+
+    pub fn get_standby_count(&self) -> u32 {
+        self.server.standbys.unwrap_or(if self.has_database_fault() { 2 } else { 1 })
+    }
+
+    pub fn get_region_count(&self) -> u32 {
+        self.dataset
+            .regions
+            .unwrap_or((self.dataset.devices / 2_000).max(2).max(self.server.shards))
+    }
+
+    /// The time from the start of the window until the writers stop.
+    pub fn get_writing_duration(&self) -> Duration {
+        let fault_ends = self.faults.iter().map(|fault| fault.at_s + fault.duration_s);
+        let end_s = fault_ends.fold(self.outage.reconnect_window_s, f64::max);
+        Duration::from_secs_f64(end_s.max(self.dispatcher.open_transaction_s) + self.outage.tail_s)
+    }
+
+    /// P4's 30 s apply to a quiet server, so the backlogs get 1 s per 10,000 writes, up to 120 s.
+    pub fn get_convergence_timeout(&self) -> Duration {
+        let write_count =
+            f64::from(self.dataset.devices) * self.outage.device_fraction * self.backlog.mean;
+        let default_s = 30.0 + (write_count / 10_000.0).floor().min(120.0);
+        Duration::from_secs_f64(self.check.convergence_timeout_s.unwrap_or(default_s))
+    }
+}
+
+fn apply_override(document: &mut toml::Value, entry: &str) -> Result<()> {
+    let (key, text) = entry.split_once('=').context("expected KEY=VALUE")?;
+    let mut target = document;
+    for name in key.trim().split('.') {
+        target = match target {
+            toml::Value::Table(table) => table.entry(name).or_insert(toml::Table::new().into()),
+            toml::Value::Array(array) => (name.parse().ok())
+                .and_then(|index: usize| array.get_mut(index))
+                .with_context(|| format!("{name} is not an index of the array"))?,
+            _ => bail!("the key before {name} is not a table"),
+        };
+    }
+    // A shell removes the quotes of a string.
+    *target = text.trim().parse().unwrap_or_else(|_| text.into());
+    Ok(())
+}
+
+/// Every float is a rate, a time or a fraction.
+fn validate_numbers(key: &str, value: &toml::Value) -> Result<()> {
+    match value {
+        toml::Value::Float(number) => {
+            let maximum = if key.ends_with("fraction") { 1.0 } else { 1e9 };
+            let key = key.trim_start_matches('.');
+            ensure!((0.0..=maximum).contains(number), "{key} = {number} is not in 0 to {maximum}");
+            Ok(())
+        }
+        toml::Value::Table(table) => (table.iter())
+            .try_for_each(|(name, value)| validate_numbers(&format!("{key}.{name}"), value)),
+        toml::Value::Array(array) => (array.iter().enumerate())
+            .try_for_each(|(index, value)| validate_numbers(&format!("{key}.{index}"), value)),
+        _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL: &str = "app = 'a'\n[dataset]\nrows = 10\ndevices = 4\n";
+
+    fn get_error(text: &str, entry: &str) -> String {
+        format!("{:#}", Workload::parse(text, &[entry.to_owned()]).unwrap_err())
+    }
+
+    #[test]
+    fn overrides_set_numbers_strings_and_array_elements() {
+        let text = format!("\u{feff}{MINIMAL}[[faults]]\r\naction = 'kill'\r\ntarget = 'node'\r\n");
+        let overrides = ["dataset.devices=50", "server.views=cold", "faults.0.at_s=2"];
+        let workload = Workload::parse(&text, &overrides.map(str::to_owned)).unwrap();
+        assert_eq!(workload.dataset.devices, 50);
+        assert_eq!(workload.server.views, Views::Cold);
+        assert_eq!(workload.get_writing_duration(), Duration::from_secs(2));
+    }
+
+    #[test]
+    fn errors_name_the_key() {
+        assert!(get_error(&format!("{MINIMAL}row = 1\n"), "seed=1").contains("`row`"));
+        assert!(get_error(MINIMAL, "network.latency=1").contains("`latency`"));
+        assert!(get_error(MINIMAL, "outage.device_fraction=2").contains("outage.device_fraction"));
+        assert!(get_error(MINIMAL, "backlog.mean=nan").contains("backlog.mean"));
+        assert!(get_error(MINIMAL, "faults.0.at_s=1").contains("0 is not an index"));
+    }
+}
