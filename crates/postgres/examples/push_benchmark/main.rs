@@ -1,0 +1,193 @@
+//! Pushes generated backlogs to a seeded database with a synchronous standby, without devices or
+//! views, and reports throughput, latency and the database's CPU time.
+//!
+//! `cargo run --release -p muster-postgres --example push_benchmark -- --help`
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use clap::Parser;
+use futures_util::future::try_join_all;
+use muster_cluster::{ClusterOptions, DatabaseCluster, SeedOptions, seed_database};
+use muster_plan::{Catalog, Value};
+use muster_postgres::{Client, Database, Mutation, Options, PushOutcome, PushRequest};
+use muster_protocol::{DeviceId, StreamId};
+use muster_views::StreamEvent;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(value_parser = ["wicklow", "peer"])]
+    app: String,
+    #[arg(long, default_value_t = 4_000_000)]
+    rows: u64,
+    #[arg(long, default_value_t = 1000)]
+    devices: u64,
+    /// The mean backlog.
+    #[arg(long, default_value_t = 60)]
+    backlog: usize,
+    /// Draw each backlog from a lognormal distribution, up to 500.
+    #[arg(long)]
+    lognormal: bool,
+    /// Devices per second; without it, all arrive at once.
+    #[arg(long)]
+    rate: Option<f64>,
+    /// Each device pushes to one of this many nodes, at random.
+    #[arg(long, default_value_t = 1)]
+    nodes: usize,
+    /// Push connections per node.
+    #[arg(long, default_value_t = 8)]
+    connections: usize,
+    /// The CPUs of the database, in the syntax of taskset.
+    #[arg(long)]
+    cpus: Option<String>,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    tracing_subscriber::fmt().with_env_filter("error").init();
+    let arguments = Arguments::parse();
+    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let app_directory = root.join("../../examples").join(&arguments.app);
+    let variables = [
+        ("rows", arguments.rows.to_string()),
+        ("devices", arguments.devices.to_string()),
+        ("depot_size_zipf", "0.5".to_owned()),
+    ];
+    let variables = variables.map(|(name, value)| (name.to_owned(), value)).into();
+    let seed_options = SeedOptions { app_directory: app_directory.clone(), variables };
+    let seeded = seed_database(&seed_options, &|line| eprintln!("{line}"))?;
+    let cpu_affinity = arguments.cpus.clone();
+    let options = ClusterOptions { standby_count: 1, cpu_affinity, ..ClusterOptions::default() };
+    let cluster = DatabaseCluster::start(options, Some(&seeded))?;
+    let mut client = muster_postgres::connect(&cluster.get_url()).await?;
+    let compilation = muster_catalog::check_application(&client, &app_directory).await?;
+    let catalog = compilation.catalog.context("the application was refused")?;
+    muster_postgres::deploy_catalog(&mut client, &catalog).await?;
+    let requests = create_requests(&client, &catalog, &arguments).await?;
+    let sql = "CREATE EXTENSION pg_prewarm;
+        SELECT pg_prewarm(oid) FROM pg_class
+        WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'i'); CHECKPOINT";
+    client.batch_execute(sql).await?;
+
+    let (mut nodes, mut drains) = (Vec::new(), Vec::new());
+    for _ in 0..arguments.nodes {
+        let push_connection_count = arguments.connections;
+        let options = Options { push_connection_count, ..Options::new(&cluster.get_url()) };
+        let (database, mut events) = Database::open(options).await?;
+        events.recv().await;
+        nodes.push(database);
+        drains.push(tokio::spawn(async move {
+            while let Some(event) = events.recv().await {
+                if matches!(event, StreamEvent::Transaction(t) if t.barrier == Some(1)) {
+                    return;
+                }
+            }
+        }));
+    }
+
+    let mutation_count: usize = requests.iter().map(|request| request.mutations.len()).sum();
+    let start_lsn: String =
+        client.query_one("SELECT pg_current_wal_lsn()::text", &[]).await?.get(0);
+    eprintln!("pushing {mutation_count} mutations");
+    let (start_time, start_cpu_seconds) = (Instant::now(), cluster.get_cpu_seconds());
+    let pushes = requests.into_iter().enumerate().map(|(index, request)| {
+        let delay = arguments.rate.map_or(0.0, |rate| index as f64 / rate);
+        let database = nodes[index % nodes.len()].clone();
+        tokio::spawn(push_backlog(database, request, start_time + Duration::from_secs_f64(delay)))
+    });
+    let results: Vec<_> = try_join_all(pushes).await?.into_iter().collect::<Result<_>>()?;
+    let push_seconds = start_time.elapsed().as_secs_f64();
+    nodes.iter().for_each(|database| database.request_barrier(1));
+    try_join_all(drains).await?;
+    let stream_seconds = start_time.elapsed().as_secs_f64();
+    let cpu_seconds = cluster.get_cpu_seconds() - start_cpu_seconds;
+
+    let (mut latencies, retry_counts): (Vec<_>, Vec<usize>) = results.into_iter().unzip();
+    latencies.sort();
+    let get_percentile = |percent: usize| latencies[(latencies.len() - 1) * percent / 100].as_millis();
+    let sql = "SELECT (SELECT sum(sequence)::bigint FROM muster.write_streams),
+                      (SELECT count(*) FROM muster.rejections),
+                      (pg_current_wal_lsn() - $1::text::pg_lsn)::float8";
+    let row = client.query_one(sql, &[&start_lsn]).await?;
+    anyhow::ensure!(row.get::<_, i64>(0) == mutation_count as i64, "not all were decided");
+    println!(
+        "{:.0} mutations/s, {:.0} streamed/s, {:.0} us CPU and {:.0} B WAL each, \
+         latency p50 {} p99 {} ms, {} rejected, {} retries",
+        mutation_count as f64 / push_seconds,
+        mutation_count as f64 / stream_seconds,
+        1e6 * cpu_seconds / mutation_count as f64,
+        row.get::<_, f64>(2) / mutation_count as f64,
+        get_percentile(50),
+        get_percentile(99),
+        row.get::<_, i64>(1),
+        retry_counts.iter().sum::<usize>(),
+    );
+    Ok(())
+}
+
+/// Returns the time from `arrival_time` until the backlog was committed, and the retries.
+async fn push_backlog(
+    database: Database,
+    request: PushRequest,
+    arrival_time: Instant,
+) -> Result<(Duration, usize)> {
+    tokio::time::sleep_until(arrival_time.into()).await;
+    for retry_count in 0..100 {
+        match database.push(request.clone()).await {
+            PushOutcome::Committed(_) => return Ok((arrival_time.elapsed(), retry_count)),
+            PushOutcome::Behind(cursor) => bail!("the stream is behind: {cursor:?}"),
+            PushOutcome::Retry(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+        }
+    }
+    bail!("the push of {} keeps failing", request.subject)
+}
+
+/// One push per device, in random order. The application's SQL lists each device's mutations.
+async fn create_requests(
+    client: &Client,
+    catalog: &Catalog,
+    arguments: &Arguments,
+) -> Result<Vec<PushRequest>> {
+    const BACKLOG_MAX: usize = 500;
+    let sql = match arguments.app.as_str() {
+        "wicklow" => include_str!("wicklow.sql"),
+        _ => include_str!("peer.sql"),
+    };
+    let length_max = if arguments.lognormal { BACKLOG_MAX } else { arguments.backlog };
+    let mut requests = BTreeMap::new();
+    for row in client.query(sql, &[&(length_max as i32)]).await? {
+        let (device_index, contention_key): (i64, i64) = (row.get(0), row.get(1));
+        let plan = catalog.find_mutation(row.get(2)).context("unknown mutation")?.clone();
+        let values: serde_json::Value = row.get(3);
+        let parameters = (plan.parameters.iter())
+            .map(|parameter| Value::from_json(&parameter.value_type, &values[&*parameter.name]))
+            .collect::<Result<_, _>>()?;
+        let id = u128::from(device_index.unsigned_abs()).to_be_bytes();
+        let request = requests.entry(device_index).or_insert_with(|| PushRequest {
+            subject: device_index.to_string().into(),
+            device_id: DeviceId(id),
+            contention_key: contention_key.unsigned_abs(),
+            stream_id: StreamId(id),
+            previous: None,
+            first_sequence: 1,
+            mutations: Vec::new(),
+        });
+        request.mutations.push(Mutation::Run { plan, parameters });
+    }
+    let mut random = rand::rngs::StdRng::seed_from_u64(1);
+    let mut requests = Vec::from_iter(requests.into_values());
+    requests.shuffle(&mut random);
+    for request in &mut requests {
+        // The sum of 12 uniform values is close to normal, with mean 6 and variance 1.
+        let normal = (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
+        let factor = if arguments.lognormal { (normal - 0.5).exp() } else { 1.0 };
+        request
+            .mutations
+            .truncate(((arguments.backlog as f64 * factor) as usize).clamp(1, length_max));
+    }
+    Ok(requests)
+}
