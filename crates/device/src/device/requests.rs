@@ -158,6 +158,9 @@ impl Device {
     pub(super) fn verify_catalog(&mut self) {
         if self.catalog.is_some() && matches!(self.catalog_state, CatalogState::Waiting { .. }) {
             self.catalog_state = CatalogState::Verified;
+            if self.queries.values().any(|query| query.target.is_none()) {
+                self.bind_queries();
+            }
         }
     }
 }

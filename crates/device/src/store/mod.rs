@@ -22,6 +22,9 @@ struct Format {
 fn open_connection(path: &Path) -> Result<Connection, Error> {
     let flags = OpenFlags::default().difference(OpenFlags::SQLITE_OPEN_URI);
     let connection = Connection::open_with_flags(path, flags)?;
+    if connection.path() == Some("") {
+        return Err(Error::InvalidOption(format!("store_path {path:?} does not name a file")));
+    }
     // Long enough for a process that was just killed to release its lock.
     connection.busy_timeout(Duration::from_millis(250))?;
     connection.set_prepared_statement_cache_capacity(32);

@@ -1,0 +1,224 @@
+//! Display rules 5, 9 and 10.
+
+use crate::script::*;
+
+#[test]
+fn a_query_is_loading_then_current_then_stale_with_its_age() {
+    let mut script = Script::start(&[("stock", &[])]);
+    script.advance_time(SECOND * 2);
+    script.receive(ServerMessage::Heartbeat);
+    let confirmed_at_ms = script.now.unix_ms;
+    script.advance_time(SECOND);
+    script.disconnect();
+    let states: Vec<_> = script
+        .get_changes("stock")
+        .iter()
+        .map(|c| (c.result.status.clone(), c.result.is_complete))
+        .collect();
+    let stale = QueryStatus::Stale { confirmed_at_ms };
+    assert_eq!(
+        states,
+        [(QueryStatus::Loading, false), (QueryStatus::Current, true), (stale, true)]
+    );
+}
+
+#[test]
+fn a_query_that_a_checkpoint_omits_keeps_its_overlay_and_is_stale() {
+    let mut script = Script::start(&[("stock", &[(1, 5)]), ("low_stock", &[(1, 5)])]);
+    script.take_part(1);
+    script.receive_checkpoint(&[1], vec![script.create_delta("stock", &[(1, 5)], &[(1, 4)])], &[]);
+    assert!(matches!(script.get_result("low_stock").status, QueryStatus::Stale { .. }));
+    script.reopen(&["stock", "low_stock"]);
+    assert_eq!(
+        (script.get_result("stock").watermark, script.get_result("low_stock").watermark),
+        (1, 0)
+    );
+    for name in ["stock", "low_stock"] {
+        assert_eq!(script.get_history(name), [[(1, 5)], [(1, 4)]]);
+    }
+}
+
+/// Part 1 has a pending write, and a checkpoint restocks it and adds a depot.
+fn start_hold() -> Script {
+    let mut script = Script::start(&[("low_stock", &[(1, 5), (2, 5)]), ("depots", &[])]);
+    script.take_part(1);
+    let updates = vec![
+        script.create_delta("low_stock", &[(1, 5), (2, 5)], &[(2, 6)]),
+        script.create_delta("depots", &[], &[(7, 7)]),
+    ];
+    script.receive_checkpoint(&[0], updates, &[]);
+    assert_eq!(
+        (script.get_rows("low_stock"), script.get_rows("depots")),
+        (vec![(1, 4), (2, 5)], vec![])
+    );
+    assert_eq!(script.sent.last(), Some(&ClientMessage::AcknowledgeCheckpoint));
+    script
+}
+
+#[test]
+fn a_held_checkpoint_is_merged_with_the_one_that_reflects_the_write() {
+    let mut script = start_hold();
+    script.events.clear();
+    script.receive_checkpoint(
+        &[1],
+        vec![script.create_delta("low_stock", &[(2, 6)], &[(2, 7)])],
+        &["depots"],
+    );
+    assert!(
+        matches!(&script.events[..], [Event::Checkpoint(_), Event::Notification(changes)] if changes.len() == 2)
+    );
+    script.reopen(&["low_stock", "depots"]);
+    assert_eq!(script.get_history("low_stock"), [[(2, 7)]]);
+    assert_eq!(script.get_history("depots"), [[(7, 7)]]);
+}
+
+#[test]
+fn after_one_second_a_held_checkpoint_is_applied_to_the_other_queries() {
+    let mut script = start_hold();
+    script.advance_time(SECOND * 99 / 100);
+    assert_eq!(script.get_rows("depots"), []);
+    script.advance_time(SECOND / 100);
+    assert_eq!(script.get_rows("depots"), [(7, 7)]);
+    assert!(matches!(script.get_result("low_stock").status, QueryStatus::Stale { .. }));
+
+    script.receive_checkpoint(&[0], vec![script.create_replacement("depots", &[])], &["low_stock"]);
+    assert_eq!(
+        (script.get_rows("low_stock"), script.get_rows("depots")),
+        (vec![(1, 4), (2, 5)], vec![])
+    );
+    script.receive_checkpoint(&[1], vec![], &["low_stock", "depots"]);
+    assert_eq!(script.get_rows("low_stock"), [(2, 6)]);
+    assert_eq!(script.get_result("low_stock").status, QueryStatus::Current);
+}
+
+#[test]
+fn a_disconnect_discards_a_held_checkpoint_and_resumes_from_the_stored_digest() {
+    let mut script = start_hold();
+    script.reconnect();
+    assert_eq!(script.subscriptions["low_stock"].digest, Some(compute_digest(&[(1, 5), (2, 5)])));
+    script.advance_time(SECOND * 2);
+    assert_eq!(script.get_rows("depots"), []);
+}
+
+#[test]
+fn an_update_that_fails_verification_is_requested_again_and_clears_nothing() {
+    let cases: [fn(&Script) -> MembershipUpdate; 6] = [
+        |script| script.create_delta("stock", &[(9, 9)], &[]),
+        |script| MembershipUpdate {
+            digest: Digest::default(),
+            ..script.create_delta("stock", &[(1, 5)], &[])
+        },
+        |script| script.create_update("stock", MembershipChange::Replace(vec![]), &[(1, 5)]),
+        |script| {
+            script.create_update("stock", MembershipChange::Replace(vec![vec![255].into()]), &[])
+        },
+        |script| {
+            script.create_update(
+                "stock",
+                MembershipChange::Reconcile { removed_indexes: vec![0], entries: vec![] },
+                &[],
+            )
+        },
+        |script| MembershipUpdate {
+            is_exhaustive: false,
+            ..script.create_replacement("stock", &[])
+        },
+    ];
+    for create_update in cases {
+        let mut script = Script::start(&[("stock", &[(1, 5)]), ("depots", &[])]);
+        let (old_id, late_update) =
+            (script.subscriptions["stock"].id, script.create_replacement("stock", &[]));
+        script.receive_checkpoint(
+            &[0],
+            vec![create_update(&script), script.create_replacement("depots", &[(7, 7)])],
+            &[],
+        );
+        assert_eq!(script.get_rows("depots"), [(7, 7)]);
+        assert!(script.sent.contains(&ClientMessage::Unsubscribe(vec![old_id])));
+        assert_ne!(script.subscriptions["stock"].id, old_id);
+        assert_eq!(script.subscriptions["stock"].digest, None);
+
+        script.receive_checkpoint(&[0], vec![late_update], &[]);
+        script.receive_checkpoint(&[0], vec![script.create_replacement("stock", &[(1, 6)])], &[]);
+        assert_eq!(script.get_history("stock"), [[(1, 5)], [(1, 6)]]);
+    }
+}
+
+#[test]
+fn a_query_without_a_membership_is_never_unchanged() {
+    let mut script = Script::start(&[]);
+    script.subscribe("stock");
+    script.receive_checkpoint(&[0], vec![], &["stock"]);
+    assert_eq!(script.get_result("stock").status, QueryStatus::Loading);
+}
+
+#[test]
+fn a_reconciliation_changes_only_the_entries_that_differ() {
+    let rows = [(1, 5), (2, 5), (3, 5)];
+    let mut script = Script::start(&[("stock", &rows)]);
+    script.reconnect();
+    script.receive(ServerMessage::RequestSummary(vec![script.subscriptions["stock"].id]));
+    let Some(ClientMessage::Summary { short_hashes, .. }) = script.sent.pop() else {
+        panic!("no summary")
+    };
+    let find_index = |row| {
+        short_hashes.iter().position(|&hash| hash == get_short_hash(&encode_entry(row))).unwrap()
+            as u32
+    };
+    let change = MembershipChange::Reconcile {
+        removed_indexes: vec![find_index(&rows[0]), find_index(&rows[2])],
+        entries: vec![encode_entry(&(3, 6)), encode_entry(&(4, 5))],
+    };
+    script.receive_checkpoint(
+        &[0],
+        vec![script.create_update("stock", change, &[(2, 5), (3, 6), (4, 5)])],
+        &[],
+    );
+    let diff = script.get_changes("stock").last().unwrap().compute_diff();
+    assert_eq!(diff, Diff { removed: vec![0], added: vec![2], changed: vec![(2, 1)] });
+    script.reopen(&["stock"]);
+    assert_eq!(script.get_rows("stock"), [(2, 5), (3, 6), (4, 5)]);
+}
+
+#[test]
+fn a_failed_query_keeps_its_rows_loses_rejected_writes_and_subscribes_again() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.take_part(1);
+    let id = script.subscriptions["stock"].id;
+    script.receive(ServerMessage::SubscriptionError {
+        id,
+        error: create_error(ErrorCode::QueryFailed, 3000),
+    });
+    assert_eq!(
+        script.get_result("stock").status,
+        QueryStatus::Error { message: "QueryFailed".into() }
+    );
+    let rejections = vec![script.create_rejection(0, 1)];
+    script.receive(ServerMessage::Checkpoint(Checkpoint {
+        rejections,
+        ..script.create_checkpoint(&[1])
+    }));
+
+    script.advance_time(SECOND * 2);
+    assert_eq!(script.subscriptions["stock"].id, id);
+    script.advance_time(SECOND);
+    assert_ne!(script.subscriptions["stock"].id, id);
+    script.reopen(&["stock"]);
+    assert_eq!(script.get_history("stock"), [[(1, 5)], [(1, 4)], [(1, 5)]]);
+}
+
+#[test]
+fn f11_a_truncated_checkpoint_changes_nothing() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    let updates = vec![script.create_replacement("stock", &[(2, 5), (3, 5)])];
+    let frame = encode_server_frame(&[ServerMessage::Checkpoint(Checkpoint {
+        updates,
+        ..script.create_checkpoint(&[0])
+    })]);
+    for length in (0..frame.len()).filter(|&length| length != 3) {
+        script.receive_frame(&frame[..length]);
+        assert!(script.get_status().last_error.unwrap().contains("malformed"));
+        script.reconnect();
+    }
+    assert_eq!(script.get_history("stock"), [[(1, 5)]]);
+}

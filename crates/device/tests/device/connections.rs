@@ -1,0 +1,121 @@
+//! Which node is dialled, and when.
+
+use crate::script::*;
+
+fn close_connection(script: &mut Script, code: ErrorCode, retry_after_ms: u32, urls: &[&str]) {
+    let urls = urls.iter().map(|&url| url.into()).collect();
+    script.receive(ServerMessage::Close { error: create_error(code, retry_after_ms), urls });
+}
+
+#[test]
+fn failover_is_immediate_and_backoff_is_jittered_and_capped() {
+    let mut script = Script::open();
+    script.disconnect();
+    assert_eq!(script.get_url(), Some("ws://b"));
+    let mut dial_times = Vec::new();
+    while script.now.monotonic < SECOND * 60 {
+        while let Some(url) = script.get_url() {
+            dial_times.extend((url == "ws://a").then_some(script.now.monotonic));
+            script.disconnect();
+        }
+        script.advance_time(SECOND / 100);
+    }
+    let delays: Vec<_> = dial_times.windows(2).map(|pair| pair[1] - pair[0]).skip(6).collect();
+    assert!(delays.iter().all(|delay| (SECOND..=SECOND * 201 / 100).contains(delay)), "{delays:?}");
+    assert!(delays.iter().any(|&delay| delay != delays[0]));
+
+    script.set_online(true);
+    assert_eq!(script.get_url(), Some("ws://a"));
+}
+
+#[test]
+fn every_node_gets_its_turn_when_attempts_time_out() {
+    let mut script = Script::open_with(|config| config.urls.push("ws://c".into()));
+    for expected in ["ws://a", "ws://b", "ws://c", "ws://a"] {
+        assert_eq!(script.get_url(), Some(expected));
+        script.advance_time(SECOND * 3);
+    }
+    assert_eq!(script.get_url(), Some("ws://a"), "the second round allows more time");
+}
+
+#[test]
+fn a_silent_node_makes_results_stale_and_is_replaced() {
+    let mut script = Script::start(&[("stock", &[])]);
+    let id = script.link.clone().unwrap().0;
+    for _ in 0..5 {
+        script.advance_time(SECOND * 4);
+        script.run(|device, now| device.handle_partial_frame(id, now));
+    }
+    assert_eq!(script.sent, [ClientMessage::Heartbeat]);
+    assert_eq!(script.get_result("stock").status, QueryStatus::Current);
+    script.advance_time(SECOND * 5);
+    assert!(matches!(script.get_result("stock").status, QueryStatus::Stale { .. }));
+    assert_eq!(script.get_url(), Some("ws://b"));
+
+    script.run(|device, now| device.handle_disconnected(id, "late", now));
+    assert_eq!(script.get_url(), Some("ws://b"));
+}
+
+#[test]
+fn a_lost_link_returns_to_the_same_node() {
+    let mut script = Script::start(&[]);
+    script.advance_time(SECOND * 2);
+    script.disconnect();
+    assert_eq!(script.get_url(), Some("ws://a"));
+}
+
+#[test]
+fn a_refusal_delays_only_its_node_and_a_redirect_is_followed_at_once() {
+    let mut script = Script::start(&[]);
+    close_connection(&mut script, ErrorCode::Overloaded, 3000, &[]);
+    script.connect();
+    close_connection(&mut script, ErrorCode::Redirect, 9000, &["ws://c"]);
+    assert_eq!(script.get_url(), Some("ws://c"));
+    script.connect();
+    close_connection(&mut script, ErrorCode::Overloaded, 9000, &[]);
+    script.advance_time(SECOND * 29 / 10);
+    assert_eq!(script.get_url(), None);
+    script.advance_time(SECOND / 10);
+    assert_eq!(script.get_url(), Some("ws://a"));
+}
+
+#[test]
+fn a_device_configured_for_tls_ignores_plaintext_urls() {
+    let mut script = Script::open_with(|config| config.urls = vec!["wss://a".into()]);
+    script.connect();
+    close_connection(&mut script, ErrorCode::Redirect, 0, &["ws://b", "wss://c"]);
+    assert_eq!(script.get_url(), Some("wss://c"));
+}
+
+#[test]
+fn an_expired_token_pauses_dialling_until_it_is_replaced() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.take_part(1);
+    close_connection(&mut script, ErrorCode::TokenExpired, 0, &[]);
+    script.advance_time(SECOND * 9);
+    assert_eq!(
+        (script.get_status().connection, script.get_url()),
+        (ConnectionStatus::TokenRequired, None)
+    );
+
+    let token = create_token(json!({"exp": 2}));
+    script.request(Request::SetToken(token.clone())).unwrap();
+    assert_eq!(filter_pushes(script.connect()).len(), 1);
+    assert_eq!(script.hello.as_ref().unwrap().token, token);
+    assert_eq!(script.get_rows("stock"), [(1, 4)]);
+}
+
+#[test]
+fn revocation_wipes_confirmed_data_and_keeps_writes() {
+    let mut script = Script::start(&[("stock", &[(1, 5)]), ("depots", &[(7, 7)])]);
+    script.unsubscribe("depots");
+    script.take_part(1);
+    close_connection(&mut script, ErrorCode::Revoked, 0, &[]);
+    assert_eq!(
+        (script.get_rows("stock"), &script.get_result("stock").status),
+        (vec![], &QueryStatus::Loading)
+    );
+    script.reopen(&["stock", "depots"]);
+    assert_eq!((script.get_rows("stock"), script.get_rows("depots")), (vec![], vec![]));
+    assert_eq!(script.get_status().pending_write_count, 1);
+}

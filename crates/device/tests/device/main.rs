@@ -1,0 +1,9 @@
+//! The state machine against scripted messages, on a virtual clock and a real SQLite store.
+
+mod checkpoints;
+mod connections;
+mod histories;
+mod requests;
+mod script;
+mod storage;
+mod writes;

@@ -1,0 +1,166 @@
+//! Retention, damage and a full disk.
+
+use crate::script::*;
+
+fn get_confirmed_path(script: &Script) -> String {
+    format!("{}-confirmed", script.config.store_path.display())
+}
+
+fn run_confirmed_sql(script: &mut Script, sql: &str) {
+    script.close();
+    rusqlite::Connection::open(get_confirmed_path(script)).unwrap().execute_batch(sql).unwrap();
+}
+
+#[test]
+fn an_unsubscribed_query_is_freed_after_its_retention_time() {
+    let rows: Vec<_> = (0..20_000).map(|part_id| (part_id, 50)).collect();
+    let mut script =
+        Script::start(&[("stock", &rows), ("low_stock", &[(1, 5)]), ("depots", &[(7, 7)])]);
+    script.set_online(false);
+    script.unsubscribe("stock");
+    script.unsubscribe("low_stock");
+    script.advance_time(DAY * 6);
+    script.subscribe("low_stock");
+    script.unsubscribe("low_stock");
+    script.advance_time(DAY * 2);
+    script.reopen(&["stock", "low_stock", "depots"]);
+    assert_eq!(script.get_result("stock").status, QueryStatus::Loading);
+    assert_eq!(
+        (script.get_rows("low_stock"), script.get_rows("depots")),
+        (vec![(1, 5)], vec![(7, 7)])
+    );
+    assert!(std::fs::metadata(get_confirmed_path(&script)).unwrap().len() < 100_000);
+}
+
+#[test]
+fn a_store_that_was_closed_for_a_month_still_has_its_lists() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.now.unix_ms += 30 * DAY.as_millis() as u64;
+    script.reopen(&[]);
+    script.advance_time(SECOND * 120);
+    script.subscribe("stock");
+    assert_eq!(script.get_rows("stock"), [(1, 5)]);
+}
+
+#[test]
+fn a_retained_query_shows_the_writes_that_were_confirmed_without_it() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.config.storage.mutation_retention = SECOND;
+    script.reopen(&[]);
+    script.connect();
+    script.take_part(1);
+    script.receive_checkpoint(&[1], vec![], &[]);
+    script.advance_time(SECOND * 120);
+    script.subscribe("stock");
+    assert_eq!(script.get_rows("stock"), [(1, 4)]);
+}
+
+#[test]
+fn f30_an_altered_entry_discards_only_its_query() {
+    let mut script = Script::start(&[("stock", &[(1, 5), (2, 5)]), ("depots", &[(7, 7)])]);
+    script.take_part(1);
+    run_confirmed_sql(
+        &mut script,
+        "UPDATE entries SET entry = (SELECT max(entry) FROM entries WHERE query_id = 1) WHERE query_id = 1",
+    );
+    script.reopen(&["stock", "depots"]);
+    assert_eq!(
+        (&script.get_result("stock").status, script.get_rows("depots")),
+        (&QueryStatus::Loading, vec![(7, 7)])
+    );
+    script.connect();
+    script.receive_checkpoint(
+        &[0, 0],
+        vec![script.create_replacement("stock", &[(1, 5)])],
+        &["depots"],
+    );
+    assert_eq!(script.get_rows("stock"), [(1, 4)]);
+}
+
+#[test]
+fn f30_damage_found_by_a_checkpoint_keeps_the_list_until_it_is_downloaded_again() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.close();
+    let (path, sql) =
+        (get_confirmed_path(&script), "SELECT rootpage FROM sqlite_schema WHERE name = 'plans'");
+    let page: usize =
+        rusqlite::Connection::open(&path).unwrap().query_row(sql, [], |row| row.get(0)).unwrap();
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[(page - 1) * 4096..][..4096].fill(0x5a);
+    std::fs::write(&path, bytes).unwrap();
+    script.reopen(&["stock", "depots"]);
+    for _ in 0..2 {
+        script.connect();
+        let updates = vec![
+            script.create_replacement("stock", &[(1, 6)]),
+            script.create_replacement("depots", &[]),
+        ];
+        script.receive_checkpoint(&[0], updates, &[]);
+    }
+    assert_eq!(script.subscriptions["stock"].digest, None);
+    script.reopen(&["stock"]);
+    assert_eq!(script.get_history("stock"), [[(1, 5)], [(1, 6)]]);
+}
+
+#[test]
+fn f10_confirmed_data_that_cannot_be_used_is_reset_with_its_digests() {
+    let cases: [fn(&mut Script); 4] = [
+        |script| run_confirmed_sql(script, "PRAGMA user_version = 99"),
+        |script| run_confirmed_sql(script, "UPDATE owner SET device_id = zeroblob(16)"),
+        |script| run_confirmed_sql(script, "UPDATE checkpoints SET watermark = 9"),
+        |script| std::fs::write(get_confirmed_path(script), [0x5a; 10_000]).unwrap(),
+    ];
+    for damage_file in cases {
+        let mut script = Script::start(&[("stock", &[(1, 5)])]);
+        script.take_part(1);
+        script.close();
+        damage_file(&mut script);
+        script.reopen(&["stock"]);
+        assert_eq!(filter_pushes(script.connect()).len(), 1);
+        assert_eq!(
+            (script.subscriptions["stock"].digest, script.get_rows("stock")),
+            (None, vec![])
+        );
+    }
+}
+
+#[test]
+fn a_write_that_does_not_fit_fails_clearly_and_is_not_shown() {
+    let mut script = Script::start(&[("stock", &[(1, 9000)])]);
+    script.config.storage.queue_size_max = 64 << 10;
+    script.reopen(&["stock"]);
+    let error = (0..9000).find_map(|_| script.request(create_take_part(1)).err());
+    assert_eq!(error, Some(Error::StoreFull));
+    let saved_count = script.get_status().pending_write_count as i64;
+    assert!(saved_count > 0);
+    assert_eq!(script.get_rows("stock"), [(1, 9000 - saved_count)]);
+
+    script.config.storage = StorageLimits::default();
+    script.reopen(&["stock"]);
+    script.take_part(1);
+    assert_eq!(script.get_rows("stock"), [(1, 8999 - saved_count)]);
+}
+
+#[test]
+fn a_path_that_is_no_store_is_refused_and_left_as_it_is() {
+    let script = Script::open();
+    let open_path = |store_path| {
+        Device::open(Config { store_path, ..script.config.clone() }, script.now).err().unwrap()
+    };
+    assert_eq!(open_path(script.config.store_path.clone()), Error::StoreInUse);
+    for path in ["", ":memory:"] {
+        assert!(matches!(open_path(path.into()), Error::InvalidOption(_)));
+    }
+    let [text_path, database_path] =
+        ["text", "database"].map(|name| script.config.store_path.with_extension(name));
+    std::fs::write(&text_path, "Not a database. ".repeat(100)).unwrap();
+    rusqlite::Connection::open(&database_path)
+        .unwrap()
+        .execute_batch("CREATE TABLE other (value)")
+        .unwrap();
+    for path in [text_path, database_path] {
+        let bytes = std::fs::read(&path).unwrap();
+        assert!(matches!(open_path(path.clone()), Error::StoreCorrupt(_)));
+        assert_eq!(std::fs::read(&path).unwrap(), bytes);
+    }
+}
