@@ -40,8 +40,9 @@ sleep 3
 kill -KILL $servers
 "#;
 
-/// Runs `$@`, forwards SIGTERM to it, and reaps the orphans that it leaves meanwhile.
-const REAPER_SCRIPT: &str = r#""$@" & trap 'kill $!' TERM; wait; wait"#;
+/// Runs `$@`, forwards SIGTERM to it, and reaps the orphans that it leaves meanwhile. A paused
+/// process group gets SIGHUP when its parent exits, which must not break the tree apart.
+const REAPER_SCRIPT: &str = r#"trap '' HUP; "$@" & trap 'kill $!' TERM; wait; wait"#;
 
 #[derive(Clone, Debug, Default)]
 pub struct ProcessOptions {
@@ -228,6 +229,11 @@ impl SupervisedProcess {
         wait_until(&condition, STOP_TIMEOUT, || {
             Ok(!self.is_running() && !tree.iter().copied().any(process_tree::is_running))
         })
+    }
+
+    /// Makes PostgreSQL read its configuration files again.
+    pub(crate) fn request_reload(&self) {
+        self.get_process_id().inspect(|&process_id| send_signal(process_id, Signal::SIGHUP));
     }
 
     /// Sends SIGSTOP to every process of the tree. Its connections stay open.

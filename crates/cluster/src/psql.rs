@@ -35,6 +35,11 @@ impl Psql {
         run_command(self.create_command().env("PGCONNECT_TIMEOUT", "2"), sql).ok()
     }
 
+    /// False if the server is a standby or does not answer.
+    pub(crate) fn is_primary(&self) -> bool {
+        self.probe("SELECT pg_is_in_recovery()").as_deref() == Some("f")
+    }
+
     /// `postgresql://postgres:PASSWORD@HOST:PORT/postgres`
     pub fn get_url(&self) -> String {
         format_url(&[self])

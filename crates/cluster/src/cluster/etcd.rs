@@ -38,6 +38,11 @@ impl ClusterState {
         (0..=super::STANDBY_COUNT_MAX).find(|&index| self.leader == Some(get_member_name(index)))
     }
 
+    /// False until the leader has recorded its quorum, because any member could be elected before.
+    pub(super) fn is_non_voter(&self, index: usize) -> bool {
+        self.get_leader().is_some_and(|leader| self.is_voter(leader)) && !self.is_voter(index)
+    }
+
     /// Whether `index` is the last primary or a synchronous standby.
     pub(super) fn is_voter(&self, index: usize) -> bool {
         self.synchronization.as_ref().is_some_and(|text| text.contains(&get_member_name(index)))
@@ -108,6 +113,11 @@ impl Etcd {
             lines.nth(1).map(str::to_owned)
         };
         Ok(ClusterState { leader: get_value("leader"), synchronization: get_value("sync") })
+    }
+
+    /// Deletes all of Patroni's keys. No Patroni may be running.
+    pub(super) fn clear_state(&self) -> Result<()> {
+        self.run_authenticated(&["del", "--prefix", KEY_PREFIX], "").map(drop)
     }
 
     /// Deletes the leader key if member `index` holds it. That member's processes must have exited.

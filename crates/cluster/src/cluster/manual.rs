@@ -1,22 +1,12 @@
 //! Streaming replication without a cluster manager.
 
-use std::time::Duration;
-
+use super::progress::StandbyProgress;
 use super::{Topology, get_member_name};
 use crate::command::wait_until;
 use crate::error::{Error, Result};
 use crate::process::SupervisedProcess;
 use crate::psql::{DATABASE_NAME, SUPERUSER};
 use crate::server::{START_TIMEOUT, Server, Settings, create_settings};
-
-/// A standby that neither streams nor replays for this long is copied from the primary again.
-pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Changes while a standby makes progress, and starts with `t` once it streams.
-pub(super) const STANDBY_PROGRESS_SQL: &str =
-    "SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming'
-                    AND flushed_lsn >= pg_last_wal_replay_lsn() AND latest_end_lsn IS NOT NULL),
-            pg_last_wal_replay_lsn()";
 
 /// Invariant: every member but `primary` has a standby signal file, or is a former primary, which
 /// is copied from `primary` when it restarts.
@@ -120,36 +110,12 @@ impl ManualTopology {
 
     /// Returns false if the standby stalls first.
     fn wait_until_streaming(&self, index: usize) -> Result<bool> {
-        let mut progress = Progress::default();
+        let mut progress = StandbyProgress::default();
         wait_until("the standby streams", START_TIMEOUT, || {
-            progress.update(self.servers[index].psql.probe(STANDBY_PROGRESS_SQL));
+            progress.update(&self.servers[index].psql);
             Ok(progress.is_streaming() || progress.is_stalled())
         })?;
         Ok(progress.is_streaming())
-    }
-}
-
-/// The latest result of `STANDBY_PROGRESS_SQL`, and since when it has been the same.
-#[derive(Default)]
-pub(super) struct Progress {
-    latest: Option<(String, std::time::Instant)>,
-}
-
-impl Progress {
-    pub(super) fn update(&mut self, result: Option<String>) {
-        if self.latest.as_ref().map(|(text, _)| text) != result.as_ref() {
-            self.latest = result.map(|text| (text, std::time::Instant::now()));
-        }
-    }
-
-    pub(super) fn is_streaming(&self) -> bool {
-        self.latest.as_ref().is_some_and(|(text, _)| text.starts_with('t'))
-    }
-
-    pub(super) fn is_stalled(&self) -> bool {
-        let is_unchanged =
-            self.latest.as_ref().is_some_and(|(_, since)| since.elapsed() > STALL_TIMEOUT);
-        is_unchanged && !self.is_streaming()
     }
 }
 
@@ -187,9 +153,7 @@ impl Topology for ManualTopology {
             let server = &self.servers[standby];
             if server.has_standby_signal() {
                 self.write_settings(standby)?;
-                server.process.get_process_id().inspect(|&process_id| {
-                    crate::process_tree::send_signal(process_id, nix::sys::signal::Signal::SIGHUP);
-                });
+                server.process.request_reload();
             }
         }
         Ok(())

@@ -1,8 +1,10 @@
 //! A PostgreSQL primary with quorum-synchronous standbys, and fault controls for each member.
 
+mod automatic;
 mod etcd;
 mod manual;
 mod patroni;
+mod progress;
 mod rejoin;
 mod settings;
 
@@ -166,7 +168,7 @@ impl DatabaseCluster {
         let topology: Box<dyn Topology> = match options.failover {
             Failover::Manual => Box::new(manual::ManualTopology::start(servers, settings)?),
             Failover::Automatic => {
-                Box::new(rejoin::PatroniTopology::start(path, servers, settings, &options)?)
+                Box::new(automatic::AutomaticTopology::start(path, servers, settings, &options)?)
             }
         };
         let cluster = Self {
@@ -208,10 +210,8 @@ impl DatabaseCluster {
 
     /// Returns the member that is the primary, unless it is down, paused or not yet promoted.
     pub fn find_primary(&self) -> Result<Option<usize>> {
-        Ok(self.topology.find_primary()?.filter(|&index| {
-            self.is_active[index]
-                && self.members[index].probe("SELECT pg_is_in_recovery()").as_deref() == Some("f")
-        }))
+        let primary = self.topology.find_primary()?;
+        Ok(primary.filter(|&index| self.is_active[index] && self.members[index].is_primary()))
     }
 
     pub fn wait_for_primary(&self, timeout: Duration) -> Result<usize> {

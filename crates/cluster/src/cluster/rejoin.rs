@@ -1,45 +1,41 @@
-//! Automatic failover. Patroni elects the primary; this module decides when a member that returns
-//! may start its Patroni, because Patroni trusts whatever disk it finds.
+//! Decides when a member that returns may start its Patroni, which trusts whatever disk it finds.
 //!
-//! A returning member's disk may be old or empty, and nothing on it says so. Its Patroni therefore
-//! starts only when its vote cannot lose a commit:
+//! A returning member's disk may be old or empty, and nothing on it says so. It therefore never
+//! takes part in an election. Its Patroni starts in only two cases:
 //!
-//! - another member is the leader, and no longer counts it as a voter; or
-//! - there is no leader and no member is down, so that the most advanced disk takes part. Members
-//!   then start one at a time, the most advanced first.
+//! - Another member serves as the primary, and no longer counts this one as a voter. Patroni makes it
+//!   a voter again once it has caught up.
+//! - No member is down, and those that run elect no leader. Then all are stopped, and the one with
+//!   the most advanced disk starts alone.
 
-use std::fs;
-use std::path::Path;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use super::etcd::Etcd;
-use super::manual::{Progress, STANDBY_PROGRESS_SQL};
-use super::patroni::create_patroni_process;
-use super::{ClusterOptions, Topology};
+use super::patroni::PatroniOptions;
+use super::progress::StandbyProgress;
 use crate::directory::remove_directory;
 use crate::error::{Error, Result};
 use crate::port::PortReservation;
-use crate::process::{SupervisedProcess, get_old_disk_path};
+use crate::process::SupervisedProcess;
 use crate::psql::Psql;
 use crate::server::{Server, Settings};
-use crate::tools::FailoverTools;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Members that answer for this long without a leader have no quorum.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A leader that has no other standby may keep a member that is down among its voters.
-const VOTER_REMOVAL_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The end of a standby's WAL, once it has replayed all of it and waits for more.
-const END_OF_WAL_SQL: &str = "
-    SELECT greatest(min_recovery_end_timeline, timeline_id), pg_last_wal_replay_lsn() - '0/0'
-    FROM pg_control_recovery(), pg_control_checkpoint(), pg_stat_activity
+/// Returns a standby's timeline and LSN once it has replayed all its WAL and waits for more.
+const END_OF_WAL_SQL: &str = r#"
+    SELECT count(*) > 0 AS is_waiting FROM pg_stat_activity
     WHERE backend_type = 'startup'
-      AND wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream')";
+      AND wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream') \gset
+    \if :is_waiting
+        \connect -reuse-previous=on "replication=database"
+        IDENTIFY_SYSTEM \gset
+        SELECT :timeline, :'xlogpos'::pg_lsn - '0/0';
+    \endif
+"#;
 
-/// Timeline and LSN, which order disks from the oldest to the newest. An empty disk is the default.
+/// Timeline and LSN, which order disks from the oldest to the newest.
 type WalPosition = (u32, u64);
 
 enum Stage {
@@ -48,116 +44,55 @@ enum Stage {
     /// PostgreSQL replays the disk's own WAL as a standby, on a private port. Patroni would run
     /// crash recovery, which appends a checkpoint to a timeline that other members have continued.
     Replaying,
-    Waiting {
-        position: WalPosition,
-        since: Instant,
-    },
+    /// Nothing runs. An empty disk has no position.
+    Waiting(Option<WalPosition>),
     /// Patroni runs, and the member is not yet the primary or a streaming standby.
-    Joining(Progress),
+    Joining(StandbyProgress),
     Joined,
 }
 
-struct Member {
+pub(super) struct Member {
     stage: Stage,
-    patroni: SupervisedProcess,
+    pub(super) patroni: SupervisedProcess,
     /// Connects to the server that Patroni runs.
-    psql: Psql,
-    replay_server: Server,
+    pub(super) psql: Psql,
+    pub(super) replay_server: Server,
+    settings: Settings,
     _ports: [PortReservation; 2],
 }
 
-struct Supervisor {
-    members: Vec<Member>,
-    settings: Settings,
-    etcd: Etcd,
-    /// The first failure of the background thread, which then stops.
-    failure: Option<String>,
-}
-
-pub(super) struct PatroniTopology {
-    supervisor: Arc<Mutex<Supervisor>>,
-    /// Dropping the sender stops the thread.
-    thread: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
-}
-
-impl PatroniTopology {
-    pub(super) fn start(
-        directory: &Path,
-        servers: Vec<Server>,
-        settings: Settings,
-        options: &ClusterOptions,
-    ) -> Result<Self> {
-        if servers.len() < 2 {
-            return Err(Error::InvalidRequest("automatic failover needs a standby".to_owned()));
-        }
-        let tools = FailoverTools::install()?;
-        let etcd = Etcd::start(&tools, directory, &servers[0].psql.password)?;
-        let mut members = Vec::new();
-        for (index, server) in servers.into_iter().enumerate() {
-            let ports = [PortReservation::reserve()?, PortReservation::reserve()?];
-            let affinity = options.cpu_affinity.clone();
-            let patroni = create_patroni_process(
-                &tools, &etcd, index, &server, &ports[0], &settings, affinity,
-            )?;
-            let Server { installation, data_directory, psql, .. } = server;
-            // Patroni prefers its saved copy of the previous start's configuration.
-            let _ = fs::remove_file(data_directory.join("patroni.dynamic.json"));
-            let private =
-                Psql::new(&installation, "127.0.0.1", ports[1].get_port(), &psql.password);
-            let replay_server = Server::new(&installation, &data_directory, private, None);
-            members.push(Member {
-                stage: Stage::Down,
-                patroni,
-                psql,
-                replay_server,
-                _ports: ports,
-            });
-        }
-        members.iter_mut().try_for_each(|member| member.start_replay(&settings))?;
-
-        let supervisor =
-            Arc::new(Mutex::new(Supervisor { members, settings, etcd, failure: None }));
-        let (stop_sender, stop_receiver) = mpsc::channel();
-        let shared = Arc::clone(&supervisor);
-        let thread = thread::spawn(move || {
-            while stop_receiver.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                let mut supervisor = lock_supervisor(&shared);
-                if let Err(error) = supervisor.advance_members() {
-                    supervisor.failure = Some(error.to_string());
-                    return;
-                }
-            }
-        });
-        Ok(Self { supervisor, thread: Some((stop_sender, thread)) })
-    }
-
-    fn stop_thread(&mut self) {
-        if let Some((stop_sender, thread)) = self.thread.take() {
-            drop(stop_sender);
-            let _ = thread.join();
-        }
-    }
-}
-
-fn lock_supervisor(supervisor: &Mutex<Supervisor>) -> MutexGuard<'_, Supervisor> {
-    supervisor.lock().expect("the supervisor thread panicked")
-}
-
 impl Member {
-    fn kill(&mut self) -> Result<()> {
+    pub(super) fn start(index: usize, server: Server, options: &PatroniOptions) -> Result<Self> {
+        let [api_port, replay_port] = [PortReservation::reserve()?, PortReservation::reserve()?];
+        let patroni = options.create_process(index, &server, &api_port)?;
+        let Server { installation, data_directory, psql, .. } = server;
+        let private = Psql::new(&installation, "127.0.0.1", replay_port.get_port(), &psql.password);
+        let mut member = Self {
+            stage: Stage::Down,
+            patroni,
+            psql,
+            replay_server: Server::new(&installation, &data_directory, private, None),
+            settings: options.settings.clone(),
+            _ports: [api_port, replay_port],
+        };
+        member.start_replay()?;
+        Ok(member)
+    }
+
+    pub(super) fn kill(&mut self) -> Result<()> {
         self.stage = Stage::Down;
         self.patroni.kill()?;
         self.replay_server.process.kill()
     }
 
-    fn start_replay(&mut self, settings: &Settings) -> Result<()> {
+    /// Begins the return of a member that is down.
+    pub(super) fn start_replay(&mut self) -> Result<()> {
         let server = &mut self.replay_server;
         if !server.has_data() {
-            remove_directory(&server.data_directory)?;
-            self.stage = Stage::Waiting { position: WalPosition::default(), since: Instant::now() };
-            return Ok(());
+            self.stage = Stage::Waiting(None);
+            return remove_directory(&server.data_directory);
         }
-        server.write_settings(settings)?;
+        server.write_settings(&self.settings)?;
         server.write_standby_signal()?;
         self.stage = Stage::Replaying;
         server.spawn()
@@ -170,24 +105,28 @@ impl Member {
             let (timeline, lsn) = row.split_once('|')?;
             Some((timeline.parse().ok()?, lsn.parse().ok()?))
         });
-        if let Some(position) = position {
+        if position.is_some() {
             server.process.stop()?;
-            self.stage = Stage::Waiting { position, since: Instant::now() };
+            self.stage = Stage::Waiting(position);
         }
         Ok(())
     }
 
     fn start_patroni(&mut self) -> Result<()> {
-        self.stage = Stage::Joining(Progress::default());
+        self.stage = Stage::Joining(StandbyProgress::default());
         self.patroni.restart()
     }
 
     /// Patroni waits forever for WAL that the primary has recycled, so a stalled standby is wiped,
     /// and Patroni then copies the primary.
-    fn check_join(&mut self, is_leader: bool, can_copy_leader: bool) -> Result<()> {
+    fn check_join(&mut self, is_leader: bool, is_leader_serving: bool) -> Result<()> {
         self.patroni.check_running()?;
         let Stage::Joining(progress) = &mut self.stage else { return Ok(()) };
-        progress.update(can_copy_leader.then(|| self.psql.probe(STANDBY_PROGRESS_SQL)).flatten());
+        if !is_leader_serving {
+            *progress = StandbyProgress::default();
+            return Ok(());
+        }
+        progress.update(&self.psql);
         if is_leader || progress.is_streaming() {
             self.stage = Stage::Joined;
         } else if progress.is_stalled() {
@@ -197,128 +136,83 @@ impl Member {
         }
         Ok(())
     }
+
+    /// Whether the member is neither down nor paused, and its disk can be compared with the others.
+    fn is_present(&self) -> bool {
+        match self.stage {
+            Stage::Down | Stage::Replaying => false,
+            Stage::Waiting(_) => true,
+            Stage::Joining(_) | Stage::Joined => {
+                !self.replay_server.has_data() || self.psql.probe("SELECT").is_some()
+            }
+        }
+    }
+
+    fn is_running(&self) -> bool {
+        matches!(self.stage, Stage::Joining(_) | Stage::Joined)
+    }
+}
+
+pub(super) struct Supervisor {
+    pub(super) members: Vec<Member>,
+    pub(super) etcd: Etcd,
+    /// The first failure of `advance_members`.
+    pub(super) failure: Option<String>,
+    /// Since when every member has been present without a leader.
+    leaderless_since: Option<Instant>,
 }
 
 impl Supervisor {
-    fn advance_members(&mut self) -> Result<()> {
+    pub(super) fn new(members: Vec<Member>, etcd: Etcd) -> Self {
+        Self { members, etcd, failure: None, leaderless_since: None }
+    }
+
+    /// Moves each returning member one step toward `Stage::Joined`.
+    pub(super) fn advance_members(&mut self) -> Result<()> {
+        let leaderless_since = self.leaderless_since.take();
         if self.members.iter().all(|member| matches!(member.stage, Stage::Down | Stage::Joined)) {
             return Ok(());
         }
         self.etcd.process.check_running()?;
         let state = self.etcd.read_state()?;
         let leader = state.get_leader();
-        let is_leader_serving = leader.is_some_and(|index| {
-            self.members[index].psql.probe("SELECT pg_is_in_recovery()").as_deref() == Some("f")
-        });
-        for index in 0..self.members.len() {
-            let member = &mut self.members[index];
+        let is_leader_serving = leader.is_some_and(|index| self.members[index].psql.is_primary());
+        for (index, member) in self.members.iter_mut().enumerate() {
             match member.stage {
                 Stage::Replaying => member.check_replay()?,
-                Stage::Waiting { since, .. } if is_leader_serving => {
-                    if !state.is_voter(index) || since.elapsed() > VOTER_REMOVAL_TIMEOUT {
-                        member.start_patroni()?;
-                    }
+                Stage::Waiting(_) if is_leader_serving && state.is_non_voter(index) => {
+                    member.start_patroni()?;
                 }
                 Stage::Joining(_) => member.check_join(leader == Some(index), is_leader_serving)?,
-                Stage::Down | Stage::Waiting { .. } | Stage::Joined => {}
+                Stage::Down | Stage::Waiting(_) | Stage::Joined => {}
             }
         }
-        if leader.is_none() {
-            self.start_most_advanced_member()?;
+        if leader.is_some() || !self.members.iter().all(Member::is_present) {
+            return Ok(());
+        }
+        if !self.members.iter().any(Member::is_running) {
+            return self.start_most_advanced_member();
+        }
+        let since = *self.leaderless_since.insert(leaderless_since.unwrap_or_else(Instant::now));
+        if since.elapsed() > ELECTION_TIMEOUT {
+            for member in self.members.iter_mut().filter(|member| member.is_running()) {
+                member.kill()?;
+                member.start_replay()?;
+            }
         }
         Ok(())
     }
 
-    /// Starts one waiting member, if every member has replayed its disk or answers.
+    /// Without the previous quorum state, the only member that runs becomes the leader.
     fn start_most_advanced_member(&mut self) -> Result<()> {
-        let is_present = |member: &Member| match member.stage {
-            Stage::Down | Stage::Replaying => false,
-            Stage::Waiting { .. } => true,
-            Stage::Joining(_) | Stage::Joined => member.psql.probe("SELECT").is_some(),
-        };
-        if !self.members.iter().all(is_present) {
-            return Ok(());
-        }
-        let waiting = self.members.iter_mut().rev().filter_map(|member| match member.stage {
-            Stage::Waiting { position, .. } if member.replay_server.has_data() => {
-                Some((position, member))
-            }
+        let disks = self.members.iter_mut().rev().filter_map(|member| match member.stage {
+            Stage::Waiting(position) => Some((position?, member)),
             _ => None,
         });
-        waiting
-            .max_by_key(|(position, _)| *position)
-            .map_or(Ok(()), |(_, member)| member.start_patroni())
-    }
-}
-
-impl Topology for PatroniTopology {
-    fn control_process(
-        &mut self,
-        index: usize,
-        action: &mut dyn FnMut(&mut SupervisedProcess) -> Result<()>,
-    ) -> Result<()> {
-        action(&mut lock_supervisor(&self.supervisor).members[index].patroni)
-    }
-
-    /// A member whose processes have exited is fenced, so the election need not wait for its lease.
-    fn kill(&mut self, index: usize) -> Result<()> {
-        let mut supervisor = lock_supervisor(&self.supervisor);
-        supervisor.members[index].kill()?;
-        supervisor.etcd.release_leader_key(index)
-    }
-
-    fn restart(&mut self, index: usize) -> Result<()> {
-        self.kill(index)?;
-        let Supervisor { members, settings, .. } = &mut *lock_supervisor(&self.supervisor);
-        members[index].start_replay(settings)
-    }
-
-    /// A pause for the length of the copy could cause a failover.
-    fn save_disk(&mut self, index: usize) -> Result<()> {
-        let member = &lock_supervisor(&self.supervisor).members[index];
-        let server = &member.replay_server;
-        server.take_base_backup(&member.psql, &get_old_disk_path(&server.data_directory))
-    }
-
-    fn promote(&mut self, index: usize) -> Result<()> {
-        Err(Error::InvalidRequest(format!(
-            "cannot promote member {index}: with automatic failover, kill the primary instead"
-        )))
-    }
-
-    fn find_primary(&self) -> Result<Option<usize>> {
-        let supervisor = lock_supervisor(&self.supervisor);
-        if let Some(output) = supervisor.failure.clone() {
-            return Err(Error::ProgramFailed { name: "automatic failover".to_owned(), output });
-        }
-        Ok(supervisor.etcd.read_state()?.get_leader())
-    }
-
-    fn is_voter(&self, index: usize) -> Result<bool> {
-        Ok(lock_supervisor(&self.supervisor).etcd.read_state()?.is_voter(index))
-    }
-
-    fn get_process_id(&self, index: usize) -> Option<u32> {
-        lock_supervisor(&self.supervisor).members[index].patroni.get_process_id()
-    }
-
-    fn get_cpu_seconds(&self) -> f64 {
-        let members = &lock_supervisor(&self.supervisor).members;
-        members.iter().map(|member| member.patroni.get_cpu_seconds()).sum()
-    }
-
-    /// The standbys stop first, so that none is promoted.
-    fn stop(&mut self) -> Result<()> {
-        self.stop_thread();
-        let Supervisor { members, etcd, .. } = &mut *lock_supervisor(&self.supervisor);
-        let leader = etcd.read_state()?.get_leader();
-        let standbys = (0..members.len()).filter(|&index| Some(index) != leader);
-        standbys.chain(leader).try_for_each(|index| members[index].patroni.stop())
-    }
-}
-
-impl Drop for PatroniTopology {
-    fn drop(&mut self) {
-        self.stop_thread();
+        let (_, member) = disks.max_by_key(|(position, _)| *position).ok_or_else(|| {
+            Error::InvalidRequest("every member's data directory is empty".to_owned())
+        })?;
+        self.etcd.clear_state()?;
+        member.start_patroni()
     }
 }

@@ -1,4 +1,6 @@
 mod automatic_failover;
+mod cleanup;
 mod manual_failover;
+mod seeding;
 mod support;
 mod test_database;
