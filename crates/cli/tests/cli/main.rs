@@ -1,6 +1,7 @@
 //! Tests with real processes: PostgreSQL, `muster serve` and `muster device`.
 
 mod check;
+mod dev;
 mod device_process;
 mod device_reads;
 mod device_restores;
