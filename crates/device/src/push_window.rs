@@ -9,13 +9,19 @@ use crate::random::Random;
 const PUSH_COUNT_MAX: usize = 32;
 const BYTE_COUNT_MAX: usize = 1 << 20;
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
+/// A failover or a restore can lose a commit while the connection survives. If no checkpoint reflects
+/// a committed push within this time, its last mutation is pushed again, and the reply shows a loss.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// After a failed push the later ones fail too, so the window drains before it sends again.
 ///
-/// Invariant: `committed_id <= sent_id`.
+/// Invariant: `confirmed_id <= sent_id` and `committed_id <= sent_id`.
 #[derive(Default)]
 pub(crate) struct PushWindow {
+    /// The last mutation that a checkpoint reflects.
+    confirmed_id: MutationId,
     committed_id: MutationId,
+    committed_at: Duration,
     sent_id: MutationId,
     /// The size in bytes of each unanswered push.
     unanswered_sizes: VecDeque<usize>,
@@ -27,8 +33,10 @@ impl PushWindow {
     /// The first mutation of the next push, if one may be sent now.
     pub fn get_next_id(&mut self, now: Duration) -> Option<MutationId> {
         if self.get_deadline().is_some_and(|retry_at| retry_at <= now) {
-            self.retry_at = None;
-            self.sent_id = self.committed_id;
+            if self.retry_at.take().is_none() {
+                self.committed_id -= 1;
+            }
+            self.sent_id = self.committed_id.max(self.confirmed_id);
         }
         let has_capacity = self.unanswered_sizes.len() < PUSH_COUNT_MAX
             && self.unanswered_sizes.iter().sum::<usize>() < BYTE_COUNT_MAX;
@@ -36,7 +44,9 @@ impl PushWindow {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.retry_at.filter(|_| self.unanswered_sizes.is_empty())
+        let confirmation_deadline = (self.committed_id > self.confirmed_id)
+            .then(|| self.committed_at + CONFIRMATION_TIMEOUT);
+        self.retry_at.or(confirmation_deadline).filter(|_| self.unanswered_sizes.is_empty())
     }
 
     pub fn record_push(&mut self, last_id: MutationId, size: usize) {
@@ -44,16 +54,22 @@ impl PushWindow {
         self.unanswered_sizes.push_back(size);
     }
 
-    /// The server has every mutation up to `id`, so none of them is sent again.
+    /// A checkpoint reflects every mutation up to `id`, so none of them is sent again.
     pub fn skip_through(&mut self, id: MutationId) {
+        self.confirmed_id = self.confirmed_id.max(id);
+        self.raise_committed_id(id);
+    }
+
+    fn raise_committed_id(&mut self, id: MutationId) {
         self.committed_id = self.committed_id.max(id);
         self.sent_id = self.sent_id.max(id);
     }
 
-    pub fn record_commit(&mut self, id: MutationId) {
+    pub fn record_commit(&mut self, id: MutationId, now: Duration) {
         self.unanswered_sizes.pop_front();
         self.failure_count = 0;
-        self.skip_through(id);
+        self.committed_at = now;
+        self.raise_committed_id(id);
     }
 
     /// The server may have no more than the mutations up to `server_id`.

@@ -96,7 +96,7 @@ impl Device {
         let retry_after_ms = match reply {
             PushReply::Committed(cursor) => {
                 let id = self.streams.get_id_at(cursor).unwrap_or(0);
-                window.record_commit(id);
+                window.record_commit(id, self.now.monotonic);
                 self.last_error = None;
                 #[cfg(feature = "test-faults")]
                 if self.faults.retire_on_ack {
