@@ -1,0 +1,47 @@
+//! Checks what nodes send and devices show against the reference database.
+
+mod messages;
+mod observed;
+mod oracle;
+mod results;
+mod writes;
+
+pub(crate) use observed::{Observed, Write};
+pub(crate) use oracle::Oracle;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// A saved write is applied exactly once and in order, or it is rejected and reported.
+    P1,
+    /// A result is a confirmed membership plus the writes after its watermark.
+    P2,
+    /// A write stays visible until a membership reflects it, and no result moves backwards.
+    P3,
+    /// Every query equals a fresh run within 30 seconds after the faults end.
+    P4,
+    /// A node never sends a wrong membership.
+    P5,
+    /// No core panics, loops or returns an error for a valid request.
+    NoFailure,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{promise:?} violated {detail}")]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+impl Violation {
+    pub(crate) fn new(promise: Promise, detail: String) -> Self {
+        Self { promise, detail }
+    }
+}
+
+fn ensure(
+    holds: bool,
+    promise: Promise,
+    get_detail: impl FnOnce() -> String,
+) -> Result<(), Violation> {
+    if holds { Ok(()) } else { Err(Violation::new(promise, get_detail())) }
+}

@@ -1,0 +1,99 @@
+//! P1: what became of every saved write.
+
+use muster_device::{Output, RejectionReport, Request, Response, Time};
+
+use super::ensure;
+use crate::database::Verdict;
+use crate::world::{Step, World};
+use crate::{Branch, Promise};
+
+impl World {
+    /// A report needs a rejection by the database in some epoch.
+    pub(super) fn check_rejection(&mut self, device: usize, report: &RejectionReport) -> Step {
+        self.trace(format_args!("device {device} reports {report:?}"));
+        self.coverage.record(Branch::Rejection);
+        let observed = &mut self.devices[device].observed;
+        observed.unacknowledged_ids.insert(report.mutation_id);
+        let is_genuine =
+            observed.writes.get_mut(report.mutation_id as usize - 1).is_some_and(|write| {
+                write.is_reported = true;
+                observed.reported_cursors.push(write.cursor);
+                write.plan.name == report.name
+                    && self.primary.iter_all_decisions().any(|decision| {
+                        decision.cursor == write.cursor && decision.verdict == Verdict::Rejected
+                    })
+            });
+        ensure(is_genuine, Promise::P1, || {
+            format!("device {device} reports {report:?}, which the database never rejected")
+        })
+    }
+
+    /// Whether the database has a verdict on the last write, and the device has stored it.
+    pub(super) fn check_decided(&mut self, device: usize) -> Step {
+        let state = &mut self.devices[device];
+        let status = state.core.as_mut().and_then(|core| {
+            core.handle_request(
+                Request::GetStatus,
+                Time { monotonic: self.now, ..Time::default() },
+            );
+            core.poll_output()
+        });
+        let is_stored = matches!(&status, Some(Output::Response(Ok(Response::Status(status)))) if status.pending_write_count == 0 && status.last_mutation_id == state.observed.writes.len() as u64);
+        let decisions = || self.primary.get_log().iter().flat_map(|commit| &commit.work.decisions);
+        let is_decided = state
+            .observed
+            .writes
+            .last()
+            .is_none_or(|write| decisions().any(|decision| decision.cursor == write.cursor));
+        ensure(is_stored && is_decided, Promise::P4, || {
+            format!(
+                "device {device} has undecided writes among {}: {status:?}",
+                state.observed.writes.len()
+            )
+        })
+    }
+
+    /// The final history has each write once and in order, as the application was told.
+    pub fn check_writes(&mut self) -> Step {
+        for (device, state) in self.devices.iter().enumerate() {
+            let writes = &state.observed.writes;
+            let decisions = self.primary.get_log().iter().flat_map(|commit| &commit.work.decisions);
+            // The others are writes that a restore of the device has forgotten.
+            let decisions: Vec<_> = decisions
+                .filter(|decision| {
+                    decision.device == device
+                        && writes.iter().any(|write| write.cursor == decision.cursor)
+                })
+                .collect();
+            let is_ordered = decisions
+                .iter()
+                .map(|decision| decision.cursor)
+                .eq(writes.iter().map(|write| write.cursor));
+            ensure(is_ordered, Promise::P1, || {
+                format!(
+                    "the {} writes of device {device} were not decided once each and in order",
+                    writes.len()
+                )
+            })?;
+            for (index, (write, decision)) in writes.iter().zip(decisions).enumerate() {
+                let is_consistent = match &decision.verdict {
+                    Verdict::Accepted(parameters) => {
+                        *parameters == write.parameters && !write.is_reported
+                    }
+                    Verdict::Rejected | Verdict::Tombstone => {
+                        state.observed.reported_cursors.contains(&write.cursor)
+                    }
+                };
+                ensure(is_consistent, Promise::P1, || {
+                    format!(
+                        "write {} of device {device} is {:?}, and its is_reported is {}",
+                        index + 1,
+                        decision.verdict,
+                        write.is_reported
+                    )
+                })?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,237 @@
+//! A device: the shipped core with its SQLite files, and a crash at any input.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use muster_device::{
+    Action, Config, Device, Event, JsonObject, Output, Request, StorageLimits, Time,
+};
+use muster_plan::{Catalog, Name};
+use muster_reference::application::{USER_COUNT, get_catalog};
+use rand::Rng;
+
+use crate::checker::{Observed, Write};
+use crate::world::{Step, World};
+use crate::{Branch, Promise, Violation};
+
+pub(crate) const SUBJECT: &str = "subject";
+const URL_PREFIX: &str = "ws://node";
+/// Each store is a database file and its write-ahead log. The queue's come first.
+const FILE_SUFFIXES: [&str; 4] = ["", "-wal", "-confirmed", "-confirmed-wal"];
+const QUEUE_FILE_COUNT: usize = 2;
+
+/// The contents of each of [`FILE_SUFFIXES`].
+type Files = [Option<Vec<u8>>; 4];
+
+#[derive(Default)]
+pub(crate) struct SimulatedDevice {
+    /// `None` while the application is not running.
+    pub core: Option<Device>,
+    pub device_id: [u8; 16],
+    /// Counts the openings and crashes.
+    pub opening: u64,
+    pub user_id: i64,
+    pub is_offline: bool,
+    /// The queries that the application subscribes at each start.
+    pub query_names: BTreeSet<Name>,
+    pub connection: Option<usize>,
+    pub observed: Observed,
+    backup: Option<(Files, Vec<Write>)>,
+    timer: Option<Duration>,
+}
+
+pub(crate) fn create_token(user_id: i64) -> String {
+    let claims = serde_json::json!({"sub": SUBJECT, "user_id": user_id});
+    format!("header.{}.signature", BASE64_URL_SAFE_NO_PAD.encode(claims.to_string()))
+}
+
+impl World {
+    pub fn add_device(&mut self, index: usize) -> Step {
+        let names = get_catalog().queries.iter().map(|plan| plan.name.clone());
+        let query_names =
+            names.filter(|_| self.rng.random_bool(self.profile.subscription_probability)).collect();
+        let user_id = if self.rng.random_bool(0.7) { 1 } else { USER_COUNT };
+        self.devices.push(SimulatedDevice { user_id, query_names, ..SimulatedDevice::default() });
+        self.open_device(index)
+    }
+
+    fn get_time(&self) -> Time {
+        Time { monotonic: self.now, unix_ms: 1_800_000_000_000 + self.now.as_millis() as u64 }
+    }
+
+    fn get_path(&self, index: usize, suffix: &str) -> PathBuf {
+        self.directory.path().join(format!("device{index}{suffix}"))
+    }
+
+    fn read_files(&self, index: usize) -> Files {
+        FILE_SUFFIXES.map(|suffix| fs::read(self.get_path(index, suffix)).ok())
+    }
+
+    pub fn open_device(&mut self, index: usize) -> Step {
+        if self.devices[index].core.is_some() {
+            return Ok(());
+        }
+        self.trace(format_args!("device {index} opens its store"));
+        let first_node = self.rng.random_range(0..self.nodes.len());
+        let config = Config {
+            store_path: self.get_path(index, ""),
+            urls: (0..self.nodes.len())
+                .map(|offset| format!("{URL_PREFIX}{}", (first_node + offset) % self.nodes.len()))
+                .collect(),
+            token: Some(create_token(self.devices[index].user_id)),
+            catalog: Some(Catalog::clone(get_catalog())),
+            is_online: !self.devices[index].is_offline,
+            seed: self.rng.random(),
+            storage: StorageLimits::default(),
+            faults: self.options.device_faults,
+        };
+        let core = Device::open(config, self.get_time()).map_err(|error| {
+            Violation::new(
+                Promise::NoFailure,
+                format!("device {index} cannot open its store: {error}"),
+            )
+        })?;
+        let device = &mut self.devices[index];
+        (device.device_id, device.core) = (core.get_device_id().0, Some(core));
+        let names = device.query_names.clone();
+        self.drive_device(index, |core, now| {
+            for name in names {
+                core.handle_request(
+                    Request::Subscribe { name: name.to_string(), arguments: JsonObject::new() },
+                    now,
+                );
+            }
+        })
+    }
+
+    pub fn send_request(&mut self, index: usize, request: Request) -> Step {
+        self.trace(format_args!("device {index} {request:?}"));
+        self.drive_device(index, |core, now| core.handle_request(request, now))
+    }
+
+    /// Gives the core an input, and performs its outputs unless it crashes during the input.
+    pub fn drive_device(&mut self, index: usize, input: impl FnOnce(&mut Device, Time)) -> Step {
+        let files_before =
+            self.draw_fault(self.profile.device_crash_probability).then(|| self.read_files(index));
+        let now = self.get_time();
+        let Some(core) = &mut self.devices[index].core else { return Ok(()) };
+        input(core, now);
+        self.advance_device(index, files_before)
+    }
+
+    fn advance_device(&mut self, index: usize, files_before: Option<Files>) -> Step {
+        let now = self.get_time();
+        let Some(core) = &mut self.devices[index].core else { return Ok(()) };
+        let actions: Vec<Action> = std::iter::from_fn(|| core.poll_action(now)).collect();
+        let outputs: Vec<Output> = std::iter::from_fn(|| core.poll_output()).collect();
+        let deadline = core.get_deadline();
+        if let Some(files_before) = files_before {
+            return self.crash_during_input(index, files_before, outputs);
+        }
+        for action in actions {
+            match (action, self.devices[index].connection) {
+                (Action::Dial { connection, url }, _) => {
+                    let node = url[URL_PREFIX.len()..]
+                        .parse()
+                        .expect("the URL ends with the node's index");
+                    self.devices[index].connection = Some(self.dial(index, connection, node));
+                }
+                (Action::Send(frame), Some(connection)) => self.send_to_node(connection, frame),
+                (Action::Disconnect, Some(connection)) => {
+                    self.coverage.record_if(
+                        self.connections[connection].drops_to_device,
+                        Branch::SilenceTimeout,
+                    );
+                    self.devices[index].connection = None;
+                    self.close_from_device(connection);
+                }
+                (_, None) => {}
+            }
+        }
+        if self.devices[index].timer.is_none_or(|timer| deadline < timer) {
+            self.devices[index].timer = Some(deadline);
+            self.schedule_at(deadline, move |world| {
+                match world.devices[index].timer.take_if(|timer| *timer == deadline) {
+                    Some(_) => {
+                        let checkpoint_count = world.devices[index].observed.checkpoint_count;
+                        world.drive_device(index, |core, now| core.handle_timeout(now))?;
+                        world.coverage.record_if(
+                            world.devices[index].observed.checkpoint_count > checkpoint_count,
+                            Branch::HoldExpired,
+                        );
+                        Ok(())
+                    }
+                    None => Ok(()),
+                }
+            });
+        }
+        self.check_outputs(index, outputs)
+    }
+
+    /// The input's transactions are durable in order: the queue's, then the confirmed data's.
+    fn crash_during_input(&mut self, index: usize, mut files: Files, outputs: Vec<Output>) -> Step {
+        let files_after = self.read_files(index);
+        let durable_count = QUEUE_FILE_COUNT * self.rng.random_range(0..3);
+        let [has_lost, has_kept] = [durable_count..files.len(), 0..durable_count]
+            .map(|range| files[range.clone()] != files_after[range]);
+        self.coverage.record_if(has_lost && !has_kept, Branch::CrashBeforeStore);
+        self.coverage.record_if(has_lost && has_kept, Branch::CrashBetweenStores);
+        self.coverage.record_if(!has_lost && has_kept, Branch::CrashAfterStore);
+        files[..durable_count].clone_from_slice(&files_after[..durable_count]);
+        for output in outputs.into_iter().filter(|_| durable_count > 0) {
+            if let Output::Event(Event::WriteSaved(write)) = output {
+                self.record_write(index, write)?;
+            }
+        }
+        self.trace(format_args!("device {index} crashes with {durable_count} files written"));
+        self.replace_files(index, files)
+    }
+
+    /// Stops the device without a word to its node, and starts it on `files` after a delay.
+    fn replace_files(&mut self, index: usize, files: Files) -> Step {
+        let device = &mut self.devices[index];
+        (device.core, device.timer) = (None, None);
+        device.opening += 1;
+        device.observed.handle_restart();
+        if let Some(connection) = device.connection.take() {
+            self.close_from_device(connection);
+        }
+        for (suffix, contents) in FILE_SUFFIXES.into_iter().zip(files) {
+            fs::write(self.get_path(index, suffix), contents.unwrap_or_default())
+                .expect("the temporary directory is writable");
+        }
+        self.schedule(move |world| world.open_device(index));
+        Ok(())
+    }
+
+    pub fn crash_device(&mut self, index: usize) -> Step {
+        self.trace(format_args!("device {index} crashes"));
+        self.replace_files(index, self.read_files(index))
+    }
+
+    pub fn corrupt_confirmed_file(&mut self, index: usize) -> Step {
+        self.trace(format_args!("device {index} loses its confirmed file"));
+        self.coverage.record(Branch::ConfirmedFileLost);
+        let [queue, queue_log, ..] = self.read_files(index);
+        self.devices[index].observed.forget_memberships();
+        self.replace_files(index, [queue, queue_log, Some(vec![0xAB; 8192]), None])
+    }
+
+    /// Takes a backup, or restores the one that was taken. A restore forgets the later writes.
+    pub fn back_up_or_restore_device(&mut self, index: usize) -> Step {
+        let Some((files, writes)) = self.devices[index].backup.take() else {
+            self.trace(format_args!("device {index} is backed up"));
+            self.devices[index].backup =
+                Some((self.read_files(index), self.devices[index].observed.writes.clone()));
+            return Ok(());
+        };
+        self.trace(format_args!("device {index} is restored"));
+        self.coverage.record(Branch::DeviceRestored);
+        self.devices[index].observed.restore_writes(writes);
+        self.replace_files(index, files)
+    }
+}

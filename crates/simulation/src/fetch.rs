@@ -1,0 +1,100 @@
+//! Runs the engine's fetches on a snapshot of the primary.
+
+use muster_plan::{RowScope, Truth, Value, encode_sort_key, evaluate_conjuncts};
+use muster_reference::Database;
+use muster_views::{FetchError, FetchRequest, FetchResult};
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::Branch;
+use crate::world::World;
+
+fn select_slices(
+    tables: &Database,
+    request: &FetchRequest,
+    rng: &mut impl Rng,
+) -> Vec<Vec<Vec<Value>>> {
+    let source = &request.plan.sources[request.source];
+    let mut table_rows =
+        if request.slices.is_empty() { Vec::new() } else { tables.project_rows(&source.table) };
+    table_rows.shuffle(rng);
+    let select_slice = |slice: &muster_views::SliceRequest| {
+        let is_selected = |row: &&Vec<Value>| {
+            let scope = RowScope { row, parameters: &slice.parameters };
+            request
+                .lookup_columns
+                .iter()
+                .zip(&slice.lookup_values)
+                .all(|(&column, value)| *value != Value::Null && row[column] == *value)
+                && evaluate_conjuncts(&source.filter, &scope).expect("the filter cannot fail")
+                    == Truth::True
+        };
+        let mut rows: Vec<Vec<Value>> = table_rows.iter().filter(is_selected).cloned().collect();
+        rows.sort_by_cached_key(|row| {
+            let mut fields = vec![Value::Null; request.plan.fields.len()];
+            for key in &request.order {
+                let scope = RowScope { row, parameters: &slice.parameters };
+                fields[key.index] = request.plan.fields[key.index]
+                    .expr
+                    .evaluate(&scope)
+                    .expect("the field cannot fail");
+            }
+            let mut sort_key = Vec::new();
+            encode_sort_key(&request.order, &fields, &mut sort_key)
+                .expect("the fields are sortable");
+            sort_key
+        });
+        rows.truncate(request.row_limit.unwrap_or(usize::MAX));
+        rows
+    };
+    request.slices.iter().map(select_slice).collect()
+}
+
+impl World {
+    /// The snapshot is taken after one delay, and the result arrives after another.
+    pub fn start_fetch(&mut self, node: usize, request: FetchRequest) {
+        let incarnation = self.nodes[node].incarnation;
+        self.schedule(move |world| {
+            let result = world.run_fetch(node, &request);
+            world.schedule(move |world| {
+                if world.nodes[node].incarnation != incarnation {
+                    return Ok(());
+                }
+                let epoch = world.nodes[node].stream.position.epoch;
+                world.coverage.record_if(
+                    result.as_ref().is_ok_and(|result| result.epoch != epoch),
+                    Branch::FetchFromOtherEpoch,
+                );
+                world.drive_node(node, |engine| engine.handle_fetch_result(request.id, result))
+            });
+            Ok(())
+        });
+    }
+
+    fn run_fetch(
+        &mut self,
+        node: usize,
+        request: &FetchRequest,
+    ) -> Result<FetchResult, FetchError> {
+        if self.draw_fault(self.profile.error_probability) {
+            self.coverage.record(Branch::FetchRetried);
+            return Err(FetchError::Transient("the connection was lost".into()));
+        }
+        if self.draw_fault(self.profile.query_failure_probability) {
+            return Err(FetchError::Query("the statement failed".into()));
+        }
+        let (tables, snapshot, last_lsn) = self.primary.take_snapshot();
+        let released_lsn = self.nodes[node].stream.position.lsn as usize;
+        self.coverage.record_if(
+            self.primary.has_invisible_until(released_lsn),
+            Branch::SnapshotMissesReleasedCommit,
+        );
+        self.coverage.record_if(last_lsn > released_lsn, Branch::SnapshotAheadOfStream);
+        let slices = select_slices(&tables, request, &mut self.rng);
+        self.trace(format_args!(
+            "node {node} fetch {} of {} source {}: {snapshot:?} {slices:?}",
+            request.id, request.plan.name, request.source
+        ));
+        Ok(FetchResult { epoch: self.primary.get_epoch(), snapshot, slices })
+    }
+}

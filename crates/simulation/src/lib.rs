@@ -1,0 +1,18 @@
+//! Runs the shipped device and view cores over a simulated clock, network and database, injects
+//! faults, heals them, and checks the promises. A seed determines the whole history.
+
+mod checker;
+mod coverage;
+mod database;
+mod device;
+mod fetch;
+mod network;
+mod node;
+mod push;
+mod stream;
+mod workload;
+mod world;
+
+pub use checker::{Promise, Violation};
+pub use coverage::{Branch, Coverage};
+pub use world::{Options, Outcome, run_history};

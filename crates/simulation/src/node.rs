@@ -1,0 +1,221 @@
+//! A node: the shipped engine, with what the server does around it reduced to its decisions.
+
+use std::time::Duration;
+
+use muster_plan::Value;
+use muster_protocol::{
+    ClientMessage, ErrorCode, ServerMessage, Subscription, WireError, decode_client_frame,
+};
+use muster_reference::application::{USER_COUNT, get_catalog};
+use muster_views::{Engine, EngineOptions, Output};
+use rand::Rng;
+
+use crate::Branch;
+use crate::device::{SUBJECT, create_token};
+use crate::stream::Stream;
+use crate::world::{Step, World};
+
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that has released nothing for this long sends its devices elsewhere.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Node {
+    /// `None` while the node is down.
+    pub engine: Option<Engine>,
+    /// Unique among all nodes; it changes at each crash.
+    pub incarnation: u64,
+    pub stream: Stream,
+    /// The memory budget is too small for the views of one device.
+    pub is_overloaded: bool,
+    timer: Option<Duration>,
+}
+
+pub(crate) fn create_wire_error(code: ErrorCode) -> WireError {
+    WireError { code, message: format!("{code:?}"), retry_after_ms: 100 }
+}
+
+impl World {
+    pub fn add_node(&mut self, index: usize) -> Step {
+        self.nodes.push(Node { incarnation: (index as u64) << 32, ..Node::default() });
+        self.schedule_at(TICK_INTERVAL, move |world| world.tick_node(index));
+        self.start_node(index)
+    }
+
+    pub fn start_node(&mut self, index: usize) -> Step {
+        if self.nodes[index].engine.is_some() {
+            return Ok(());
+        }
+        let is_overloaded = self.draw_fault(0.1);
+        let defaults = EngineOptions::default();
+        let mut choose =
+            |small: usize, default: usize| if self.rng.random_bool(0.3) { small } else { default };
+        let options = EngineOptions {
+            memory_bytes_max: if is_overloaded { 8 << 10 } else { defaults.memory_bytes_max },
+            fetch_count_max: choose(1, defaults.fetch_count_max),
+            buffered_change_count_max: choose(3, defaults.buffered_change_count_max),
+            unacknowledged_count_max: choose(1, defaults.unacknowledged_count_max),
+            faults: self.options.engine_faults,
+            ..defaults
+        };
+        self.trace(format_args!("node {index} starts with {options:?}"));
+        (self.nodes[index].engine, self.nodes[index].is_overloaded) =
+            (Some(Engine::new(options)), is_overloaded);
+        self.schedule_stream_start(index, Duration::ZERO);
+        Ok(())
+    }
+
+    /// A killed process resets its connections; a lost machine leaves them half open.
+    pub fn crash_node(&mut self, index: usize) -> Step {
+        self.trace(format_args!("node {index} crashes"));
+        self.coverage.record(Branch::NodeCrashed);
+        self.nodes[index] =
+            Node { incarnation: self.nodes[index].incarnation + 1, ..Node::default() };
+        let is_silent = self.draw_fault(0.3);
+        for connection in self.get_connections(index) {
+            self.connections[connection].drops_to_device |= is_silent;
+            self.close_from_node(connection)?;
+        }
+        self.schedule(move |world| world.start_node(index));
+        Ok(())
+    }
+
+    fn get_connections(&self, node: usize) -> Vec<usize> {
+        (0..self.connections.len())
+            .filter(|&index| {
+                self.connections[index].node == node && self.connections[index].is_open_on_node
+            })
+            .collect()
+    }
+
+    fn is_stream_live(&self, node: usize) -> bool {
+        self.nodes[node].stream.released_at.is_some_and(|time| self.now < time + STREAM_TIMEOUT)
+    }
+
+    fn tick_node(&mut self, node: usize) -> Step {
+        self.schedule_at(self.now + TICK_INTERVAL, move |world| world.tick_node(node));
+        if self.nodes[node].engine.is_some() {
+            self.request_barrier(node, 0);
+        }
+        for index in self.get_connections(node) {
+            let connection = &self.connections[index];
+            if connection.streams.is_some() && !self.is_stream_live(node) {
+                self.coverage.record(Branch::StreamTimeout);
+                self.refuse_connection(index, ErrorCode::Unavailable)?;
+            } else if connection.drops_to_node && self.is_healed {
+                // Once packets pass again, TCP resets a connection that has lost some for good.
+                self.close_from_node(index)?;
+            } else if connection.streams.is_some()
+                && connection.sent_to_device_at + HEARTBEAT_INTERVAL <= self.now
+            {
+                self.send_to_device(index, ServerMessage::Heartbeat);
+            }
+        }
+        Ok(())
+    }
+
+    fn refuse_connection(&mut self, index: usize, code: ErrorCode) -> Step {
+        self.send_to_device(
+            index,
+            ServerMessage::Close { error: create_wire_error(code), urls: Vec::new() },
+        );
+        self.close_from_node(index)
+    }
+
+    pub fn drive_node(&mut self, node: usize, input: impl FnOnce(&mut Engine)) -> Step {
+        self.nodes[node].engine.as_mut().map(input);
+        self.advance_node(node)
+    }
+
+    /// Performs the engine's outputs, unless the node crashes among them.
+    fn advance_node(&mut self, node: usize) -> Step {
+        let Some(engine) = &mut self.nodes[node].engine else { return Ok(()) };
+        engine.advance(self.now);
+        let outputs: Vec<Output> = std::iter::from_fn(|| engine.poll_output()).collect();
+        if let Some(deadline) = engine.get_deadline()
+            && self.nodes[node].timer.is_none_or(|timer| deadline < timer)
+        {
+            self.nodes[node].timer = Some(deadline);
+            self.schedule_at(deadline, move |world| {
+                match world.nodes[node].timer.take_if(|timer| *timer == deadline) {
+                    Some(_) => world.advance_node(node),
+                    None => Ok(()),
+                }
+            });
+        }
+        for output in outputs {
+            if self.draw_fault(self.profile.node_crash_probability) {
+                return self.crash_node(node);
+            }
+            match output {
+                Output::Fetch(request) => self.start_fetch(node, request),
+                Output::Barrier(number) => self.request_barrier(node, number),
+                Output::Set(_) => unreachable!("no subscription is a large set"),
+                Output::Send(session, message) => {
+                    self.check_message(session as usize, &message)?;
+                    self.send_to_device(session as usize, message);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn receive_frame(&mut self, index: usize, frame: &[u8]) -> Step {
+        let (node, session) = (self.connections[index].node, index as u64);
+        if !self.connections[index].is_open_on_node {
+            return Ok(());
+        }
+        for message in decode_client_frame(frame, usize::MAX).expect("the device encodes frames") {
+            self.trace(format_args!("connection {index} to node: {message:?}"));
+            if matches!(message, ClientMessage::Hello(_)) {
+                if !self.is_stream_live(node) || self.draw_fault(self.profile.error_probability) {
+                    self.coverage.record(Branch::ConnectionRefused);
+                    return self.refuse_connection(index, ErrorCode::Overloaded);
+                }
+                self.send_to_device(index, ServerMessage::Welcome { urls: Vec::new() });
+            }
+            let Some(engine) = &mut self.nodes[node].engine else { return Ok(()) };
+            match message {
+                ClientMessage::Hello(hello) => {
+                    self.connections[index].streams = Some(hello.streams.clone());
+                    self.connections[index].user_id =
+                        if hello.token == create_token(1) { 1 } else { USER_COUNT };
+                    engine.open_session(session, SUBJECT, hello.device_id, hello.streams);
+                    self.subscribe(index, hello.subscriptions);
+                }
+                ClientMessage::Subscribe(subscriptions) => self.subscribe(index, subscriptions),
+                ClientMessage::Unsubscribe(ids) => {
+                    ids.into_iter().for_each(|id| engine.unsubscribe(session, id))
+                }
+                ClientMessage::Summary { id, short_hashes } => {
+                    engine.handle_summary(session, id, short_hashes)
+                }
+                ClientMessage::AcknowledgeCheckpoint => engine.handle_acknowledgement(session),
+                ClientMessage::Push(push) => self.queue_push(index, push),
+                _ => {}
+            }
+        }
+        self.advance_node(node)
+    }
+
+    fn subscribe(&mut self, index: usize, subscriptions: Vec<Subscription>) {
+        let connection = &mut self.connections[index];
+        let Some(engine) = &mut self.nodes[connection.node].engine else { return };
+        for Subscription { id, definition, digest, .. } in subscriptions {
+            let plan = get_catalog()
+                .queries
+                .iter()
+                .find(|plan| plan.id == definition)
+                .expect("the device uses the catalog");
+            connection.subscriptions.insert(id, (plan.clone(), digest));
+            engine.subscribe(
+                index as u64,
+                id,
+                plan.clone(),
+                vec![Value::Int(connection.user_id); plan.parameters.len()],
+                digest,
+            );
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! What users, dispatchers and faults do. Each history enables its own subset of the faults.
+
+use std::time::Duration;
+
+use muster_device::{JsonObject, Request};
+use muster_plan::Output;
+use muster_reference::application::{USER_COUNT, change_random_row, create_mutation, get_catalog};
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::database::Work;
+use crate::device::create_token;
+use crate::world::{Step, World};
+
+#[derive(Clone, Copy, Debug)]
+enum Action {
+    Write,
+    Dispatch,
+    ToggleSubscription,
+    ToggleOnline,
+    AcknowledgeRejection,
+    ChangeClaims,
+    CutConnection,
+    CrashDevice,
+    CorruptDevice,
+    BackUpOrRestoreDevice,
+    CrashNode,
+    InterruptStream,
+    FailOver,
+    RestoreDatabase,
+}
+
+/// Each action with its weight and the share of histories that have it.
+const ACTIONS: [(Action, u32, f64); 14] = [
+    (Action::Write, 40, 1.0),
+    (Action::Dispatch, 25, 0.9),
+    (Action::ToggleSubscription, 6, 0.7),
+    (Action::ToggleOnline, 4, 0.6),
+    (Action::AcknowledgeRejection, 2, 0.5),
+    (Action::ChangeClaims, 2, 0.2),
+    (Action::CutConnection, 5, 0.6),
+    (Action::CrashDevice, 3, 0.5),
+    (Action::CorruptDevice, 2, 0.1),
+    (Action::BackUpOrRestoreDevice, 4, 0.15),
+    (Action::CrashNode, 3, 0.4),
+    (Action::InterruptStream, 3, 0.4),
+    (Action::FailOver, 5, 0.5),
+    (Action::RestoreDatabase, 3, 0.3),
+];
+
+#[derive(Debug)]
+pub(crate) struct Profile {
+    pub node_count: usize,
+    pub device_count: usize,
+    pub step_count: usize,
+    pub scale: i64,
+    pub subscription_probability: f64,
+    /// For each delay.
+    pub slow_probability: f64,
+    /// For each fetch, push and Hello.
+    pub error_probability: f64,
+    pub query_failure_probability: f64,
+    pub rejection_probability: f64,
+    /// For each output of an engine.
+    pub node_crash_probability: f64,
+    /// For each input of a device.
+    pub device_crash_probability: f64,
+    gap_ms_max: u64,
+    actions: Vec<(Action, u32)>,
+    last_tag: i64,
+}
+
+impl Profile {
+    pub fn new<R: Rng>(rng: &mut R) -> Self {
+        let choose = |rng: &mut R, values: [f64; 3]| values[rng.random_range(0..3)];
+        Self {
+            node_count: rng.random_range(1..=3),
+            device_count: rng.random_range(1..=3),
+            step_count: rng.random_range(20..=100),
+            scale: if rng.random_bool(0.1) { 12 } else { 1 },
+            subscription_probability: choose(rng, [0.15, 0.3, 0.6]),
+            slow_probability: choose(rng, [0.0, 0.02, 0.1]),
+            error_probability: choose(rng, [0.0, 0.02, 0.1]),
+            query_failure_probability: choose(rng, [0.0, 0.0, 0.03]),
+            rejection_probability: choose(rng, [0.0, 0.05, 0.25]),
+            node_crash_probability: choose(rng, [0.0, 0.0, 0.003]),
+            device_crash_probability: choose(rng, [0.0, 0.0, 0.03]),
+            gap_ms_max: [10, 60, 400][rng.random_range(0..3)],
+            actions: ACTIONS
+                .into_iter()
+                .filter(|&(_, _, share)| rng.random_bool(share))
+                .map(|(action, weight, _)| (action, weight))
+                .collect(),
+            last_tag: 100,
+        }
+    }
+}
+
+impl World {
+    pub fn draw_step_gap(&mut self) -> Duration {
+        let maximum_ms = if self.rng.random_bool(0.03) { 3000 } else { self.profile.gap_ms_max };
+        Duration::from_micros(self.rng.random_range(0..maximum_ms * 1000))
+    }
+
+    pub fn run_random_step(&mut self) -> Step {
+        let (action, _) = *self
+            .profile
+            .actions
+            .choose_weighted(&mut self.rng, |(_, weight)| *weight)
+            .expect("every profile has writes");
+        let (device, node) = (
+            self.rng.random_range(0..self.devices.len()),
+            self.rng.random_range(0..self.nodes.len()),
+        );
+        match action {
+            Action::Write => self.write(device),
+            Action::Dispatch => self.dispatch(),
+            Action::ToggleSubscription => self.toggle_subscription(device),
+            Action::ToggleOnline => self.set_online(device, self.devices[device].is_offline),
+            Action::AcknowledgeRejection => {
+                match self.devices[device].observed.unacknowledged_ids.pop_first() {
+                    Some(id) => self.send_request(device, Request::AcknowledgeRejection(id)),
+                    None => Ok(()),
+                }
+            }
+            Action::ChangeClaims => {
+                let user_id = self.devices[device].user_id % USER_COUNT + 1;
+                self.devices[device].user_id = user_id;
+                self.send_request(device, Request::SetToken(create_token(user_id)))
+            }
+            Action::CutConnection => self.cut_connection(device),
+            Action::CrashDevice => self.crash_device(device),
+            Action::CorruptDevice => self.corrupt_confirmed_file(device),
+            Action::BackUpOrRestoreDevice => self.back_up_or_restore_device(device),
+            Action::CrashNode => self.crash_node(node),
+            Action::InterruptStream => self.interrupt_stream(node),
+            Action::FailOver => self.isolate_primary(),
+            Action::RestoreDatabase => self.restore_backup(),
+        }
+    }
+
+    /// Stops the faults, brings every device online, and gives each node enough memory.
+    pub fn heal(&mut self) -> Step {
+        self.trace(format_args!("healing"));
+        self.is_healed = true;
+        for node in 0..self.nodes.len() {
+            if self.nodes[node].is_overloaded {
+                self.crash_node(node)?;
+            }
+        }
+        (0..self.devices.len()).try_for_each(|device| {
+            if self.devices[device].is_offline { self.set_online(device, true) } else { Ok(()) }
+        })
+    }
+
+    fn set_online(&mut self, device: usize, is_online: bool) -> Step {
+        self.devices[device].is_offline = !is_online;
+        self.send_request(device, Request::SetOnline(is_online))
+    }
+
+    /// Usually on a row that the device shows.
+    fn write(&mut self, device: usize) -> Step {
+        self.profile.last_tag += 1;
+        let state = &self.devices[device];
+        let (plan, parameters) =
+            create_mutation(&mut self.rng, state.user_id, self.profile.last_tag, |rng, table| {
+                let shown = state.observed.iter_shown().filter(|(plan, _)| {
+                    &*plan.sources[0].table.name.name == table
+                        && matches!(plan.output, Output::Rows { .. })
+                });
+                shown
+                    .flat_map(|(_, result)| result.rows.iter())
+                    .choose(rng)
+                    .map(|row| row.get_values()[0].clone())
+            });
+        let arguments =
+            plan.parameters.iter().zip(parameters).filter(|(parameter, _)| !parameter.is_claim);
+        let arguments = arguments
+            .map(|(parameter, value)| {
+                (parameter.name.to_string(), value.to_json(&parameter.value_type))
+            })
+            .collect();
+        self.send_request(device, Request::Mutate { name: plan.name.to_string(), arguments })
+    }
+
+    fn dispatch(&mut self) -> Step {
+        let mut tables = self.primary.get_tables().clone();
+        let change_count = [1, 1, 2, 8][self.rng.random_range(0..4)];
+        let changes = (0..change_count)
+            .filter_map(|_| change_random_row(&mut self.rng, &mut tables))
+            .collect();
+        let is_rewrite = self.rng.random_bool(0.02);
+        self.commit(tables, Work { changes, is_rewrite, ..Work::default() });
+        Ok(())
+    }
+
+    fn toggle_subscription(&mut self, device: usize) -> Step {
+        let name = get_catalog()
+            .queries
+            .choose(&mut self.rng)
+            .expect("the catalog has queries")
+            .name
+            .clone();
+        let state = &mut self.devices[device];
+        if state.query_names.remove(&name) {
+            state.observed.handle_unsubscription(&name);
+            return self.send_request(
+                device,
+                Request::Unsubscribe { name: name.to_string(), arguments: JsonObject::new() },
+            );
+        }
+        state.query_names.insert(name.clone());
+        self.send_request(
+            device,
+            Request::Subscribe { name: name.to_string(), arguments: JsonObject::new() },
+        )
+    }
+
+    /// Resets the connection, or makes one direction or both lose everything from now on.
+    fn cut_connection(&mut self, device: usize) -> Step {
+        let Some(index) = self.devices[device].connection else { return Ok(()) };
+        let (drops_to_node, drops_to_device) =
+            (self.rng.random_bool(0.3), self.rng.random_bool(0.3));
+        self.trace(format_args!("connection {index} is cut; silently to node {drops_to_node}, to device {drops_to_device}"));
+        self.connections[index].drops_to_node |= drops_to_node;
+        self.connections[index].drops_to_device |= drops_to_device;
+        if drops_to_node || drops_to_device { Ok(()) } else { self.close_from_node(index) }
+    }
+}

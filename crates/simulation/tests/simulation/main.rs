@@ -1,0 +1,56 @@
+//! Fixed seeds: the promises hold, every branch is reached, and each deliberate bug is detected.
+
+use muster_simulation::{Coverage, Options, Promise, run_history};
+
+const HISTORY_COUNT: u64 = 600;
+
+#[test]
+fn promises_hold_and_every_branch_is_reached() {
+    let mut coverage = Coverage::default();
+    for seed in 0..HISTORY_COUNT {
+        let outcome = run_history(seed, Options::default());
+        assert!(outcome.violation.is_none(), "seed {seed}: {:?}", outcome.violation);
+        coverage.merge(&outcome.coverage);
+    }
+    assert_eq!(coverage.get_unreached(), []);
+}
+
+#[test]
+fn seed_determines_every_frame() {
+    for seed in 0..60 {
+        let [first, second] = [(); 2].map(|()| run_history(seed, Options::default()).fingerprint);
+        assert_eq!(first, second, "seed {seed}");
+    }
+}
+
+fn assert_detected(expected: Promise, add_fault: impl FnOnce(&mut Options)) {
+    let mut options = Options::default();
+    add_fault(&mut options);
+    let is_detected = |seed| {
+        run_history(seed, options).violation.is_some_and(|violation| violation.promise == expected)
+    };
+    assert!(
+        (0..HISTORY_COUNT).any(is_detected),
+        "no history violates {expected:?} with {options:?}"
+    );
+}
+
+#[test]
+fn retiring_a_write_on_its_acknowledgement_violates_p3() {
+    assert_detected(Promise::P3, |options| options.device_faults.retire_on_ack = true);
+}
+
+#[test]
+fn skipping_the_hold_violates_p3() {
+    assert_detected(Promise::P3, |options| options.device_faults.skip_hold = true);
+}
+
+#[test]
+fn skipping_admission_violates_p2() {
+    assert_detected(Promise::P2, |options| options.device_faults.skip_admission = true);
+}
+
+#[test]
+fn sending_an_unready_view_as_empty_violates_p5() {
+    assert_detected(Promise::P5, |options| options.engine_faults.send_unready_view_as_empty = true);
+}
