@@ -7,6 +7,8 @@
 mod cluster;
 mod device;
 mod message_proxy;
+mod operator;
+mod raw_connection;
 mod tcp_proxy;
 
 use std::process::{Command, Output};
@@ -15,6 +17,8 @@ use std::time::Duration;
 pub use cluster::*;
 pub use device::*;
 pub use message_proxy::*;
+pub use operator::*;
+pub use raw_connection::*;
 pub use serde_json::{Value as Json, json};
 pub use tcp_proxy::*;
 

@@ -1,0 +1,173 @@
+//! More work than a node admits, and a node that loses its change stream.
+
+use muster_client::{Client, Event, Options, QueryStatus};
+use muster_plan::Value;
+use muster_protocol::{ClientMessage, ErrorCode, PushReply, ServerMessage};
+use tokio::runtime::Runtime;
+
+use crate::harness::*;
+
+const JOBS: &str = "my_open_jobs_by_priority";
+/// Ten times the 2 opening and 8 waiting sessions that the node admits.
+const DEVICE_COUNT: u64 = 100;
+const FIRST_TECHNICIAN_ID: u64 = 100;
+const NOTE_COUNT: u64 = 20;
+const JOB_COUNT: usize = 3;
+/// Each of these has `JOB_COUNT` rows.
+const JOB_QUERIES: [&str; 3] = [JOBS, "my_open_job_details", "my_jobs_with_incomplete_tasks"];
+
+/// Writes offline, waits for `start`, connects, and checks every result until it has settled.
+async fn run_device(
+    mut options: Options,
+    technician_id: u64,
+    start: std::sync::Arc<tokio::sync::Barrier>,
+) {
+    (options.catalog, options.is_online) = (Some(WICKLOW.clone()), false);
+    let (client, mut events) = Client::open_with_events(options).await.unwrap();
+    let mut subscriptions = Vec::new();
+    for query in JOB_QUERIES.into_iter().chain(["my_recent_notes"]) {
+        subscriptions.push(client.subscribe(query, json!({})).await.unwrap());
+    }
+    for number in 0..NOTE_COUNT {
+        let arguments =
+            get_note_arguments(technician_id * 100 + number, technician_id * 10, "Done");
+        client.mutate("create_note", arguments).await.unwrap();
+    }
+    start.wait().await;
+    client.set_online(true).await.unwrap();
+    let mut settled_names = std::collections::BTreeSet::new();
+    while settled_names.len() < subscriptions.len() {
+        let changes = match events.receive_event().await.unwrap() {
+            Event::Notification(changes) => changes,
+            Event::Rejection(report) => panic!("{report:?}"),
+            _ => continue,
+        };
+        for result in changes.into_iter().map(|change| change.result) {
+            if result.status == QueryStatus::Loading {
+                continue;
+            }
+            let is_job_list = JOB_QUERIES.contains(&&*result.name);
+            assert_eq!(
+                result.rows.len(),
+                if is_job_list { JOB_COUNT } else { NOTE_COUNT as usize }
+            );
+            if result.status == QueryStatus::Current
+                && !result.rows.iter().any(|row| row.has_pending_writes())
+            {
+                settled_names.insert(result.name.clone());
+            }
+        }
+    }
+    client.close().await;
+}
+
+#[test]
+fn f28_cold_node_under_tenfold_load_refuses_cheaply_makes_progress_and_shows_no_false_result() {
+    let mut cluster = Cluster::start(0);
+    let technician_ids = FIRST_TECHNICIAN_ID..FIRST_TECHNICIAN_ID + DEVICE_COUNT;
+    let statements = technician_ids.clone().map(|id| {
+        format!(
+            "INSERT INTO technicians (id, depot_id, display_name, hourly_cost) VALUES ({id}, 3, 'T', 1);
+             CALL create_jobs({id}0, {id}{}, {id}, 3, 'in_progress');\n",
+            JOB_COUNT - 1
+        )
+    });
+    cluster.run_sql(&statements.collect::<String>());
+    cluster.add_node(|config| {
+        config.limits.opening_count_max = 2;
+        config.limits.view_memory_mb = 1;
+        config.limits.push_connection_count = 1;
+        config.public_url = Some(format!("ws://{}", config.listen));
+    });
+    let node = &cluster.nodes[0];
+    let mut connected = cluster.start_device(1, &[JOBS]);
+    let first_event = connected.events.len();
+
+    // While this lock is held, no new session can get its first checkpoint.
+    let runtime = Runtime::new().unwrap();
+    let locker = runtime.block_on(muster_postgres::connect(&cluster.database_url)).unwrap();
+    runtime.block_on(locker.batch_execute("BEGIN; LOCK muster.rejections")).unwrap();
+    let start = std::sync::Arc::new(tokio::sync::Barrier::new(DEVICE_COUNT as usize));
+    let devices: Vec<_> = (technician_ids.map(|id| {
+        let DeviceOptions { store_path, urls, token, .. } = cluster.get_device_options(id);
+        runtime.spawn(run_device(Options::new(store_path, urls, token), id, start.clone()))
+    }))
+    .collect();
+    let refusals = r#"muster_refusals_total{code="Overloaded"}"#;
+    wait_until("the node refuses the excess", || node.read_metric(refusals) >= DEVICE_COUNT as f64);
+    // The connected device has three views, and each of the two admitted ones has six.
+    assert!(node.read_metric("muster_views") <= 15.0, "a refused device has caused work");
+    cluster.run_sql("UPDATE jobs SET technician_id = 2 WHERE id = make_id(3)");
+    cluster.wait_until_settled(&mut connected);
+    runtime.block_on(locker.batch_execute("COMMIT")).unwrap();
+
+    let settle = futures_util::future::try_join_all(devices);
+    runtime.block_on(async { tokio::time::timeout(3 * TIMEOUT, settle).await }).unwrap().unwrap();
+    assert_eq!(
+        cluster.run_sql("SELECT count(*) FROM notes"),
+        (DEVICE_COUNT * NOTE_COUNT).to_string()
+    );
+    assert_eq!(connected.get_history(JOBS, first_event, read_numbers), [[1, 2]]);
+}
+
+#[test]
+fn views_beyond_the_memory_budget_are_refused_and_existing_ones_stay_live() {
+    let mut cluster = Cluster::start(0);
+    cluster.run_sql(
+        "INSERT INTO sites (id, region_id, depot_id, latitude, longitude, name, address, postcode)
+         SELECT n, 1, 3, 0, 0, 'Site ' || n, repeat('x', 2000), '' FROM generate_series(10, 200) AS n",
+    );
+    cluster.add_node(|config| config.limits.view_memory_mb = 1);
+    let mut device = cluster.start_device(2, &[JOBS]);
+    let hello = create_hello(&cluster.create_token(1, json!({})), Vec::new());
+    let mut connection = RawConnection::open(&cluster.nodes[0], hello);
+    // Each view has about 250 kB.
+    let error = (0..20).find_map(|id| {
+        let arguments = [Value::Text(id.to_string().into())];
+        connection.send_message(ClientMessage::Subscribe(vec![create_subscription(
+            id,
+            "depot_sites_by_name",
+            &arguments,
+        )]));
+        connection.receive(|message| match message {
+            ServerMessage::SubscriptionError { error, .. } => Some(Some(error.clone())),
+            ServerMessage::Checkpoint(own) => {
+                own.updates.iter().any(|u| u.id == id).then_some(None)
+            }
+            _ => None,
+        })
+    });
+    assert!(error.expect("a view is refused").retry_after_ms > 0);
+    device.start_job(6);
+    cluster.wait_until_settled(&mut device);
+
+    drop(connection);
+    device.subscribe("depot_sites_by_name", json!({"name_start": "S"}));
+    cluster.wait_until_settled(&mut device);
+}
+
+#[test]
+fn h10_node_without_its_stream_stops_reporting_current_and_sends_devices_elsewhere() {
+    let mut cluster = Cluster::start(0);
+    let stream = cluster.add_node_with_stream_proxy();
+    let mut device = cluster.start_device(1, &[JOBS]);
+    stream.set_holding(true);
+    device
+        .wait_until("the list is stale", |device, _| device.get_result(JOBS)["status"] == "stale");
+    assert_contains(&cluster.nodes[0].request_admin_path("/ready").unwrap(), "503");
+    let hello = create_hello(&cluster.create_token(2, json!({})), Vec::new());
+    let error = RawConnection::open(&cluster.nodes[0], hello.clone()).receive_close();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+
+    // The device was never told of this node.
+    cluster.add_node(|_| {});
+    cluster.run_sql("UPDATE jobs SET technician_id = 2 WHERE id = make_id(3)");
+    cluster.wait_until_settled(&mut device);
+    assert_eq!(device.get_status()["url"], cluster.nodes[1].get_url());
+
+    stream.set_holding(false);
+    cluster.nodes[0].wait_until_ready();
+    let reply =
+        RawConnection::open(&cluster.nodes[0], hello).push(1, vec![create_pushed_note(1, 2, "A")]);
+    assert!(matches!(reply, PushReply::Committed(_)));
+}
