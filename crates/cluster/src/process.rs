@@ -16,13 +16,14 @@ use crate::command::wait_until;
 use crate::directory::{copy_directory, remove_directory};
 use crate::error::{Error, IoContext, Result};
 use crate::installation::remove_libpq_variables;
-use crate::process_tree::{self, list_tree, pause_tree, send_signal};
+use crate::process_tree::{self, list_tree, pause_tree, signal_child};
 use crate::watchdog::Watchdog;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_TAIL_BYTES: i64 = 4_000;
 
 /// Ends the process tree `$1`. PostgreSQL gets SIGQUIT first, so that it releases its shared memory.
+/// Its start time then tells whether the id still names the same process.
 const KILL_TREE_SCRIPT: &str = r#"
 list_tree() {
     kill -STOP "$1" && echo "$1"
@@ -30,14 +31,16 @@ list_tree() {
         list_tree "$child"
     done
 }
-servers=
+get_start_time() { cut -d' ' -f22 "/proc/$1/stat"; }
+stop_server() {
+    start_time=$(get_start_time "$1") || return
+    kill -QUIT "$1" && kill -CONT "$1" && sleep 3
+    [ "$(get_start_time "$1")" = "$start_time" ] && kill -KILL "$1"
+}
 for id in $(list_tree "$1"); do
-    if [ "$(cat "/proc/$id/comm")" = postgres ]; then servers="$servers $id"; else kill -KILL "$id"; fi
+    if [ "$(cat "/proc/$id/comm")" = postgres ]; then stop_server "$id" & else kill -KILL "$id"; fi
 done
-kill -QUIT $servers
-kill -CONT $servers
-sleep 3
-kill -KILL $servers
+wait
 "#;
 
 /// Runs `$@`, forwards SIGTERM to it, and reaps the orphans that it leaves meanwhile. A paused
@@ -218,22 +221,24 @@ impl SupervisedProcess {
         self.previous_cpu_seconds += process_tree::get_cpu_seconds(&tree);
         let condition = format!("{} has exited", self.options.name);
         if let Some(signal) = first_signal {
-            send_signal(root_id, signal);
+            signal_child(root_id, signal);
             self.resume();
             if wait_until(&condition, STOP_TIMEOUT, || Ok(!self.is_running())).is_err() {
                 tree = pause_tree(root_id);
             }
         }
         // A descendant that outlives a clean shutdown is killed too.
-        tree.iter().for_each(|&process_id| send_signal(process_id, Signal::SIGKILL));
+        tree.iter().for_each(|process| process.send_signal(Signal::SIGKILL));
+        // Without /proc the tree is empty.
+        self.get_process_id().inspect(|&process_id| signal_child(process_id, Signal::SIGKILL));
         wait_until(&condition, STOP_TIMEOUT, || {
-            Ok(!self.is_running() && !tree.iter().copied().any(process_tree::is_running))
+            Ok(!self.is_running() && !tree.iter().any(|process| process.is_running()))
         })
     }
 
     /// Makes PostgreSQL read its configuration files again.
     pub(crate) fn request_reload(&self) {
-        self.get_process_id().inspect(|&process_id| send_signal(process_id, Signal::SIGHUP));
+        self.get_process_id().inspect(|&process_id| signal_child(process_id, Signal::SIGHUP));
     }
 
     /// Sends SIGSTOP to every process of the tree. Its connections stay open.
@@ -243,7 +248,7 @@ impl SupervisedProcess {
 
     pub fn resume(&self) {
         let tree = self.get_process_id().map(list_tree).unwrap_or_default();
-        tree.into_iter().for_each(|process_id| send_signal(process_id, Signal::SIGCONT));
+        tree.iter().for_each(|process| process.send_signal(Signal::SIGCONT));
     }
 
     /// Kills the process and empties its data directory. `restart` starts it again.

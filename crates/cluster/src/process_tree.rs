@@ -8,69 +8,90 @@ use std::process::Command;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, SysconfVar, sysconf};
 
+/// Identifies a process even after it has exited and another one has got its id.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Process {
+    id: u32,
+    start_ticks: u64,
+}
+
 struct ProcessStatus {
+    process: Process,
     is_zombie: bool,
     parent_id: u32,
     /// User and system time, including that of the children that the process has waited for.
     cpu_ticks: u64,
 }
 
-fn read_status(process_id: u32) -> Option<ProcessStatus> {
-    let text = fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
+fn read_status(id: u32) -> Option<ProcessStatus> {
+    let text = fs::read_to_string(format!("/proc/{id}/stat")).ok()?;
     // The fields after the command name start at number 3 of proc_pid_stat(5).
     let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();
     Some(ProcessStatus {
+        process: Process { id, start_ticks: fields.get(19)?.parse().ok()? },
         is_zombie: *fields.first()? == "Z",
         parent_id: fields.get(1)?.parse().ok()?,
         cpu_ticks: fields.get(11..15)?.iter().filter_map(|field| field.parse::<u64>().ok()).sum(),
     })
 }
 
-/// Returns `root_id` and its descendants, parents first.
-pub(crate) fn list_tree(root_id: u32) -> Vec<u32> {
-    let mut children: HashMap<u32, Vec<u32>> = HashMap::new();
-    for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
-        if let Ok(process_id) = entry.file_name().to_string_lossy().parse()
-            && let Some(status) = read_status(process_id)
-        {
-            children.entry(status.parent_id).or_default().push(process_id);
+impl Process {
+    fn read_status(self) -> Option<ProcessStatus> {
+        read_status(self.id).filter(|status| status.process == self)
+    }
+
+    pub(crate) fn is_running(self) -> bool {
+        self.read_status().is_some_and(|status| !status.is_zombie)
+    }
+
+    /// Does nothing if the process has exited.
+    pub(crate) fn send_signal(self, signal: Signal) {
+        if self.read_status().is_some() {
+            signal_child(self.id, signal);
         }
     }
-    let mut tree = vec![root_id];
+}
+
+/// Signals a child that has not been waited for, whose id therefore cannot have been reused.
+pub(crate) fn signal_child(child_id: u32, signal: Signal) {
+    let _ = kill(Pid::from_raw(child_id.cast_signed()), signal);
+}
+
+/// Returns the child `root_id` and its descendants, parents first.
+pub(crate) fn list_tree(root_id: u32) -> Vec<Process> {
+    let mut children: HashMap<u32, Vec<Process>> = HashMap::new();
+    for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
+        if let Some(status) = entry.file_name().to_string_lossy().parse().ok().and_then(read_status)
+        {
+            children.entry(status.parent_id).or_default().push(status.process);
+        }
+    }
+    let mut tree = Vec::from_iter(read_status(root_id).map(|status| status.process));
     let mut index = 0;
-    while let Some(process_id) = tree.get(index) {
-        tree.extend(children.remove(process_id).unwrap_or_default());
+    while let Some(parent) = tree.get(index) {
+        tree.extend(children.remove(&parent.id).unwrap_or_default());
         index += 1;
     }
     tree
 }
 
-/// A process that has already exited is ignored.
-pub(crate) fn send_signal(process_id: u32, signal: Signal) {
-    let _ = kill(Pid::from_raw(process_id.cast_signed()), signal);
-}
-
 /// Sends SIGSTOP to the whole tree, including the processes forked meanwhile, and returns it.
-pub(crate) fn pause_tree(root_id: u32) -> Vec<u32> {
+pub(crate) fn pause_tree(root_id: u32) -> Vec<Process> {
     let mut paused = Vec::new();
     loop {
         let mut running = list_tree(root_id);
-        running.retain(|process_id| !paused.contains(process_id));
+        running.retain(|process| !paused.contains(process));
         if running.is_empty() {
             return paused;
         }
-        running.iter().for_each(|&process_id| send_signal(process_id, Signal::SIGSTOP));
+        running.iter().for_each(|process| process.send_signal(Signal::SIGSTOP));
         paused.extend(running);
     }
 }
 
-pub(crate) fn is_running(process_id: u32) -> bool {
-    read_status(process_id).is_some_and(|status| !status.is_zombie)
-}
-
-pub(crate) fn get_cpu_seconds(tree: &[u32]) -> f64 {
-    let ticks: u64 =
-        tree.iter().filter_map(|&id| read_status(id)).map(|status| status.cpu_ticks).sum();
+pub(crate) fn get_cpu_seconds(tree: &[Process]) -> f64 {
+    let statuses = tree.iter().filter_map(|process| process.read_status());
+    let ticks: u64 = statuses.map(|status| status.cpu_ticks).sum();
     let ticks_per_second = sysconf(SysconfVar::CLK_TCK).ok().flatten().unwrap_or(100);
     ticks as f64 / ticks_per_second as f64
 }
@@ -92,3 +113,21 @@ pub(crate) fn adopt_orphans(command: &mut Command) {
 
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn adopt_orphans(_command: &mut Command) {}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    #[test]
+    fn a_process_that_reuses_an_id_gets_no_signal() {
+        let mut child = Command::new("sleep").arg("600").spawn().unwrap();
+        let current = list_tree(child.id())[0];
+        let exited = Process { start_ticks: current.start_ticks - 1, ..current };
+        assert!(current.is_running() && !exited.is_running());
+        exited.send_signal(Signal::SIGKILL);
+        current.send_signal(Signal::SIGTERM);
+        assert_eq!(child.wait().unwrap().signal(), Some(Signal::SIGTERM as i32));
+    }
+}
