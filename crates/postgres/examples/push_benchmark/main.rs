@@ -108,7 +108,8 @@ async fn main() -> Result<()> {
 
     let (mut latencies, retry_counts): (Vec<_>, Vec<usize>) = results.into_iter().unzip();
     latencies.sort();
-    let get_percentile = |percent: usize| latencies[(latencies.len() - 1) * percent / 100].as_millis();
+    let get_percentile =
+        |percent: usize| latencies[(latencies.len() - 1) * percent / 100].as_millis();
     let sql = "SELECT (SELECT sum(sequence)::bigint FROM muster.write_streams),
                       (SELECT count(*) FROM muster.rejections),
                       (pg_current_wal_lsn() - $1::text::pg_lsn)::float8";

@@ -1,10 +1,6 @@
 //! Random queries and change sequences against PostgreSQL. A device moves between two nodes while
 //! a writer commits, and every membership that it receives must equal the query's SQL at that commit.
 
-mod generator;
-mod mirror;
-mod node;
-
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -16,6 +12,7 @@ use rand::prelude::*;
 use tokio_postgres::types::{FromSql, Type};
 use tokio_postgres::{Client, Statement};
 
+use crate::generator;
 use crate::mirror::Mirror;
 use crate::node::Node;
 

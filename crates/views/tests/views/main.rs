@@ -1,0 +1,9 @@
+//! The view engine against PostgreSQL, and against scripted inputs.
+
+mod differential;
+mod generator;
+mod mirror;
+mod node;
+mod script;
+mod sessions;
+mod sets;

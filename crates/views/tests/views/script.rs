@@ -1,0 +1,131 @@
+//! An engine whose database is one map of sites, and whose clock and barriers the test controls.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_plan::{QueryPlan, Value};
+use muster_protocol::{Checkpoint, DeviceId, Position, ServerMessage};
+use muster_views::*;
+
+const QUERY: &str = "-- name: q\nSELECT id FROM sites WHERE region_id = :auth_region_id;";
+const EPOCH: u64 = 1;
+
+pub struct Script {
+    pub engine: Engine,
+    pub plan: Arc<QueryPlan>,
+    /// The region of each site.
+    pub sites: BTreeMap<i64, i64>,
+    /// A fetch that includes this region fails.
+    pub failing_region: Option<i64>,
+    pub holds_barriers: bool,
+    pub fetched_slice_count: usize,
+    pub messages: Vec<(SessionId, ServerMessage)>,
+    pub set_commands: Vec<SetCommand>,
+    relation: Arc<Relation>,
+    barrier: Option<u64>,
+    next_xid: u32,
+    now: Duration,
+}
+
+impl Script {
+    pub fn new(options: EngineOptions) -> Self {
+        let plan =
+            muster_catalog::fixtures::compile_with_wicklow_schema(QUERY, "").queries[0].clone();
+        let table = &plan.sources[0].table;
+        let columns = table.columns.iter().map(|c| (c.name.clone(), Some(c.value_type.clone())));
+        let relation = Arc::new(Relation { name: table.name.clone(), columns: columns.collect() });
+        let mut engine = Engine::new(options);
+        engine.handle_stream_event(StreamEvent::Reset(Position { epoch: EPOCH, lsn: 0 }));
+        Self {
+            engine,
+            plan,
+            sites: BTreeMap::new(),
+            failing_region: None,
+            holds_barriers: false,
+            fetched_slice_count: 0,
+            messages: Vec::new(),
+            set_commands: Vec::new(),
+            relation,
+            barrier: None,
+            next_xid: 10,
+            now: Duration::ZERO,
+        }
+    }
+
+    /// Opens a session with one subscription.
+    pub fn connect(&mut self, session: SessionId, region: i64) {
+        self.engine.open_session(session, "subject", DeviceId::default(), Vec::new());
+        self.engine.subscribe(session, 0, self.plan.clone(), vec![Value::Int(region)], None);
+    }
+
+    pub fn move_site(&mut self, id: i64, region: i64) {
+        let old = self.sites.insert(id, region).map(|region| self.create_row(id, region));
+        let new = Some(self.create_row(id, region));
+        self.commit(vec![Change::Row { relation: self.relation.clone(), old, new }], None);
+    }
+
+    pub fn get_snapshot(&self) -> Snapshot {
+        Snapshot { xmax: self.next_xid, in_progress: Vec::new() }
+    }
+
+    /// Answers the engine while `duration` passes.
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.engine.advance(self.now);
+            while let Some(output) = self.engine.poll_output() {
+                match output {
+                    Output::Fetch(request) => self.answer_fetch(&request),
+                    Output::Barrier(number) => self.barrier = Some(number),
+                    Output::Send(session, message) => self.messages.push((session, message)),
+                    Output::Set(command) => self.set_commands.push(command),
+                }
+            }
+            if let Some(barrier) = self.barrier.take_if(|_| !self.holds_barriers) {
+                self.commit(Vec::new(), Some(barrier));
+            }
+            self.now += Duration::from_millis(10);
+        }
+    }
+
+    pub fn take_checkpoints(&mut self) -> Vec<(SessionId, Checkpoint)> {
+        let checkpoints = self.messages.drain(..).map(|(session, message)| match message {
+            ServerMessage::Checkpoint(checkpoint) => (session, checkpoint),
+            other => panic!("expected a checkpoint, got {other:?}"),
+        });
+        checkpoints.collect()
+    }
+
+    fn create_row(&self, id: i64, region: i64) -> Vec<Value> {
+        let columns = self.relation.columns.iter();
+        columns.map(|(name, _)| Value::Int(if &**name == "id" { id } else { region })).collect()
+    }
+
+    fn commit(&mut self, changes: Vec<Change>, barrier: Option<u64>) {
+        let (xid, position) = (self.next_xid, Position { epoch: EPOCH, lsn: self.next_xid.into() });
+        self.next_xid += 1;
+        let transaction = Transaction { xid, position, changes, barrier };
+        self.engine.handle_stream_event(StreamEvent::Transaction(Arc::new(transaction)));
+    }
+
+    fn answer_fetch(&mut self, request: &FetchRequest) {
+        let mut slices = Vec::new();
+        for slice in &request.slices {
+            let Value::Int(region) = slice.parameters[0] else {
+                slices.push(Vec::new());
+                continue;
+            };
+            if self.failing_region == Some(region) {
+                let error = FetchError::Query("division by zero".into());
+                return self.engine.handle_fetch_result(request.id, Err(error));
+            }
+            self.fetched_slice_count += 1;
+            let sites = self.sites.iter().filter(|(_, other)| **other == region);
+            let rows = sites.map(|(id, _)| self.create_row(*id, region));
+            slices.push(rows.take(request.row_limit.unwrap()).collect());
+        }
+        let result = FetchResult { epoch: EPOCH, snapshot: self.get_snapshot(), slices };
+        self.engine.handle_fetch_result(request.id, Ok(result));
+    }
+}

@@ -1,0 +1,93 @@
+//! When checkpoints are sent, and what the engine does at its limits.
+
+use std::time::Duration;
+
+use muster_protocol::{ErrorCode, MembershipChange, ServerMessage};
+use muster_views::EngineOptions;
+
+use crate::script::Script;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn get_error_codes(script: &Script) -> Vec<(u64, ErrorCode)> {
+    let codes = script.messages.iter().filter_map(|(session, message)| match message {
+        ServerMessage::SubscriptionError { error, .. } => Some((*session, error.code)),
+        _ => None,
+    });
+    codes.collect()
+}
+
+#[test]
+fn an_empty_view_is_sent_only_after_a_barrier() {
+    let mut script = Script::new(EngineOptions::default());
+    script.holds_barriers = true;
+    script.connect(1, 1);
+    script.run_for(SECOND * 10);
+    assert_eq!(script.messages, []);
+    script.holds_barriers = false;
+    script.run_for(SECOND);
+    let checkpoints = script.take_checkpoints();
+    assert_eq!(checkpoints.len(), 1);
+    assert_eq!(checkpoints[0].1.updates[0].change, MembershipChange::Replace(Vec::new()));
+}
+
+#[test]
+fn a_change_reaches_only_its_views_and_runs_no_query() {
+    let mut script = Script::new(EngineOptions::default());
+    script.move_site(1, 7);
+    (0..200).for_each(|session| script.connect(session, session as i64 % 100));
+    script.run_for(SECOND);
+    assert_eq!((script.take_checkpoints().len(), script.fetched_slice_count), (200, 100));
+    script.move_site(1, 8);
+    script.run_for(SECOND);
+    let sessions: Vec<u64> =
+        script.take_checkpoints().iter().map(|(session, _)| *session).collect();
+    assert_eq!((sessions, script.fetched_slice_count), (vec![7, 8, 107, 108], 100));
+}
+
+#[test]
+fn a_device_that_does_not_acknowledge_gets_merged_checkpoints() {
+    let mut script = Script::new(EngineOptions::default());
+    script.connect(1, 1);
+    for id in 0..50 {
+        script.run_for(SECOND);
+        script.move_site(id, 1);
+    }
+    assert_eq!(script.take_checkpoints().len(), 4);
+    script.engine.handle_acknowledgement(1);
+    script.run_for(SECOND);
+    let checkpoints = script.take_checkpoints();
+    let MembershipChange::Delta { changes, .. } = &checkpoints[0].1.updates[0].change else {
+        panic!("expected a delta: {checkpoints:?}");
+    };
+    assert_eq!((checkpoints.len(), changes.len()), (1, 47));
+}
+
+#[test]
+fn one_failing_view_does_not_fail_its_batch() {
+    let mut script = Script::new(EngineOptions::default());
+    script.failing_region = Some(5);
+    (0..10).for_each(|session| script.connect(session, session as i64));
+    script.run_for(SECOND);
+    assert_eq!(get_error_codes(&script), [(5, ErrorCode::QueryFailed)]);
+    let has_update = |message: &ServerMessage| matches!(message, ServerMessage::Checkpoint(checkpoint) if !checkpoint.updates.is_empty());
+    assert_eq!(script.messages.iter().filter(|(_, message)| has_update(message)).count(), 9);
+}
+
+#[test]
+fn the_memory_budget_evicts_idle_views_and_then_refuses_new_ones() {
+    let mut script = Script::new(EngineOptions { memory_bytes_max: 100_000, ..Default::default() });
+    script.sites = (0..3000).map(|id| (id, id % 3)).collect();
+    let mut connect = |session, region, closed_session: Option<u64>| {
+        closed_session.into_iter().for_each(|session| script.engine.close_session(session));
+        script.connect(session, region);
+        script.run_for(SECOND);
+        (script.fetched_slice_count, get_error_codes(&script))
+    };
+    assert_eq!(connect(1, 0, None), (1, vec![]));
+    assert_eq!(connect(2, 0, Some(1)), (1, vec![]), "an idle view is reused");
+    assert_eq!(connect(3, 1, Some(2)), (2, vec![]));
+    assert_eq!(connect(4, 0, None), (3, vec![]), "the idle view was evicted");
+    assert_eq!(connect(5, 1, None), (3, vec![]), "a view that exists is shared");
+    assert_eq!(connect(6, 2, None), (3, vec![(6, ErrorCode::Overloaded)]));
+}
