@@ -26,12 +26,18 @@ pub enum CheckError {
 }
 
 impl CheckError {
+    /// The SQLSTATE, if a statement failed.
+    pub(crate) fn get_sql_state(&self) -> Option<&str> {
+        let Self::Database(error) = self else { return None };
+        Some(error.code()?.code())
+    }
+
     pub(crate) fn for_file(path: &std::path::Path) -> impl Fn(io::Error) -> Self + '_ {
         |source| Self::File { path: path.to_owned(), source }
     }
 }
 
 /// The error's own text is only "db error".
-pub(crate) fn describe_database_error(error: &tokio_postgres::Error) -> String {
+fn describe_database_error(error: &tokio_postgres::Error) -> String {
     std::error::Error::source(error).map_or_else(|| error.to_string(), ToString::to_string)
 }

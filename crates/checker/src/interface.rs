@@ -5,6 +5,9 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+/// Per promise.
+const EXAMPLE_COUNT_MAX: usize = 10;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckInput {
     /// Holds `queries.sql` and `mutations.sql`.
@@ -56,5 +59,36 @@ pub struct Violation {
 impl CheckReport {
     pub fn count_violations(&self) -> u64 {
         self.violation_counts.values().sum()
+    }
+
+    pub(crate) fn add_violation(
+        &mut self,
+        promise: Promise,
+        device: u32,
+        time_us: u64,
+        message: String,
+    ) {
+        *self.violation_counts.entry(promise).or_default() += 1;
+        self.add_example(Violation { promise, device, time_us, message });
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.results_shown += other.results_shown;
+        self.results_checked += other.results_checked;
+        for (promise, count) in other.violation_counts {
+            *self.violation_counts.entry(promise).or_default() += count;
+        }
+        other.examples.into_iter().for_each(|example| self.add_example(example));
+    }
+
+    fn add_example(&mut self, example: Violation) {
+        let get_order = |violation: &Violation| (violation.promise, violation.time_us);
+        let start = self.examples.partition_point(|other| other.promise < example.promise);
+        let end = self.examples.partition_point(|other| other.promise <= example.promise);
+        let index = self.examples.partition_point(|other| get_order(other) <= get_order(&example));
+        self.examples.insert(index, example);
+        if end - start == EXAMPLE_COUNT_MAX {
+            self.examples.remove(end);
+        }
     }
 }

@@ -188,7 +188,7 @@ pub struct ResultDigest {
     pub row_count: u64,
     /// Depends on the rows, and not on their order.
     pub unordered: u64,
-    /// Depends on the rows and on their order.
+    /// Depends on the rows and on their order. 0 for a large set, whose order is not checked.
     pub ordered: u64,
 }
 
@@ -223,17 +223,20 @@ impl ResultDigest {
 }
 
 impl RowDelta {
-    /// Returns the new result, given the last one.
-    pub fn apply(&self, last_rows: Vec<Row>) -> Vec<Row> {
-        let mut removed = self.removed.iter().peekable();
+    /// Returns the new result, given the last one. `convert` turns an added row into an element.
+    pub fn apply<T>(
+        self,
+        last_rows: impl IntoIterator<Item = T>,
+        convert: impl Fn(Row) -> T,
+    ) -> Vec<T> {
+        let mut removed = self.removed.into_iter().peekable();
         let mut kept = (0..)
             .zip(last_rows)
-            .filter_map(|(index, row)| removed.next_if_eq(&&index).is_none().then_some(row));
+            .filter_map(|(index, row)| removed.next_if_eq(&index).is_none().then_some(row));
         let mut rows = Vec::new();
-        for (index, row) in &self.added {
-            let kept_count = (*index as usize).saturating_sub(rows.len());
-            rows.extend(kept.by_ref().take(kept_count));
-            rows.push(row.clone());
+        for (index, row) in self.added {
+            rows.extend(kept.by_ref().take((index as usize).saturating_sub(rows.len())));
+            rows.push(convert(row));
         }
         rows.extend(kept);
         rows
@@ -325,7 +328,8 @@ mod tests {
     fn delta_removes_and_adds_by_index() {
         let added = [0, 3].into_iter().zip(create_rows(&[7, 1])).collect();
         let delta = RowDelta { removed: vec![0, 2], added };
-        assert_eq!(delta.apply(create_rows(&[1, 2, 3, 4, 5])), create_rows(&[7, 2, 4, 1, 5]));
+        let rows = delta.apply(create_rows(&[1, 2, 3, 4, 5]), |row| row);
+        assert_eq!(rows, create_rows(&[7, 2, 4, 1, 5]));
     }
 
     #[test]

@@ -93,7 +93,7 @@ impl Table {
         self.schema == "muster"
     }
 
-    fn get_key<'a>(&self, tuple: &'a Tuple) -> Vec<&'a Option<String>> {
+    pub fn get_key<'a>(&self, tuple: &'a Tuple) -> Vec<&'a Option<String>> {
         let values = self.columns.iter().zip(tuple);
         values.filter_map(|(column, value)| column.is_key.then_some(value)).collect()
     }

@@ -1,0 +1,265 @@
+//! What the checker needs to know about a query's shape. Only PostgreSQL evaluates it.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use sqlparser::ast::{
+    self, Expr, GroupByExpr, LimitClause, OrderByKind, Select, SelectItem, SetExpr, Statement,
+    Visit, Visitor,
+};
+
+use super::syntax::{
+    ColumnId, ColumnName, find_table, get_column_name, get_name_parts, get_parameter_name,
+    list_column_names, list_conjuncts, list_relations, parse_statement, split_equality,
+};
+use crate::database::quote_identifier;
+use crate::history::Table;
+
+pub(crate) struct Query {
+    pub name: String,
+    /// As the application wrote it. A derived query has its parent in a WITH clause.
+    pub sql: String,
+    /// The rows without the limit. For a count they are the counted rows: the result's columns,
+    /// with that row's share in place of each count, and then the primary key.
+    pub member_sql: String,
+    /// A number or a `:name` parameter.
+    pub limit: Option<String>,
+    pub is_ordered: bool,
+    /// Each row of the result depends on one row of one table, and `sql` does not name its schema.
+    pub is_row_local: bool,
+    /// Every table that it reads. The first is the root, which has one row per member.
+    pub sources: Vec<Source>,
+    /// For each result column, the table column that it is.
+    pub outputs: Vec<Option<SourceColumn>>,
+    pub count_columns: Vec<usize>,
+    /// The columns of `member_sql` that are the root's primary key, if it has them all.
+    pub key_columns: Option<Vec<usize>>,
+    /// The columns that each conjunct reads, in the query and in its subqueries.
+    pub conjuncts: Vec<Vec<ColumnId>>,
+    /// The root's columns that a conjunct equates with a value.
+    pub fixed_columns: Vec<usize>,
+    pub sort_columns: Vec<ColumnId>,
+}
+
+/// The index of a source, and of a column in its table.
+pub(crate) type SourceColumn = (usize, usize);
+
+#[derive(Clone)]
+pub(crate) struct Source {
+    pub table: usize,
+    /// Only rows in which this column equals this parameter matter.
+    pub filters: Vec<(usize, String)>,
+}
+
+/// Collects the sources and conjuncts of a query and its subqueries.
+struct Analyzer<'a> {
+    tables: &'a [Table],
+    parent: Option<&'a Query>,
+    /// For each enclosing SELECT, its aliases with the indexes of their sources.
+    scopes: Vec<Vec<(String, usize)>>,
+    sources: Vec<Source>,
+    conjuncts: Vec<Vec<ColumnId>>,
+    fixed_columns: Vec<usize>,
+}
+
+impl Analyzer<'_> {
+    fn resolve_column(&self, column: &ColumnName) -> Option<SourceColumn> {
+        self.scopes.iter().rev().flatten().find_map(|(alias, source)| {
+            let index = self.tables[self.sources[*source].table].find_column(&column.name)?;
+            column.alias.as_ref().is_none_or(|other| other == alias).then_some((*source, index))
+        })
+    }
+
+    fn list_columns(&self, expression: &Expr) -> Vec<ColumnId> {
+        let columns = list_column_names(expression).into_iter();
+        let columns = columns.filter_map(|column| self.resolve_column(&column));
+        columns.map(|(source, index)| (self.sources[source].table, index)).collect()
+    }
+
+    fn list_outputs(&self, item: &SelectItem) -> Vec<Option<SourceColumn>> {
+        match (get_expression(item), self.parent) {
+            (Some(value), _) => vec![get_column_name(value).and_then(|c| self.resolve_column(&c))],
+            (None, Some(parent)) => parent.outputs.clone(),
+            (None, None) => {
+                let text = item.to_string().to_lowercase().replace('"', "");
+                let sources = self.scopes[0].iter();
+                let sources =
+                    sources.filter(|(alias, _)| text == "*" || text == format!("{alias}.*"));
+                let outputs = sources.flat_map(|&(_, source)| {
+                    let count = self.tables[self.sources[source].table].columns.len();
+                    (0..count).map(move |index| Some((source, index)))
+                });
+                outputs.collect()
+            }
+        }
+    }
+}
+
+impl Visitor for Analyzer<'_> {
+    type Break = String;
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<String> {
+        let mut scope = Vec::new();
+        for (name, alias) in list_relations(&select.from) {
+            scope.push((alias, self.sources.len()));
+            match (self.parent, find_table(self.tables, name)) {
+                (Some(parent), _) => self.sources.extend(parent.sources.iter().cloned()),
+                (None, Ok(table)) => self.sources.push(Source { table, filters: Vec::new() }),
+                (None, Err(problem)) => return ControlFlow::Break(problem),
+            }
+        }
+        let first_source = scope.first().map_or(usize::MAX, |&(_, source)| source);
+        self.scopes.push(scope);
+        for conjunct in select.selection.iter().flat_map(list_conjuncts) {
+            self.conjuncts.push(match conjunct {
+                Expr::Exists { .. } => Vec::new(),
+                Expr::In { expr, target: ast::InTarget::Subquery(_), .. } => {
+                    self.list_columns(expr)
+                }
+                _ => self.list_columns(conjunct),
+            });
+            let Some((column, value)) = split_equality(conjunct) else { continue };
+            let Some((source, index)) = self.resolve_column(&column) else { continue };
+            if source >= first_source && self.parent.is_none() {
+                self.sources[source].filters.extend(get_parameter_name(value).map(|p| (index, p)));
+                self.fixed_columns.extend((source == 0).then_some(index));
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, _: &Select) -> ControlFlow<String> {
+        // The outermost scope stays, for the select list and ORDER BY.
+        self.scopes.truncate((self.scopes.len() - 1).max(1));
+        ControlFlow::Continue(())
+    }
+}
+
+fn get_expression(item: &SelectItem) -> Option<&Expr> {
+    match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    }
+}
+
+/// If `item` is a count, the SQL of what one row adds to it.
+fn get_count_share(item: &SelectItem) -> Option<String> {
+    let Expr::Function(function) = get_expression(item)? else { return None };
+    let argument = function.args.to_string();
+    let counted = if argument == "(*)" { "1" } else { &argument };
+    let filter = function.filter.as_ref().map_or_else(|| "true".to_owned(), ToString::to_string);
+    (get_name_parts(&function.name).pop()? == "count")
+        .then(|| format!("CASE WHEN {counted} IS NOT NULL AND ({filter}) THEN 1 ELSE 0 END"))
+}
+
+/// Turns the SELECT of a count into that of the counted rows.
+fn select_counted_rows(select: &mut Select, root: &Table, alias: &str) {
+    // The result is only printed, so an unquoted identifier can hold any SQL.
+    let create_item = |sql: String| SelectItem::UnnamedExpr(Expr::Identifier(ast::Ident::new(sql)));
+    for item in &mut select.projection {
+        if let Some(share) = get_count_share(item) {
+            *item = create_item(share);
+        }
+    }
+    select.projection.extend(root.get_key_columns().map(|column| {
+        create_item(format!("{}.{}", quote_identifier(alias), quote_identifier(&column.name)))
+    }));
+    select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
+}
+
+impl Query {
+    /// `queries` must have the parent of a derived query.
+    pub(super) fn analyze(
+        name: &str,
+        sql: &str,
+        tables: &[Table],
+        queries: &HashMap<String, Arc<Query>>,
+    ) -> Result<Self, String> {
+        let Statement::Query(mut query) = parse_statement(sql)? else {
+            return Err("it is not a SELECT".into());
+        };
+        let SetExpr::Select(select) = &mut *query.body else {
+            return Err("it is not a simple SELECT".into());
+        };
+        let (root_name, root_alias) =
+            list_relations(&select.from).into_iter().next().ok_or("it reads no table")?;
+        let root_name = get_name_parts(root_name);
+        let parent = queries.get(&root_name.join(".")).map(|parent| &**parent);
+        let mut analyzer = Analyzer {
+            tables,
+            parent,
+            scopes: Vec::new(),
+            sources: Vec::new(),
+            conjuncts: parent.map_or_else(Vec::new, |parent| parent.conjuncts.clone()),
+            fixed_columns: Vec::new(),
+        };
+        if let ControlFlow::Break(problem) = select.visit(&mut analyzer) {
+            return Err(problem);
+        }
+        let root = &tables[analyzer.sources[0].table];
+        let items = select.projection.iter();
+        let outputs = Vec::from_iter(items.clone().flat_map(|item| analyzer.list_outputs(item)));
+        let count_columns =
+            (0..).zip(items).filter_map(|(i, item)| get_count_share(item).map(|_| i));
+        let count_columns = Vec::from_iter(count_columns);
+        let sort_columns = match query.order_by.as_ref().map(|order| &order.kind) {
+            Some(OrderByKind::Expressions(keys)) => {
+                keys.iter().flat_map(|key| analyzer.list_columns(&key.expr)).collect()
+            }
+            _ => Vec::new(),
+        };
+        let is_ordered = query.order_by.is_some();
+        let keys = (0..root.columns.len()).filter(|&index| root.columns[index].is_key);
+        let key_columns = if count_columns.is_empty() {
+            keys.map(|key| outputs.iter().position(|&output| output == Some((0, key)))).collect()
+        } else {
+            select_counted_rows(select, root, &root_alias);
+            query.order_by = None;
+            Some((outputs.len()..outputs.len() + keys.count()).collect())
+        };
+        let limit = match (query.limit_clause.take(), query.fetch.take()) {
+            (Some(LimitClause::LimitOffset { limit, .. }), _) => limit.map(|n| n.to_string()),
+            (_, Some(fetch)) => Some(fetch.quantity.map_or_else(|| "1".into(), |n| n.to_string())),
+            _ => None,
+        };
+        let prefix = parent.map_or_else(String::new, |parent| {
+            format!("WITH {} AS ({}) ", quote_identifier(&parent.name), parent.sql)
+        });
+        Ok(Self {
+            name: name.to_owned(),
+            sql: format!("{prefix}{sql}"),
+            member_sql: format!("{prefix}{query}"),
+            is_row_local: parent.is_none_or(|parent| parent.is_row_local)
+                && (analyzer.sources.len(), root_name.len()) == (1, 1)
+                && (limit.is_none() && count_columns.is_empty())
+                && root.columns.iter().all(|column| !column.is_generated),
+            limit,
+            is_ordered,
+            sources: analyzer.sources,
+            outputs,
+            count_columns,
+            key_columns,
+            conjuncts: analyzer.conjuncts,
+            fixed_columns: analyzer.fixed_columns,
+            sort_columns,
+        })
+    }
+
+    pub fn get_root_table(&self) -> usize {
+        self.sources[0].table
+    }
+
+    pub fn is_count(&self) -> bool {
+        !self.count_columns.is_empty()
+    }
+
+    pub fn reads_table(&self, table: usize) -> bool {
+        self.sources.iter().any(|source| source.table == table)
+    }
+
+    pub fn selects_column(&self, column: ColumnId) -> bool {
+        let mut outputs = self.outputs.iter().flatten();
+        outputs.any(|&(source, index)| (self.sources[source].table, index) == column)
+    }
+}

@@ -1,0 +1,220 @@
+//! Runs every check on every shard, in parallel.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::task::{JoinError, JoinSet, spawn_blocking};
+
+use crate::connection::Connection;
+use crate::device::{DeviceRecord, Observation, read_device};
+use crate::digests::{ViewResults, check_digests};
+use crate::error::{CheckError, Result};
+use crate::interface::{CheckInput, CheckReport, Promise};
+use crate::log::{Event, Record, find_logs, read_log};
+use crate::replay::{Replay, copy_database};
+use crate::results::check_results;
+use crate::shard::Shard;
+use crate::verdicts::{Batch, check_batch, prepare_database};
+
+const WORKER_COUNT_MAX: usize = 12;
+/// The results and writes that justify one more copy of the replay database.
+const ITEM_COUNT_PER_WORKER_MIN: usize = 10_000;
+
+/// Checks a finished run against the promises. A broken promise is in the report, not an error.
+pub async fn check(input: &CheckInput) -> Result<CheckReport> {
+    let shards =
+        input.shards.iter().map(|shard| Shard::load(&input.app_directory, shard).map(Arc::new));
+    let shards: Arc<[Arc<Shard>]> = shards.collect::<Result<_>>()?;
+    let mut paths = Vec::new();
+    for directory in &input.log_directories {
+        paths.extend(find_logs(directory)?);
+    }
+    if paths.is_empty() {
+        return Err(CheckError::Input(format!("{:?} has no device log", input.log_directories)));
+    }
+    let mut devices: Vec<DeviceRecord> = stream::iter(paths)
+        .map(|path| {
+            let shards = shards.clone();
+            spawn_blocking(move || load_device(&shards, path))
+        })
+        .buffer_unordered(get_worker_count_max())
+        .map(resume_panic)
+        .try_collect()
+        .await?;
+    devices.sort_by_key(|device| device.start.device);
+
+    let mut report = CheckReport::default();
+    for (index, shard) in (0..).zip(shards.iter()) {
+        let devices = devices.extract_if(.., |device| device.start.shard == index).collect();
+        check_shard(shard, devices, &mut report).await?;
+    }
+    Ok(report)
+}
+
+fn get_worker_count_max() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(WORKER_COUNT_MAX)
+}
+
+fn resume_panic<T>(outcome: Result<T, JoinError>) -> T {
+    outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+fn load_device(shards: &[Arc<Shard>], path: PathBuf) -> Result<DeviceRecord> {
+    let records: Vec<Record> = read_log(&path)?.collect::<Result<_, _>>()?;
+    let create_error = |problem| CheckError::Input(format!("{} {problem}", path.display()));
+    let Some(Event::Start(start)) = records.first().map(|record| &record.event) else {
+        return Err(create_error("does not begin with a start event"));
+    };
+    let shard =
+        shards.get(start.shard as usize).ok_or_else(|| create_error("names an unknown shard"))?;
+    read_device(shard, start.clone(), records)
+}
+
+async fn check_shard(
+    shard: &Arc<Shard>,
+    devices: Vec<DeviceRecord>,
+    report: &mut CheckReport,
+) -> Result<()> {
+    let batches = list_batches(shard, &devices, report);
+    let mut views = BTreeMap::<usize, ViewResults>::new();
+    let mut sampled = Vec::new();
+    for device in devices {
+        report.merge(device.report);
+        let (with_rows, without_rows): (Vec<_>, _) =
+            device.observations.into_iter().partition(|o| o.result.rows.is_some());
+        sampled.push(with_rows);
+        for (observations, is_final) in [(without_rows, false), (device.final_results, true)] {
+            for observation in observations {
+                let view = observation.result.view.clone();
+                let results = views.entry(view.id).or_insert_with(|| ViewResults {
+                    view,
+                    final_results: Vec::new(),
+                    earlier_results: Vec::new(),
+                });
+                let list = if is_final {
+                    &mut results.final_results
+                } else {
+                    &mut results.earlier_results
+                };
+                list.push(observation);
+            }
+        }
+    }
+
+    let mut tasks = JoinSet::new();
+    let views = Arc::new(Mutex::new(views.into_values()));
+    for _ in 0..get_worker_count_max() {
+        let (shard, views) = (shard.clone(), views.clone());
+        tasks.spawn(async move {
+            let mut connection = Connection::open(&shard.input.database_url, None).await?;
+            let mut report = CheckReport::default();
+            let take_view = || views.lock().expect("no holder of the lock panics").next();
+            while let Some(results) = take_view() {
+                check_digests(&shard, &mut connection, results, &mut report).await?;
+            }
+            Ok(report)
+        });
+    }
+
+    let weigh_batch = |batch: &Batch| batch.writes.len();
+    let item_count =
+        sampled.iter().map(Vec::len).chain(batches.iter().map(weigh_batch)).sum::<usize>();
+    let count_max = (1 + item_count / ITEM_COUNT_PER_WORKER_MIN).min(get_worker_count_max());
+    let database_names = copy_database(&shard.input.replay_database_url, count_max).await?;
+    // Neighbouring devices share views, and so the results of their SQL.
+    let sampled = split_evenly(sampled, database_names.len(), Vec::len);
+    let batches = split_evenly(batches, database_names.len(), weigh_batch);
+    for ((name, batches), sampled) in database_names.into_iter().zip(batches).zip(sampled) {
+        let observations = sampled.into_iter().flatten().collect();
+        tasks.spawn(check_on_replay(shard.clone(), name, batches, observations));
+    }
+    while let Some(outcome) = tasks.join_next().await {
+        report.merge(resume_panic(outcome)?);
+    }
+    Ok(())
+}
+
+async fn check_on_replay(
+    shard: Arc<Shard>,
+    database_name: String,
+    batches: Vec<Batch>,
+    observations: Vec<Observation>,
+) -> Result<CheckReport> {
+    let mut replay = Replay::open(shard, &database_name).await?;
+    let mut report = CheckReport::default();
+    prepare_database(&replay).await?;
+    for batch in &batches {
+        check_batch(&mut replay, batch, &mut report).await?;
+    }
+    report.merge(check_results(replay, observations).await?);
+    Ok(report)
+}
+
+/// Splits `items` into `count` consecutive parts of about equal weight.
+fn split_evenly<T>(items: Vec<T>, count: usize, weigh: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let total_weight = items.iter().map(&weigh).sum::<usize>() + 1;
+    let mut parts = Vec::from_iter((0..count).map(|_| Vec::new()));
+    let mut weight = 0;
+    for item in items {
+        let index = weight * count / total_weight;
+        weight += weigh(&item);
+        parts[index].push(item);
+    }
+    parts
+}
+
+/// Pairs the history's pushes with the logged writes. A write that no device made, and one that was
+/// decided twice, are violations.
+fn list_batches(shard: &Shard, devices: &[DeviceRecord], report: &mut CheckReport) -> Vec<Batch> {
+    let writes = devices.iter().flat_map(|device| &device.writes);
+    let writes: HashMap<_, _> = writes.map(|w| ((w.stream_id.as_str(), w.sequence), w)).collect();
+    let numbers: HashMap<_, _> =
+        devices.iter().map(|d| (&d.start.subject, d.start.device)).collect();
+    let mut add_violation = |stream_id: &String, state: usize, problem: String| {
+        let subject = &shard.streams.by_id[stream_id].subject;
+        let transaction = &shard.history.transactions[state - 1];
+        let message = format!(
+            "the transaction that ends at LSN {:#x} {problem} of stream {stream_id} of {subject}",
+            transaction.lsn
+        );
+        let device = numbers.get(subject).copied().unwrap_or(u32::MAX);
+        report.add_violation(Promise::P1, device, transaction.time_us, message);
+    };
+    for (stream_id, stream) in &shard.streams.by_id {
+        if let Some(state) = stream.regression {
+            add_violation(
+                stream_id,
+                state,
+                "made decided writes undecided: it lowered the sequence".into(),
+            );
+        }
+    }
+    let mut batches = Vec::new();
+    let mut last_states = HashMap::new();
+    for pushes in shard.streams.pushes.chunk_by(|left, right| left.state == right.state) {
+        let mut batch = Batch { state: pushes[0].state, earliest_state: 0, writes: Vec::new() };
+        let mut is_complete = true;
+        for push in pushes {
+            let last_state =
+                last_states.insert(&shard.streams.by_id[&push.stream_id].subject, push.state);
+            batch.earliest_state =
+                batch.earliest_state.max(last_state.filter(|&s| s < push.state).unwrap_or(0));
+            for sequence in push.sequences.clone() {
+                let Some(&write) = writes.get(&(push.stream_id.as_str(), sequence)) else {
+                    add_violation(
+                        &push.stream_id,
+                        push.state,
+                        format!("decided the unsaved write {sequence}"),
+                    );
+                    is_complete = false;
+                    break;
+                };
+                batch.writes.push(write.clone());
+            }
+        }
+        batches.extend(is_complete.then_some(batch));
+    }
+    batches
+}

@@ -1,0 +1,260 @@
+//! Runs each pushed mutation's real SQL at its position in the history, with triggers and
+//! constraints, and compares the verdicts and the changed rows with the recorded ones (P1).
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use crate::database::quote_identifier;
+use crate::device::Write;
+use crate::error::{CheckError, Result};
+use crate::history::{Change, History, State, Tuple};
+use crate::interface::{CheckReport, Promise};
+use crate::replay::Replay;
+
+/// Under READ COMMITTED a guard can read a state from before the commits that precede its own in
+/// the WAL. This is how much older that state may be.
+const CONCURRENCY_WINDOW_US: u64 = 30_000_000;
+
+/// One committed transaction that decided writes.
+pub(crate) struct Batch {
+    /// The first state that includes it.
+    pub state: State,
+    /// The first state that includes the earlier pushes of all its devices.
+    pub earliest_state: State,
+    /// In order; never empty.
+    pub writes: Vec<Arc<Write>>,
+}
+
+/// What one run of a batch did.
+struct Trial {
+    /// For each write, why it failed.
+    failures: Vec<Option<String>>,
+    changes: Vec<Change>,
+    /// The text of its `now()`.
+    start_time: String,
+}
+
+/// A row after a transaction, or before it if it was deleted: its table, whether it was deleted,
+/// and its values.
+type ChangedRow<'a> = (usize, bool, &'a Tuple);
+
+/// Makes triggers copy each changed row to a table, and sequences skip every recorded value.
+pub(crate) async fn prepare_database(replay: &Replay) -> Result<()> {
+    let mut sql = "
+        CREATE SCHEMA checker;
+        CREATE UNLOGGED TABLE checker.changes (
+            id bigserial, table_index integer, old_row text[], new_row text[]);
+        SELECT setval(seqrelid, seqmax / 2) FROM pg_sequence WHERE seqincrement > 0;"
+        .to_owned();
+    for (index, table) in replay.shard.history.tables.iter().enumerate() {
+        let [old, new] = [("OLD", "INSERT"), ("NEW", "DELETE")].map(|(row, operation)| {
+            let values = table.columns.iter().map(|column| {
+                let value = format!("{row}.{}", quote_identifier(&column.name));
+                format!(
+                    "CASE WHEN {} AND {value} IS NOT NULL THEN concat({value}) END",
+                    !column.is_generated
+                )
+            });
+            format!(
+                "CASE WHEN TG_OP <> '{operation}' THEN ARRAY[{}] END",
+                Vec::from_iter(values).join(", ")
+            )
+        });
+        if !table.is_internal() {
+            // Triggers fire in the order of their names, and this one must precede the others.
+            sql += &format!(
+                "CREATE FUNCTION checker.capture_{index}() RETURNS trigger LANGUAGE plpgsql AS $body$
+                 BEGIN
+                     INSERT INTO checker.changes VALUES (DEFAULT, {index}, {old}, {new});
+                     RETURN NULL;
+                 END $body$;
+                 CREATE TRIGGER \"!capture\" AFTER INSERT OR UPDATE OR DELETE ON {}
+                 FOR EACH ROW EXECUTE FUNCTION checker.capture_{index}();",
+                table.format_name()
+            );
+        }
+    }
+    Ok(replay.trial.client.batch_execute(&sql).await?)
+}
+
+/// Tries the state just before the commit, and then ever earlier ones while anything is unexplained.
+pub(crate) async fn check_batch(
+    replay: &mut Replay,
+    batch: &Batch,
+    report: &mut CheckReport,
+) -> Result<()> {
+    let shard = replay.shard.clone();
+    let history = &shard.history;
+    let transaction = &history.transactions[batch.state - 1];
+    let recorded = list_changed_rows(history, &transaction.changes);
+    let window = history.transactions[batch.earliest_state..batch.state - 1].iter().rev();
+    let distance_max =
+        window.take_while(|t| t.time_us + CONCURRENCY_WINDOW_US > transaction.time_us).count();
+
+    let mut wrong_writes = BTreeSet::from_iter(0..batch.writes.len());
+    let mut extra_rows = BTreeSet::from_iter(0..recorded.len());
+    let (mut has_lost_rows, mut first_trial, mut distance) = (None, None, 0);
+    loop {
+        replay.seek(batch.state - 1 - distance).await?;
+        let trial = run_writes(replay, &batch.writes).await?;
+        let is_wrong = |&index: &usize| {
+            trial.failures[index].is_some() != batch.writes[index].rejection_code.is_some()
+        };
+        wrong_writes.retain(is_wrong);
+        let replayed = list_changed_rows(history, &trial.changes);
+        let unmatched = find_unmatched_rows(history, &recorded, &replayed, &trial.start_time);
+        extra_rows.retain(|index| unmatched.contains(index));
+        if !(0..batch.writes.len()).any(|index| is_wrong(&index)) {
+            has_lost_rows = Some(has_lost_rows != Some(false) && replayed.len() > recorded.len());
+        }
+        first_trial.get_or_insert(trial);
+        let is_explained =
+            wrong_writes.is_empty() && extra_rows.is_empty() && has_lost_rows != Some(true);
+        if is_explained || distance == distance_max {
+            break;
+        }
+        distance = (distance * 2).clamp(1, distance_max);
+    }
+
+    let position = format!("the transaction that ends at LSN {:#x}", transaction.lsn);
+    let mut add_violation = |write: &Write, problem: String| {
+        report.add_violation(
+            Promise::P1,
+            write.device,
+            write.time_us,
+            format!("{write}: {position} {problem}"),
+        );
+    };
+    for &index in &wrong_writes {
+        let write = &batch.writes[index];
+        let failure = first_trial.as_ref().and_then(|trial| trial.failures[index].as_deref());
+        add_violation(
+            write,
+            match &write.rejection_code {
+                Some(code) => format!("rejected it with {code}, but its SQL succeeds there"),
+                None => {
+                    format!("accepted it, but its SQL fails there: {}", failure.unwrap_or_default())
+                }
+            },
+        );
+    }
+    if let Some(&index) = extra_rows.first().filter(|_| wrong_writes.is_empty()) {
+        let (table, _, tuple) = recorded[index];
+        let table = &history.tables[table].name;
+        add_violation(
+            &batch.writes[0],
+            format!("wrote a row of {table} that one run of its writes does not: {tuple:?}"),
+        );
+    } else if has_lost_rows == Some(true) {
+        add_violation(&batch.writes[0], "changed fewer rows than its accepted writes do".into());
+    }
+    Ok(())
+}
+
+/// Keeps the effects of the writes that were accepted, and then rolls everything back.
+async fn run_writes(replay: &mut Replay, writes: &[Arc<Write>]) -> Result<Trial> {
+    let trial = &mut replay.trial;
+    trial.client.batch_execute("BEGIN; SAVEPOINT write").await?;
+    let mut failures = Vec::new();
+    for write in writes {
+        let run_statements = async {
+            if write.has_outdated_claims
+                && write.rejection_code.as_deref() == Some("claims_changed")
+            {
+                return Ok(Some("the claims changed".to_owned()));
+            }
+            for statement in &write.mutation.statements {
+                let row_count = trial.execute(&statement.sql, &write.parameters).await?;
+                if row_count != 1 {
+                    return Ok(Some(format!("a statement affects {row_count} rows")));
+                }
+            }
+            let ending = match write.rejection_code {
+                Some(_) => "SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO write",
+                None => "RELEASE write; SAVEPOINT write",
+            };
+            trial.client.batch_execute(ending).await?;
+            Result::<_, CheckError>::Ok(None)
+        };
+        let failure = match run_statements.await {
+            Err(error) if error.get_sql_state().is_some() => Some(error.to_string()),
+            outcome => outcome?,
+        };
+        if failure.is_some() {
+            trial.client.batch_execute("ROLLBACK TO write").await?;
+        }
+        failures.push(failure);
+    }
+    let sql =
+        "SELECT table_index, old_row, new_row, concat(now()) FROM checker.changes ORDER BY id";
+    let rows = trial.client.query_typed(sql, &[]).await?;
+    trial.client.batch_execute("ROLLBACK; TRUNCATE checker.changes").await?;
+    let changes = rows.iter().map(|row| Change {
+        table: row.get::<_, i32>(0) as usize,
+        old: row.get(1),
+        new: row.get(2),
+    });
+    let start_time = rows.first().map(|row| row.get(3)).unwrap_or_default();
+    Ok(Trial { failures, changes: changes.collect(), start_time })
+}
+
+fn list_changed_rows<'a>(history: &History, changes: &'a [Change]) -> Vec<ChangedRow<'a>> {
+    let mut rows = Vec::new();
+    for (table, difference) in history.merge_changes(changes.iter()) {
+        let get_key = |tuple| history.tables[table].get_key(tuple);
+        let new_keys: HashSet<_> = difference.new_rows.iter().map(|tuple| get_key(tuple)).collect();
+        let deleted =
+            difference.old_rows.iter().filter(|tuple| !new_keys.contains(&get_key(tuple)));
+        rows.extend(deleted.map(|&tuple| (table, true, tuple)));
+        rows.extend(difference.new_rows.iter().map(|&tuple| (table, false, tuple)));
+    }
+    rows
+}
+
+/// The indexes of the recorded rows that have no replayed counterpart. A column is ignored if the
+/// replay gave it a value that differs in every run: the time, or a computed default.
+fn find_unmatched_rows(
+    history: &History,
+    recorded: &[ChangedRow],
+    replayed: &[ChangedRow],
+    start_time: &str,
+) -> HashSet<usize> {
+    fn list_values<'a>(rows: &[ChangedRow<'a>]) -> Vec<(usize, usize, &'a str)> {
+        let values = rows.iter().flat_map(|&(table, _, tuple)| {
+            (0..)
+                .zip(tuple)
+                .filter_map(move |(column, value)| Some((table, column, value.as_deref()?)))
+        });
+        values.collect()
+    }
+    let (recorded_values, replayed_values) =
+        (HashSet::<_>::from_iter(list_values(recorded)), list_values(replayed));
+    let is_computed = |value: &&(usize, usize, &str)| {
+        history.tables[value.0].columns[value.1].has_computed_default
+            && !recorded_values.contains(value)
+    };
+    let volatile_values: HashSet<&str> = replayed_values
+        .iter()
+        .filter(is_computed)
+        .map(|value| value.2)
+        .chain([start_time])
+        .collect();
+    let ignored_columns: HashSet<(usize, usize)> = (replayed_values.iter())
+        .filter_map(|&(table, column, text)| {
+            volatile_values.contains(text).then_some((table, column))
+        })
+        .collect();
+    let mask_row = |&(table, is_deleted, tuple): &ChangedRow| {
+        let values =
+            (0..).zip(tuple).filter(|&(column, _)| !ignored_columns.contains(&(table, column)));
+        (table, is_deleted, Tuple::from_iter(values.map(|(_, value)| value.clone())))
+    };
+    let mut balances = HashMap::<_, i64>::new();
+    replayed.iter().for_each(|row| *balances.entry(mask_row(row)).or_default() += 1);
+    let unmatched = (0..recorded.len()).filter(|&index| {
+        let balance = balances.entry(mask_row(&recorded[index])).or_default();
+        *balance -= 1;
+        *balance < 0
+    });
+    unmatched.collect()
+}
