@@ -154,9 +154,9 @@ mod tests {
     fn create_fleet(device_count: u32, tables: &str) -> Vec<DevicePlan> {
         let text = format!("app = 'a'\n[dataset]\nrows = 1\ndevices = {device_count}\n{tables}");
         let create_row =
-            |index| JsonObject::from_iter([("auth_depot".into(), (index / 70).into())]);
+            |index: u32| JsonObject::from_iter([("auth_depot".into(), (index / 70).into())]);
         let rows = (0..device_count).map(create_row).collect();
-        plan_fleet(&Workload::parse(&text, &[]).unwrap(), Some("depot"), vec![rows])
+        plan_fleet(&Workload::from_table(text.parse().unwrap(), &[]).unwrap(), Some("depot"), vec![rows])
     }
 
     #[test]

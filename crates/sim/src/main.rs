@@ -4,6 +4,7 @@ mod child;
 mod device;
 mod fleet;
 mod link;
+mod matrix;
 mod metrics;
 mod random;
 mod report;
@@ -34,6 +35,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 enum Command {
     /// Starts everything on this machine, runs a workload, checks it and stops everything.
     Run(run::RunArguments),
+    /// Runs several workloads, and prints one line of results for each.
+    RunAll(matrix::MatrixArguments),
     /// Role: builds the seeded database of one shard in the cache.
     Seed(roles::SeedArguments),
     /// Role: runs one shard's PostgreSQL servers, with the catalog deployed, until SIGTERM.
@@ -103,6 +106,7 @@ fn run_command(command: Command) -> Result<()> {
 async fn run_to_completion(command: Command) -> Result<()> {
     match command {
         Command::Run(arguments) => run::run_workload(arguments).await,
+        Command::RunAll(arguments) => matrix::run_matrix(arguments).await,
         Command::Seed(arguments) => roles::run_seed(arguments).await,
         Command::Credentials(arguments) => roles::create_credentials(&arguments),
         Command::Devices(arguments) => roles::run_device_host(arguments).await,

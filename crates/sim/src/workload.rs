@@ -1,6 +1,6 @@
 //! The workload file: the size of a run, its traffic and its faults.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -211,10 +211,14 @@ impl Target {
 
 impl WorkloadArguments {
     pub fn load_workload(&self) -> Result<Workload> {
-        let path = self.workload.display();
-        let text = std::fs::read_to_string(&self.workload)
-            .with_context(|| format!("cannot read the workload {path}"))?;
-        Workload::parse(&text, &self.overrides).with_context(|| format!("invalid workload {path}"))
+        let mut document = read_table(&self.workload)?;
+        if let Some(base) = document.remove("base") {
+            let base = base.as_str().context("base must be a path")?;
+            let changes = std::mem::replace(&mut document, read_table(&self.workload.with_file_name(base))?);
+            merge_tables(&mut document, changes);
+        }
+        Workload::from_table(document, &self.overrides)
+            .with_context(|| format!("invalid workload {}", self.workload.display()))
     }
 
     pub fn find_app_directory(&self, workload: &Workload) -> Result<PathBuf> {
@@ -247,16 +251,12 @@ impl WorkloadArguments {
 }
 
 impl Workload {
-    pub fn parse(text: &str, overrides: &[String]) -> Result<Self> {
-        // The text is parsed directly first, so that an error in it names its line.
-        let mut workload: Self = toml::from_str(text)?;
-        if !overrides.is_empty() {
-            let mut document = toml::Value::try_from(&workload)?;
-            for entry in overrides {
-                apply_override(&mut document, entry).with_context(|| format!("--set {entry}"))?;
-            }
-            workload = document.try_into().context("after --set")?;
+    pub fn from_table(document: toml::Table, overrides: &[String]) -> Result<Self> {
+        let mut document = toml::Value::Table(document);
+        for entry in overrides {
+            apply_override(&mut document, entry).with_context(|| format!("--set {entry}"))?;
         }
+        let workload: Self = document.try_into()?;
         workload.validate()?;
         Ok(workload)
     }
@@ -311,6 +311,20 @@ impl Workload {
     }
 }
 
+fn read_table(path: &Path) -> Result<toml::Table> {
+    let read = || anyhow::Ok(std::fs::read_to_string(path)?.parse()?);
+    read().with_context(|| format!("cannot read the workload {}", path.display()))
+}
+
+fn merge_tables(base: &mut toml::Table, changes: toml::Table) {
+    for (key, value) in changes {
+        match (base.get_mut(&key), value) {
+            (Some(toml::Value::Table(base)), toml::Value::Table(changes)) => merge_tables(base, changes),
+            (_, value) => _ = base.insert(key, value),
+        }
+    }
+}
+
 fn apply_override(document: &mut toml::Value, entry: &str) -> Result<()> {
     let (key, text) = entry.split_once('=').context("expected KEY=VALUE")?;
     let mut target = document;
@@ -352,14 +366,14 @@ mod tests {
     const MINIMAL: &str = "app = 'a'\n[dataset]\nrows = 10\ndevices = 4\n";
 
     fn get_error(text: &str, entry: &str) -> String {
-        format!("{:#}", Workload::parse(text, &[entry.to_owned()]).unwrap_err())
+        format!("{:#}", Workload::from_table(text.parse().unwrap(), &[entry.to_owned()]).unwrap_err())
     }
 
     #[test]
     fn overrides_set_numbers_strings_and_array_elements() {
         let text = format!("\u{feff}{MINIMAL}[[faults]]\r\naction = 'kill'\r\ntarget = 'node'\r\n");
         let overrides = ["dataset.devices=50", "server.views=cold", "faults.0.at_s=2"];
-        let workload = Workload::parse(&text, &overrides.map(str::to_owned)).unwrap();
+        let workload = Workload::from_table(text.parse().unwrap(), &overrides.map(str::to_owned)).unwrap();
         assert_eq!(workload.dataset.devices, 50);
         assert_eq!(workload.server.views, Views::Cold);
         assert_eq!(workload.get_writing_duration(), Duration::from_secs(2));
@@ -371,6 +385,6 @@ mod tests {
         assert!(get_error(MINIMAL, "network.latency=1").contains("`latency`"));
         assert!(get_error(MINIMAL, "outage.device_fraction=2").contains("outage.device_fraction"));
         assert!(get_error(MINIMAL, "backlog.mean=nan").contains("backlog.mean"));
-        assert!(get_error(MINIMAL, "faults.0.at_s=1").contains("0 is not an index"));
+        assert!(get_error(MINIMAL, "seed.value=1").contains("seed"));
     }
 }

@@ -22,8 +22,8 @@ impl Display for Percentiles {
 impl Display for Report {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
         let Self { mutations, cpu_s, .. } = self;
+        writeln!(output)?;
         let mut write_line = |label: &str, text: String| writeln!(output, "  {label:<18}{text}");
-        write_line("", String::new())?;
         write_line(
             "Devices",
             format!(

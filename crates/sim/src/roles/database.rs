@@ -36,7 +36,7 @@ pub struct DatabaseArguments {
     /// Holds the servers' data. Defaults to a temporary directory.
     #[arg(long)]
     data_directory: Option<PathBuf>,
-    /// Receives the metrics and the history of committed transactions.
+    /// Receives the metrics.
     #[arg(long)]
     output_directory: PathBuf,
 }
@@ -132,6 +132,12 @@ impl Database {
         metrics.append(&Metric::TableRows(count_table_rows(&client).await?))?;
         muster_postgres::deploy_catalog(&mut client, &catalog).await?;
         crate::reservations::create_table(&client).await?;
+        muster_checker::start_recording(&database.url).await?;
+        if workload.has_database_fault() {
+            let database = database.clone();
+            let copy = move || muster_checker::copy_recording_to_standbys(&mut database.lock_cluster());
+            spawn_blocking(copy).await??;
+        }
         Ok(database)
     }
 

@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use anyhow::{Context, Result};
 use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
+use muster_checker::JsonParameter;
 use muster_checker::log::hash_row;
 use muster_plan::{Catalog, JsonObject, Value};
 use tokio_postgres::types::{FromSql, Type};
@@ -89,7 +90,7 @@ impl<'a> ConvergenceProbe<'a> {
             let connection = &mut connections[*shard as usize];
             let resolve = |name: &str| Ok(parameters.get(name).cloned().unwrap_or_default());
             let (statement, values) = connection.bind(&self.query_sql[query], resolve).await?;
-            let mut rows = std::pin::pin!(connection.client.query_raw(&statement, &values).await?);
+            let mut rows = std::pin::pin!(connection.client.query_raw(&statement, values.iter().map(JsonParameter)).await?);
             let mut digest = 0_u64;
             while let Some(row) = rows.try_next().await? {
                 let values = columns.iter().enumerate().map(|(index, (_, column_type))| {

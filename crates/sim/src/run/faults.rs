@@ -95,12 +95,12 @@ impl Injection<'_> {
             Action::Kill => node.control(SupervisedProcess::kill).await?,
             Action::Wipe => node.control(SupervisedProcess::wipe).await?,
             Action::RestoreOldDisk => node.control(SupervisedProcess::restore_old_disk).await?,
-            Action::Pause => node.control(|process| Ok(process.pause())).await?,
+            Action::Pause => node.inspect(SupervisedProcess::pause).await?,
             Action::Partition => node.link.begin_partition(),
         }
         sleep_until(self.end_us).await;
         match self.fault.action {
-            Action::Pause => node.control(|process| Ok(process.resume())).await?,
+            Action::Pause => node.inspect(SupervisedProcess::resume).await?,
             Action::Partition => node.link.end_partition(),
             _ => node.control(SupervisedProcess::restart).await?,
         }

@@ -27,6 +27,8 @@ use crate::schedule::{Schedule, ScheduleReceiver};
 use crate::script::Simulation;
 use crate::workload::{Action, Workload, WorkloadArguments};
 
+/// How long the database servers have to rejoin after the last fault.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
 const NODE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
@@ -85,7 +87,7 @@ pub async fn run_workload(arguments: RunArguments) -> Result<()> {
     let simulation = Simulation::load(&app_directory)?;
     if let Some(path) = &arguments.report {
         // A report from an earlier run must not pass for this one's.
-        std::fs::write(path, "").with_context(|| format!("cannot write {}", path.display()))?;
+        std::fs::write(path, "").and_then(|()| std::fs::remove_file(path)).with_context(|| format!("cannot write {}", path.display()))?;
     }
     let temporary_directory = TemporaryDirectory::create_in(&arguments.data_directory)?;
     let data_directory = temporary_directory.get_path();
@@ -105,11 +107,14 @@ pub async fn run_workload(arguments: RunArguments) -> Result<()> {
     let mut cluster = Cluster { nodes: run.start_nodes(&database_urls).await?, databases, metrics };
     run.run_fleet(&cluster, &fleet, &database_urls).await?;
     cluster.nodes.clear();
+    for database in &cluster.databases {
+        database.control(|servers| servers.wait_until_healthy(RECOVERY_TIMEOUT)).await?;
+    }
 
     print_progress("checking the logs");
     let Run { output_directory, .. } = run;
-    let RunArguments { workload, report, .. } = arguments;
-    run_check(CheckArguments { workload, database_urls, output_directory, report }).await
+    let RunArguments { workload, report, data_directory, .. } = arguments;
+    run_check(CheckArguments { workload, database_urls, output_directory, data_directory, report }).await
 }
 
 impl Run<'_> {
@@ -248,7 +253,7 @@ async fn assign_shard_keys(
     for device in fleet {
         let value =
             device.get_claims().remove(claim).with_context(|| format!("no claim {claim}"))?;
-        let key = crate::sql::to_text(&value);
+        let key = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
         let shard = *shards.entry(key).or_insert(device.shard);
         ensure!(
             shard == device.shard,

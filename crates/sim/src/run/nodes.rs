@@ -5,10 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use muster_cluster::{PortReservation, ProcessOptions, SupervisedProcess};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::child::get_executable_path;
@@ -109,6 +108,11 @@ impl Node {
         Ok(spawn_blocking(run_action).await??)
     }
 
+    /// [`Self::control`] for a call that cannot fail.
+    pub async fn inspect<T: Send + 'static>(&self, call: fn(&SupervisedProcess) -> T) -> Result<T> {
+        self.control(move |process| Ok(call(process))).await
+    }
+
     /// Fails if the process has exited although no fault killed it.
     pub async fn check_process(&self) -> Result<()> {
         self.control(|process| process.get_process_id().map_or(Ok(()), |_| process.check_running()))
@@ -117,36 +121,14 @@ impl Node {
 
     /// Grows with the devices that the node serves. `None` while it is down.
     pub async fn count_open_files(&self) -> Result<Option<usize>> {
-        let process_id = self.control(|process| Ok(process.get_process_id())).await?;
+        let process_id = self.inspect(SupervisedProcess::get_process_id).await?;
         Ok(process_id
             .and_then(|id| Some(std::fs::read_dir(format!("/proc/{id}/fd")).ok()?.count())))
     }
 
     pub async fn wait_until_ready(&self) -> Result<()> {
-        let poll = async {
-            while !self.is_ready().await.unwrap_or(false) {
-                self.control(SupervisedProcess::check_running).await?;
-                tokio::time::sleep(Duration::from_millis(25)).await;
-            }
-            Ok(())
-        };
-        match tokio::time::timeout(READY_TIMEOUT, poll).await {
-            Ok(result) => result,
-            Err(error) => {
-                let log = self.control(|process| Ok(process.read_log_tail())).await?;
-                Err(error)
-                    .with_context(|| format!("{} is not ready; its log ends:\n{log}", self.name))
-            }
-        }
-    }
-
-    async fn is_ready(&self) -> std::io::Result<bool> {
-        let mut stream =
-            TcpStream::connect((Ipv4Addr::LOCALHOST, self.admin_port.get_port())).await?;
-        stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").await?;
-        let mut status_line = [0; 12];
-        stream.read_exact(&mut status_line).await?;
-        Ok(status_line.ends_with(b" 200"))
+        let address = (Ipv4Addr::LOCALHOST, self.admin_port.get_port()).into();
+        self.control(move |process| process.wait_until_ready(address, READY_TIMEOUT)).await
     }
 }
 

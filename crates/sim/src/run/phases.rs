@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use muster_checker::log::get_time_us;
 use muster_cluster::SupervisedProcess;
@@ -117,7 +118,7 @@ impl Phases<'_> {
         let is_quiet =
             |state: &RunState| state.has_dispatcher_stopped && state.idle.len() == device_count;
         let converge = async {
-            let wait = async { Ok(self.wait_until(is_quiet, describe).await) };
+            let wait = self.wait_until(is_quiet, describe).map(Ok);
             tokio::try_join!(inject_faults(self.workload, self.cluster, start_us), wait)?;
             self.wait_for_convergence(probe).await
         };
