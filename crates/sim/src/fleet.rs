@@ -156,7 +156,11 @@ mod tests {
         let create_row =
             |index: u32| JsonObject::from_iter([("auth_depot".into(), (index / 70).into())]);
         let rows = (0..device_count).map(create_row).collect();
-        plan_fleet(&Workload::from_table(text.parse().unwrap(), &[]).unwrap(), Some("depot"), vec![rows])
+        plan_fleet(
+            &Workload::from_table(text.parse().unwrap(), &[]).unwrap(),
+            Some("depot"),
+            vec![rows],
+        )
     }
 
     #[test]

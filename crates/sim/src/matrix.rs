@@ -46,11 +46,16 @@ pub async fn run_matrix(arguments: MatrixArguments) -> Result<()> {
     let mut failure_count = 0;
     while let Some(run) = runs.next().await {
         let (name, has_passed, report) = run?;
-        let cells = COLUMNS.map(|(_, pointer)| match report.pointer(pointer).and_then(Value::as_f64) {
-            Some(number) => format!("{number:.0}"),
-            None => "-".to_owned(),
-        });
-        println!("| {name} | {} | {} |", if has_passed { "pass" } else { "FAIL" }, cells.join(" | "));
+        let cells =
+            COLUMNS.map(|(_, pointer)| match report.pointer(pointer).and_then(Value::as_f64) {
+                Some(number) => format!("{number:.0}"),
+                None => "-".to_owned(),
+            });
+        println!(
+            "| {name} | {} | {} |",
+            if has_passed { "pass" } else { "FAIL" },
+            cells.join(" | ")
+        );
         failure_count += usize::from(!has_passed);
     }
     let directory = arguments.output_directory.display();

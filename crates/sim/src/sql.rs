@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result};
+use futures_util::TryStreamExt;
 use muster_checker::JsonParameter;
 use muster_plan::JsonObject;
 use serde_json::Value;
-use futures_util::TryStreamExt;
 use tokio_postgres::{Client, Statement};
 
 /// A connection that prepares each SQL text once.
@@ -67,4 +67,3 @@ impl Connection {
         Ok((statement.clone(), parameters.collect::<Result<_>>()?))
     }
 }
-

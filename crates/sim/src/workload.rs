@@ -214,7 +214,8 @@ impl WorkloadArguments {
         let mut document = read_table(&self.workload)?;
         if let Some(base) = document.remove("base") {
             let base = base.as_str().context("base must be a path")?;
-            let changes = std::mem::replace(&mut document, read_table(&self.workload.with_file_name(base))?);
+            let changes =
+                std::mem::replace(&mut document, read_table(&self.workload.with_file_name(base))?);
             merge_tables(&mut document, changes);
         }
         Workload::from_table(document, &self.overrides)
@@ -319,7 +320,9 @@ fn read_table(path: &Path) -> Result<toml::Table> {
 fn merge_tables(base: &mut toml::Table, changes: toml::Table) {
     for (key, value) in changes {
         match (base.get_mut(&key), value) {
-            (Some(toml::Value::Table(base)), toml::Value::Table(changes)) => merge_tables(base, changes),
+            (Some(toml::Value::Table(base)), toml::Value::Table(changes)) => {
+                merge_tables(base, changes)
+            }
             (_, value) => _ = base.insert(key, value),
         }
     }
@@ -366,14 +369,18 @@ mod tests {
     const MINIMAL: &str = "app = 'a'\n[dataset]\nrows = 10\ndevices = 4\n";
 
     fn get_error(text: &str, entry: &str) -> String {
-        format!("{:#}", Workload::from_table(text.parse().unwrap(), &[entry.to_owned()]).unwrap_err())
+        format!(
+            "{:#}",
+            Workload::from_table(text.parse().unwrap(), &[entry.to_owned()]).unwrap_err()
+        )
     }
 
     #[test]
     fn overrides_set_numbers_strings_and_array_elements() {
         let text = format!("\u{feff}{MINIMAL}[[faults]]\r\naction = 'kill'\r\ntarget = 'node'\r\n");
         let overrides = ["dataset.devices=50", "server.views=cold", "faults.0.at_s=2"];
-        let workload = Workload::from_table(text.parse().unwrap(), &overrides.map(str::to_owned)).unwrap();
+        let workload =
+            Workload::from_table(text.parse().unwrap(), &overrides.map(str::to_owned)).unwrap();
         assert_eq!(workload.dataset.devices, 50);
         assert_eq!(workload.server.views, Views::Cold);
         assert_eq!(workload.get_writing_duration(), Duration::from_secs(2));

@@ -61,7 +61,10 @@ async fn check_promises(arguments: &CheckArguments, workload: &Workload) -> Resu
             muster_checker::save_history(url, &history_path).err_into(),
         )?;
         let replay_database_url = replay.url.clone();
-        anyhow::Ok((ShardInput { database_url: url.clone(), replay_database_url, history_path }, replay))
+        anyhow::Ok((
+            ShardInput { database_url: url.clone(), replay_database_url, history_path },
+            replay,
+        ))
     });
     let (shards, _replay_databases): (_, Vec<_>) = try_join_all(shards).await?.into_iter().unzip();
     let log_directories = vec![arguments.output_directory.clone()];

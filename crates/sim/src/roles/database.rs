@@ -135,7 +135,8 @@ impl Database {
         muster_checker::start_recording(&database.url).await?;
         if workload.has_database_fault() {
             let database = database.clone();
-            let copy = move || muster_checker::copy_recording_to_standbys(&mut database.lock_cluster());
+            let copy =
+                move || muster_checker::copy_recording_to_standbys(&mut database.lock_cluster());
             spawn_blocking(copy).await??;
         }
         Ok(database)

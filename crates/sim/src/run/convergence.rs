@@ -90,7 +90,9 @@ impl<'a> ConvergenceProbe<'a> {
             let connection = &mut connections[*shard as usize];
             let resolve = |name: &str| Ok(parameters.get(name).cloned().unwrap_or_default());
             let (statement, values) = connection.bind(&self.query_sql[query], resolve).await?;
-            let mut rows = std::pin::pin!(connection.client.query_raw(&statement, values.iter().map(JsonParameter)).await?);
+            let mut rows = std::pin::pin!(
+                connection.client.query_raw(&statement, values.iter().map(JsonParameter)).await?
+            );
             let mut digest = 0_u64;
             while let Some(row) = rows.try_next().await? {
                 let values = columns.iter().enumerate().map(|(index, (_, column_type))| {

@@ -87,7 +87,9 @@ pub async fn run_workload(arguments: RunArguments) -> Result<()> {
     let simulation = Simulation::load(&app_directory)?;
     if let Some(path) = &arguments.report {
         // A report from an earlier run must not pass for this one's.
-        std::fs::write(path, "").and_then(|()| std::fs::remove_file(path)).with_context(|| format!("cannot write {}", path.display()))?;
+        std::fs::write(path, "")
+            .and_then(|()| std::fs::remove_file(path))
+            .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let temporary_directory = TemporaryDirectory::create_in(&arguments.data_directory)?;
     let data_directory = temporary_directory.get_path();
@@ -114,7 +116,8 @@ pub async fn run_workload(arguments: RunArguments) -> Result<()> {
     print_progress("checking the logs");
     let Run { output_directory, .. } = run;
     let RunArguments { workload, report, data_directory, .. } = arguments;
-    run_check(CheckArguments { workload, database_urls, output_directory, data_directory, report }).await
+    run_check(CheckArguments { workload, database_urls, output_directory, data_directory, report })
+        .await
 }
 
 impl Run<'_> {
