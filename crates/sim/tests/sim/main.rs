@@ -1,0 +1,6 @@
+//! Runs the `muster-sim` binary with real nodes, devices and PostgreSQL servers.
+
+mod harness;
+mod lifecycle;
+mod roles;
+mod workloads;

@@ -1,0 +1,62 @@
+//! The workloads that the repository ships.
+
+use crate::harness::{Outcome, run_workload};
+
+const SMALL_PEER: &str = "--set=dataset.devices=40 --set=dataset.rows=100000";
+
+#[test]
+fn smoke_passes_with_every_result_checked() {
+    let outcome = run_workload("smoke", "");
+    outcome.assert_passed();
+    assert_eq!(outcome.get_count("/devices"), 200);
+    assert_eq!(outcome.get_count("/queries_per_device"), 30);
+    assert_eq!(outcome.get_count("/results_checked"), outcome.get_count("/results_shown"));
+    assert!(outcome.get_count("/reconnected_devices") >= 100);
+    assert!(outcome.get_count("/mutations/rejected") > 0);
+}
+
+fn run_peer(name: &str, options: &str) -> Outcome {
+    let outcome = run_workload(name, &format!("{SMALL_PEER} {options}"));
+    outcome.assert_passed();
+    assert_eq!(outcome.get_count("/reconnected_devices"), 40);
+    outcome
+}
+
+#[test]
+fn peer_cold_passes_with_light_devices_that_share_processes() {
+    let outcome = run_peer("peer_cold", "--devices-per-process=15 --set=dataset.full_devices=10");
+    assert_eq!(outcome.get_count("/light_devices"), 30);
+    assert_eq!(outcome.get_count("/device_processes"), 3);
+}
+
+#[test]
+fn peer_reconnect_passes() {
+    let outcome = run_peer("peer_reconnect", "--set=outage.dispatcher_writes=200");
+    assert_eq!(outcome.get_count("/dispatcher/transactions"), 200);
+}
+
+#[test]
+fn peer_push_passes() {
+    assert_eq!(run_peer("peer_push", "").get_count("/mutations/applied"), 40 * 500);
+}
+
+fn run_fault(name: &str, fault_count: usize) {
+    let outcome = run_workload(&format!("faults/{name}"), "");
+    outcome.assert_passed();
+    assert_eq!(outcome.report["faults"].as_array().unwrap().len(), fault_count);
+}
+
+#[test]
+fn storm_survives_the_loss_of_a_primary_and_of_a_node_on_two_shards() {
+    run_fault("shards", 2);
+}
+
+#[test]
+fn storm_survives_devices_restored_from_old_disks() {
+    run_fault("devices_restore_old_disk", 1);
+}
+
+#[test]
+fn storm_survives_lost_replies() {
+    run_fault("lost_replies", 0);
+}
