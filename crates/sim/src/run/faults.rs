@@ -161,12 +161,12 @@ async fn isolate_member(database: &Database, index: usize, end_us: u64) -> Resul
     const SQL: &str = "SELECT pid FROM pg_stat_activity
         WHERE backend_type = 'walreceiver' OR (backend_type = 'walsender' AND datid IS NULL)";
     let mut frozen = FrozenProcesses::default();
-    let (patroni_id, psql) = database
+    let (root_id, psql) = database
         .control(move |servers| {
             Ok((servers.get_process_id(index), servers.get_psql(index).clone()))
         })
         .await?;
-    frozen.add_process(patroni_id.context("the member is not running")?.cast_signed());
+    frozen.add_process(find_patroni(root_id.context("the member is not running")?)?);
     while get_time_us() < end_us {
         let psql = psql.clone();
         let lines =
@@ -175,6 +175,20 @@ async fn isolate_member(database: &Database, index: usize, end_us: u64) -> Resul
         tokio::time::sleep(PARTITION_POLL_INTERVAL).await;
     }
     Ok(())
+}
+
+/// Patroni is one child of a member's root process, and the postmaster is another.
+fn find_patroni(root_id: u32) -> Result<i32> {
+    let children = std::fs::read_to_string(format!("/proc/{root_id}/task/{root_id}/children"))?;
+    let is_patroni = |id: &&str| {
+        std::fs::read_to_string(format!("/proc/{id}/cmdline"))
+            .is_ok_and(|text| text.contains("patroni.yaml"))
+    };
+    Ok(children
+        .split_whitespace()
+        .find(is_patroni)
+        .context("the member has no Patroni")?
+        .parse()?)
 }
 
 /// Invariant: the processes continue when this is dropped.

@@ -33,7 +33,8 @@ impl Outcome {
     pub fn collect(mut command: Command) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("report.json");
-        let Output { status, stdout, stderr } = command.arg("--report").arg(&path).output().unwrap();
+        let Output { status, stdout, stderr } =
+            command.arg("--report").arg(&path).output().unwrap();
         let report = std::fs::read(path).map(|text| serde_json::from_slice(&text).unwrap());
         let text = String::from_utf8_lossy(&[stderr, stdout].concat()).into_owned();
         Self { has_passed: status.success(), text, report: report.unwrap_or_default() }
@@ -49,8 +50,12 @@ impl Outcome {
         assert!(self.has_passed, "{}", self.text);
         assert_eq!(self.get_count("/violations/total"), 0);
         assert_eq!(self.get_count("/unsettled_devices"), 0);
-        assert_eq!(self.get_count("/lists_settle_ms/count"), self.get_count("/reconnected_devices"));
-        let verdict_count = self.get_count("/mutations/applied") + self.get_count("/mutations/rejected");
+        assert_eq!(
+            self.get_count("/lists_settle_ms/count"),
+            self.get_count("/reconnected_devices")
+        );
+        let verdict_count =
+            self.get_count("/mutations/applied") + self.get_count("/mutations/rejected");
         assert_eq!(self.get_count("/mutations/pushed"), verdict_count);
     }
 }
@@ -58,5 +63,7 @@ impl Outcome {
 /// Runs `workloads/NAME.toml`.
 pub fn run_workload(name: &str, options: &str) -> Outcome {
     let _machine = lock_machine();
-    Outcome::collect(create_command(&format!("run workloads/{name}.toml {GENEROUS_TIMEOUT} {options}")))
+    Outcome::collect(create_command(&format!(
+        "run workloads/{name}.toml {GENEROUS_TIMEOUT} {options}"
+    )))
 }

@@ -33,7 +33,8 @@ fn logs_of_two_device_hosts_merge_into_one_report() {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path().display();
     assert!(create_command(&format!("credentials {root}")).status().unwrap().success());
-    let mut database = Role::start(&format!("database {WORKLOAD} --output-directory={root}/logs/database"));
+    let mut database =
+        Role::start(&format!("database {WORKLOAD} --output-directory={root}/logs/database"));
     let url = BufReader::new(database.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     let common = format!("{WORKLOAD} --database-url={url} --output-directory={root}/logs");
 
@@ -46,7 +47,8 @@ fn logs_of_two_device_hosts_merge_into_one_report() {
     wait_until("the node listens", Duration::from_secs(120), is_listening).unwrap();
 
     let now_s = get_time_us() / 1_000_000;
-    let times = format!("--outage-at={} --dispatch-at={} --start-at={}", now_s + 8, now_s + 10, now_s + 12);
+    let times =
+        format!("--outage-at={} --dispatch-at={} --start-at={}", now_s + 8, now_s + 10, now_s + 12);
     let start_host = |index| {
         Role::start(&format!(
             "devices {common}/host-{index} {times} --node-urls=wss://{address} \
