@@ -1,0 +1,70 @@
+# The change stream
+
+## Problem
+
+A node must see every durable commit after some point, exactly once, across restarts, failovers and restores, and must never
+see one that a failover can lose. It has no disk, and it must start within seconds.
+
+## Transport
+
+`pgwire-replication` does the connection, TLS and feedback. Its TLS upgrade is public, so the SQL connections use it too
+(`connect_raw` on the upgraded socket) and `sslmode` means the same on both; `tokio-postgres` alone does not know `verify-full`.
+The row parser is 110 lines of our own rather than `pg_walstream`: it borrows from the message, so an update's unchanged columns
+are recognised by comparing bytes and are decoded once.
+
+## Where a stream may start
+
+The engine needs: every commit before the start is visible to every later snapshot.
+
+- **A new slot does not give this.** A transaction that begins while the slot is being built can write its commit record before
+  the consistent point and stay invisible (waiting for a standby). `pg_xact_status` says `in progress` for it, as for an open one.
+- **Waiting for every open transaction** after creating the slot is correct, but one long transaction then blocks every node that
+  starts, and slot creation itself already waits for it.
+- **Chosen:** a node acknowledges WAL only up to the first released commit that its own snapshots have not seen. Every
+  established slot then has the property, and a starting node copies one (`pg_copy_logical_replication_slot`), which waits for nothing.
+  Only the first node waits, on a temporary slot under another name, so that nobody copies it too early.
+
+Bug found by the automatic failover test on PostgreSQL 15: after two failovers the first primary was primary again, and the node
+copied its own slot from two epochs ago. The events were right, but on 15 a slot that sits on a standby is not invalidated when
+replay removes the catalog rows that it needs. Unused slots from before the current epoch are no longer copied.
+
+## When a stream may resume
+
+Options considered: comparing timeline histories (misses a restored copy, which keeps its timeline); a chain of epochs with fork
+positions (needs a logged write at each promotion before anything else is written); checking `confirmed_flush_lsn` (misses a diverged history).
+
+Chosen: the node never acknowledges its last released transaction, restarts at that commit record, and requires the same LSN, xid
+and commit time as the first transaction. One comparison covers a restore, a promoted standby that lacks commits, and a slot that
+someone advanced. The cost is that one transaction is sent twice.
+
+## Epochs
+
+An unlogged table is emptied by crash recovery and by promotion, and the postmaster's start time changes on a clean restart, so a
+random number stored there under the start time changes on all three. Writing it needs no WAL, so it cannot wait for a standby that
+is not there yet. The start time alone would miss a backend crash, after which the postmaster stays and xids can be reused.
+
+## The durability gate
+
+The gate polls `pg_stat_get_wal_senders()` only when the next transaction is beyond the last known quorum position: four times
+back to back, then with a delay of an eighth of the time waited. Barriers commit with `synchronous_commit = local`, since the gate
+does the waiting and a commit that waits for a standby cannot be timed out.
+
+`synchronous_standby_names = '*'` also matches a logical walsender. A node acknowledges only what it has released and seen, so as the
+chosen synchronous standby it would block commits for ever. A node therefore never streams under `*`. Patroni sets `*` itself
+after a promotion, so this is an error that the node retries, and at start-up it waits 15 s before calling it a wrong setting.
+
+## Abandoned slots
+
+Refusing to start without `max_slot_wal_keep_size` would refuse PostgreSQL's defaults. Instead the slot is temporary when there is no
+limit, and persistent when there is one. Running nodes drop slots that stay unused, including those on a former primary, where
+a slot of the same name stops PostgreSQL 17's slot synchronization altogether.
+
+## Changes without row events
+
+Polling the system catalogs alone is up to a second late, and an event trigger alone needs a superuser and does not see the truncation
+of a partition. Both call one function, which updates a published table of fingerprints, so the node has a single path: a changed
+row there invalidates that table. Each fetch reads the same row, so a table that has left the publication fails its queries instead
+of going stale.
+
+A partition does not inherit `REPLICA IDENTITY FULL`, and with `publish_via_partition_root` the old row is labelled by the root's
+identity, so its missing columns would read as NULL. The event trigger sets the identity of each new partition in the same transaction.
