@@ -104,6 +104,7 @@ impl Connector {
             }
             let socket = TcpStream::connect((host.as_str(), *port)).await?;
             socket.set_nodelay(true)?;
+            detect_dead_peer(&socket)?;
             let tls = self.get_tls_config(endpoint);
             self.authenticate(maybe_upgrade_to_tls(socket, &tls, host).await?).await
         })
@@ -183,6 +184,16 @@ impl Connector {
         config.application_name = Some(format!("{APPLICATION_NAME}_stream"));
         config
     }
+}
+
+/// A statement may run for minutes, so only TCP can tell soon that its server is unreachable.
+fn detect_dead_peer(socket: &TcpStream) -> std::io::Result<()> {
+    const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+    let socket = socket2::SockRef::from(socket);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(4 * PROBE_INTERVAL))?;
+    let keepalive = socket2::TcpKeepalive::new().with_time(PROBE_INTERVAL);
+    socket.set_tcp_keepalive(&keepalive.with_interval(PROBE_INTERVAL))
 }
 
 /// Removes libpq's TLS parameters from `url`; `tokio_postgres` knows only some of them.

@@ -51,7 +51,7 @@ impl Database {
         let (catalog_sender, catalogs) = watch::channel(load_catalogs(client).await?);
         let epoch = Session::new(candidate.connection, "").await?.epoch;
         let (primary_sender, primary) =
-            watch::channel(Primary { endpoint: candidate.endpoint, epoch });
+            watch::channel(Primary { endpoint: candidate.endpoint, epoch, generation: 0 });
         let (stream, events) =
             ChangeStream::start(connector.clone(), &options, primary_sender, catalog_sender);
         let fetcher = Fetcher::new(connector.clone(), primary.clone(), &options);

@@ -15,7 +15,8 @@ pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(15);
 /// The statement cache of a connection is emptied when it reaches this size.
 const STATEMENT_COUNT_MAX: usize = 1024;
 
-/// Settings that the SQL of this crate depends on, whatever the database's defaults are.
+/// Settings that the SQL of this crate depends on, whatever the database's defaults are. Only
+/// pushes wait for the standbys: such a wait has no timeout, and the gate does it for barriers.
 const SESSION_SETTINGS: &str = "
     SET default_transaction_isolation = 'read committed';
     SET standard_conforming_strings = on;
@@ -23,6 +24,9 @@ const SESSION_SETTINGS: &str = "
     SET idle_session_timeout = 0;
     SET statement_timeout = 0;
     SET lock_timeout = 0;
+    SET synchronous_commit = local;
+    SET tcp_keepalives_idle = 30;
+    SET tcp_keepalives_interval = 10;
     SET jit = off;
     SET max_parallel_workers_per_gather = 0;
     SET plan_cache_mode = force_generic_plan;";
@@ -32,6 +36,8 @@ const SESSION_SETTINGS: &str = "
 pub(crate) struct Primary {
     pub endpoint: Endpoint,
     pub epoch: u64,
+    /// Grows when the stream loses its connections, since the pools' may be half-open too.
+    pub generation: u64,
 }
 
 /// A connection to a primary. The epoch cannot change while it is open: a restart closes it, and
@@ -46,8 +52,13 @@ impl Session {
     pub async fn new(connection: Connection, settings: &str) -> Result<Self, Error> {
         let client = &connection.client;
         let row = run_with_timeout("reading the epoch", CONTROL_TIMEOUT, async {
-            client.batch_execute(&format!("{SESSION_SETTINGS}{settings}")).await?;
-            client.query_one("SELECT muster.get_epoch()", &[]).await
+            let (_, row, _) = tokio::try_join!(
+                biased;
+                client.batch_execute(SESSION_SETTINGS),
+                client.query_typed_one("SELECT muster.get_epoch()", &[]),
+                client.batch_execute(settings),
+            )?;
+            Ok::<_, Error>(row)
         });
         let epoch = row.await?.get::<_, i64>(0).cast_unsigned();
         Ok(Self { connection, epoch, statements: HashMap::default() })
@@ -96,7 +107,7 @@ pub(crate) struct Pool {
     /// Longer than the `statement_timeout` of `settings`.
     timeout: Duration,
     permits: Semaphore,
-    idle_sessions: Mutex<Vec<Session>>,
+    idle_sessions: Mutex<Vec<(Primary, Session)>>,
 }
 
 impl Pool {
@@ -127,23 +138,23 @@ impl Pool {
         let mut changes = self.primary.clone();
         let primary = changes.borrow_and_update().clone();
         let work = async {
-            let mut session = match self.take_idle_session(primary.epoch) {
+            let mut session = match self.take_idle_session(&primary) {
                 Some(session) => session,
                 None => Session::open(&self.connector, &primary, &self.settings).await?,
             };
             let result = operation(&mut session).await;
-            self.idle_sessions.lock().unwrap().push(session);
+            self.idle_sessions.lock().unwrap().push((primary.clone(), session));
             result
         };
         tokio::select! {
             result = run_with_timeout("a statement", self.timeout, work) => result,
-            _ = changes.changed() => Err(Error::Interrupted("the primary has changed".into())),
+            _ = changes.changed() => Err(Error::Interrupted("the node has reconnected to the database".into())),
         }
     }
 
-    fn take_idle_session(&self, epoch: u64) -> Option<Session> {
+    fn take_idle_session(&self, primary: &Primary) -> Option<Session> {
         let mut sessions = self.idle_sessions.lock().unwrap();
-        sessions.retain(|session| session.epoch == epoch && !session.get_client().is_closed());
-        sessions.pop()
+        sessions.retain(|(server, session)| server == primary && !session.get_client().is_closed());
+        sessions.pop().map(|(_, session)| session)
     }
 }

@@ -16,8 +16,6 @@ pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const LAGGING_INTERVAL: Duration = Duration::from_millis(100);
 /// The number is the version of the message's format.
 pub(super) const MESSAGE_PREFIX: &str = "muster_barrier_1";
-/// The gate waits for the standbys, so the commit need not, and cannot hang when they are down.
-pub(super) const SESSION_SETTINGS: &str = "SET synchronous_commit = local";
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Barrier {

@@ -19,7 +19,7 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(super) const SESSION_SETTINGS: &str = "SET synchronous_commit = local; SET lock_timeout = '1s'";
+pub(super) const SESSION_SETTINGS: &str = "SET lock_timeout = '1s'";
 
 const STATE_SQL: &str = "
     SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND active),

@@ -56,13 +56,17 @@ impl Follower {
         let context = self.context.clone();
         let candidate = context.connector.find_primary().await?;
         let control = Session::new(candidate.connection, "").await?;
-        let primary = Primary { endpoint: candidate.endpoint, epoch: control.epoch };
+        let release_count = self.output.release_count;
+        let primary = Primary {
+            endpoint: candidate.endpoint,
+            epoch: control.epoch,
+            generation: release_count,
+        };
         context
             .primary
             .send_if_modified(|current| std::mem::replace(current, primary.clone()) != primary);
         tracing::debug!(endpoint = %primary.endpoint, primary.epoch, "following the primary");
 
-        let release_count = self.output.release_count;
         let promotion = maintenance::watch_for_promotion(
             context.clone(),
             primary.endpoint.clone(),
@@ -90,11 +94,8 @@ impl Follower {
         let check = check_settings(control.get_client(), host_count);
         let slot_kind = run_with_timeout("reading the settings", CONTROL_TIMEOUT, check).await?;
         let open = |settings| Session::open(&context.connector, primary, settings);
-        let (barrier_session, gate_session, maintenance_session) = tokio::try_join!(
-            open(barrier::SESSION_SETTINGS),
-            open(""),
-            open(maintenance::SESSION_SETTINGS),
-        )?;
+        let (barrier_session, gate_session, maintenance_session) =
+            tokio::try_join!(open(""), open(""), open(maintenance::SESSION_SETTINGS),)?;
 
         // The barriers also detect a server that hangs while the slot is being created.
         let mut tasks = JoinSet::new();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use muster_cluster::TestDatabase;
-use muster_postgres::Options;
+use muster_postgres::{Mutation, Options, PushOutcome};
 use muster_views::StreamEvent;
 
 use crate::proxy::Proxy;
@@ -31,6 +31,18 @@ async fn stream_resumes_after_a_lost_connection_and_in_a_new_epoch_after_a_crash
     assert_eq!(node.receive_summaries().await, ["items +3"]);
     assert_ne!(node.epoch, epoch);
     assert_eq!(node.fetch_all("items").await.unwrap().epoch, node.epoch);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn push_on_a_half_open_connection_is_retried_when_the_stream_reconnects() {
+    let fixture = Fixture::start().await;
+    let proxy = Proxy::start(&fixture.server).await;
+    let node = Node::start(Options::new(&proxy.url)).await;
+    proxy.freeze_next_push();
+    let outcome = node.database.push(create_push(1, 1, vec![Mutation::Tombstone]));
+    fixture.wait_for_sql("EXISTS (SELECT FROM muster.write_streams)").await;
+    fixture.run_sql("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
+    assert!(matches!(outcome.await, PushOutcome::Retry(reason) if reason.contains("reconnected")));
 }
 
 /// The copy has the same system identifier and timeline and a valid slot, and its WAL grows past
