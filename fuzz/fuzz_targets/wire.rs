@@ -11,7 +11,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let frame = [&PROTOCOL_VERSION.to_le_bytes(), data].concat();
     match selector % 6 {
         0 => {
+            let token = decode_hello_token(&frame, SIZE_MAX);
             if let Ok(messages) = decode_client_frame(&frame, SIZE_MAX) {
+                if let Some(ClientMessage::Hello(hello)) = messages.first() {
+                    assert_eq!(token.as_ref(), Ok(&hello.token));
+                }
                 let encoded = encode_client_frame(&messages);
                 assert_eq!(decode_client_frame(&encoded, SIZE_MAX), Ok(messages));
             }

@@ -59,6 +59,12 @@ impl Error {
         {
             return format!("a function raised SQLSTATE {}", error.code().code());
         }
+        // PostgreSQL quotes the offending value, which may be of a column that no query selects.
+        if self.get_code().is_some_and(|state| state.code().starts_with("22"))
+            && let Some((start, _)) = self.to_string().split_once('"')
+        {
+            return format!("{start}(omitted)");
+        }
         self.to_string()
     }
 }

@@ -102,7 +102,7 @@ fn classify_result(result: Result<FetchResult, Error>) -> Result<FetchResult, Fe
         };
         match is_transient {
             true => FetchError::Transient(error.to_string()),
-            false => FetchError::Query(error.to_string()),
+            false => FetchError::Query(error.to_redacted_string()),
         }
     })
 }

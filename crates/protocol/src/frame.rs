@@ -1,18 +1,22 @@
 //! WebSocket binary frames: a version, a compression byte, and postcard messages.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::io::Read;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use zstd::zstd_safe::{CCtx, DCtx, ResetDirective, compress_bound, get_error_name};
 
-use crate::{ClientMessage, ServerMessage};
+use crate::{ClientMessage, ServerMessage, SetRequest};
 
 /// Covers the framing, the messages, the row encoding and the digests.
 pub const PROTOCOL_VERSION: u16 = 1;
 /// The most messages that a decoder accepts in one frame.
 pub const FRAME_MESSAGE_COUNT_MAX: usize = 65_536;
+/// The most mutations, subscriptions, streams and chunk requests in one frame from a device. Each
+/// can be far larger in memory than in the frame.
+pub const FRAME_ITEM_COUNT_MAX: usize = 65_536;
 
 const HEADER_SIZE: usize = 3;
 const UNCOMPRESSED: u8 = 0;
@@ -50,7 +54,32 @@ pub fn decode_client_frame(
     frame: &[u8],
     size_max: usize,
 ) -> Result<Vec<ClientMessage>, FrameError> {
-    decode_frame(frame, size_max)
+    decode_frame(frame, size_max, |message| match message {
+        ClientMessage::Hello(hello) => hello.streams.len() + hello.subscriptions.len(),
+        ClientMessage::Subscribe(subscriptions) => subscriptions.len(),
+        ClientMessage::Push(push) => push.mutations.len(),
+        ClientMessage::Set(SetRequest::Chunks { requests, .. }) => requests.len(),
+        _ => 0,
+    })
+}
+
+/// The token of the `Hello` that starts `frame`. It decompresses nothing beyond the token, so a
+/// stranger's frame costs a node little.
+pub fn decode_hello_token(frame: &[u8], token_size_max: usize) -> Result<String, FrameError> {
+    /// The first variant of `ClientMessage`, up to the first field of `Hello`.
+    #[derive(Deserialize)]
+    enum FirstMessage {
+        Hello { token: String },
+    }
+    /// The variant's index and the token's length.
+    const PREFIX_SIZE_MAX: usize = 11;
+    let payload = read_payload(frame, token_size_max + PREFIX_SIZE_MAX)?;
+    match postcard::from_bytes(&payload) {
+        Ok(FirstMessage::Hello { token }) if token.len() <= token_size_max => Ok(token),
+        _ => Err(FrameError::Malformed(format!(
+            "expected Hello first, with a token of at most {token_size_max} bytes"
+        ))),
+    }
 }
 
 /// `size_max` bounds the messages' bytes after decompression.
@@ -58,7 +87,7 @@ pub fn decode_server_frame(
     frame: &[u8],
     size_max: usize,
 ) -> Result<Vec<ServerMessage>, FrameError> {
-    decode_frame(frame, size_max)
+    decode_frame(frame, size_max, |_| 0)
 }
 
 fn encode_frame<Message: Serialize>(messages: &[Message]) -> Vec<u8> {
@@ -79,10 +108,8 @@ fn encode_frame<Message: Serialize>(messages: &[Message]) -> Vec<u8> {
     frame
 }
 
-fn decode_frame<Message: DeserializeOwned>(
-    frame: &[u8],
-    size_max: usize,
-) -> Result<Vec<Message>, FrameError> {
+/// The messages' bytes. A compressed payload is cut off at `size_max`.
+fn read_payload(frame: &[u8], size_max: usize) -> Result<Cow<'_, [u8]>, FrameError> {
     let Some((&[low, high, compression], payload)) = frame.split_first_chunk::<HEADER_SIZE>()
     else {
         return Err(FrameError::Malformed(format!("its length is only {} bytes", frame.len())));
@@ -91,20 +118,25 @@ fn decode_frame<Message: DeserializeOwned>(
     if version != PROTOCOL_VERSION {
         return Err(FrameError::UnsupportedVersion(version));
     }
-    let decompressed;
-    let mut payload = match compression {
-        UNCOMPRESSED => payload,
-        ZSTD => {
-            decompressed = decompress(payload, size_max.saturating_add(1))
-                .map_err(|error| FrameError::Malformed(format!("decompression failed: {error}")))?;
-            decompressed.as_slice()
-        }
-        other => return Err(FrameError::Malformed(format!("unknown compression method {other}"))),
-    };
+    match compression {
+        UNCOMPRESSED => Ok(payload.into()),
+        ZSTD => decompress(payload, size_max)
+            .map(Cow::Owned)
+            .map_err(|error| FrameError::Malformed(format!("decompression failed: {error}"))),
+        other => Err(FrameError::Malformed(format!("unknown compression method {other}"))),
+    }
+}
+
+fn decode_frame<Message: DeserializeOwned>(
+    frame: &[u8],
+    size_max: usize,
+    count_items: impl Fn(&Message) -> usize,
+) -> Result<Vec<Message>, FrameError> {
+    let mut payload = &*read_payload(frame, size_max.saturating_add(1))?;
     if payload.len() > size_max {
         return Err(FrameError::TooLarge { size_max });
     }
-    let mut messages = Vec::new();
+    let (mut messages, mut item_count) = (Vec::new(), 0);
     while !payload.is_empty() {
         if messages.len() == FRAME_MESSAGE_COUNT_MAX {
             return Err(FrameError::Malformed(format!(
@@ -114,10 +146,39 @@ fn decode_frame<Message: DeserializeOwned>(
         let (message, rest) = postcard::take_from_bytes(payload).map_err(|error| {
             FrameError::Malformed(format!("message {}: {error}", messages.len()))
         })?;
+        item_count += count_items(&message);
+        if item_count > FRAME_ITEM_COUNT_MAX {
+            return Err(FrameError::Malformed(format!("more than {FRAME_ITEM_COUNT_MAX} items")));
+        }
         messages.push(message);
         payload = rest;
     }
     Ok(messages)
+}
+
+/// Keeps one item more than a frame may have, which makes `decode_frame` refuse the frame.
+pub(crate) fn deserialize_items<'de, D: Deserializer<'de>, Item: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Vec<Item>, D::Error> {
+    struct ItemVisitor<Item>(Vec<Item>);
+
+    impl<'de, Item: Deserialize<'de>> Visitor<'de> for ItemVisitor<Item> {
+        type Value = Vec<Item>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            formatter.write_str("a sequence")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Vec<Item>, A::Error> {
+            while self.0.len() <= FRAME_ITEM_COUNT_MAX
+                && let Some(item) = items.next_element()?
+            {
+                self.0.push(item);
+            }
+            Ok(self.0)
+        }
+    }
+    deserializer.deserialize_seq(ItemVisitor(Vec::new()))
 }
 
 /// The first `size_max` decompressed bytes. The size that `compressed` declares is not trusted.

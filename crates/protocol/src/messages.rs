@@ -10,7 +10,7 @@ use crate::{DeviceId, Digest, Position, SetRequest, StreamId, SubscriptionId};
 pub enum ClientMessage {
     /// The first message. Pushes follow it without waiting for a reply.
     Hello(Hello),
-    Subscribe(Vec<Subscription>),
+    Subscribe(#[serde(deserialize_with = "crate::frame::deserialize_items")] Vec<Subscription>),
     Unsubscribe(Vec<SubscriptionId>),
     Push(Push),
     /// Answers [`ServerMessage::RequestSummary`] with the short hash of each stored entry.
@@ -32,7 +32,9 @@ pub struct Hello {
     pub device_id: DeviceId,
     pub catalog: CatalogRequest,
     /// The streams whose sequence the checkpoints report, oldest first, the open one last.
+    #[serde(deserialize_with = "crate::frame::deserialize_items")]
     pub streams: Vec<StreamState>,
+    #[serde(deserialize_with = "crate::frame::deserialize_items")]
     pub subscriptions: Vec<Subscription>,
 }
 
@@ -79,6 +81,7 @@ pub struct Push {
     /// The mutation before this stream's first one. The server must have reached it.
     pub previous: Option<StreamCursor>,
     pub first_sequence: u64,
+    #[serde(deserialize_with = "crate::frame::deserialize_items")]
     pub mutations: Vec<PushedMutation>,
 }
 

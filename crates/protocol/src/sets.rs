@@ -45,7 +45,12 @@ pub enum SetRequest {
     Acknowledge(u32),
     /// At most [`CHUNK_REQUEST_COUNT_MAX`] may be unanswered per subscription. A request for
     /// another base than that of the last manifest is ignored.
-    Chunks { id: SubscriptionId, base: Digest, requests: Vec<ChunkRequest> },
+    Chunks {
+        id: SubscriptionId,
+        base: Digest,
+        #[serde(deserialize_with = "crate::frame::deserialize_items")]
+        requests: Vec<ChunkRequest>,
+    },
     /// The device has exactly the entries of this base.
     BaseComplete { id: SubscriptionId, base: Digest },
 }

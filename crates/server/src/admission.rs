@@ -1,23 +1,29 @@
 //! Admission control: what a node checks before it gives the engine or the database more work.
 
 use std::num::NonZeroU32;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use governor::clock::Clock;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use muster_protocol::{ErrorCode, WireError};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use muster_views::SetId;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::Limits;
 use crate::engine_thread::EngineHandle;
 use crate::error::{create_delayed_error, create_error};
+use crate::session::lock;
 
 /// The sessions that may wait for a turn, per session that may be opening.
 const WAITING_FACTOR: usize = 4;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The fetches that may be queued, per session that may be opening, before new sessions wait.
 const PENDING_FETCH_FACTOR: usize = 8;
+const STRANGER_FREE_SIZE: usize = 32 << 10;
+const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
+const SET_QUOTA_PERIOD: Duration = Duration::from_secs(600);
 const BURST_S: NonZeroU32 = NonZeroU32::new(20).unwrap();
 
 pub(crate) struct Admission {
@@ -26,6 +32,9 @@ pub(crate) struct Admission {
     pending_fetch_count_max: usize,
     /// One permit per byte of the pushes that are not answered yet.
     pub push_memory: Arc<Semaphore>,
+    stranger_memory: Arc<Semaphore>,
+    /// The subjects whose views took too much memory, with the error that they get until a time.
+    suspensions: Mutex<HashMap<Arc<str>, (Instant, WireError)>>,
     pub subscription_rate: SubjectRate,
     pub mutation_rate: SubjectRate,
     pub message_rate: SubjectRate,
@@ -38,6 +47,8 @@ impl Admission {
             waiting: Semaphore::new(limits.opening_count_max * WAITING_FACTOR),
             pending_fetch_count_max: limits.opening_count_max * PENDING_FETCH_FACTOR,
             push_memory: Semaphore::new(limits.push_memory_mb << 20).into(),
+            stranger_memory: Semaphore::new((limits.push_memory_mb << 20) / 2).into(),
+            suspensions: Mutex::default(),
             subscription_rate: SubjectRate::new(
                 "subscriptions",
                 limits.subject_subscriptions_per_s,
@@ -65,10 +76,91 @@ impl Admission {
         tokio::time::timeout(WAIT_TIMEOUT, wait_for_turn).await.ok().flatten().ok_or_else(refuse)
     }
 
+    pub fn create_stranger_meter(&self) -> Arc<StrangerMeter> {
+        let permit = self.stranger_memory.clone().try_acquire_many_owned(0).ok();
+        Arc::new(StrangerMeter {
+            state: permit.map(|permit| (0, permit)).into(),
+            exceeded: Notify::new(),
+        })
+    }
+
+    /// Refuses the subject's connections for a while, and returns the error that they get.
+    pub fn suspend_subject(&self, subject: Arc<str>, reason: String) -> WireError {
+        let error = create_delayed_error(ErrorCode::LimitExceeded, reason, SUSPENSION_DURATION);
+        let until = Instant::now() + SUSPENSION_DURATION;
+        lock(&self.suspensions).insert(subject, (until, error.clone()));
+        error
+    }
+
+    pub fn check_suspension(&self, subject: &str) -> Result<(), WireError> {
+        lock(&self.suspensions).get(subject).map_or(Ok(()), |(_, error)| Err(error.clone()))
+    }
+
     pub fn remove_idle_subjects(&self) {
+        lock(&self.suspensions).retain(|_, (until, _)| Instant::now() < *until);
         for rate in [&self.subscription_rate, &self.mutation_rate, &self.message_rate] {
             rate.limiter.retain_recent();
         }
+    }
+}
+
+/// Counts what a connection sends before its token is verified against a budget of the whole node.
+/// Its first `STRANGER_FREE_SIZE` bytes are free, so a flood keeps no ordinary device out.
+pub(crate) struct StrangerMeter {
+    /// The bytes so far and their permits; `None` after the verification.
+    state: Mutex<Option<(usize, OwnedSemaphorePermit)>>,
+    exceeded: Notify,
+}
+
+impl StrangerMeter {
+    pub fn add_bytes(&self, count: usize) {
+        let Some((byte_count, permit)) = &mut *lock(&self.state) else { return };
+        *byte_count += count;
+        if *byte_count > STRANGER_FREE_SIZE {
+            match permit.semaphore().clone().try_acquire_many_owned(count as u32) {
+                Ok(additional) => permit.merge(additional),
+                Err(_) => self.exceeded.notify_one(),
+            }
+        }
+    }
+
+    pub fn release_memory(&self) {
+        lock(&self.state).take();
+    }
+
+    pub async fn wait_until_exceeded(&self) -> WireError {
+        self.exceeded.notified().await;
+        create_error(ErrorCode::Overloaded, "too many large first frames are arriving")
+    }
+}
+
+/// The large sets that each subject alone has recently caused to be built. A build scans a table,
+/// so a device that varies a parameter could otherwise occupy the database and fill the disk.
+pub(crate) struct SetBuildQuota {
+    count_max: usize,
+    builds: HashMap<Arc<str>, HashMap<SetId, Instant>>,
+}
+
+impl SetBuildQuota {
+    pub fn new(limits: &Limits) -> Self {
+        Self { count_max: limits.subject_set_count_max, builds: HashMap::default() }
+    }
+
+    /// Building the same set again, as after a failure, is free.
+    pub fn record_build(&mut self, subject: Arc<str>, set: &SetId) -> Result<(), String> {
+        self.builds.retain(|_, sets| {
+            sets.retain(|_, built_at| built_at.elapsed() < SET_QUOTA_PERIOD);
+            !sets.is_empty()
+        });
+        let sets = self.builds.entry(subject).or_default();
+        if sets.len() >= self.count_max && !sets.contains_key(set) {
+            let (count, period_s) = (self.count_max, SET_QUOTA_PERIOD.as_secs());
+            return Err(format!(
+                "the subject has asked for {count} new large sets in {period_s} s"
+            ));
+        }
+        sets.insert(set.clone(), Instant::now());
+        Ok(())
     }
 }
 

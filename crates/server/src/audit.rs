@@ -18,10 +18,10 @@ use crate::node::Node;
 const ATTEMPT_COUNT: usize = 3;
 /// The background audit leaves larger views to `muster verify`.
 const SAMPLED_ENTRY_COUNT_MAX: usize = 100_000;
-const VIEW_TIMEOUT: Duration = Duration::from_secs(120);
+const VIEW_TIMEOUT: Duration = Duration::from_secs(1800);
 const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LISTED_DIFFERENCE_COUNT_MAX: usize = 100;
-const SETTINGS: &str = "SET statement_timeout = '60s'; SET default_transaction_read_only = on;
+const SETTINGS: &str = "SET statement_timeout = '10min'; SET default_transaction_read_only = on;
     SET standard_conforming_strings = on; SET jit = off; SET max_parallel_workers_per_gather = 0";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -146,11 +146,11 @@ async fn compare_view(
         let name = view.clone();
         let membership =
             node.engine.call_engine(move |engine| engine.get_membership(&name)).await?;
-        let Some(membership) = membership.filter(|m| m.iter_entries().len() <= entry_count_max)
-        else {
-            return Ok(Outcome::Skipped);
+        let is_small = |membership: &ViewMembership| {
+            membership.iter_entries().map_or(usize::MAX, |all| all.len()) <= entry_count_max
         };
-        digests.push(membership.get_digest());
+        let Some(membership) = membership.filter(is_small) else { return Ok(Outcome::Skipped) };
+        digests.push(membership.digest);
         if digests.len() > ATTEMPT_COUNT {
             let is_constant = digests.iter().all(|digest| *digest == digests[0]);
             return Ok(if is_constant { Outcome::Different } else { Outcome::Skipped });
@@ -171,10 +171,11 @@ async fn compare_view(
     }
 }
 
-/// The digest of the entries without their witness lists.
+/// The digest of the entries without their witness lists, which a large set does not have.
 fn hash_fields(membership: &ViewMembership, field_count: usize) -> Digest {
+    let Some(entries) = membership.iter_entries() else { return membership.digest };
     let mut digest = Digest::new(true);
-    for entry in membership.iter_entries() {
+    for entry in entries {
         let size = split_row(entry).take(field_count).flatten().map(<[u8]>::len).sum();
         digest.add_entry(&entry[..size]);
     }

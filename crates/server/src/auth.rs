@@ -12,7 +12,7 @@ use crate::error::create_error;
 use crate::jwks::{KeySet, VerificationKey};
 use crate::{AuthConfig, ServerError};
 
-const TOKEN_SIZE_MAX: usize = 16 << 10;
+pub(crate) const TOKEN_SIZE_MAX: usize = 16 << 10;
 /// The subject is part of a primary key, and an index entry holds about 2,700 bytes.
 const SUBJECT_SIZE_MAX: usize = 1024;
 

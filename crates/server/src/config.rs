@@ -112,6 +112,10 @@ pub struct Limits {
     pub push_connection_count: usize,
     /// The limits of one token subject on one node. A rate allows a burst of 20 seconds' worth.
     pub subject_connection_count_max: usize,
+    /// A subject whose views take more is suspended while the node is above `view_memory_mb`.
+    pub subject_view_memory_mb: usize,
+    /// New large sets in 10 minutes, not counting those that another subject follows too.
+    pub subject_set_count_max: usize,
     pub subject_subscriptions_per_s: NonZeroU32,
     pub subject_mutations_per_s: NonZeroU32,
     pub subject_messages_per_s: NonZeroU32,
@@ -135,6 +139,8 @@ impl Default for Limits {
             fetch_connection_count: 8,
             push_connection_count: 8,
             subject_connection_count_max: 32,
+            subject_view_memory_mb: 256,
+            subject_set_count_max: 32,
             subject_subscriptions_per_s: const { NonZeroU32::new(200).unwrap() },
             subject_mutations_per_s: const { NonZeroU32::new(2000).unwrap() },
             subject_messages_per_s: const { NonZeroU32::new(1000).unwrap() },
@@ -239,6 +245,7 @@ impl Config {
             ("connection_count_max", limits.connection_count_max, 1),
             ("opening_count_max", limits.opening_count_max, 1),
             ("view_memory_mb", limits.view_memory_mb, 1),
+            ("subject_view_memory_mb", limits.subject_view_memory_mb, 1),
             ("view_row_count_max", limits.view_row_count_max, 1),
             ("push_memory_mb", limits.push_memory_mb, 16),
             ("fetch_connection_count", limits.fetch_connection_count, 1),

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use muster_protocol::{
     ClientMessage, ErrorCode, Hello, ServerMessage, SetRequest, Subscription, WireError,
+    decode_client_frame, decode_hello_token,
 };
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use crate::auth::{TOKEN_SIZE_MAX, Token};
 use crate::definitions::BoundSubscription;
 use crate::engine_thread::Command;
 use crate::error::{Refusal, create_error};
@@ -18,10 +20,8 @@ use crate::node::Node;
 use crate::pushes::PushQueue;
 use crate::session::{Session, SessionQueues, lock};
 use crate::sets::{SetInput, send_sets};
-use crate::transport::{Disconnect, Reader, Writer};
+use crate::transport::{Disconnect, FRAME_SIZE_MAX, Reader, Writer};
 
-/// The first frame may carry a backlog over a slow link.
-const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const SUBSCRIPTION_COUNT_MAX: usize = 1000;
 const STREAM_COUNT_MAX: usize = 1000;
@@ -50,22 +50,24 @@ async fn run_connection(
     reader: &mut Reader,
     writer: &mut Writer,
 ) -> Result<Infallible, Disconnect> {
-    let first_frame = timeout(HELLO_TIMEOUT, reader.read_messages()).await;
-    let mut messages = first_frame.map_err(|_| Disconnect::Lost)??.into_iter();
+    let frame = reader.read_first_frame().await?;
+    let token = node.verifier.verify_token(&decode_hello_token(&frame, TOKEN_SIZE_MAX)?).await?;
+    let mut messages = decode_client_frame(&{ frame }, FRAME_SIZE_MAX)?.into_iter();
+    reader.mark_authenticated();
     let Some(ClientMessage::Hello(hello)) = messages.next() else {
         return Err(create_error(ErrorCode::MalformedMessage, "expected Hello first").into());
     };
     let (connection, SessionQueues { outbox, set_inputs }) =
-        Box::pin(Connection::open(node, hello)).await?;
+        Box::pin(Connection::open(node, token, hello)).await?;
     let (pushes, answer_pushes) = PushQueue::new(node, &connection.session);
     tokio::select! {
-            biased;
-            refusal = connection.session.wait_until_closed() => Err(refusal.into()),
-            result = connection.read_frames(reader, messages, &pushes) => result,
-            () = answer_pushes => Err(Disconnect::Lost),
-            result = connection.write_frames(writer, outbox) => result,
-    result = send_sets(&node.sets.store, &connection.session, set_inputs) => result,
-        }
+        biased;
+        refusal = connection.session.wait_until_closed() => Err(refusal.into()),
+        result = connection.read_frames(reader, messages, &pushes) => result,
+        () = answer_pushes => Err(Disconnect::Lost),
+        result = connection.write_frames(writer, outbox) => result,
+        result = send_sets(&node.sets.store, &connection.session, set_inputs) => result,
+    }
 }
 
 /// A session that is in the node's table. Dropping it removes it from there and from the engine.
@@ -85,18 +87,22 @@ impl Drop for Connection {
 
 impl Connection {
     /// The checks are ordered by cost, and none before admission touches the database.
-    async fn open(node: &Arc<Node>, hello: Hello) -> Result<(Self, SessionQueues), Refusal> {
-        let Hello { token, device_id, catalog, streams, subscriptions } = hello;
+    async fn open(
+        node: &Arc<Node>,
+        token: Token,
+        hello: Hello,
+    ) -> Result<(Self, SessionQueues), Refusal> {
+        let Hello { device_id, catalog, streams, subscriptions, .. } = hello;
         if streams.len() > STREAM_COUNT_MAX {
             let message = format!("Hello has more than {STREAM_COUNT_MAX} streams");
             return Err(create_error(ErrorCode::LimitExceeded, message).into());
         }
-        let token = node.verifier.verify_token(&token).await?;
         node.check_access(&token, device_id)?;
         let shard_key = node.get_shard_key(&token)?;
         node.check_shard(&token, shard_key.as_deref())?;
         let is_new = subscriptions.iter().all(|subscription| subscription.digest.is_none());
         let urls = node.route_device(&token, device_id, is_new)?;
+        node.admission.check_suspension(&token.subject)?;
         let cost = 1 + streams.len() / 8 + subscriptions.len();
         node.admission.subscription_rate.consume(&token.subject, cost)?;
 
@@ -132,7 +138,10 @@ impl Connection {
             for message in messages {
                 Box::pin(self.handle_message(message, pushes)).await?;
             }
-            messages = reader.read_messages().await?.into_iter();
+            messages = match reader.read_frame().await? {
+                Some(frame) => decode_client_frame(&frame, FRAME_SIZE_MAX)?.into_iter(),
+                None => Default::default(),
+            };
         }
     }
 

@@ -8,14 +8,15 @@ use foldhash::HashMap;
 use muster_postgres::Database;
 use muster_protocol::{ServerMessage, SubscriptionId};
 use muster_views::{
-    Engine, EngineOptions, FetchError, FetchResult, Output, SetBuild, SetCommand, Statistics,
-    StreamEvent,
+    Engine, EngineOptions, FetchError, FetchResult, Output, SetBuild, SetCommand, SetId,
+    Statistics, StreamEvent,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::ServerError;
+use crate::admission::SetBuildQuota;
 use crate::definitions::BoundSubscription;
 use crate::metrics::Metrics;
 use crate::session::{Session, lock};
@@ -63,6 +64,7 @@ impl EngineHandle {
         database: Database,
         events: mpsc::Receiver<StreamEvent>,
         sets: Arc<Sets>,
+        set_quota: SetBuildQuota,
         metrics: Arc<Metrics>,
     ) -> Self {
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_SIZE);
@@ -80,6 +82,7 @@ impl EngineHandle {
             runtime: runtime.clone(),
             fetch_results,
             sets,
+            set_quota,
             sessions: HashMap::default(),
             shared: shared.clone(),
             metrics,
@@ -139,6 +142,7 @@ struct Driver {
     runtime: Handle,
     fetch_results: mpsc::Sender<FetchCompletion>,
     sets: Arc<Sets>,
+    set_quota: SetBuildQuota,
     sessions: HashMap<u64, OpenSession>,
     shared: Arc<Shared>,
     metrics: Arc<Metrics>,
@@ -232,9 +236,27 @@ impl Driver {
         }
     }
 
+    fn admit_build(&mut self, set: &SetId) -> Result<(), String> {
+        let subscribers = self.engine.list_set_subscribers(set).iter();
+        let mut subjects = subscribers
+            .filter_map(|id| self.sessions.get(id))
+            .map(|open| open.session.token.load().subject.clone());
+        let first = subjects.next().ok_or("the large set had no subscriber")?;
+        match subjects.all(|other| other == first) {
+            true => self.set_quota.record_build(first, set),
+            false => Ok(()),
+        }
+    }
+
     fn handle_set_command(&mut self, command: SetCommand) {
         match command {
             SetCommand::Build { build_id, set, plan, parameters } => {
+                if let Err(reason) = self.admit_build(&set) {
+                    let (results, error) = (self.fetch_results.clone(), FetchError::Query(reason));
+                    let completion = FetchCompletion::Set(build_id, Err(error));
+                    self.runtime.spawn(async move { results.send(completion).await.is_ok() });
+                    return;
+                }
                 self.sets.store.register_build(&set, build_id);
                 let (sets, database) = (self.sets.clone(), self.database.clone());
                 let results = self.fetch_results.clone();

@@ -54,6 +54,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         tasks.spawn(accept_connections(node.clone(), listener, tls));
         tasks.spawn(supervise_sessions(node.clone()));
         tasks.spawn(maintain_sets(node.clone()));
+        tasks.spawn(supervise_memory(node.clone()));
         tasks.spawn(answer_requests(node.clone()));
         tasks.spawn(audit_periodically(node.clone()));
         tracing::info!(%address, url = node.url, "listening");
@@ -102,6 +103,13 @@ async fn supervise_sessions(node: Arc<Node>) {
             }
             tokio::task::coop::consume_budget().await;
         }
+    }
+}
+
+async fn supervise_memory(node: Arc<Node>) {
+    loop {
+        sleep(SESSION_CHECK_INTERVAL).await;
+        node.suspend_largest_subjects().await;
     }
 }
 

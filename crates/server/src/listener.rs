@@ -11,8 +11,10 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
+use tokio_util::io::InspectReader;
 
 use crate::ServerError;
+use crate::admission::StrangerMeter;
 use crate::connection::serve_connection;
 use crate::error::create_error;
 use crate::node::Node;
@@ -80,8 +82,9 @@ pub(crate) async fn accept_connections(
         let (node, tls, permit) = (node.clone(), tls.clone(), permits.clone().try_acquire_owned());
         connections.spawn(async move {
             let handshake = async {
-                let socket = secure_socket(socket, tls).await?;
-                accept_websocket(socket, &node.metrics).await
+                let meter = node.admission.create_stranger_meter();
+                let socket = secure_socket(socket, meter.clone(), tls).await?;
+                accept_websocket(socket, meter, &node.metrics).await
             };
             // The handshake's state is large, so it is boxed and freed before the session starts.
             let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake));
@@ -106,9 +109,11 @@ pub(crate) async fn accept_connections(
 
 async fn secure_socket(
     socket: TcpStream,
+    meter: Arc<StrangerMeter>,
     tls: Option<Arc<ServerConfig>>,
 ) -> std::io::Result<Box<dyn Socket>> {
     socket.set_nodelay(true)?;
+    let socket = InspectReader::new(socket, move |bytes: &[u8]| meter.add_bytes(bytes.len()));
     Ok(match tls {
         Some(config) => Box::new(TlsAcceptor::from(config).accept(socket).await?),
         None => Box::new(socket),

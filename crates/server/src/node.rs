@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use muster_plan::DefinitionId;
 use muster_postgres::Database;
 use muster_protocol::{DeviceId, ErrorCode, WireError};
 use muster_views::{EngineOptions, LargeSetOptions};
 
-use crate::admission::Admission;
+use crate::admission::{Admission, SetBuildQuota};
 use crate::auth::{Token, Verifier};
 use crate::control::{ControlConnection, Durability};
 use crate::definitions::Definitions;
@@ -77,6 +77,7 @@ impl Node {
                 database.clone(),
                 events,
                 sets.clone(),
+                SetBuildQuota::new(limits),
                 metrics.clone(),
             ),
             sets,
@@ -217,6 +218,32 @@ impl Node {
             return Err(self.refuse_as_unavailable(&token, "the node has lost the change stream"));
         }
         Ok(())
+    }
+
+    /// While subscribed views exceed the budget, every new view is refused. This ends that state if
+    /// it is the work of a few subjects.
+    pub async fn suspend_largest_subjects(&self) {
+        let limits = &self.config.limits;
+        if self.engine.get_statistics().memory_bytes <= limits.view_memory_mb << 20 {
+            return;
+        }
+        let Ok(sizes) = self.engine.call_engine(|engine| engine.measure_sessions()).await else {
+            return;
+        };
+        let mut subject_sizes = HashMap::<Arc<str>, usize>::default();
+        for session in self.sessions.list_sessions() {
+            let size = subject_sizes.entry(session.token.load().subject.clone()).or_default();
+            *size += sizes.get(&session.id).unwrap_or(&0);
+        }
+        let size_mb = limits.subject_view_memory_mb;
+        for (subject, _) in subject_sizes.into_iter().filter(|(_, size)| *size > size_mb << 20) {
+            tracing::warn!(?subject, "suspending a subject above limits.subject_view_memory_mb");
+            let reason = format!("the subject's queries take more than {size_mb} MB on the node");
+            let error = self.admission.suspend_subject(subject.clone(), reason);
+            for session in self.sessions.find_sessions(&subject) {
+                session.close(error.clone().into());
+            }
+        }
     }
 
     pub fn record_usage(&self, ids: impl IntoIterator<Item = DefinitionId>) {

@@ -38,6 +38,8 @@ pub struct SessionReport {
     /// Why the last push was not committed.
     pub push_error: Option<String>,
     pub unacknowledged_checkpoint_count: u64,
+    /// Not zero while a large set is being downloaded.
+    pub unacknowledged_set_bytes: u64,
     pub subscriptions: Vec<SubscriptionReport>,
 }
 
@@ -113,6 +115,7 @@ async fn inspect_sessions(node: &Node, subject: &str) -> Result<Vec<SessionRepor
             queued_mutation_count: session.queued_mutation_count.load(Ordering::Relaxed),
             push_error: lock(&session.push_error).clone(),
             unacknowledged_checkpoint_count: session.unacknowledged_count.load(Ordering::Relaxed),
+            unacknowledged_set_bytes: session.unacknowledged_set_bytes.load(Ordering::Relaxed),
             subscriptions: subscriptions.collect(),
         });
     }

@@ -1,14 +1,12 @@
 //! Protocol messages over a WebSocket.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
-use muster_protocol::{
-    ClientMessage, ErrorCode, MembershipChange, ServerMessage, decode_client_frame,
-    encode_server_frame,
-};
+use muster_protocol::{ErrorCode, MembershipChange, ServerMessage, encode_server_frame};
 use prometheus_client::metrics::counter::Counter;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
@@ -19,6 +17,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::Frame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 use tokio_tungstenite::tungstenite::{Error, Message};
 
+use crate::admission::StrangerMeter;
 use crate::error::{Refusal, create_error};
 use crate::metrics::Metrics;
 
@@ -31,6 +30,8 @@ const FRAGMENT_SIZE: usize = 8 << 10;
 const INLINE_ENTRY_COUNT_MAX: usize = 5000;
 /// A device sends a heartbeat at least every 20 s.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The first frame may carry a backlog over a slow link.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -52,6 +53,7 @@ impl<T: Into<Refusal>> From<T> for Disconnect {
 
 pub(crate) struct Reader {
     stream: SplitStream<WebSocket>,
+    meter: Arc<StrangerMeter>,
     byte_count: Counter,
 }
 
@@ -65,6 +67,7 @@ pub(crate) struct Writer {
 
 pub(crate) async fn accept_websocket(
     socket: Box<dyn Socket>,
+    meter: Arc<StrangerMeter>,
     metrics: &Metrics,
 ) -> Result<(Reader, Writer), Error> {
     let config = WebSocketConfig::default()
@@ -77,21 +80,42 @@ pub(crate) async fn accept_websocket(
     let (sink, stream) = websocket.split();
     let byte_count = metrics.sent_bytes.clone();
     Ok((
-        Reader { stream, byte_count: metrics.received_bytes.clone() },
+        Reader { stream, meter, byte_count: metrics.received_bytes.clone() },
         Writer { sink, byte_count, unsent: Bytes::new(), next_opcode: Data::Binary },
     ))
 }
 
 impl Reader {
-    /// The messages of the next frame; none for a ping or a pong.
-    pub async fn read_messages(&mut self) -> Result<Vec<ClientMessage>, Disconnect> {
+    /// The first frame. Its memory counts as a stranger's until [`Self::mark_authenticated`].
+    pub async fn read_first_frame(&mut self) -> Result<Bytes, Disconnect> {
+        let meter = self.meter.clone();
+        let read = async {
+            loop {
+                if let Some(frame) = self.read_frame().await? {
+                    return Ok(frame);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            error = meter.wait_until_exceeded() => Err(error.into()),
+            result = timeout(HELLO_TIMEOUT, read) => result.unwrap_or(Err(Disconnect::Lost)),
+        }
+    }
+
+    pub fn mark_authenticated(&self) {
+        self.meter.release_memory();
+    }
+
+    /// The next binary frame, or `None` for a ping or a pong.
+    pub async fn read_frame(&mut self) -> Result<Option<Bytes>, Disconnect> {
         let Ok(Some(received)) = timeout(IDLE_TIMEOUT, self.stream.next()).await else {
             return Err(Disconnect::Lost);
         };
         match received {
             Ok(Message::Binary(frame)) => {
                 self.byte_count.inc_by(frame.len() as u64);
-                Ok(decode_client_frame(&frame, FRAME_SIZE_MAX)?)
+                Ok(Some(frame))
             }
             Ok(Message::Text(_)) => {
                 Err(create_error(ErrorCode::MalformedMessage, "expected a binary frame").into())
@@ -100,7 +124,7 @@ impl Reader {
             | Err(Error::Io(_) | Error::Protocol(ProtocolError::ResetWithoutClosingHandshake)) => {
                 Err(Disconnect::Lost)
             }
-            Ok(_) => Ok(Vec::new()),
+            Ok(_) => Ok(None),
             Err(Error::Capacity(_)) => {
                 let message = format!("the frame exceeds {FRAME_SIZE_MAX} bytes");
                 Err(create_error(ErrorCode::LimitExceeded, message).into())
@@ -147,6 +171,7 @@ impl Writer {
 pub(crate) async fn send_refusal(reader: Reader, mut writer: Writer, refusal: Refusal) {
     let Refusal { error, urls } = refusal;
     let close = async {
+        reader.meter.release_memory();
         writer.write_messages(vec![ServerMessage::Close { error, urls }]).await.ok()?;
         let mut websocket = reader.stream.reunite(writer.sink).ok()?;
         websocket.close(None).await.ok()?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use muster_plan::{QueryPlan, Value};
 use muster_protocol::{Digest, SubscriptionId};
 
+use crate::SetId;
 use crate::engine::{Engine, SessionId};
 use crate::version::Version;
 use crate::view::View;
@@ -14,11 +15,16 @@ use crate::view::View;
 pub struct ViewName {
     pub plan: Arc<QueryPlan>,
     pub parameters: Arc<[Value]>,
+    pub is_set: bool,
 }
 
 impl ViewName {
     pub(crate) fn new(view: &View) -> Self {
-        Self { plan: view.program.plan.clone(), parameters: view.parameters.clone() }
+        Self {
+            plan: view.program.plan.clone(),
+            parameters: view.parameters.clone(),
+            is_set: view.is_set(),
+        }
     }
 }
 
@@ -31,19 +37,20 @@ pub struct SubscriptionState {
 }
 
 /// The membership of a ready view at one position.
-pub struct ViewMembership(Arc<Version>);
+pub struct ViewMembership {
+    pub digest: Digest,
+    /// `None` for a large set, whose entries are in the set store.
+    version: Option<Arc<Version>>,
+}
 
 impl ViewMembership {
-    pub fn get_digest(&self) -> Digest {
-        self.0.digest
-    }
-
     pub fn is_exhaustive(&self) -> bool {
-        self.0.is_exhaustive
+        self.version.as_ref().is_none_or(|version| version.is_exhaustive)
     }
 
-    pub fn iter_entries(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        self.0.entries.iter().map(|entry| entry.get_row())
+    /// `None` for a large set.
+    pub fn iter_entries(&self) -> Option<impl ExactSizeIterator<Item = &[u8]>> {
+        Some(self.version.as_ref()?.entries.iter().map(|entry| entry.get_row()))
     }
 }
 
@@ -52,6 +59,16 @@ impl Engine {
         let Some(state) = self.sessions.get(&session) else { return Vec::new() };
         let is_released = self.maintainer.barriers.is_released(state.barrier);
         state.inspect(is_released, &self.options, &mut self.maintainer.registry)
+    }
+
+    /// The memory of each session's views. A shared view is divided among its subscribers.
+    pub fn measure_sessions(&self) -> foldhash::HashMap<SessionId, usize> {
+        self.maintainer.registry.measure_sessions()
+    }
+
+    pub fn list_set_subscribers(&self, set: &SetId) -> &[SessionId] {
+        let registry = &self.maintainer.registry;
+        registry.find_set(set).map_or(&[], |id| registry.get_subscribers(id))
     }
 
     /// At most `count` views, from the one at `offset` in an arbitrary order.
@@ -63,13 +80,19 @@ impl Engine {
     pub fn get_membership(&mut self, view: &ViewName) -> Option<ViewMembership> {
         let registry = &mut self.maintainer.registry;
         registry.flush();
-        registry.publish(registry.find_view(&view.plan, &view.parameters)?).map(ViewMembership)
+        let id = registry.find_view(view)?;
+        if view.is_set {
+            let set = registry.get_view(id).filter(|view| view.is_ready())?.get_set()?;
+            return Some(ViewMembership { digest: set.get_digest()?, version: None });
+        }
+        let version = registry.publish(id)?;
+        Some(ViewMembership { digest: version.digest, version: Some(version) })
     }
 
     /// Hydrates the view again. Its subscribers keep their membership meanwhile.
     pub fn rebuild_view(&mut self, view: &ViewName) {
         let registry = &mut self.maintainer.registry;
-        if let Some(id) = registry.find_view(&view.plan, &view.parameters) {
+        if let Some(id) = registry.find_view(view) {
             registry.reload_view(id);
         }
     }

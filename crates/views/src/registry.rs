@@ -9,6 +9,7 @@ use muster_protocol::MembershipChange;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
 
+use crate::ViewName;
 use crate::error::ViewError;
 use crate::program::Program;
 use crate::router::Router;
@@ -100,8 +101,23 @@ impl Registry {
         self.views.get_mut(id).map(|registered| &mut registered.view)
     }
 
-    pub fn find_view(&self, plan: &QueryPlan, parameters: &[Value]) -> Option<ViewId> {
-        self.ids.get(&create_view_key(plan, parameters, false)).copied()
+    pub fn find_view(&self, name: &ViewName) -> Option<ViewId> {
+        self.ids.get(&create_view_key(&name.plan, &name.parameters, name.is_set)).copied()
+    }
+
+    pub fn get_subscribers(&self, id: ViewId) -> &[SessionId] {
+        self.views.get(id).map_or(&[], |registered| &registered.subscribers)
+    }
+
+    /// Each view's memory, divided among its subscribers.
+    pub fn measure_sessions(&self) -> HashMap<SessionId, usize> {
+        let mut sizes = HashMap::default();
+        for Registered { subscribers, memory_bytes, .. } in self.views.values() {
+            for &session in subscribers {
+                *sizes.entry(session).or_default() += memory_bytes / subscribers.len();
+            }
+        }
+        sizes
     }
 
     pub fn iter_views(&self) -> impl Iterator<Item = &View> {

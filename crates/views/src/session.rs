@@ -276,7 +276,14 @@ impl Session {
             };
             Some(SubscriptionState { id: subscription.id, view: ViewName::new(view), waiting_for })
         };
-        self.subscriptions.iter().filter_map(inspect_subscription).collect()
+        let mut states: Vec<_> =
+            self.subscriptions.iter().filter_map(inspect_subscription).collect();
+        states.extend(self.sets.iter().filter_map(|set| {
+            let view = registry.get_view(set.view)?;
+            let waiting_for = (!view.is_ready()).then_some("the large set to be built");
+            Some(SubscriptionState { id: set.id, view: ViewName::new(view), waiting_for })
+        }));
+        states
     }
 
     /// Whether the user is waiting for this checkpoint, so that pacing does not apply.

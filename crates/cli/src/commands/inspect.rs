@@ -158,6 +158,9 @@ fn write_session(output: &mut dyn Write, url: &str, session: &SessionReport) -> 
     let SessionReport { device_id, connected_for_s, queued_mutation_count, .. } = session;
     writeln!(output, "Device {device_id}, connected to {url} for {connected_for_s} s")?;
     writeln!(output, "  {queued_mutation_count} writes are queued on the node")?;
+    if session.unacknowledged_set_bytes > 0 {
+        writeln!(output, "  A large set is being downloaded")?;
+    }
     if let Some(error) = &session.push_error {
         writeln!(output, "  The last push was not committed: {error:?}")?;
     }

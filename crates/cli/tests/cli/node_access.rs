@@ -53,7 +53,7 @@ fn invalid_token_is_refused_with_its_cause() {
     let invalid = ErrorCode::InvalidToken;
     for (token, code, expected) in [
         (String::new(), invalid, "not that of a signed JWT"),
-        ("x".repeat(20_000), invalid, "exceeds 16384 bytes"),
+        ("x".repeat(20_000), ErrorCode::MalformedMessage, "at most 16384 bytes"),
         (replace_part(&replace_part(&valid, 0, r#"{"alg":"none"}"#), 2, ""), invalid, "signed JWT"),
         (replace_part(&valid, 0, r#"{"alg":"HS256"}"#), invalid, "algorithm HS256"),
         (replace_part(&valid, 0, r#"{"alg":"EdDSA","crit":["x"],"x":1}"#), invalid, "critical"),

@@ -128,3 +128,49 @@ fn mutation_with_another_technicians_claims_is_rejected() {
     let sql = "SELECT sequence, code, arguments ->> 'body' FROM muster.rejections";
     assert_eq!(cluster.run_sql(sql), "1|claims_changed|Forged");
 }
+
+#[test]
+fn naming_the_digest_or_a_chunk_of_another_large_set_reveals_none_of_it() {
+    let cluster = Cluster::start(1);
+    cluster.run_sql(
+        "INSERT INTO regions VALUES (2, 'West', 'UTC'); INSERT INTO depots VALUES (5, 2, 'Tuam', '093');
+         INSERT INTO sites (id, region_id, depot_id, latitude, longitude, name, address, postcode)
+         VALUES (5, 2, 5, 0, 0, 'Site 5', '', '')",
+    );
+    let open = |claims, digest| {
+        let subscription = Subscription {
+            digest,
+            is_large_set: true,
+            ..create_subscription(0, "region_sites", &[])
+        };
+        let hello = create_hello(&cluster.create_token(1, claims), vec![subscription]);
+        (RawConnection::open(&cluster.nodes[0], hello), SetDataDecoder::default())
+    };
+    let receive = |(connection, decoder): &mut (RawConnection, SetDataDecoder)| loop {
+        if let Some(message) = decoder.poll_message().unwrap() {
+            return message;
+        }
+        decoder.push(&connection.receive(|message| match message {
+            ServerMessage::SetData(piece) => Some(piece.clone()),
+            _ => None,
+        }));
+    };
+    let mut owner = open(json!({}), None);
+    let SetMessage::Manifest { digest: foreign, .. } = receive(&mut owner) else {
+        panic!("expected Manifest")
+    };
+    let mut other = open(json!({"sub": "other", "region_id": 2}), Some(foreign));
+    let SetMessage::Manifest { digest: own, .. } = receive(&mut other) else {
+        panic!("expected Manifest")
+    };
+    for base in [foreign, own] {
+        let requests = vec![ChunkRequest { index: 0, sketch: None }];
+        other.0.send_message(ClientMessage::Set(SetRequest::Chunks { id: 0, base, requests }));
+    }
+    let SetMessage::Chunk { entries, .. } = receive(&mut other) else { panic!("expected Chunk") };
+    let ids = decode_chunk(&entries)
+        .unwrap()
+        .into_iter()
+        .map(|entry| decode_row(&entry).unwrap().remove(0));
+    assert_eq!(ids.collect::<Vec<_>>(), [Value::Int(5)]);
+}

@@ -5,6 +5,8 @@ use std::num::NonZeroU32;
 use muster_plan::{DefinitionId, Value};
 use muster_protocol::*;
 use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 
 use crate::harness::*;
 
@@ -30,19 +32,20 @@ fn malformed_or_oversized_frame_gets_an_error_and_affects_no_other_device() {
         (
             Message::binary([&encode_client_frame(&[])[..], &[0xff; 9]].concat()),
             malformed,
-            "message 0",
+            "Hello first",
         ),
         (Message::binary(vec![0; (8 << 20) + 1]), limit, "8388608 bytes"),
-        (
-            encode_frame(&[ClientMessage::RefreshToken("x".repeat(100 << 20))]),
-            limit,
-            "8388608 bytes",
-        ),
+        (after_hello(ClientMessage::RefreshToken("x".repeat(100 << 20))), limit, "8388608 bytes"),
         (encode_frame(&[ClientMessage::Heartbeat]), malformed, "Hello first"),
         (encode_frame(&[ClientMessage::Hello(many_streams)]), limit, "1000 streams"),
         (after_hello(ClientMessage::Hello(hello.clone())), malformed, "twice"),
         (after_hello(ClientMessage::AcknowledgeCheckpoint), malformed, "acknowledged more"),
         (after_hello(ClientMessage::Subscribe(vec![subscription; 2])), malformed, "id 7 is in use"),
+        (
+            after_hello(create_push(1, vec![PushedMutation::Tombstone; 1 << 20])),
+            malformed,
+            "65536 items",
+        ),
         (after_hello(create_push(0, Vec::new())), malformed, "sequence"),
         (after_hello(create_push(u64::MAX, Vec::new())), malformed, "sequence"),
         (
@@ -173,4 +176,65 @@ fn connections_are_limited_per_subject_and_per_node() {
     let error = open(3, 1).receive_close();
     assert_eq!(error.code, ErrorCode::Overloaded);
     assert!(error.retry_after_ms > 0);
+}
+
+#[test]
+fn unfinished_frames_of_strangers_take_bounded_memory_and_keep_no_device_out() {
+    let mut cluster = Cluster::start(0);
+    cluster.add_node(|config| config.limits.push_memory_mb = 16);
+    // The strangers' budget is half of that, and each of these leaves 5 MB of a frame unfinished.
+    let _strangers = [(); 2].map(|()| {
+        let mut connection = RawConnection::connect(cluster.nodes[0].config.listen);
+        connection.send_frame(Message::Frame(Frame::message(
+            vec![0; 5 << 20],
+            OpCode::Data(Data::Binary),
+            false,
+        )));
+        connection
+    });
+    let refusals = r#"muster_refusals_total{code="Overloaded"}"#;
+    wait_until("a stranger is refused", || cluster.nodes[0].read_metric(refusals) >= 1.0);
+    cluster.start_device(1, &[JOBS]);
+}
+
+#[test]
+fn subject_whose_views_fill_the_node_is_suspended_and_others_are_served() {
+    let mut cluster = Cluster::start(0);
+    cluster.run_sql(LARGE_SITES_SQL);
+    cluster.add_node(|config| {
+        (config.limits.view_memory_mb, config.limits.subject_view_memory_mb) = (2, 1)
+    });
+    let mut device = cluster.start_device(2, &[JOBS]);
+    let list_sites =
+        |id| create_subscription(id, "depot_sites_by_name", &[Value::Text(id.to_string().into())]);
+    let hello =
+        create_hello(&cluster.create_token(1, json!({})), (0..20).map(list_sites).collect());
+    // The second connection is refused before it can subscribe.
+    for _ in 0..2 {
+        let error = RawConnection::open(&cluster.nodes[0], hello.clone()).receive_close();
+        assert_contains(&error.message, "more than 1 MB");
+    }
+    device.subscribe("depot_sites_by_name", json!({"name_start": "S"}));
+    cluster.wait_until_settled(&mut device);
+}
+
+#[test]
+fn subject_can_have_only_a_few_large_sets_built() {
+    let mut cluster = Cluster::start(0);
+    cluster.add_node(|config| config.limits.subject_set_count_max = 2);
+    let open = |technician_id, days: std::ops::Range<u32>| {
+        let subscribe = |day| Subscription {
+            is_large_set: true,
+            ..create_subscription(day, "region_service_history", &[Value::Date(day as i32)])
+        };
+        let hello = create_hello(
+            &cluster.create_token(technician_id, json!({})),
+            days.map(subscribe).collect(),
+        );
+        RawConnection::open(&cluster.nodes[0], hello)
+    };
+    let (id, error) = open(1, 0..3).receive_subscription_error();
+    assert_eq!(id, 2);
+    assert_contains(&error.message, "2 new large sets");
+    open(2, 2..3).receive(|message| matches!(message, ServerMessage::SetData(_)).then_some(()));
 }

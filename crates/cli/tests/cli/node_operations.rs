@@ -1,18 +1,22 @@
 //! Diagnostics, routing, draining, least privileges and removal.
 
-use muster_protocol::{DeviceId, Hello, ServerMessage};
+use muster_protocol::{DeviceId, Hello, ServerMessage, Subscription};
 
 use crate::harness::*;
 
 const JOBS: &str = "my_open_jobs_by_priority";
 
-/// Changes a row without an event in the change stream, as only an administrator can.
-const HIDDEN_UPDATE_SQL: &str = "BEGIN;
-    SET LOCAL muster.is_handling_ddl = on;
-    ALTER PUBLICATION muster DROP TABLE jobs;
-    UPDATE jobs SET title = 'Hidden' WHERE id = make_id(2);
-    ALTER PUBLICATION muster ADD TABLE jobs;
-    COMMIT";
+/// Changes rows without an event in the change stream, as only an administrator can.
+fn create_hidden_update(table: &str, assignment: &str) -> String {
+    format!(
+        "BEGIN;
+         SET LOCAL muster.is_handling_ddl = on;
+         ALTER PUBLICATION muster DROP TABLE {table};
+         UPDATE {table} SET {assignment};
+         ALTER PUBLICATION muster ADD TABLE {table};
+         COMMIT"
+    )
+}
 
 fn wait_for_registrations(cluster: &Cluster) {
     let sql = "SELECT count(*) FROM muster.live_nodes WHERE is_ready";
@@ -133,7 +137,7 @@ fn verify_accepts_every_wicklow_view_and_rebuilds_one_that_differs() {
     // The device's write streams and rejections are views too.
     assert_eq!(report["equal_count"], query_count + 2, "{report}");
 
-    cluster.run_sql(HIDDEN_UPDATE_SQL);
+    cluster.run_sql(&create_hidden_update("jobs", "title = 'Hidden'"));
     let output = cluster.try_command(&["verify"]);
     assert_contains(&String::from_utf8_lossy(&output.stdout), &format!("rebuilt {JOBS} "));
     assert_contains(&expect_failure(output), "a view differed");
@@ -158,7 +162,7 @@ fn background_audit_rebuilds_a_view_that_differs_and_counts_it() {
     });
     assert_eq!(read_count("different"), 0.0);
 
-    cluster.run_sql(HIDDEN_UPDATE_SQL);
+    cluster.run_sql(&create_hidden_update("jobs", "title = 'Hidden'"));
     cluster.wait_until_settled(&mut device);
     assert_eq!(device.get_result(JOBS)["rows"][1]["title"], "Hidden");
     assert_eq!(read_count("different"), 1.0);
@@ -279,4 +283,20 @@ fn node_runs_with_the_printed_privileges_and_uninstall_leaves_nothing() {
         (SELECT count(*) FROM part_usage)";
     assert_eq!(cluster.run_sql(sql), "0|0|0|0|1");
     assert_contains(&expect_failure(cluster.try_command(&["status"])), "run muster deploy");
+}
+
+#[test]
+fn verify_compares_large_sets_too() {
+    let cluster = Cluster::start(1);
+    let subscription =
+        Subscription { is_large_set: true, ..create_subscription(0, "region_sites", &[]) };
+    let hello = create_hello(&cluster.create_token(1, json!({})), vec![subscription]);
+    let mut connection = RawConnection::open(&cluster.nodes[0], hello);
+    connection.receive(|message| matches!(message, ServerMessage::SetData(_)).then_some(()));
+    cluster.run_sql("UPDATE sites SET name = 'Streamed' WHERE id = 3");
+    let verify = ["verify", "--query", "region_sites"];
+    wait_until("the set is equal", || cluster.run_command(&verify).contains("1 equal"));
+    cluster.run_sql(&create_hidden_update("sites", "name = 'Hidden'"));
+    expect_failure(cluster.try_command(&verify));
+    wait_until("the set is rebuilt", || cluster.run_command(&verify).contains("1 equal"));
 }

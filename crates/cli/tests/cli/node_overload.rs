@@ -113,15 +113,11 @@ fn f28_cold_node_under_tenfold_load_refuses_cheaply_makes_progress_and_shows_no_
 #[test]
 fn views_beyond_the_memory_budget_are_refused_and_existing_ones_stay_live() {
     let mut cluster = Cluster::start(0);
-    cluster.run_sql(
-        "INSERT INTO sites (id, region_id, depot_id, latitude, longitude, name, address, postcode)
-         SELECT n, 1, 3, 0, 0, 'Site ' || n, repeat('x', 2000), '' FROM generate_series(10, 200) AS n",
-    );
+    cluster.run_sql(LARGE_SITES_SQL);
     cluster.add_node(|config| config.limits.view_memory_mb = 1);
     let mut device = cluster.start_device(2, &[JOBS]);
     let hello = create_hello(&cluster.create_token(1, json!({})), Vec::new());
     let mut connection = RawConnection::open(&cluster.nodes[0], hello);
-    // Each view has about 250 kB.
     let error = (0..20).find_map(|id| {
         let arguments = [Value::Text(id.to_string().into())];
         connection.send_message(ClientMessage::Subscribe(vec![create_subscription(

@@ -29,6 +29,9 @@ pub const CLOSED_JOBS: &str = "my_recently_closed_jobs";
 pub const JOB_DETAILS: &str = "my_open_job_details";
 pub const NOTES: &str = "my_recent_notes";
 pub const STOCK: &str = "depot_stock_by_part_name";
+/// Makes each view of `depot_sites_by_name` in depot 3 take about 250 kB.
+pub const LARGE_SITES_SQL: &str = "INSERT INTO sites (id, region_id, depot_id, latitude, longitude, name, address, postcode)
+         SELECT n, 1, 3, 0, 0, 'Site ' || n, repeat('x', 2000), '' FROM generate_series(10, 200) AS n";
 pub const OCCURRED_AT: &str = "2027-01-06T12:00:00Z";
 
 /// The UUID that the SQL function `make_id(number)` of `rows.sql` returns.
