@@ -9,6 +9,7 @@ mod device_tokens;
 mod device_writes;
 mod harness;
 mod node_access;
+mod node_benchmark;
 mod node_isolation;
 mod node_limits;
 mod node_operations;

@@ -1,7 +1,7 @@
 //! Tokens, key rotation, revocation and TLS.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
@@ -10,8 +10,6 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use muster_protocol::{ClientMessage, ErrorCode, PushReply};
 use muster_server::{Config, DevelopmentCredentials};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 
 use crate::harness::*;
 
@@ -236,14 +234,8 @@ fn unsafe_configuration_is_refused_with_the_fix() {
 #[test]
 fn tls_session_from_one_node_resumes_on_another() {
     let mut cluster = Cluster::start(0);
-    let credentials = cluster.credentials.clone();
-    for _ in 0..2 {
-        cluster.add_node(|config| {
-            config.tls = credentials.create_config("", config.listen, true).tls;
-            config.public_url = Some(format!("wss://{}", config.listen));
-        });
-    }
-    let certificate_path = credentials.get_certificate_path();
+    (0..2).for_each(|_| cluster.add_tls_node());
+    let certificate_path = cluster.credentials.get_certificate_path();
     let mut options = cluster.get_device_options(1);
     options.extra_arguments =
         vec!["--root-certificate".into(), certificate_path.display().to_string()];
@@ -251,18 +243,9 @@ fn tls_session_from_one_node_resumes_on_another() {
     device.subscribe(JOBS, json!({}));
     cluster.wait_until_settled(&mut device);
 
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(certificate_path).unwrap()).unwrap();
-    #[expect(deprecated, reason = "the workspace has only this provider")]
-    let provider = rustls::crypto::ring::default_provider();
-    let builder = rustls::ClientConfig::builder_with_provider(provider.into());
-    let builder = builder.with_safe_default_protocol_versions().unwrap();
-    let config = Arc::new(builder.with_root_certificates(roots).with_no_client_auth());
+    let config = cluster.create_tls_config();
     let handshake_kinds = cluster.nodes.iter().map(|node| {
-        let name = "localhost".try_into().unwrap();
-        let connection = rustls::ClientConnection::new(config.clone(), name).unwrap();
-        let socket = TcpStream::connect(node.config.listen).unwrap();
-        let mut stream = rustls::StreamOwned::new(connection, socket);
+        let mut stream = connect_with_tls(node, config.clone());
         // Reading until the node refuses the request also receives the ticket.
         stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
         let _ = stream.read_to_end(&mut Vec::new());

@@ -131,7 +131,8 @@ fn mutation_with_another_technicians_claims_is_rejected() {
 
 #[test]
 fn naming_the_digest_or_a_chunk_of_another_large_set_reveals_none_of_it() {
-    let cluster = Cluster::start(1);
+    let mut cluster = Cluster::start(0);
+    cluster.add_node(|config| config.limits.set_row_count = 100);
     cluster.run_sql(
         "INSERT INTO regions VALUES (2, 'West', 'UTC'); INSERT INTO depots VALUES (5, 2, 'Tuam', '093');
          INSERT INTO sites (id, region_id, depot_id, latitude, longitude, name, address, postcode)

@@ -221,7 +221,9 @@ fn subject_whose_views_fill_the_node_is_suspended_and_others_are_served() {
 #[test]
 fn subject_can_have_only_a_few_large_sets_built() {
     let mut cluster = Cluster::start(0);
-    cluster.add_node(|config| config.limits.subject_set_count_max = 2);
+    cluster.add_node(|config| {
+        (config.limits.set_row_count, config.limits.subject_set_count_max) = (100, 2)
+    });
     let open = |technician_id, days: std::ops::Range<u32>| {
         let subscribe = |day| Subscription {
             is_large_set: true,

@@ -287,7 +287,8 @@ fn node_runs_with_the_printed_privileges_and_uninstall_leaves_nothing() {
 
 #[test]
 fn verify_compares_large_sets_too() {
-    let cluster = Cluster::start(1);
+    let mut cluster = Cluster::start(0);
+    cluster.add_node(|config| config.limits.set_row_count = 100);
     let subscription =
         Subscription { is_large_set: true, ..create_subscription(0, "region_sites", &[]) };
     let hello = create_hello(&cluster.create_token(1, json!({})), vec![subscription]);

@@ -10,6 +10,7 @@ mod message_proxy;
 mod operator;
 mod raw_connection;
 mod tcp_proxy;
+mod tls;
 
 use std::process::{Command, Output};
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub use operator::*;
 pub use raw_connection::*;
 pub use serde_json::{Value as Json, json};
 pub use tcp_proxy::*;
+pub use tls::*;
 
 pub const MUSTER: &str = env!("CARGO_BIN_EXE_muster");
 pub const TIMEOUT: Duration = Duration::from_secs(90);
