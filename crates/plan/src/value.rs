@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::Numeric;
+use crate::numeric::Repr;
 
 /// One SQL value. `==` compares representations (`1.0` differs from `1.00`); SQL comparison
 /// belongs to the evaluator.
@@ -84,6 +85,22 @@ impl Hash for Value {
 }
 
 impl Value {
+    /// An estimate of the memory that the value takes, or its text if that is larger. It can be
+    /// many times the size of its encoding.
+    pub fn estimate_size(&self) -> usize {
+        size_of::<Value>()
+            + match self {
+                Value::Text(text) | Value::Json(text) => text.len() + 16,
+                Value::Bytes(bytes) => bytes.len() + 16,
+                Value::Numeric(Numeric(Repr::Small { scale, .. })) => usize::from(*scale),
+                Value::Numeric(Numeric(Repr::Big { mantissa, scale })) => {
+                    usize::from(*scale) + mantissa.bits() as usize / 3
+                }
+                Value::Array(elements) => elements.iter().map(Value::estimate_size).sum(),
+                _ => 0,
+            }
+    }
+
     /// The months, days and microseconds of an interval.
     pub(crate) fn as_interval(&self) -> Option<(i32, i32, i64)> {
         match *self {

@@ -109,6 +109,9 @@ impl Definitions {
             create_error(ErrorCode::InvalidArguments, format!("{}: {error}", plan.name))
         };
         let arguments = decode_row(&subscription.arguments).map_err(|error| refuse(&error))?;
+        if !has_plausible_size(&arguments, QUERY_ARGUMENTS_SIZE_MAX) {
+            return Err(refuse(&"the arguments are too large when they are decoded"));
+        }
         let parameters = bind_parameters(&plan.parameters, arguments, &token.claims)
             .map_err(|error| refuse(&error))?;
         let Subscription { id, digest, is_large_set, .. } = *subscription;
@@ -166,11 +169,19 @@ impl Definitions {
     }
 }
 
+/// Only an array of numerics with thousands of decimal places each grows this much.
+fn has_plausible_size(values: &[Value], encoded_size_max: usize) -> bool {
+    values.iter().map(Value::estimate_size).sum::<usize>() <= 64 * encoded_size_max
+}
+
 fn decode_parameters(plan: &MutationPlan, encoded: &[u8]) -> Result<Vec<Value>, String> {
     let values = decode_row(encoded).map_err(|error| error.to_string())?;
     if values.len() != plan.parameters.len() {
         let expected_count = plan.parameters.len();
         return Err(format!("expected {expected_count} parameters, got {}", values.len()));
+    }
+    if !has_plausible_size(&values, MUTATION_PARAMETERS_SIZE_MAX) {
+        return Err("the arguments are too large when they are decoded".to_owned());
     }
     for (parameter, value) in plan.parameters.iter().zip(&values) {
         let result = value.check_type(&parameter.value_type);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, ready};
 use futures_util::{FutureExt, StreamExt};
+use muster_plan::Value;
 use muster_postgres::{Mutation, PushOutcome, PushRequest};
 use muster_protocol::{ErrorCode, Push, PushReply, PushedMutation, ServerMessage, WireError};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -29,7 +30,8 @@ const THROTTLE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct QueuedPush {
     push: Push,
     deadline: Instant,
-    permits: [OwnedSemaphorePermit; 2],
+    own_permit: OwnedSemaphorePermit,
+    node_permit: OwnedSemaphorePermit,
 }
 
 /// A refusal is queued too, so that replies keep the order of the pushes.
@@ -85,18 +87,13 @@ impl PushQueue {
         };
         let size = push.mutations.iter().map(get_size).sum::<usize>().min(FRAME_SIZE_MAX) as u32;
         let own_permit = self.memory.clone().acquire_many_owned(size).await;
-        let node_permit = node.admission.push_memory.clone().try_acquire_many_owned(size);
-        let subject = session.token.load().subject.clone();
-        let entry = match (own_permit, node_permit) {
-            (Ok(own_permit), Ok(node_permit)) => {
-                node.admission.mutation_rate.consume(&subject, mutation_count).map(|()| {
-                    session.queued_mutation_count.fetch_add(mutation_count, Ordering::Relaxed);
-                    let deadline = Instant::now() + THROTTLE_TIMEOUT;
-                    QueuedPush { push, deadline, permits: [own_permit, node_permit] }.into()
-                })
-            }
-            _ => Err(create_error(ErrorCode::Overloaded, "the node's push queue is full")),
-        };
+        let own_permit = own_permit.expect("the semaphore is never closed");
+        let entry = reserve_memory(node, size).and_then(|node_permit| {
+            node.admission.mutation_rate.consume(&session.token.load().subject, mutation_count)?;
+            session.queued_mutation_count.fetch_add(mutation_count, Ordering::Relaxed);
+            let deadline = Instant::now() + THROTTLE_TIMEOUT;
+            Ok(QueuedPush { push, deadline, own_permit, node_permit }.into())
+        });
         let _ = self.sender.send(entry).await;
         Ok(())
     }
@@ -125,16 +122,20 @@ async fn submit_push<'a>(
     session: &'a Session,
     queued: QueuedPush,
 ) -> impl Future<Output = PushReply> + 'a {
-    let QueuedPush { push, deadline, permits } = queued;
+    let QueuedPush { push, deadline, own_permit, mut node_permit } = queued;
     let mutation_count = push.mutations.len();
     let submitted = wait_for_stream(node, session, deadline)
         .await
-        .and_then(|()| bind_push(node, session, push))
-        .map(|(request, unbound_error)| (node.database.push(request), unbound_error));
+        .and_then(|()| bind_push(node, session, push, &mut node_permit))
+        .map(|(request, unbound_error)| {
+            let outcome = node.database.push(request);
+            // The database keeps the push when the connection ends, so the permit must stay too.
+            (tokio::spawn(outcome.inspect(move |_| drop(node_permit))), unbound_error)
+        });
     let started_at = Instant::now();
     async move {
         let (outcome, unbound_error) = submitted?;
-        let outcome = outcome.await;
+        let outcome = outcome.await.unwrap_or_else(|error| PushOutcome::Retry(error.to_string()));
         node.metrics.push_seconds.observe(started_at.elapsed().as_secs_f64());
         match outcome {
             PushOutcome::Committed(cursor) => {
@@ -156,7 +157,7 @@ async fn submit_push<'a>(
         }
     }
     .map(move |result| {
-        drop(permits);
+        drop(own_permit);
         session.queued_mutation_count.fetch_sub(mutation_count, Ordering::Relaxed);
         result.unwrap_or_else(PushReply::Retry)
     })
@@ -182,11 +183,35 @@ async fn wait_for_stream(
     Ok(())
 }
 
-/// Binds the mutations before the first one whose definition is unknown, and returns its error.
+/// An array takes many times more memory when it is decoded than the push was charged for.
+fn reserve_array_memory(
+    node: &Node,
+    mutation: Mutation,
+    permit: &mut OwnedSemaphorePermit,
+) -> Result<Mutation, WireError> {
+    if let Mutation::Run { parameters, .. } | Mutation::Reject { call: Some((_, parameters)), .. } =
+        &mutation
+    {
+        let arrays = parameters.iter().filter(|value| matches!(value, Value::Array(_)));
+        // With the cap, one mutation always fits an idle node.
+        let size_max = (node.config.limits.push_memory_mb << 20) / 2;
+        let size = arrays.map(Value::estimate_size).sum::<usize>().min(size_max);
+        permit.merge(reserve_memory(node, size as u32)?);
+    }
+    Ok(mutation)
+}
+
+fn reserve_memory(node: &Node, size: u32) -> Result<OwnedSemaphorePermit, WireError> {
+    let permit = node.admission.push_memory.clone().try_acquire_many_owned(size);
+    permit.map_err(|_| create_error(ErrorCode::Overloaded, "the node's push queue is full"))
+}
+
+/// Binds the mutations before the first one that must be retried, and returns that one's error.
 fn bind_push(
     node: &Node,
     session: &Session,
     push: Push,
+    permit: &mut OwnedSemaphorePermit,
 ) -> Result<(PushRequest, Option<WireError>), WireError> {
     let token = session.token.load();
     node.check_access(&token, session.device_id)?;
@@ -194,7 +219,8 @@ fn bind_push(
     let mut mutations = Vec::with_capacity(push.mutations.len());
     let mut unbound_error = None;
     for pushed in &push.mutations {
-        match definitions.bind_mutation(pushed, &token) {
+        let bound = definitions.bind_mutation(pushed, &token);
+        match bound.and_then(|mutation| reserve_array_memory(node, mutation, permit)) {
             Ok(mutation) => mutations.push(mutation),
             Err(error) if mutations.is_empty() => return Err(error),
             Err(error) => {

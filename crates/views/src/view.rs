@@ -319,7 +319,9 @@ impl View {
 
     pub fn get_memory_bytes(&self) -> usize {
         const FIXED_BYTES: usize = 600;
+        // The parameters are also in the view's key.
         FIXED_BYTES
+            + 2 * self.parameters.iter().map(Value::estimate_size).sum::<usize>()
             + self.entries.get_memory_bytes()
             + self.versions.get_memory_bytes()
             + match &self.content {

@@ -219,6 +219,26 @@ fn subject_whose_views_fill_the_node_is_suspended_and_others_are_served() {
 }
 
 #[test]
+fn push_whose_arrays_grow_when_decoded_is_applied_in_parts_within_the_budget() {
+    let mut cluster = Cluster::start(0);
+    cluster.add_node(|config| config.limits.push_memory_mb = 16);
+    let hello = create_hello(&cluster.create_token(1, json!({})), Vec::new());
+    let mut connection = RawConnection::open(&cluster.nodes[0], hello);
+    // Each has 250 kB in the frame and 10 MB in memory.
+    let notes = [1, 2].map(|number| {
+        let mut arguments = get_note_arguments(number, 1, "Photos");
+        arguments["photo_keys"] = json!(vec![""; 250_000]);
+        encode_note(&arguments, 1)
+    });
+    let PushReply::Retry(error) = connection.push(1, notes.to_vec()) else {
+        panic!("expected Retry")
+    };
+    assert_eq!(error.code, ErrorCode::Overloaded);
+    assert_eq!(cluster.run_sql("SELECT count(*) FROM notes"), "1");
+    assert!(matches!(connection.push(2, notes[1..].to_vec()), PushReply::Committed(_)));
+}
+
+#[test]
 fn subject_can_have_only_a_few_large_sets_built() {
     let mut cluster = Cluster::start(0);
     cluster.add_node(|config| {

@@ -143,8 +143,11 @@ pub fn create_push(first_sequence: u64, mutations: Vec<PushedMutation>) -> Clien
 
 /// Wicklow's `create_note` on job 1, as a device with the claims of `technician_id` encodes it.
 pub fn create_pushed_note(note_number: u64, technician_id: u64, body: &str) -> PushedMutation {
+    encode_note(&get_note_arguments(note_number, 1, body), technician_id)
+}
+
+pub fn encode_note(arguments: &Json, technician_id: u64) -> PushedMutation {
     let plan = WICKLOW.find_mutation("create_note").unwrap();
-    let arguments = get_note_arguments(note_number, 1, body);
     let arguments = parse_arguments(&plan.parameters, arguments.as_object().unwrap()).unwrap();
     let claims = json!({"technician_id": technician_id, "region_id": 1});
     let parameters = bind_parameters(&plan.parameters, arguments, claims.as_object().unwrap());
