@@ -9,6 +9,8 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use muster_device::{ConnectionId, Error, SERVER_FRAME_SIZE_MAX};
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -62,12 +64,14 @@ impl Transport {
             roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
         }
         root_certificates.into_iter().try_for_each(|root| roots.add(root)).map_err(refuse)?;
-        let config =
-            ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-                .with_safe_default_protocol_versions()
-                .map_err(refuse)?
-                .with_root_certificates(roots)
-                .with_no_client_auth();
+        // The first group decides the handshake's cost, and the provider's own first is P-384.
+        let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+        let provider = CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() };
+        let config = ClientConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions()
+            .map_err(refuse)?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
         Ok(Self { connector, tls: Arc::new(config).into() })
     }
 

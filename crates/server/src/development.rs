@@ -45,13 +45,16 @@ impl DevelopmentCredentials {
         if !directory.join(SIGNING_KEY_FILE).exists() {
             let mut names = ["localhost", "127.0.0.1", "::1"].map(str::to_owned).to_vec();
             names.extend_from_slice(host_names);
-            let certified = rcgen::generate_simple_self_signed(names)?;
+            // A signature with P-384, the default, costs many times as much in every handshake.
+            let certificate_key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+            let certificate =
+                rcgen::CertificateParams::new(names)?.self_signed(&certificate_key)?;
             let signing_key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
             let jwks = JwkSet { keys: vec![create_jwk(&signing_key)?] };
             // The signing key is last, because its presence means that the others exist.
             for (name, text) in [
-                (CERTIFICATE_FILE, certified.cert.pem()),
-                (CERTIFICATE_KEY_FILE, certified.signing_key.serialize_pem()),
+                (CERTIFICATE_FILE, certificate.pem()),
+                (CERTIFICATE_KEY_FILE, certificate_key.serialize_pem()),
                 (JWKS_FILE, serde_json::json!(jwks).to_string()),
                 (SIGNING_KEY_FILE, signing_key.serialize_pem()),
             ] {

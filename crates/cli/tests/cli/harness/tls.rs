@@ -25,8 +25,9 @@ impl Deployment {
         roots
             .add(CertificateDer::from_pem_file(self.credentials.get_certificate_path()).unwrap())
             .unwrap();
-        let builder =
-            ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let mut provider = rustls::crypto::ring::default_provider();
+        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+        let builder = ClientConfig::builder_with_provider(provider.into());
         let builder = builder.with_safe_default_protocol_versions().unwrap();
         builder.with_root_certificates(roots).with_no_client_auth().into()
     }
