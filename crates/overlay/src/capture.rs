@@ -104,28 +104,35 @@ impl<'a> Capture<'a> {
                 } else {
                     table.columns.clone()
                 };
-                capture.store_image(row, key_values.to_vec(), &image, &columns);
+                capture.store_image(table, row, key_values, &image, &columns);
                 Image::clone(&image)
             },
         );
         capture
     }
 
+    /// Stores the key of `row` and its `columns`, if the device knows whether it exists.
     fn store_image(
         &mut self,
+        table: &BoundTable,
         row: &RowId,
-        key_values: Vec<Value>,
+        key_values: &[Value],
         image: &Image,
         columns: &[usize],
     ) {
-        if image.presence != Presence::Unknown && encode_key(&key_values) == row.key {
+        if image.presence != Presence::Unknown && encode_key(key_values) == row.key {
             let (_, stored) = self
                 .images
                 .entry(row.clone())
-                .or_insert_with(|| (key_values, Image::new(image.presence)));
+                .or_insert_with(|| (key_values.to_vec(), Image::new(image.presence)));
             columns
                 .iter()
                 .for_each(|&column| stored.set_value(column, image.get_value(column).clone()));
+            table
+                .key
+                .iter()
+                .zip(key_values)
+                .for_each(|(&column, value)| stored.set_value(column, value.clone()));
         }
     }
 
@@ -231,7 +238,13 @@ impl<'a> Capture<'a> {
             return;
         }
         let table = &query.sources[source].table;
-        self.store_image(&row.id, row.before.get_values(&table.key), &row.before, &table.columns);
+        self.store_image(
+            table,
+            &row.id,
+            &row.before.get_values(&table.key),
+            &row.before,
+            &table.columns,
+        );
         for &child in &query.sources[source].children {
             let compiled = &query.sources[child];
             let value_lists = row.get_distinct_values(&compiled.parent_link_columns);
@@ -243,9 +256,10 @@ impl<'a> Capture<'a> {
                 row.before.presence != Presence::Unknown || row.after.presence != Presence::Unknown
             });
             for child_row in child_rows {
-                // A row that fails the filter still matters if it is the only candidate, or if the
-                // rejection of an earlier mutation could make it pass.
+                // A row that fails the filter still matters if the absence of a match does, or if
+                // the rejection of an earlier mutation could make it pass.
                 if is_key_link
+                    || compiled.needs_complete_lookup
                     || [&child_row.before, &child_row.after]
                         .iter()
                         .any(|image| test_filter(query, child, image) != Truth::NotTrue)

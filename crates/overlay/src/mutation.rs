@@ -179,6 +179,11 @@ impl Write {
             .collect()
     }
 
+    /// The `(column number, value)` pairs of the target's primary key.
+    pub fn iter_key_columns(&self) -> impl Iterator<Item = (usize, &Value)> {
+        self.plan.tables[self.statement][0].key.iter().copied().zip(&self.key_values)
+    }
+
     pub fn apply_to_image(&self, image: &mut Image) {
         match self.action {
             Action::Insert => *image = Image::new(Presence::Present),

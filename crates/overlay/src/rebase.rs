@@ -104,6 +104,9 @@ fn record_corrections(
             write.apply_to_image(&mut correction.image);
         } else if write.action == Action::Insert && correction.image.presence == Presence::Unknown {
             correction.image.presence = Presence::Absent;
+            write
+                .iter_key_columns()
+                .for_each(|(column, value)| correction.image.set_value(column, value.clone()));
         }
     }
 }

@@ -61,7 +61,7 @@ impl RowState {
         if self.presence_before == Presence::Unknown {
             (self.presence_before, self.presence_after) = (image.presence, image.presence);
         }
-        if self.presence_before == Presence::Present {
+        if self.presence_before == image.presence {
             for (column, value) in image.iter_known() {
                 let cell = self.get_cell_mut(column);
                 if cell.written.is_none() && is_unknown(&cell.before) {
@@ -73,6 +73,13 @@ impl RowState {
 
     pub fn apply_write(&mut self, write: &Write) {
         self.is_written = true;
+        // Even a row without an image must be found by the rows that link to its key.
+        for (column, value) in write.iter_key_columns() {
+            let cell = self.get_cell_mut(column);
+            if is_unknown(&cell.before) {
+                cell.before = value.clone();
+            }
+        }
         self.is_replaced |= write.action != Action::Update;
         match write.action {
             Action::Insert => {

@@ -41,6 +41,8 @@ pub(crate) struct Decision {
     pub device: usize,
     pub cursor: StreamCursor,
     pub verdict: Verdict,
+    /// The device sent the push before the last restore of the database.
+    pub is_from_before_restore: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -50,6 +50,11 @@ fn main() -> ExitCode {
                         .lock()
                         .expect("no thread panics with the lock")
                         .merge(&outcome.coverage);
+                    if outcome.has_unnoticed_verdict_change {
+                        println!(
+                            "known exception in seed {seed}: a restore changed a verdict unnoticed"
+                        );
+                    }
                     if let Some(violation) = outcome.violation {
                         violation_count.fetch_add(1, Ordering::Relaxed);
                         println!("seed {seed}: {violation}");

@@ -91,7 +91,8 @@ impl World {
 
     pub fn send_to_node(&mut self, index: usize, frame: Vec<u8>) {
         self.record_frame(&frame);
-        self.transmit_to_node(index, move |world| world.receive_frame(index, &frame));
+        let epoch = self.primary.get_epoch();
+        self.transmit_to_node(index, move |world| world.receive_frame(index, &frame, epoch));
     }
 
     pub fn send_to_device(&mut self, index: usize, message: ServerMessage) {

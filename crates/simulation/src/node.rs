@@ -161,7 +161,8 @@ impl World {
         Ok(())
     }
 
-    pub fn receive_frame(&mut self, index: usize, frame: &[u8]) -> Step {
+    /// `sent_epoch` is the database's epoch when the device sent the frame.
+    pub fn receive_frame(&mut self, index: usize, frame: &[u8], sent_epoch: u64) -> Step {
         let (node, session) = (self.connections[index].node, index as u64);
         if !self.connections[index].is_open_on_node {
             return Ok(());
@@ -192,7 +193,7 @@ impl World {
                     engine.handle_summary(session, id, short_hashes)
                 }
                 ClientMessage::AcknowledgeCheckpoint => engine.handle_acknowledgement(session),
-                ClientMessage::Push(push) => self.queue_push(index, push),
+                ClientMessage::Push(push) => self.queue_push(index, push, sent_epoch),
                 _ => {}
             }
         }

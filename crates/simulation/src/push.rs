@@ -34,12 +34,12 @@ pub(crate) fn get_sequence(tables: &Database, device_id: [u8; 16], stream_id: St
 
 impl World {
     /// One connection's pushes run in order, even after the connection or its node is gone.
-    pub fn queue_push(&mut self, connection: usize, push: Push) {
+    pub fn queue_push(&mut self, connection: usize, push: Push, sent_epoch: u64) {
         if self.draw_fault(self.profile.error_probability) {
             // An attempt whose outcome the node did not learn can still commit much later.
             let duplicate = push.clone();
             self.schedule(move |world| {
-                world.run_push(connection, &duplicate);
+                world.run_push(connection, &duplicate, sent_epoch);
                 Ok(())
             });
         }
@@ -47,8 +47,8 @@ impl World {
         self.connections[connection].last_push_at = time;
         self.schedule_at(time, move |world| {
             let is_failed = world.draw_fault(world.profile.error_probability);
-            let outcome =
-                (!is_failed || world.draw_fault(0.5)).then(|| world.run_push(connection, &push));
+            let outcome = (!is_failed || world.draw_fault(0.5))
+                .then(|| world.run_push(connection, &push, sent_epoch));
             let reply = match outcome.filter(|_| !is_failed) {
                 Some((reply, commit)) => {
                     commit.iter().for_each(|commit| commit.work.is_acknowledged.set(true));
@@ -64,7 +64,12 @@ impl World {
         });
     }
 
-    fn run_push(&mut self, connection: usize, push: &Push) -> (PushReply, Option<Rc<Commit>>) {
+    fn run_push(
+        &mut self,
+        connection: usize,
+        push: &Push,
+        sent_epoch: u64,
+    ) -> (PushReply, Option<Rc<Commit>>) {
         let (device, user_id) =
             (self.connections[connection].device, self.connections[connection].user_id);
         let (device_id, stream_id) = (self.devices[device].device_id, push.stream_id);
@@ -110,7 +115,8 @@ impl World {
                     ));
                     Verdict::Rejected
                 });
-            work.decisions.push(Decision { device, cursor, verdict });
+            let is_from_before_restore = sent_epoch < self.primary.restored_epoch;
+            work.decisions.push(Decision { device, cursor, verdict, is_from_before_restore });
         }
         if work.decisions.is_empty() {
             return (PushReply::Committed(cursor), None);

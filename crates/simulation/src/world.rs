@@ -38,6 +38,8 @@ pub struct Options {
 pub struct Outcome {
     pub violation: Option<Violation>,
     pub coverage: Coverage,
+    /// The history reached the known exception to P1 that `docs/simulation.md` describes.
+    pub has_unnoticed_verdict_change: bool,
     /// A hash of every frame and its time. Equal seeds give equal fingerprints.
     pub fingerprint: u64,
 }
@@ -58,6 +60,7 @@ pub(crate) struct World {
     pub connections: Vec<Connection>,
     pub oracle: Oracle,
     pub coverage: Coverage,
+    pub has_unnoticed_verdict_change: bool,
     pub directory: TempDir,
     /// By time, then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
@@ -82,7 +85,12 @@ pub fn run_history(seed: u64, options: Options) -> Outcome {
         detail: format!("at {:?}: {}", world.now, violation.detail),
         ..violation
     });
-    Outcome { violation, coverage: world.coverage, fingerprint: world.fingerprint }
+    Outcome {
+        violation,
+        coverage: world.coverage,
+        has_unnoticed_verdict_change: world.has_unnoticed_verdict_change,
+        fingerprint: world.fingerprint,
+    }
 }
 
 impl World {
@@ -106,6 +114,7 @@ impl World {
             connections: Vec::new(),
             oracle: Oracle::default(),
             coverage: Coverage::default(),
+            has_unnoticed_verdict_change: false,
             directory: TempDir::with_prefix_in("muster-simulation-", parent)
                 .expect("the temporary directory is writable"),
             events: BTreeMap::new(),

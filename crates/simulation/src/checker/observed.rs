@@ -43,6 +43,7 @@ pub(crate) struct Observed {
     pub(super) shown: BTreeMap<Name, Shown>,
     /// Every write that the application was told is rejected, before a restore too.
     pub(super) reported_cursors: Vec<StreamCursor>,
+    pub(super) was_restored: bool,
     last_position: Option<Position>,
 }
 
@@ -65,7 +66,7 @@ impl Observed {
     }
 
     pub fn restore_writes(&mut self, writes: Vec<Write>) {
-        (self.writes, self.last_position) = (writes, None);
+        (self.writes, self.last_position, self.was_restored) = (writes, None, true);
         self.forget_memberships();
     }
 }

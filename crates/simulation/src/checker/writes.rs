@@ -84,7 +84,15 @@ impl World {
                         state.observed.reported_cursors.contains(&write.cursor)
                     }
                 };
-                ensure(is_consistent, Promise::P1, || {
+                // A restore lets a write be decided a second time. The device cannot see that the
+                // verdict changed unless it is the one that pushes the write again.
+                let is_unnoticed_change = !is_consistent
+                    && (decision.is_from_before_restore || state.observed.was_restored)
+                    && self.primary.iter_all_decisions().any(|other| {
+                        other.cursor == write.cursor && other.verdict != decision.verdict
+                    });
+                self.has_unnoticed_verdict_change |= is_unnoticed_change;
+                ensure(is_consistent || is_unnoticed_change, Promise::P1, || {
                     format!(
                         "write {} of device {device} is {:?}, and its is_reported is {}",
                         index + 1,
