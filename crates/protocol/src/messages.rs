@@ -36,6 +36,9 @@ pub struct Hello {
     pub streams: Vec<StreamState>,
     #[serde(deserialize_with = "crate::frame::deserialize_items")]
     pub subscriptions: Vec<Subscription>,
+    /// The epoch of the last checkpoint that the device stored. In any other epoch a restore may
+    /// have changed verdicts, so the node sends every rejection of the device again.
+    pub known_epoch: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -92,7 +92,7 @@ impl Connection {
         token: Token,
         hello: Hello,
     ) -> Result<(Self, SessionQueues), Refusal> {
-        let Hello { device_id, catalog, streams, subscriptions, .. } = hello;
+        let Hello { device_id, catalog, streams, subscriptions, known_epoch, .. } = hello;
         if streams.len() > STREAM_COUNT_MAX {
             let message = format!("Hello has more than {STREAM_COUNT_MAX} streams");
             return Err(create_error(ErrorCode::LimitExceeded, message).into());
@@ -122,7 +122,9 @@ impl Connection {
             session.send_message(ServerMessage::Catalog(json));
         }
         let subscriptions = connection.bind_subscriptions(subscriptions)?;
-        node.engine.send_command(Command::Open { session, subscriptions, permit }).await;
+        node.engine
+            .send_command(Command::Open { session, known_epoch, subscriptions, permit })
+            .await;
         Ok((connection, queues))
     }
 

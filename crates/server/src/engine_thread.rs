@@ -33,6 +33,7 @@ pub(crate) enum Command {
     /// `permit` is released with the session's first checkpoint.
     Open {
         session: Arc<Session>,
+        known_epoch: Option<u64>,
         subscriptions: Vec<BoundSubscription>,
         permit: OwnedSemaphorePermit,
     },
@@ -204,10 +205,16 @@ impl Driver {
 
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Open { session, subscriptions, permit } => {
+            Command::Open { session, known_epoch, subscriptions, permit } => {
                 let (id, streams) = (session.id, session.streams.clone());
                 let token = session.token.load_full();
-                self.engine.open_session(id, &token.subject, session.device_id, streams);
+                self.engine.open_session(
+                    id,
+                    &token.subject,
+                    session.device_id,
+                    streams,
+                    known_epoch,
+                );
                 self.sessions.insert(id, OpenSession { session, permit: Some(permit) });
                 self.handle_command(Command::Subscribe(id, subscriptions));
             }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use muster_plan::{Column, QualifiedName, Table, Type, Value};
 use muster_protocol::{Position, StreamCursor};
@@ -12,7 +13,7 @@ use rand::Rng;
 use crate::Branch;
 use crate::world::{Step, World};
 
-const ISOLATION_DURATION_MAX: std::time::Duration = std::time::Duration::from_secs(6);
+const ISOLATION_DURATION_MAX: Duration = Duration::from_secs(6);
 
 /// What a transaction does.
 #[derive(Default)]
@@ -41,8 +42,8 @@ pub(crate) struct Decision {
     pub device: usize,
     pub cursor: StreamCursor,
     pub verdict: Verdict,
-    /// The device sent the push before the last restore of the database.
-    pub is_from_before_restore: bool,
+    /// When the device sent the push.
+    pub sent_at: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq)]

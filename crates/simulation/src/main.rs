@@ -50,9 +50,9 @@ fn main() -> ExitCode {
                         .lock()
                         .expect("no thread panics with the lock")
                         .merge(&outcome.coverage);
-                    if outcome.has_unnoticed_verdict_change {
+                    if outcome.has_applied_rejected_write {
                         println!(
-                            "known exception in seed {seed}: a restore changed a verdict unnoticed"
+                            "known exception in seed {seed}: a late push applied a rejected write"
                         );
                     }
                     if let Some(violation) = outcome.violation {

@@ -161,8 +161,7 @@ impl World {
         Ok(())
     }
 
-    /// `sent_epoch` is the database's epoch when the device sent the frame.
-    pub fn receive_frame(&mut self, index: usize, frame: &[u8], sent_epoch: u64) -> Step {
+    pub fn receive_frame(&mut self, index: usize, frame: &[u8], sent_at: Duration) -> Step {
         let (node, session) = (self.connections[index].node, index as u64);
         if !self.connections[index].is_open_on_node {
             return Ok(());
@@ -182,7 +181,13 @@ impl World {
                     self.connections[index].streams = Some(hello.streams.clone());
                     self.connections[index].user_id =
                         if hello.token == create_token(1) { 1 } else { USER_COUNT };
-                    engine.open_session(session, SUBJECT, hello.device_id, hello.streams);
+                    engine.open_session(
+                        session,
+                        SUBJECT,
+                        hello.device_id,
+                        hello.streams,
+                        hello.known_epoch,
+                    );
                     self.subscribe(index, hello.subscriptions);
                 }
                 ClientMessage::Subscribe(subscriptions) => self.subscribe(index, subscriptions),
@@ -193,7 +198,7 @@ impl World {
                     engine.handle_summary(session, id, short_hashes)
                 }
                 ClientMessage::AcknowledgeCheckpoint => engine.handle_acknowledgement(session),
-                ClientMessage::Push(push) => self.queue_push(index, push, sent_epoch),
+                ClientMessage::Push(push) => self.queue_push(index, push, sent_at),
                 _ => {}
             }
         }

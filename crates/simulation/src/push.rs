@@ -1,6 +1,7 @@
 //! The push transaction: a compare-and-set of the stream's sequence, the effects and the rejections.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use muster_plan::{Value, decode_row};
 use muster_protocol::{
@@ -34,12 +35,12 @@ pub(crate) fn get_sequence(tables: &Database, device_id: [u8; 16], stream_id: St
 
 impl World {
     /// One connection's pushes run in order, even after the connection or its node is gone.
-    pub fn queue_push(&mut self, connection: usize, push: Push, sent_epoch: u64) {
+    pub fn queue_push(&mut self, connection: usize, push: Push, sent_at: Duration) {
         if self.draw_fault(self.profile.error_probability) {
             // An attempt whose outcome the node did not learn can still commit much later.
             let duplicate = push.clone();
             self.schedule(move |world| {
-                world.run_push(connection, &duplicate, sent_epoch);
+                world.run_push(connection, &duplicate, sent_at);
                 Ok(())
             });
         }
@@ -48,7 +49,7 @@ impl World {
         self.schedule_at(time, move |world| {
             let is_failed = world.draw_fault(world.profile.error_probability);
             let outcome = (!is_failed || world.draw_fault(0.5))
-                .then(|| world.run_push(connection, &push, sent_epoch));
+                .then(|| world.run_push(connection, &push, sent_at));
             let reply = match outcome.filter(|_| !is_failed) {
                 Some((reply, commit)) => {
                     commit.iter().for_each(|commit| commit.work.is_acknowledged.set(true));
@@ -68,7 +69,7 @@ impl World {
         &mut self,
         connection: usize,
         push: &Push,
-        sent_epoch: u64,
+        sent_at: Duration,
     ) -> (PushReply, Option<Rc<Commit>>) {
         let (device, user_id) =
             (self.connections[connection].device, self.connections[connection].user_id);
@@ -115,8 +116,8 @@ impl World {
                     ));
                     Verdict::Rejected
                 });
-            let is_from_before_restore = sent_epoch < self.primary.restored_epoch;
-            work.decisions.push(Decision { device, cursor, verdict, is_from_before_restore });
+
+            work.decisions.push(Decision { device, cursor, verdict, sent_at });
         }
         if work.decisions.is_empty() {
             return (PushReply::Committed(cursor), None);

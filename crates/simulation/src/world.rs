@@ -39,7 +39,7 @@ pub struct Outcome {
     pub violation: Option<Violation>,
     pub coverage: Coverage,
     /// The history reached the known exception to P1 that `docs/simulation.md` describes.
-    pub has_unnoticed_verdict_change: bool,
+    pub has_applied_rejected_write: bool,
     /// A hash of every frame and its time. Equal seeds give equal fingerprints.
     pub fingerprint: u64,
 }
@@ -60,7 +60,7 @@ pub(crate) struct World {
     pub connections: Vec<Connection>,
     pub oracle: Oracle,
     pub coverage: Coverage,
-    pub has_unnoticed_verdict_change: bool,
+    pub has_applied_rejected_write: bool,
     pub directory: TempDir,
     /// By time, then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
@@ -88,7 +88,7 @@ pub fn run_history(seed: u64, options: Options) -> Outcome {
     Outcome {
         violation,
         coverage: world.coverage,
-        has_unnoticed_verdict_change: world.has_unnoticed_verdict_change,
+        has_applied_rejected_write: world.has_applied_rejected_write,
         fingerprint: world.fingerprint,
     }
 }
@@ -114,7 +114,7 @@ impl World {
             connections: Vec::new(),
             oracle: Oracle::default(),
             coverage: Coverage::default(),
-            has_unnoticed_verdict_change: false,
+            has_applied_rejected_write: false,
             directory: TempDir::with_prefix_in("muster-simulation-", parent)
                 .expect("the temporary directory is writable"),
             events: BTreeMap::new(),

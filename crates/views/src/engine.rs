@@ -102,8 +102,9 @@ impl Engine {
         subject: &str,
         device_id: DeviceId,
         streams: Vec<StreamState>,
+        known_epoch: Option<u64>,
     ) {
-        let mut verdicts = Verdicts::new(subject, device_id, streams);
+        let mut verdicts = Verdicts::new(subject, device_id, streams, known_epoch);
         verdicts.subscribe(session, &self.verdict_plans, &mut self.maintainer.registry);
         let barrier = self.maintainer.barriers.request();
         self.opening_sessions.push_back((barrier, session));

@@ -112,16 +112,26 @@ pub(crate) struct Verdicts {
     rejection_view: ViewId,
     /// The stream view's version that was read last, and its sequence of each of `streams`.
     sequences: Option<(Arc<Version>, Vec<u64>)>,
+    /// The epoch whose rejections the device has, or will have with the next checkpoint.
+    epoch: Option<u64>,
+    needs_every_rejection: bool,
 }
 
 impl Verdicts {
-    pub fn new(subject: &str, device_id: DeviceId, streams: Vec<StreamState>) -> Self {
+    pub fn new(
+        subject: &str,
+        device_id: DeviceId,
+        streams: Vec<StreamState>,
+        epoch: Option<u64>,
+    ) -> Self {
         Self {
             parameters: [Value::Text(subject.into()), Value::Uuid(device_id.0)].into(),
             streams,
             stream_view: ViewId::default(),
             rejection_view: ViewId::default(),
             sequences: None,
+            epoch,
+            needs_every_rejection: false,
         }
     }
 
@@ -153,7 +163,7 @@ impl Verdicts {
         let version = registry.publish(self.stream_view)?;
         if self.sequences.as_ref().is_none_or(|(known, _)| !Arc::ptr_eq(known, &version)) {
             let mut sequences = vec![0; self.streams.len()];
-            for (index, sequence, _) in self.decode_rows(&version) {
+            for (index, sequence) in self.decode_sequences(&version) {
                 sequences[index] = sequence;
             }
             self.sequences = Some((version, sequences));
@@ -161,8 +171,16 @@ impl Verdicts {
         registry.publish(self.rejection_view)
     }
 
+    /// After a restore, a late push can decide a mutation again without the device ever seeing the
+    /// lower sequence. So the first checkpoint of another epoch repeats every rejection.
+    pub fn set_epoch(&mut self, epoch: u64, rejection_version: &Version) {
+        let is_new_epoch = self.epoch.replace(epoch) != Some(epoch);
+        self.needs_every_rejection |= is_new_epoch && !rejection_version.entries.is_empty();
+    }
+
     pub fn has_changes(&self) -> bool {
-        self.pair_sequences().any(|(stream, sequence)| sequence != stream.decided_sequence)
+        self.needs_every_rejection
+            || self.pair_sequences().any(|(stream, sequence)| sequence != stream.decided_sequence)
     }
 
     /// Whether every mutation that the device had when it connected is decided.
@@ -179,21 +197,17 @@ impl Verdicts {
         let sequences = self.get_sequences();
         let mut rejections = Vec::new();
         if self.has_changes() {
-            for (index, sequence, values) in self.decode_rows(rejection_version) {
-                let stream = &self.streams[index];
-                if let [_, _, Value::Text(code), Value::Text(reason)] = &values[..]
-                    && sequence > stream.decided_sequence
-                {
-                    let (code, reason) = (code.to_string(), reason.to_string());
-                    rejections.push(Rejection {
-                        stream_id: stream.stream_id,
-                        sequence,
-                        code,
-                        reason,
-                    });
-                }
-            }
+            let is_needed = |rejection: &Rejection| {
+                let is_new = |stream: &StreamState| {
+                    stream.stream_id == rejection.stream_id
+                        && rejection.sequence > stream.decided_sequence
+                };
+                self.needs_every_rejection || self.streams.iter().any(is_new)
+            };
+            let rows = rejection_version.entries.iter().map(|entry| entry.get_row());
+            rejections.extend(rows.filter_map(decode_rejection).filter(is_needed));
         }
+        self.needs_every_rejection = false;
         for (stream, &sequence) in self.streams.iter_mut().zip(&sequences) {
             stream.decided_sequence = sequence;
         }
@@ -205,13 +219,24 @@ impl Verdicts {
         self.streams.iter().zip(sequences.copied())
     }
 
-    /// The rows of this session's streams, as (stream index, sequence, values).
-    fn decode_rows(&self, version: &Version) -> impl Iterator<Item = (usize, u64, Vec<Value>)> {
+    /// The rows of this session's streams, as (stream index, sequence).
+    fn decode_sequences(&self, version: &Version) -> impl Iterator<Item = (usize, u64)> {
         version.entries.iter().filter_map(|entry| {
             let values = decode_row(entry.get_row()).ok()?;
             let [Value::Uuid(id), Value::Int(sequence), ..] = values[..] else { return None };
             let index = self.streams.iter().position(|stream| stream.stream_id == StreamId(id))?;
-            Some((index, sequence.cast_unsigned(), values))
+            Some((index, sequence.cast_unsigned()))
         })
     }
+}
+
+fn decode_rejection(row: &[u8]) -> Option<Rejection> {
+    let values = decode_row(row).ok()?;
+    let [Value::Uuid(id), Value::Int(sequence), Value::Text(code), Value::Text(reason)] =
+        &values[..]
+    else {
+        return None;
+    };
+    let (stream_id, sequence) = (StreamId(*id), sequence.cast_unsigned());
+    Some(Rejection { stream_id, sequence, code: code.to_string(), reason: reason.to_string() })
 }

@@ -207,7 +207,14 @@ impl Device {
             let (token, device_id) = (self.token.clone()?, self.device_id);
             messages.insert(
                 0,
-                ClientMessage::Hello(Hello { token, device_id, catalog, streams, subscriptions }),
+                ClientMessage::Hello(Hello {
+                    token,
+                    device_id,
+                    catalog,
+                    streams,
+                    subscriptions,
+                    known_epoch: self.confirmed.load_last_epoch().ok(),
+                }),
             );
         } else if !subscriptions.is_empty() {
             messages.push(ClientMessage::Subscribe(subscriptions));

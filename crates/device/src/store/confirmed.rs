@@ -117,6 +117,15 @@ impl ConfirmedStore {
         Ok(ordinal)
     }
 
+    /// Fails if no checkpoint is stored.
+    pub fn load_last_epoch(&self) -> Result<u64, Error> {
+        let sql = "SELECT epoch FROM checkpoints ORDER BY ordinal DESC LIMIT 1";
+        Ok(self
+            .connection
+            .prepare_cached(sql)?
+            .query_row([], |row| row.get(0).map(i64::cast_unsigned))?)
+    }
+
     /// Deletes everything, even from a file that cannot be read.
     pub fn reset(&mut self) -> Result<(), Error> {
         self.last_group = None;

@@ -17,8 +17,8 @@ pub(crate) struct Write {
     pub cursor: StreamCursor,
     pub plan: Arc<MutationPlan>,
     pub parameters: Vec<Value>,
-    /// The store has reported its rejection. A restore of the device can take this back.
-    pub is_reported: bool,
+    /// When the store first reported its rejection. A restore of the device can take this back.
+    pub reported_at: Option<std::time::Duration>,
 }
 
 /// The last result of a query, with the position that later checkpoints have given it.
@@ -43,7 +43,7 @@ pub(crate) struct Observed {
     pub(super) shown: BTreeMap<Name, Shown>,
     /// Every write that the application was told is rejected, before a restore too.
     pub(super) reported_cursors: Vec<StreamCursor>,
-    pub(super) was_restored: bool,
+
     last_position: Option<Position>,
 }
 
@@ -66,7 +66,7 @@ impl Observed {
     }
 
     pub fn restore_writes(&mut self, writes: Vec<Write>) {
-        (self.writes, self.last_position, self.was_restored) = (writes, None, true);
+        (self.writes, self.last_position) = (writes, None);
         self.forget_memberships();
     }
 }
@@ -86,7 +86,7 @@ impl World {
             cursor,
             plan,
             parameters: parameters.expect("the workload makes valid arguments"),
-            is_reported: false,
+            reported_at: None,
         });
         let expected = state.observed.writes.len() as u64;
         ensure(write.mutation_id == expected, Promise::P1, || {

@@ -16,7 +16,7 @@ impl World {
         observed.unacknowledged_ids.insert(report.mutation_id);
         let is_genuine =
             observed.writes.get_mut(report.mutation_id as usize - 1).is_some_and(|write| {
-                write.is_reported = true;
+                write.reported_at.get_or_insert(self.now);
                 observed.reported_cursors.push(write.cursor);
                 write.plan.name == report.name
                     && self.primary.iter_all_decisions().any(|decision| {
@@ -78,26 +78,23 @@ impl World {
             for (index, (write, decision)) in writes.iter().zip(decisions).enumerate() {
                 let is_consistent = match &decision.verdict {
                     Verdict::Accepted(parameters) => {
-                        *parameters == write.parameters && !write.is_reported
+                        *parameters == write.parameters && write.reported_at.is_none()
                     }
                     Verdict::Rejected | Verdict::Tombstone => {
                         state.observed.reported_cursors.contains(&write.cursor)
                     }
                 };
-                // A restore lets a write be decided a second time. The device cannot see that the
-                // verdict changed unless it is the one that pushes the write again.
-                let is_unnoticed_change = !is_consistent
-                    && (decision.is_from_before_restore || state.observed.was_restored)
-                    && self.primary.iter_all_decisions().any(|other| {
-                        other.cursor == write.cursor && other.verdict != decision.verdict
-                    });
-                self.has_unnoticed_verdict_change |= is_unnoticed_change;
-                ensure(is_consistent || is_unnoticed_change, Promise::P1, || {
+                // A restore lost the rejection, and a push sent before its report ran the write again.
+                let is_late_push = !is_consistent
+                    && matches!(&decision.verdict, Verdict::Accepted(parameters) if *parameters == write.parameters)
+                    && write.reported_at.is_some_and(|time| decision.sent_at < time);
+                self.has_applied_rejected_write |= is_late_push;
+                ensure(is_consistent || is_late_push, Promise::P1, || {
                     format!(
-                        "write {} of device {device} is {:?}, and its is_reported is {}",
+                        "write {} of device {device} is {:?}, and its rejection was reported at {:?}",
                         index + 1,
                         decision.verdict,
-                        write.is_reported
+                        write.reported_at
                     )
                 })?;
             }

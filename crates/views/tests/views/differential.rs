@@ -112,7 +112,13 @@ async fn check_history(seed: u64) {
         // A session's first checkpoint follows every earlier commit, so the last one must be final.
         let is_last = writer.is_finished();
         let active = rng.random_range(0..nodes.len());
-        nodes[active].engine.open_session(session, "subject", DeviceId::default(), Vec::new());
+        nodes[active].engine.open_session(
+            session,
+            "subject",
+            DeviceId::default(),
+            Vec::new(),
+            None,
+        );
         for (id, mirror) in (0..).zip(&mirrors) {
             let (plan, parameters) = (mirror.plan.clone(), vec![Value::Int(mirror.zone)]);
             nodes[active].engine.subscribe(session, id, plan, parameters, mirror.digest);

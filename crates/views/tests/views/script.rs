@@ -55,7 +55,7 @@ impl Script {
 
     /// Opens a session with one subscription.
     pub fn connect(&mut self, session: SessionId, region: i64) {
-        self.engine.open_session(session, "subject", DeviceId::default(), Vec::new());
+        self.engine.open_session(session, "subject", DeviceId::default(), Vec::new(), None);
         self.engine.subscribe(session, 0, self.plan.clone(), vec![Value::Int(region)], None);
     }
 
