@@ -2,6 +2,7 @@
 
 mod command;
 mod demo;
+mod install;
 mod test;
 
 use std::process::ExitCode;
@@ -12,12 +13,14 @@ use clap::Parser;
 #[command(name = "cargo xtask", bin_name = "cargo xtask")]
 enum Task {
     Demo(demo::Arguments),
+    CheckInstall(install::Arguments),
     Test(test::Arguments),
 }
 
 fn main() -> ExitCode {
     let result = match Task::parse() {
         Task::Demo(arguments) => demo::run(&arguments),
+        Task::CheckInstall(arguments) => install::run(&arguments),
         Task::Test(arguments) => test::run(&arguments),
     };
     match result {

@@ -24,7 +24,11 @@ pub use serde_json::{Value as Json, json};
 pub use tcp_proxy::*;
 pub use tls::*;
 
-pub const MUSTER: &str = env!("CARGO_BIN_EXE_muster");
+/// `cargo xtask check-install` substitutes an installed binary.
+pub const MUSTER: &str = match option_env!("INSTALLED_MUSTER") {
+    Some(path) => path,
+    None => env!("CARGO_BIN_EXE_muster"),
+};
 pub const TIMEOUT: Duration = Duration::from_secs(90);
 pub const OPEN_JOBS: &str = "my_open_jobs_by_priority";
 pub const CLOSED_JOBS: &str = "my_recently_closed_jobs";
