@@ -63,23 +63,21 @@ pub struct ChildRole {
 }
 
 impl ChildRole {
-    /// Runs this executable with `arguments`, on the CPUs of `cpu_list` if there is one.
+    /// Runs this executable, on the CPUs of `cpu_list` if there is one.
+    pub fn create_command(cpu_list: Option<&str>) -> Command {
+        let Some(cpu_list) = cpu_list else { return Command::new(get_executable_path()) };
+        let mut command = Command::new("taskset");
+        command.args(["--cpu-list", cpu_list]).arg(get_executable_path());
+        command
+    }
+
     pub fn start(
-        arguments: &[String],
-        cpu_list: Option<&str>,
+        name: String,
+        mut command: Command,
         schedule: ScheduleReceiver,
         progress: mpsc::Sender<Progress>,
     ) -> Result<Self> {
-        let mut command = match cpu_list {
-            Some(cpu_list) => {
-                let mut command = Command::new("taskset");
-                command.args(["--cpu-list", cpu_list]).arg(get_executable_path());
-                command
-            }
-            None => Command::new(get_executable_path()),
-        };
-        let name = format!("muster-sim {}", arguments[0]);
-        command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         let mut process = command.spawn().with_context(|| format!("cannot start {name}"))?;
         let input = process.stdin.take().expect("standard input is piped");
         let mut lines = BufReader::new(process.stdout.take().expect("output is piped")).lines();

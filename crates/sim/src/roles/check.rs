@@ -8,7 +8,7 @@ use futures_util::future::try_join_all;
 use muster_checker::{CheckInput, CheckReport, ShardInput};
 use muster_cluster::{ClusterOptions, TemporaryDirectory};
 
-use super::Database;
+use super::{Database, DatabaseUrls};
 use crate::metrics::read_metrics;
 use crate::report::Report;
 use crate::workload::{Workload, WorkloadArguments};
@@ -17,9 +17,8 @@ use crate::workload::{Workload, WorkloadArguments};
 pub struct CheckArguments {
     #[command(flatten)]
     pub workload: WorkloadArguments,
-    /// The database of one shard. Repeat it for each shard, in order.
-    #[arg(long = "database-url", required = true)]
-    pub database_urls: Vec<String>,
+    #[command(flatten)]
+    pub databases: DatabaseUrls,
     /// Holds the output directories of all roles, at any depth.
     #[arg(long)]
     pub output_directory: PathBuf,
@@ -49,7 +48,7 @@ pub async fn run_check(arguments: CheckArguments) -> Result<()> {
 async fn check_promises(arguments: &CheckArguments, workload: &Workload) -> Result<CheckReport> {
     let app_directory = arguments.workload.find_app_directory(workload)?;
     let data_directory = TemporaryDirectory::create_in(&arguments.data_directory)?;
-    let shards = (0..).zip(&arguments.database_urls).map(async |(shard, url)| {
+    let shards = (0..).zip(&arguments.databases.urls).map(async |(shard, url)| {
         let history_path = arguments.output_directory.join(format!("history-{shard}.jsonl"));
         let options = ClusterOptions {
             directory: Some(data_directory.get_path().join(format!("replay-{shard}"))),

@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesUnordered;
 use muster_checker::log::StoreOrigin;
 use muster_cluster::{TemporaryDirectory, copy_directory};
 use nix::sys::signal::Signal;
@@ -58,12 +59,12 @@ pub async fn run_device_host(arguments: DeviceHostArguments) -> Result<()> {
     let workload = role.workload.load_workload()?;
     let app_directory = role.workload.find_app_directory(&workload)?;
     let simulation = Simulation::load(&app_directory)?;
-    let fleet = load_fleet(&workload, &simulation, &role.database_urls).await?;
+    let fleet = load_fleet(&workload, &simulation, &role.databases.urls).await?;
     ensure!(
-        arguments.node_urls.len() == role.database_urls.len(),
+        arguments.node_urls.len() == role.databases.urls.len(),
         "--node-urls must be given once per shard"
     );
-    let catalog = super::load_catalog(&role.database_urls[0]).await?;
+    let catalog = super::load_catalog(&role.databases.urls[0]).await?;
     let plans = Vec::from_iter(fleet.iter().filter(|plan| plan.index % host_count == *host_index));
 
     let disk_directory = TemporaryDirectory::create_in(&arguments.data_directory)?;
@@ -106,7 +107,8 @@ pub async fn run_device_host(arguments: DeviceHostArguments) -> Result<()> {
         };
         process.supervise(faults, has_backlogs.clone())
     });
-    let processes = try_join_all(processes);
+    // Unlike `try_join_all`, this reports a failure before the earlier processes have ended.
+    let processes = FuturesUnordered::from_iter(processes).try_collect::<()>();
     drop(sender);
     let record_host = async {
         let reconnecting = || plans.iter().filter(|plan| plan.arrival_s.is_some());
@@ -143,7 +145,7 @@ async fn forward_progress(
             let reservations = std::mem::take(&mut backlog.reservations);
             backlogs.push(Backlog { reservations, ..*backlog });
             if backlogs.len() == device_count {
-                for (shard, url) in (0..).zip(&role.database_urls) {
+                for (shard, url) in (0..).zip(&role.databases.urls) {
                     let is_in_shard =
                         |backlog: &&Backlog| fleet[backlog.device as usize].shard == shard;
                     let shard_backlogs = Vec::from_iter(backlogs.iter().filter(is_in_shard));
@@ -188,8 +190,10 @@ struct DeviceProcess {
 impl DeviceProcess {
     fn start(&self) -> Result<ChildRole> {
         std::fs::write(&self.config_path, serde_json::to_vec(&self.config)?)?;
-        let arguments = ["device-process".to_owned(), self.config_path.display().to_string()];
-        ChildRole::start(&arguments, None, self.schedule.clone(), self.progress.clone())
+        let mut command = ChildRole::create_command(None);
+        command.arg("device-process").arg(&self.config_path);
+        let name = format!("the process of device {}", self.config.devices[0].0.index);
+        ChildRole::start(name, command, self.schedule.clone(), self.progress.clone())
     }
 
     async fn supervise(

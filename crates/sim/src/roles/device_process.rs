@@ -17,6 +17,8 @@ use crate::schedule::ScheduleReceiver;
 use crate::script::Simulation;
 
 const DEVICES_PER_THREAD: usize = 16;
+/// The SDK does its work, fsync included, on the blocking pool.
+const BLOCKING_THREADS_PER_THREAD: usize = 4;
 const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn run_device_process(config_path: &Path) -> Result<()> {
@@ -36,6 +38,7 @@ pub fn run_device_process(config_path: &Path) -> Result<()> {
     let thread_count = device_count.div_ceil(DEVICES_PER_THREAD).min(core_count);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
+        .max_blocking_threads(BLOCKING_THREADS_PER_THREAD * thread_count)
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {

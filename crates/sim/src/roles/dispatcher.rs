@@ -79,14 +79,14 @@ pub async fn run_dispatcher(role: RoleArguments) -> Result<()> {
     let path = app_directory.join("dispatcher.sql");
     let sql = if path.exists() { std::fs::read_to_string(path)? } else { String::new() };
     let definitions = muster_catalog::split_definitions(&sql).into_iter();
-    let fleet = load_fleet(&workload, &simulation, &role.database_urls).await?;
+    let fleet = load_fleet(&workload, &simulation, &role.databases.urls).await?;
     let mut ranking = Vec::from_iter(0..fleet.len());
     ranking.shuffle(&mut create_random(workload.seed, "ranking", 0));
 
     schedule.wait_for_phase(|schedule| schedule.dispatch_us).await;
     let mut backlogs = Vec::new();
     let mut reserved = Vec::new();
-    for url in &role.database_urls {
+    for url in &role.databases.urls {
         let taken = take_backlogs(&muster_postgres::connect(url).await?).await?;
         let reservations = taken.iter().flat_map(|backlog| &backlog.reservations);
         reserved.push(reservations.map(|reservation| reservation.value.clone()).collect());
@@ -96,8 +96,8 @@ pub async fn run_dispatcher(role: RoleArguments) -> Result<()> {
     let dispatcher = &Dispatcher {
         clock_offset_us: simulation.get_clock_offset_us(outage_us),
         statements: definitions.map(|definition| (definition.name, definition.sql)).collect(),
-        connections: role.database_urls.iter().map(|_| Mutex::default()).collect(),
-        database_urls: role.database_urls,
+        connections: role.databases.urls.iter().map(|_| Mutex::default()).collect(),
+        database_urls: role.databases.urls,
         metrics: MetricsWriter::create(&role.output_directory, "dispatcher")?,
         transaction_count: AtomicU64::new(0),
         failure_count: AtomicU64::new(0),

@@ -8,6 +8,7 @@ mod device_process;
 mod dispatcher;
 mod node;
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -28,14 +29,31 @@ use crate::workload::WorkloadArguments;
 pub struct RoleArguments {
     #[command(flatten)]
     workload: WorkloadArguments,
-    /// The database of one shard. Repeat it for each shard, in order.
-    #[arg(long = "database-url", required = true)]
-    database_urls: Vec<String>,
+    #[command(flatten)]
+    databases: DatabaseUrls,
     /// Receives the logs and the metrics.
     #[arg(long)]
     output_directory: PathBuf,
     #[command(flatten)]
     schedule: ScheduleArguments,
+}
+
+/// Keeps the passwords off the command line, which other users can read.
+const DATABASE_URLS_VARIABLE: &str = "MUSTER_SIM_DATABASE_URLS";
+
+#[derive(Debug, clap::Args)]
+pub struct DatabaseUrls {
+    /// The database of one shard. Repeat it for each shard, in order, or separate them by spaces.
+    #[arg(long = "database-url", required = true, value_name = "URL", value_delimiter = ' ')]
+    #[arg(env = DATABASE_URLS_VARIABLE, hide_env_values = true)]
+    pub urls: Vec<String>,
+}
+
+impl DatabaseUrls {
+    /// The environment variable that gives `urls` to a child process.
+    pub fn to_variable(urls: &[String]) -> (OsString, OsString) {
+        (DATABASE_URLS_VARIABLE.into(), urls.join(" ").into())
+    }
 }
 
 /// A deliberate bug, which the checker must catch.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use muster_server::DevelopmentCredentials;
 
-use super::TestFault;
+use super::{DatabaseUrls, TestFault};
 use crate::metrics::{MetricsWriter, Role};
 use crate::script::Simulation;
 use crate::workload::WorkloadArguments;
@@ -26,9 +26,8 @@ pub struct CredentialsArguments {
 pub struct NodeArguments {
     #[command(flatten)]
     workload: WorkloadArguments,
-    /// The database of one shard. Repeat it for each shard, in order.
-    #[arg(long = "database-url", required = true)]
-    database_urls: Vec<String>,
+    #[command(flatten)]
+    databases: DatabaseUrls,
     #[arg(long, default_value_t = 0)]
     shard: usize,
     /// The address for devices.
@@ -61,7 +60,7 @@ pub async fn run_node(arguments: NodeArguments, shutdown: impl Future<Output = (
     let workload = arguments.workload.load_workload()?;
     let simulation = Simulation::load(&arguments.workload.find_app_directory(&workload)?)?;
     let database_url =
-        arguments.database_urls.get(arguments.shard).context("--shard has no --database-url")?;
+        arguments.databases.urls.get(arguments.shard).context("--shard has no --database-url")?;
     let credentials = DevelopmentCredentials::load(&arguments.credentials_directory)?;
     let mut config = credentials.create_config(database_url, arguments.listen, true);
     config.public_url = arguments.public_url;
@@ -70,9 +69,9 @@ pub async fn run_node(arguments: NodeArguments, shutdown: impl Future<Output = (
     config.limits = workload.server.limits.try_into().context("invalid server.limits")?;
     config.routing.affinity_claim = simulation.affinity_claim;
     config.routing.contention_claim = simulation.contention_claim;
-    if arguments.database_urls.len() > 1 && simulation.shard_claim.is_some() {
+    if arguments.databases.urls.len() > 1 && simulation.shard_claim.is_some() {
         config.routing.shard_claim = simulation.shard_claim;
-        config.routing.shard_database_urls = arguments.database_urls;
+        config.routing.shard_database_urls = arguments.databases.urls;
     }
     let has_fault = |fault| arguments.test_faults.contains(&fault);
     config.faults.send_unready_view_as_empty = has_fault(TestFault::UnreadyViewAsEmpty);

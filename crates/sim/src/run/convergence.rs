@@ -1,7 +1,8 @@
 //! Lets a run finish as soon as every device shows what a fresh query returns, instead of at the
 //! deadline. It decides only when to stop; the verdict is the checker's.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures_util::TryStreamExt;
@@ -9,6 +10,7 @@ use futures_util::future::try_join_all;
 use muster_checker::JsonParameter;
 use muster_checker::log::hash_row;
 use muster_plan::{Catalog, JsonObject, Value};
+use tokio::task::JoinSet;
 use tokio_postgres::types::{FromSql, Type};
 
 use crate::child::ResultSummary;
@@ -21,23 +23,28 @@ const CONNECTION_COUNT: usize = 8;
 type ViewKey = (u32, String, JsonObject);
 
 pub struct ConvergenceProbe<'a> {
-    catalog: &'a Catalog,
+    oracle: Arc<Oracle>,
     fleet: &'a [DevicePlan],
-    database_urls: &'a [String],
-    query_sql: HashMap<String, String>,
     expected_digests: HashMap<ViewKey, u64>,
+}
+
+struct Oracle {
+    catalog: Arc<Catalog>,
+    database_urls: Vec<String>,
+    query_sql: HashMap<String, String>,
 }
 
 impl<'a> ConvergenceProbe<'a> {
     pub fn new(
         queries_sql: &str,
-        catalog: &'a Catalog,
+        catalog: Arc<Catalog>,
         fleet: &'a [DevicePlan],
-        database_urls: &'a [String],
+        database_urls: &[String],
     ) -> Self {
         let definitions = muster_catalog::split_definitions(queries_sql).into_iter();
         let query_sql = definitions.map(|definition| (definition.name, definition.sql)).collect();
-        Self { catalog, fleet, database_urls, query_sql, expected_digests: HashMap::new() }
+        let oracle = Arc::new(Oracle { catalog, database_urls: database_urls.to_vec(), query_sql });
+        Self { oracle, fleet, expected_digests: HashMap::new() }
     }
 
     /// Nothing may be writing. Returns the number of results that differ from a fresh query.
@@ -49,7 +56,8 @@ impl<'a> ConvergenceProbe<'a> {
         for (&device, summaries) in results {
             let device = &self.fleet[device as usize];
             for summary in summaries {
-                let plan = self.catalog.find_query(&summary.query).context("unknown query")?;
+                let plan =
+                    self.oracle.catalog.find_query(&summary.query).context("unknown query")?;
                 // A derived query has no SQL of its own, and follows its parent at once.
                 if plan.parent.is_some() {
                     continue;
@@ -72,19 +80,24 @@ impl<'a> ConvergenceProbe<'a> {
             digests.get(key) != Some(digest)
         };
         let different = shown.iter().filter(|result| is_different(&self.expected_digests, result));
-        let keys: std::collections::HashSet<&ViewKey> = different.map(|result| &result.0).collect();
-        let keys = Vec::from_iter(keys);
+        let keys: HashSet<&ViewKey> = different.map(|result| &result.0).collect();
+        let keys = Vec::from_iter(keys.into_iter().cloned());
         let batches = keys.chunks(keys.len().div_ceil(CONNECTION_COUNT).max(1));
-        let digests = try_join_all(batches.map(|keys| self.compute_digests(keys))).await?;
-        self.expected_digests.extend(keys.into_iter().cloned().zip(digests.into_iter().flatten()));
+        let tasks = batches.map(|keys| self.oracle.clone().compute_digests(keys.to_vec()));
+        for digests in JoinSet::from_iter(tasks).join_all().await {
+            self.expected_digests.extend(digests?);
+        }
         Ok(shown.iter().filter(|result| is_different(&self.expected_digests, result)).count())
     }
+}
 
-    async fn compute_digests(&self, keys: &[&ViewKey]) -> Result<Vec<u64>> {
+impl Oracle {
+    async fn compute_digests(self: Arc<Self>, keys: Vec<ViewKey>) -> Result<Vec<(ViewKey, u64)>> {
         let mut connections =
             try_join_all(self.database_urls.iter().map(|url| Connection::open(url))).await?;
         let mut digests = Vec::new();
-        for (shard, query, parameters) in keys {
+        for key in keys {
+            let (shard, query, parameters) = &key;
             let columns =
                 self.catalog.find_query(query).context("unknown query")?.get_output_columns();
             let connection = &mut connections[*shard as usize];
@@ -106,7 +119,7 @@ impl<'a> ConvergenceProbe<'a> {
                 });
                 digest = digest.wrapping_add(hash_row(&values.collect::<Result<Vec<_>>>()?));
             }
-            digests.push(digest);
+            digests.push((key.clone(), digest));
         }
         Ok(digests)
     }

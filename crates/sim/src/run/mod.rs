@@ -22,7 +22,7 @@ use tokio::sync::{mpsc, watch};
 use crate::child::ChildRole;
 use crate::fleet::{DevicePlan, load_fleet};
 use crate::metrics::MetricsWriter;
-use crate::roles::{CheckArguments, Database, TestFault, load_catalog, run_check};
+use crate::roles::{CheckArguments, Database, DatabaseUrls, TestFault, load_catalog, run_check};
 use crate::schedule::{Schedule, ScheduleReceiver};
 use crate::script::Simulation;
 use crate::workload::{Action, Workload, WorkloadArguments};
@@ -116,7 +116,8 @@ pub async fn run_workload(arguments: RunArguments) -> Result<()> {
     print_progress("checking the logs");
     let Run { output_directory, .. } = run;
     let RunArguments { workload, report, data_directory, .. } = arguments;
-    run_check(CheckArguments { workload, database_urls, output_directory, data_directory, report })
+    let databases = DatabaseUrls { urls: database_urls };
+    run_check(CheckArguments { workload, databases, output_directory, data_directory, report })
         .await
 }
 
@@ -170,7 +171,7 @@ impl Run<'_> {
     }
 
     /// The arguments of the device host and of the dispatcher.
-    fn list_role_arguments(&self, nodes: &[Node], database_urls: &[String]) -> [Vec<String>; 2] {
+    fn list_role_arguments(&self, nodes: &[Node]) -> [Vec<String>; 2] {
         let mut host = vec![
             "devices".to_owned(),
             format!("--data-directory={}", self.data_directory.display()),
@@ -191,7 +192,6 @@ impl Run<'_> {
         ];
         dispatcher.extend(self.arguments.workload.to_arguments());
         [host, dispatcher].map(|mut arguments| {
-            arguments.extend(database_urls.iter().map(|url| format!("--database-url={url}")));
             arguments.push("--is-child".to_owned());
             arguments
         })
@@ -207,18 +207,17 @@ impl Run<'_> {
         let catalog = load_catalog(&database_urls[0]).await?;
         let queries_sql =
             std::fs::read_to_string(self.app_directory.join(muster_catalog::QUERIES_FILE))?;
-        let probe = ConvergenceProbe::new(&queries_sql, &catalog, fleet, database_urls);
+        let probe = ConvergenceProbe::new(&queries_sql, catalog, fleet, database_urls);
         let schedule = watch::Sender::new(Schedule::default());
         let state = watch::Sender::new(RunState::default());
         let (sender, receiver) = mpsc::channel(1_024);
-        let roles =
-            self.list_role_arguments(&cluster.nodes, database_urls).map(async |arguments| {
-                let (cpu_list, schedule) =
-                    (self.arguments.device_cpus.as_deref(), ScheduleReceiver(schedule.subscribe()));
-                ChildRole::start(&arguments, cpu_list, schedule, sender.clone())?
-                    .wait_for_exit()
-                    .await
-            });
+        let roles = self.list_role_arguments(&cluster.nodes).map(async |arguments| {
+            let mut command = ChildRole::create_command(self.arguments.device_cpus.as_deref());
+            command.args(&arguments).envs([DatabaseUrls::to_variable(database_urls)]);
+            let schedule = ScheduleReceiver(schedule.subscribe());
+            let name = format!("muster-sim {}", arguments[0]);
+            ChildRole::start(name, command, schedule, sender.clone())?.wait_for_exit().await
+        });
         let phases =
             Phases { workload: &self.workload, cluster, fleet, schedule: &schedule, state: &state };
         let watch_nodes = async {

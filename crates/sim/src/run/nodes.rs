@@ -13,6 +13,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use crate::child::get_executable_path;
 use crate::link::{Link, LinkState};
 use crate::random::create_random;
+use crate::roles::DatabaseUrls;
 use crate::workload::Network;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -83,7 +84,6 @@ impl Node {
             format!("--admin-listen=127.0.0.1:{}", admin_port.get_port()),
             format!("--data-directory={}", data_directory.display()),
         ];
-        arguments.extend(database_urls.iter().map(|url| format!("--database-url={url}")));
         arguments.extend_from_slice(&options.arguments);
         let process = SupervisedProcess::start(ProcessOptions {
             name: name.clone(),
@@ -92,7 +92,7 @@ impl Node {
             log_path: options.output_directory.join(format!("{name}.log")),
             cpu_affinity: options.cpu_list.clone(),
             data_directory: Some(data_directory),
-            ..ProcessOptions::default()
+            environment: vec![DatabaseUrls::to_variable(&database_urls)],
         })?;
         let process = Arc::new(Mutex::new(process));
         Ok(Self { name, shard, url, link, process, admin_port, _ports: ports, _proxies: proxies })
