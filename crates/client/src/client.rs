@@ -8,7 +8,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use crate::dispatch::{Command, Dispatcher, Reply, Requester};
 use crate::{
     DeviceId, Driver, Error, Event, JsonObject, MutationId, Options, QueryId, QueryResult,
-    RejectionReport, ResultChange, SyncStatus,
+    RejectionReport, ResultChange, RowPage, SyncStatus,
 };
 
 const UNANSWERED_REQUEST_COUNT_MAX: usize = 1024;
@@ -79,6 +79,34 @@ impl Client {
         let arguments = require_object(name, arguments)?;
         match self.send_request(Request::Mutate { name: name.into(), arguments }).await? {
             Reply::Response(Response::Saved(mutation_id)) => Ok(mutation_id),
+            _ => unreachable!("responses are in the order of the requests"),
+        }
+    }
+
+    /// Up to `limit` rows of `subscription` from row `offset` on, with the pending writes applied.
+    pub async fn get_page(
+        &self,
+        subscription: &Subscription,
+        offset: u64,
+        limit: u64,
+    ) -> Result<RowPage, Error> {
+        let (name, arguments) = subscription.get_name_and_arguments();
+        self.request_rows(Request::GetPage { name, arguments, offset, limit }).await
+    }
+
+    /// The row of `subscription` whose primary key has the values of `key`: a page of 0 or 1 rows.
+    pub async fn get_row(
+        &self,
+        subscription: &Subscription,
+        key: &[serde_json::Value],
+    ) -> Result<RowPage, Error> {
+        let (name, arguments) = subscription.get_name_and_arguments();
+        self.request_rows(Request::GetRow { name, arguments, key: key.to_vec() }).await
+    }
+
+    async fn request_rows(&self, request: Request) -> Result<RowPage, Error> {
+        match self.send_request(request).await? {
+            Reply::Response(Response::Rows(page)) => Ok(page),
             _ => unreachable!("responses are in the order of the requests"),
         }
     }
@@ -154,6 +182,11 @@ impl Subscription {
         Self { results, returned: None, commands }
     }
 
+    fn get_name_and_arguments(&self) -> (String, JsonObject) {
+        let result = self.results.borrow();
+        (result.name.to_string(), JsonObject::clone(&result.arguments))
+    }
+
     pub fn get_query_id(&self) -> QueryId {
         self.results.borrow().query_id
     }
@@ -185,7 +218,7 @@ impl Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         // It fails only if the client is closed.
-        let _ = self.commands.send(Command::Unsubscribe(self.get_result()));
+        let _ = self.commands.send(Command::Unsubscribe(self.get_name_and_arguments()));
     }
 }
 

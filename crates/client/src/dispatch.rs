@@ -6,12 +6,12 @@ use std::sync::Arc;
 use muster_device::{Output, Request, Response};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
-use crate::{Driver, Error, Event, QueryId, QueryResult, Subscription};
+use crate::{Driver, Error, Event, JsonObject, QueryId, QueryResult, Subscription};
 
 pub(crate) enum Command {
     Run(Request, Requester),
     /// A [`Subscription`] was dropped.
-    Unsubscribe(Arc<QueryResult>),
+    Unsubscribe((String, JsonObject)),
     Close,
 }
 
@@ -54,7 +54,7 @@ impl Dispatcher {
                 command = commands.recv() => {
                     let (request, requester) = match command {
                         Some(Command::Run(request, requester)) => (request, Some(requester)),
-                        Some(Command::Unsubscribe(result)) => (self.release_query(&result), None),
+                        Some(Command::Unsubscribe(query)) => (self.release_query(query), None),
                         Some(Command::Close) | None => break,
                     };
                     self.requesters.push_back(requester);
@@ -66,12 +66,9 @@ impl Dispatcher {
         drop(commands);
     }
 
-    fn release_query(&mut self, result: &QueryResult) -> Request {
+    fn release_query(&mut self, (name, arguments): (String, JsonObject)) -> Request {
         self.results.retain(|_, sender| !sender.is_closed());
-        Request::Unsubscribe {
-            name: result.name.to_string(),
-            arguments: (*result.arguments).clone(),
-        }
+        Request::Unsubscribe { name, arguments }
     }
 
     fn send_response(&mut self, response: Result<Response, Error>) {

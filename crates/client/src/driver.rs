@@ -69,7 +69,6 @@ impl Driver {
             }
         };
         tokio::select! {
-            biased;
             Some(event) = receive_event => Input(Some(event)),
             () = tokio::time::sleep_until(deadline) => Input(None),
         }
@@ -79,19 +78,17 @@ impl Driver {
         let connection = self.connection.as_ref();
         let id = connection.map_or(0, |connection| connection.id);
         let read_at = connection.map(|connection| connection.get_read_time() - self.clock.start);
-        self.run_device(move |device, now| {
-            match input.0 {
-                Some(TransportEvent::Connected) => device.handle_connected(id, now),
-                Some(TransportEvent::Frame(frame)) => device.handle_frame(id, &frame, now),
-                Some(TransportEvent::Disconnected(reason)) => {
-                    device.handle_disconnected(id, &reason, now)
-                }
-                None => device.handle_partial_frame(
+        self.run_device(move |device, now| match input.0 {
+            Some(TransportEvent::Connected) => device.handle_connected(id, now),
+            Some(TransportEvent::Frame(frame)) => device.handle_frame(id, &frame, now),
+            Some(TransportEvent::Disconnected(reason)) => {
+                device.handle_disconnected(id, &reason, now)
+            }
+            None => {
+                device.handle_partial_frame(
                     id,
                     Time { monotonic: read_at.unwrap_or_default(), ..now },
-                ),
-            }
-            if device.get_deadline() <= now.monotonic {
+                );
                 device.handle_timeout(now);
             }
         })

@@ -10,10 +10,12 @@ mod transport;
 pub use client::*;
 pub use connector::*;
 pub use driver::{Driver, Input};
+#[cfg(feature = "test-faults")]
+pub use muster_device::LightSets;
 pub use muster_device::{
-    AppliedCheckpoint, ConnectionStatus, Diff, Error, Event, Faults, JsonObject, MutationId,
-    QueryId, QueryResult, QueryStatus, RejectionReport, ResultChange, Row, Rows, SavedWrite,
-    StorageLimits, SyncStatus,
+    AppliedCheckpoint, ConnectionStatus, Diff, DownloadProgress, Error, Event, Faults, JsonObject,
+    LargeSet, MutationId, QueryId, QueryResult, QueryStatus, RejectionReport, ResultChange, Row,
+    RowPage, Rows, SavedWrite, StorageLimits, SyncStatus,
 };
 pub use muster_plan::{Catalog, Value};
 pub use muster_protocol::{DeviceId, Position, StreamId};

@@ -13,6 +13,8 @@ pub const MUTATION_SIZE_MAX: usize = 1 << 20;
 pub const QUERY_ARGUMENTS_SIZE_MAX: usize = 64 << 10;
 /// The most distinct queries that are subscribed at once.
 pub const QUERY_COUNT_MAX: usize = 1000;
+/// The most rows of one page that a request reads.
+pub const PAGE_ROW_COUNT_MAX: u64 = 10_000;
 /// The most bytes of a frame from a node, before and after decompression.
 pub const SERVER_FRAME_SIZE_MAX: usize = 1 << 30;
 
@@ -41,12 +43,19 @@ pub struct StorageLimits {
     pub mutation_retention: Duration,
     /// The size of the write queue's file at which `mutate` fails.
     pub queue_size_max: u64,
+    /// A large set with more rows has only its first ones in a result, and is read in pages.
+    pub result_row_count_max: u64,
 }
 
 impl Default for StorageLimits {
     fn default() -> Self {
         const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
-        Self { query_retention: WEEK, mutation_retention: WEEK, queue_size_max: 4 << 30 }
+        Self {
+            query_retention: WEEK,
+            mutation_retention: WEEK,
+            queue_size_max: 4 << 30,
+            result_row_count_max: 20_000,
+        }
     }
 }
 

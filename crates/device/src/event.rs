@@ -19,6 +19,13 @@ pub enum Event {
     Rejection(RejectionReport),
     /// The database lost confirmed writes, which the device pushes again.
     Replay { first_mutation_id: MutationId, mutation_count: u64 },
+    /// A large set is being downloaded, or compared with the node's. Sent once per percent.
+    Download {
+        query_id: QueryId,
+        name: Name,
+        arguments: Arc<JsonObject>,
+        progress: DownloadProgress,
+    },
     /// The state of the connection changed.
     Connection(ConnectionStatus),
 }
@@ -30,14 +37,41 @@ pub struct QueryResult {
     pub name: Name,
     pub arguments: Arc<JsonObject>,
     pub status: QueryStatus,
-    /// False while loading, and when pending writes have used up the spare rows of a limited query.
+    /// False if rows may be missing at the end of `rows`: while loading, when pending writes have
+    /// used up the spare rows of a limited query, and when `row_count` is higher.
     pub is_complete: bool,
     pub columns: Arc<[(Name, Type)]>,
     pub rows: Rows,
+    /// Above the length of `rows` only for a large set, whose other rows are read in pages.
+    pub row_count: u64,
+    pub large_set: Option<LargeSet>,
     /// The position of the membership; `None` while there is none.
     pub position: Option<Position>,
     /// The last mutation that the membership reflects.
     pub watermark: MutationId,
+}
+
+/// Describes a result whose rows stay in the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LargeSet {
+    /// Changes whenever any row may have changed, so pages with equal revisions fit together.
+    pub revision: u64,
+    /// For a simulator: the wrapping sum of `Faults::hash_set_row` over all rows. Otherwise 0.
+    pub checksum: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DownloadProgress {
+    pub stored_row_count: u64,
+    pub row_count: u64,
+}
+
+/// Some rows of a query.
+#[derive(Clone, Debug)]
+pub struct RowPage {
+    /// The result that the rows belong to, with their columns, status and total count.
+    pub result: Arc<QueryResult>,
+    pub rows: Vec<Arc<Row>>,
 }
 
 impl QueryResult {

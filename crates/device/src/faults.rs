@@ -1,4 +1,11 @@
-//! Deliberate violations of the display rules, which prove that the promise checker can fail.
+//! Switches for a simulator: deliberate violations of the display rules, which prove that the
+//! promise checker can fail, and ways to run and observe thousands of devices.
+
+use muster_overlay::Row;
+use muster_plan::{Name, Type};
+
+/// Hashes a row that has these columns.
+pub type RowHash = fn(&[(Name, Type)], &Row) -> u64;
 
 /// Has no fields without the `test-faults` feature.
 #[derive(Clone, Copy, Debug, Default)]
@@ -15,6 +22,12 @@ pub struct Faults {
     /// Added to the wall clock by the driver.
     #[cfg(feature = "test-faults")]
     pub clock_offset_ms: i64,
+    /// Stores no rows of large sets. Every opening of a store must agree on this.
+    #[cfg(feature = "test-faults")]
+    pub light_sets: Option<&'static crate::LightSets>,
+    /// Gives each large set a [`crate::LargeSet::checksum`]. Every opening must agree on this.
+    #[cfg(feature = "test-faults")]
+    pub hash_set_row: Option<RowHash>,
 }
 
 impl Faults {
@@ -23,6 +36,20 @@ impl Faults {
         return self.clock_offset_ms;
         #[cfg(not(feature = "test-faults"))]
         0
+    }
+
+    pub(crate) fn is_light(&self) -> bool {
+        #[cfg(feature = "test-faults")]
+        return self.light_sets.is_some();
+        #[cfg(not(feature = "test-faults"))]
+        false
+    }
+
+    pub(crate) fn get_set_row_hash(&self) -> Option<RowHash> {
+        #[cfg(feature = "test-faults")]
+        return self.hash_set_row;
+        #[cfg(not(feature = "test-faults"))]
+        None
     }
 
     pub(crate) fn get_overlay_options(&self) -> muster_overlay::OverlayOptions {

@@ -2,6 +2,7 @@
 //! `docs/device-process.md` lists the lines.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use muster_plan::{Type, Value};
 use serde::Deserialize;
@@ -9,7 +10,7 @@ use serde_json::{Value as Json, json};
 
 use crate::{
     ConnectionStatus, Error, Event, JsonObject, MutationId, Output, QueryResult, QueryStatus,
-    RejectionReport, Request, Response, SyncStatus,
+    RejectionReport, Request, Response, Row, SyncStatus,
 };
 
 #[derive(Deserialize)]
@@ -29,6 +30,20 @@ enum JsonRequest {
         mutation: String,
         #[serde(default)]
         args: JsonObject,
+    },
+    GetPage {
+        query: String,
+        #[serde(default)]
+        args: JsonObject,
+        #[serde(default)]
+        offset: u64,
+        limit: u64,
+    },
+    GetRow {
+        query: String,
+        #[serde(default)]
+        args: JsonObject,
+        key: Vec<Json>,
     },
     SetOnline {
         online: bool,
@@ -69,6 +84,12 @@ impl JsonAdapter {
             }
             JsonRequest::Mutate { mutation, args } => {
                 Request::Mutate { name: mutation, arguments: args }
+            }
+            JsonRequest::GetPage { query, args, offset, limit } => {
+                Request::GetPage { name: query, arguments: args, offset, limit }
+            }
+            JsonRequest::GetRow { query, args, key } => {
+                Request::GetRow { name: query, arguments: args, key }
             }
             JsonRequest::SetOnline { online } => Request::SetOnline(online),
             JsonRequest::SetToken { token } => Request::SetToken(token),
@@ -112,6 +133,7 @@ fn format_response(id: Json, response: &Response) -> Vec<Json> {
         Response::Rejections(reports) => {
             line["rejections"] = reports.iter().map(format_rejection).collect()
         }
+        Response::Rows(page) => add_rows(&mut line, &page.result, &page.rows),
         Response::Status(status) => line["status"] = format_status(status),
     }
     vec![line]
@@ -134,6 +156,13 @@ fn format_event(event: &Event) -> Vec<Json> {
         Event::Connection(status) => {
             vec![json!({"event": "connection", "connection": format_connection(*status)})]
         }
+        Event::Download { name, arguments, progress, .. } => vec![json!({
+            "event": "download",
+            "name": name,
+            "args": arguments,
+            "stored_row_count": progress.stored_row_count,
+            "row_count": progress.row_count,
+        })],
         Event::Checkpoint(_) | Event::WriteSaved(_) => Vec::new(),
     }
 }
@@ -141,6 +170,14 @@ fn format_event(event: &Event) -> Vec<Json> {
 /// `is_last` marks the last result of a notification.
 fn format_result(result: &QueryResult, is_last: bool) -> Json {
     let mut line = json!({"event": "result", "query": result.name, "args": result.arguments});
+    add_rows(&mut line, result, &result.rows);
+    line["is_complete"] = json!(result.is_complete);
+    line["is_last"] = json!(is_last);
+    line
+}
+
+/// Adds some rows of `result`, and what describes all of them.
+fn add_rows(line: &mut Json, result: &QueryResult, rows: &[Arc<Row>]) {
     line["status"] = json!(match &result.status {
         QueryStatus::Loading => "loading",
         QueryStatus::Stale { .. } => "stale",
@@ -152,9 +189,12 @@ fn format_result(result: &QueryResult, is_last: bool) -> Json {
         QueryStatus::Error { message } => line["message"] = json!(message),
         QueryStatus::Loading | QueryStatus::Current => {}
     }
-    line["is_complete"] = json!(result.is_complete);
-    line["rows"] = result.rows.iter().map(|row| result.format_row(row)).collect();
-    let pending_rows = result.rows.iter().enumerate().filter(|(_, row)| row.has_pending_writes());
+    line["row_count"] = json!(result.row_count);
+    if let Some(set) = result.large_set {
+        line["revision"] = json!(set.revision);
+    }
+    line["rows"] = rows.iter().map(|row| result.format_row(row)).collect();
+    let pending_rows = rows.iter().enumerate().filter(|(_, row)| row.has_pending_writes());
     line["pending_rows"] = pending_rows
         .map(|(index, row)| {
             let columns = result.columns.iter().zip(row.get_values());
@@ -166,8 +206,6 @@ fn format_result(result: &QueryResult, is_last: bool) -> Json {
         })
         .collect();
     line["watermark"] = json!(result.watermark);
-    line["is_last"] = json!(is_last);
-    line
 }
 
 fn format_rejection(report: &RejectionReport) -> Json {

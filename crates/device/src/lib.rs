@@ -2,6 +2,7 @@
 //! its own; builds for wasm. [`Device`] gives the call order for a driver.
 
 mod config;
+mod derived;
 mod device;
 mod dialer;
 mod diff;
@@ -13,6 +14,7 @@ mod push_window;
 mod query;
 mod random;
 mod request;
+mod sets;
 mod store;
 mod streams;
 mod token;
@@ -26,3 +28,5 @@ pub use faults::*;
 pub use muster_overlay::{MutationId, QueryId, Row};
 pub use muster_plan::JsonObject;
 pub use request::*;
+#[cfg(feature = "test-faults")]
+pub use sets::LightSets;

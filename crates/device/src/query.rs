@@ -11,6 +11,8 @@ use muster_protocol::{
     Digest, EntryChange, MembershipChange, MembershipUpdate, SubscriptionId, apply_patch,
 };
 
+use crate::derived::Derived;
+use crate::sets::{ShownSet, WorkingSet};
 use crate::store::{CheckpointRecord, RecordId};
 use crate::{Error, JsonObject, QUERY_ARGUMENTS_SIZE_MAX, QueryResult, QueryStatus};
 
@@ -32,9 +34,6 @@ impl Binding {
         arguments: &JsonObject,
         claims: &JsonObject,
     ) -> Result<Self, Error> {
-        if plan.parent.is_some() {
-            return Err(Error::InvalidRequest(format!("{} is a derived query", plan.name)));
-        }
         let parameters = parse_arguments(&plan.parameters, arguments)
             .and_then(|values| bind_parameters(&plan.parameters, values, claims))
             .map_err(|error| Error::from_arguments(&plan.name, error))?;
@@ -74,12 +73,20 @@ pub(crate) struct Query {
     pub name: Name,
     pub arguments: Arc<JsonObject>,
     pub subscriber_count: usize,
+    /// The derived queries that read this one.
+    pub dependent_count: usize,
     /// What the device subscribes to. `None` without a catalog, or if the arguments do not fit it.
     pub target: Option<Binding>,
-    /// What the overlay holds. After a change of claims or catalog its binding differs from
+    /// What is shown. After a change of claims or catalog its binding differs from
     /// `target`, until the new membership arrives.
     pub confirmed: Option<Confirmed>,
     pub subscription: Option<Subscription>,
+    /// `Some` once a node has served the target's plan as a large set.
+    pub working_set: Option<WorkingSet>,
+    /// The last reported progress of `working_set`.
+    pub reported_percent: Option<u64>,
+    /// `Some` if the target is a derived query, which has no membership or subscription.
+    pub derived: Option<Derived>,
     /// The node and this device disagreed, so the next subscription asks for the whole membership.
     pub needs_replacement: bool,
     pub failure_count: u32,
@@ -97,6 +104,8 @@ pub(crate) struct Confirmed {
     pub digest: Digest,
     pub is_exhaustive: bool,
     pub checkpoint: CheckpointRecord,
+    /// `None` if the overlay has the entries.
+    pub set: Option<ShownSet>,
 }
 
 /// A query's state on the open connection.
@@ -125,7 +134,11 @@ impl Query {
             key,
             name: name.into(),
             arguments: Arc::new(arguments),
-            subscriber_count: 1,
+            subscriber_count: 0,
+            dependent_count: 0,
+            working_set: None,
+            reported_percent: None,
+            derived: None,
             target: None,
             confirmed: None,
             subscription: None,
@@ -153,22 +166,48 @@ impl Query {
         self.confirmed.as_ref()?.record_id
     }
 
+    pub fn get_shown_set(&self) -> Option<&ShownSet> {
+        self.confirmed.as_ref()?.set.as_ref()
+    }
+
+    pub fn get_shown_binding(&self) -> Option<&Binding> {
+        self.confirmed.as_ref().map(|confirmed| &confirmed.binding).or(self.target.as_ref())
+    }
+
+    pub fn is_derived(&self) -> bool {
+        self.target.as_ref().is_some_and(|target| target.plan.parent.is_some())
+    }
+
+    pub fn mark_current(&mut self) {
+        (self.is_current, self.error, self.failure_count, self.needs_replacement) =
+            (true, None, 0, false);
+    }
+
+    /// Forgets everything about the subscription, and returns it.
+    pub fn take_subscription(&mut self) -> Option<Subscription> {
+        self.is_current = false;
+        self.working_set.iter_mut().for_each(WorkingSet::stop_reconciliation);
+        self.subscription.take()
+    }
+
     pub fn get_staged(&self) -> Option<&StagedChange> {
         self.subscription.as_ref()?.staged.as_ref()
     }
 
-    /// Whether the overlay holds a membership of another plan or other claims than the target's.
+    /// Whether the shown membership is a large set, or has another plan or claims than the target.
     pub fn is_rebinding(&self) -> bool {
-        self.confirmed
-            .as_ref()
-            .is_some_and(|confirmed| Some(&confirmed.binding) != self.target.as_ref())
+        self.confirmed.as_ref().is_some_and(|confirmed| {
+            confirmed.set.is_some() || Some(&confirmed.binding) != self.target.as_ref()
+        })
     }
 
     /// The stored membership that a new subscription may resume from.
     pub fn get_resume_base(&self) -> Option<(Digest, bool)> {
         let confirmed = self.confirmed.as_ref()?;
-        let can_resume =
-            confirmed.record_id.is_some() && !self.needs_replacement && !self.is_rebinding();
+        let can_resume = confirmed.record_id.is_some()
+            && self.working_set.is_none()
+            && !self.needs_replacement
+            && !self.is_rebinding();
         can_resume.then_some((confirmed.digest, confirmed.is_exhaustive))
     }
 }

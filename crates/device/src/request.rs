@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use crate::{Error, Event, JsonObject, MutationId, QueryResult, RejectionReport, SyncStatus};
+use crate::{
+    Error, Event, JsonObject, MutationId, QueryResult, RejectionReport, RowPage, SyncStatus,
+};
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -18,6 +20,19 @@ pub enum Request {
     Mutate {
         name: String,
         arguments: JsonObject,
+    },
+    /// Up to `limit` rows of a subscribed query, from row `offset` on.
+    GetPage {
+        name: String,
+        arguments: JsonObject,
+        offset: u64,
+        limit: u64,
+    },
+    /// The row of a subscribed query whose primary key has these values, if there is one.
+    GetRow {
+        name: String,
+        arguments: JsonObject,
+        key: Vec<serde_json::Value>,
     },
     SetOnline(bool),
     SetToken(String),
@@ -37,6 +52,7 @@ pub enum Response {
     /// The write is durable, and the notification that shows it came before this response.
     Saved(MutationId),
     Rejections(Vec<RejectionReport>),
+    Rows(RowPage),
     Status(SyncStatus),
 }
 

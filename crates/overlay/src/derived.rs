@@ -81,7 +81,7 @@ impl DerivedQuery {
 }
 
 /// A derived query with its last input and output.
-pub(crate) struct DerivedResult {
+pub struct DerivedResult {
     pub query: DerivedQuery,
     /// The parent's result, which keeps the addresses in `entries` allocated, and this query's.
     results: Option<(Arc<QueryResult>, Arc<QueryResult>)>,

@@ -26,7 +26,7 @@ mod row_state;
 mod tables;
 
 pub use checkpoint::PreparedCheckpoint;
-pub use derived::DerivedQuery;
+pub use derived::{DerivedQuery, DerivedResult};
 #[cfg(feature = "test-faults")]
 pub use faults::Faults;
 pub use images::MutationImages;

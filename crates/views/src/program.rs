@@ -79,7 +79,11 @@ impl Program {
                 })
             });
         let large_sets = large_sets.filter(|_| {
-            sources.len() == 1 && plan.limit.is_none() && matches!(plan.output, Output::Rows { .. })
+            // A device reads a large set in the order of its keys.
+            sources.len() == 1
+                && plan.limit.is_none()
+                && matches!(plan.output, Output::Rows { .. })
+                && plan.order == muster_protocol::SetKeyEncoder::new(&plan).get_field_order()
         });
         Self { plan, anchor, sources, is_windowed, large_sets, first_route }
     }

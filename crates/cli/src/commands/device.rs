@@ -33,6 +33,9 @@ pub struct Arguments {
     /// Do not connect until a set_online request.
     #[arg(long)]
     offline: bool,
+    /// A result of a large set with more rows has only the first ones; get_page reads the others.
+    #[arg(long, default_value_t = 100_000)]
+    result_row_count_max: u64,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -67,6 +70,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 fn create_options(arguments: Arguments) -> anyhow::Result<Options> {
     let mut options = Options::new(arguments.store, arguments.urls, arguments.token);
+    options.storage.result_row_count_max = arguments.result_row_count_max;
     options.is_online = !arguments.offline;
     if let Some(path) = arguments.root_certificate {
         options.root_certificates = CertificateDer::pem_file_iter(&path)

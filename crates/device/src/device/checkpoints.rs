@@ -64,7 +64,7 @@ impl Device {
             }
         }
         for (id, query) in &mut self.queries {
-            query.is_current &= query_ids.contains(id);
+            query.is_current &= query_ids.contains(id) || query.working_set.is_some();
         }
         let held = HeldCheckpoint {
             position: checkpoint.position,
@@ -103,8 +103,11 @@ impl Device {
 
     /// Applies as much of `held` as the rules allow, and keeps the rest.
     fn release_checkpoint(&mut self, mut held: HeldCheckpoint) -> Result<(), Error> {
-        held.query_ids
-            .retain(|id| self.queries.get(id).is_some_and(|query| query.subscription.is_some()));
+        held.query_ids.retain(|id| {
+            self.queries.get(id).is_some_and(|query| {
+                query.subscription.as_ref().is_some_and(|subscription| subscription.base.is_some())
+            })
+        });
         held.deadline.take_if(|deadline| *deadline <= self.now.monotonic);
         // Until a replay is complete, a membership would hide writes that were confirmed before.
         let is_held = if held.watermark < self.verdicts.decided_id {
@@ -119,6 +122,7 @@ impl Device {
         let Some(session) = &mut self.session else { return Ok(()) };
         let range_end = self.streams.get_range_end(&session.stream_range);
         session.held = is_held.then_some(held);
+        self.has_set_work |= session.set_inbox.is_waiting();
         if self.verdicts.verified_id == range_end && range_end < self.streams.get_last_id() {
             // The remaining mutations are in streams that this connection does not report.
             self.close_link();
@@ -168,13 +172,22 @@ impl Device {
             }));
         }
         held_ids.iter().for_each(|&id| self.get_query(id).is_current = false);
-        self.log_start = self.log_start.max(self.overlay.prune_log(Some(self.verdicts.decided_id)));
+        self.prune_log();
         self.publish_results();
         reports.into_iter().for_each(|report| self.emit_event(Event::Rejection(report)));
         saved.inspect_err(|error| self.recover_confirmed_store(error))?;
         held.rejections.clear();
         held.query_ids = held_ids;
         Ok(!held.query_ids.is_empty())
+    }
+
+    /// Releases the mutations that every query's membership reflects.
+    pub(super) fn prune_log(&mut self) {
+        let sets = self.queries.values().filter_map(Query::get_shown_set);
+        let watermark = sets
+            .map(|set| set.query.progress.watermark)
+            .fold(self.verdicts.decided_id, MutationId::min);
+        self.log_start = self.log_start.max(self.overlay.prune_log(Some(watermark)));
     }
 
     /// Gives the overlay the stored verdicts, without advancing any query.
@@ -245,8 +258,8 @@ impl Device {
         let staged =
             query.subscription.as_mut().and_then(|subscription| subscription.staged.take());
         let is_rebinding = query.is_rebinding();
-        (query.is_current, query.error, query.failure_count, query.needs_replacement) =
-            (true, None, 0, false);
+        query.mark_current();
+        query.working_set = None;
         match (staged, &query.target, &mut query.confirmed) {
             (Some(staged), Some(target), _) => {
                 let (binding, StagedChange { digest, is_exhaustive, .. }) =
@@ -258,6 +271,7 @@ impl Device {
                     digest,
                     is_exhaustive,
                     checkpoint,
+                    set: None,
                 });
                 let CheckpointRecord { watermark, ordinal, .. } = checkpoint;
                 let progress = Progress { watermark, rolled_back_id: watermark, ordinal };

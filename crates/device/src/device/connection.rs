@@ -12,6 +12,7 @@ use muster_protocol::{
 
 use super::Device;
 use super::checkpoints::HeldCheckpoint;
+use super::sets::SetInbox;
 use crate::push_window::PushWindow;
 use crate::{ConnectionStatus, QueryId, SERVER_FRAME_SIZE_MAX, Time};
 
@@ -72,6 +73,7 @@ pub(super) struct Session {
     pub query_ids: HashMap<SubscriptionId, QueryId>,
     pub next_subscription_id: SubscriptionId,
     pub held: Option<HeldCheckpoint>,
+    pub set_inbox: SetInbox,
     pub outbox: VecDeque<ClientMessage>,
 }
 
@@ -125,6 +127,10 @@ impl Device {
         if let Err(reason) = result {
             self.fail_link(reason, Duration::ZERO);
         }
+        // A step would delay the outputs that the frame has caused.
+        if self.has_set_work && self.outputs.is_empty() {
+            self.run_set_step();
+        }
         self.finish_input();
     }
 
@@ -171,9 +177,7 @@ impl Device {
                 self.renew_confirmation_times();
             }
             ServerMessage::Close { error, urls } => self.receive_close(error, urls),
-            ServerMessage::SetData { .. } => {
-                return Err("the node sent a large set, which was not requested".into());
-            }
+            ServerMessage::SetData(piece) => self.receive_set_data(piece)?,
         }
         Ok(())
     }
@@ -333,7 +337,8 @@ impl Device {
         self.link.needs_disconnect |= self.link.url.take().is_some();
         self.session = None;
         for query in self.queries.values_mut() {
-            (query.subscription, query.retry_at, query.is_current) = (None, None, false);
+            query.take_subscription();
+            query.retry_at = None;
         }
     }
 }

@@ -2,7 +2,11 @@
 
 mod checkpoints;
 mod connection;
+mod derived;
 mod requests;
+mod results;
+mod set_reads;
+mod sets;
 mod subscriptions;
 mod writes;
 
@@ -13,13 +17,14 @@ pub use connection::{Action, ConnectionId};
 use connection::{Link, Session};
 use foldhash::HashMap;
 use muster_overlay::Overlay;
-use muster_plan::Catalog;
+use muster_plan::{Catalog, DefinitionId};
 use muster_protocol::{DeviceId, StreamId};
 use requests::CatalogState;
 
 use crate::dialer::Dialer;
 use crate::query::Query;
 use crate::random::Random;
+use crate::sets::IndexDefinition;
 use crate::store::{ConfirmedStore, Queue, Verdicts};
 use crate::streams::Streams;
 use crate::token::read_claims;
@@ -48,7 +53,6 @@ pub struct Device {
     random: Random,
     storage_limits: StorageLimits,
     maintenance_at: Duration,
-    #[cfg(feature = "test-faults")]
     faults: crate::Faults,
 
     queue: Queue,
@@ -64,6 +68,10 @@ pub struct Device {
     queries: BTreeMap<QueryId, Query>,
     query_ids_by_key: HashMap<String, QueryId>,
     next_query_id: QueryId,
+    /// By the definition of the large set.
+    indexes: HashMap<DefinitionId, IndexDefinition>,
+    /// Whether another step of work on large sets is due.
+    has_set_work: bool,
 
     catalog: Option<Catalog>,
     catalog_state: CatalogState,
@@ -123,7 +131,6 @@ impl Device {
             now,
             storage_limits: config.storage,
             maintenance_at: now.monotonic + FIRST_MAINTENANCE_DELAY,
-            #[cfg(feature = "test-faults")]
             faults: config.faults,
             queue,
             streams: Streams::new(state.streams, state.last_id, StreamId(random.generate_bytes())),
@@ -136,6 +143,8 @@ impl Device {
             queries: BTreeMap::new(),
             query_ids_by_key: HashMap::default(),
             next_query_id: 1,
+            indexes: HashMap::default(),
+            has_set_work: false,
             catalog,
             catalog_state,
             token: config.token,
@@ -155,6 +164,7 @@ impl Device {
                 .map(|report| Output::Event(Event::Rejection(report)))
                 .collect(),
         };
+        device.define_indexes();
         device.load_log(state.verdicts.decided_id)?;
         device.show_verdicts(Vec::new());
         device.publish_changes();
@@ -169,8 +179,12 @@ impl Device {
         self.outputs.pop_front()
     }
 
-    /// The monotonic time at which to call [`Self::handle_timeout`].
+    /// The monotonic time at which to call [`Self::handle_timeout`]. It is in the past while a
+    /// large set has work left; other inputs must still get their turn.
     pub fn get_deadline(&self) -> Duration {
+        if self.has_set_work {
+            return Duration::ZERO;
+        }
         let deadlines =
             [self.get_link_deadline(), self.get_hold_deadline(), self.get_request_deadline()];
         deadlines.into_iter().flatten().fold(self.maintenance_at, Duration::min)
@@ -186,6 +200,10 @@ impl Device {
             if let Err(error) = self.expire_stored_data() {
                 self.last_error = Some(error.to_string());
             }
+            self.has_set_work = true;
+        }
+        if self.has_set_work {
+            self.run_set_step();
         }
         self.finish_input();
     }
@@ -213,11 +231,10 @@ impl Device {
             now_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX))
         };
         let StorageLimits { query_retention, mutation_retention, .. } = self.storage_limits;
-        let subscribed_ids: Vec<_> =
-            self.queries.values().filter_map(Query::get_record_id).collect();
+        let subscribed_keys: Vec<_> = self.query_ids_by_key.keys().map(String::as_str).collect();
         let stored_watermark = self
             .confirmed
-            .expire_queries(&subscribed_ids, now_ms, get_cutoff(query_retention))
+            .expire_queries(&subscribed_keys, now_ms, get_cutoff(query_retention))
             .and_then(|()| self.confirmed.get_lowest_watermark())
             .inspect_err(|error| self.recover_confirmed_store(error))?;
         let watermark = stored_watermark.unwrap_or(MutationId::MAX).min(self.verdicts.verified_id);
@@ -235,8 +252,13 @@ impl Device {
     }
 
     fn reset_confirmed_store(&mut self) {
-        for confirmed in self.queries.values_mut().filter_map(|query| query.confirmed.as_mut()) {
-            confirmed.record_id = None;
+        for id in self.queries.keys().copied().collect::<Vec<_>>() {
+            let query = self.get_query(id);
+            query.working_set = None;
+            match &mut query.confirmed {
+                Some(confirmed) if confirmed.set.is_none() => confirmed.record_id = None,
+                _ => self.clear_membership(id),
+            }
         }
         if let Err(error) = self.confirmed.reset() {
             self.last_error = Some(error.to_string());

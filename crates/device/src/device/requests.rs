@@ -82,6 +82,12 @@ impl Device {
             Request::Mutate { name, arguments } => {
                 return self.save_write(&name, arguments).map(Response::Saved);
             }
+            Request::GetPage { name, arguments, offset, limit } => {
+                return self.read_page(&name, &arguments, offset, limit);
+            }
+            Request::GetRow { name, arguments, key } => {
+                return self.read_row(&name, &arguments, &key);
+            }
             Request::GetRejections => {
                 return self.queue.load_rejections().map(Response::Rejections);
             }
@@ -149,6 +155,7 @@ impl Device {
         let catalog = Catalog::from_json(json).map_err(|error| error.to_string())?;
         self.queue.save_catalog(json).map_err(|error| error.to_string())?;
         self.catalog = Some(catalog);
+        self.define_indexes();
         self.catalog_state = CatalogState::Verified;
         self.bind_queries();
         Ok(())

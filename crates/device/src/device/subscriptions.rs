@@ -1,6 +1,5 @@
-//! The life of a query: binding, loading from the store, subscribing on a node, and its results.
+//! The life of a query: binding, loading from the store, and subscribing on a node.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use muster_overlay::{Membership, OverlayError};
@@ -10,9 +9,9 @@ use muster_protocol::{ClientMessage, ErrorCode, SubscriptionId, WireError};
 use super::Device;
 use super::requests::CatalogState;
 use crate::query::{Binding, Confirmed, Query, Subscription, create_query_key};
-use crate::{
-    Error, Event, JsonObject, QUERY_COUNT_MAX, QueryId, QueryResult, Response, ResultChange, Rows,
-};
+use crate::sets::{SetError, WorkingSet};
+use crate::store::QueryRecord;
+use crate::{Error, JsonObject, QUERY_COUNT_MAX, QueryId, Response};
 
 /// A frame takes no further subscription once their arguments have this many bytes.
 const FRAME_ARGUMENTS_SIZE_MAX: usize = 1 << 20;
@@ -25,12 +24,25 @@ impl Device {
         name: &str,
         arguments: JsonObject,
     ) -> Result<Response, Error> {
+        let id = self.find_or_add_query(name, arguments)?;
+        let query = self.get_query(id);
+        query.subscriber_count += 1;
+        let is_shared = query.subscriber_count > 1;
+        self.update_derived_queries();
+        Ok(Response::Subscribed { result: self.create_result(id), is_shared })
+    }
+
+    /// The caller counts itself as a subscriber or a dependent.
+    pub(super) fn find_or_add_query(
+        &mut self,
+        name: &str,
+        arguments: JsonObject,
+    ) -> Result<QueryId, Error> {
         let key = create_query_key(name, &arguments);
         if let Some(&id) = self.query_ids_by_key.get(&key) {
-            self.get_query(id).subscriber_count += 1;
-            return Ok(Response::Subscribed { result: self.create_result(id), is_shared: true });
+            return Ok(id);
         }
-        if self.queries.len() == QUERY_COUNT_MAX {
+        if self.queries.len() >= QUERY_COUNT_MAX {
             return Err(Error::LimitExceeded(format!(
                 "{QUERY_COUNT_MAX} queries are already subscribed"
             )));
@@ -39,11 +51,13 @@ impl Device {
         query.target = self.create_binding(&query)?;
         let id = self.next_query_id;
         self.next_query_id += 1;
-        self.load_membership(id, &mut query)?;
         self.query_ids_by_key.insert(query.key.clone(), id);
         self.queries.insert(id, query);
+        self.load_membership(id)
+            .and_then(|()| self.attach_parent(id))
+            .inspect_err(|_| self.remove_query_if_unused(id))?;
         self.register_if_unconfirmed(id);
-        Ok(Response::Subscribed { result: self.create_result(id), is_shared: false })
+        Ok(id)
     }
 
     pub(super) fn unsubscribe_query(
@@ -51,18 +65,24 @@ impl Device {
         name: &str,
         arguments: &JsonObject,
     ) -> Result<(), Error> {
-        let key = create_query_key(name, arguments);
-        let &id =
-            self.query_ids_by_key.get(&key).ok_or_else(|| Error::NotSubscribed(name.into()))?;
+        let id = self.find_subscribed_query(name, arguments)?;
         let query = self.get_query(id);
         query.subscriber_count -= 1;
-        if query.subscriber_count == 0 {
+        query.shown.take_if(|_| query.subscriber_count == 0);
+        self.remove_query_if_unused(id);
+        Ok(())
+    }
+
+    pub(super) fn remove_query_if_unused(&mut self, id: QueryId) {
+        let query = self.get_query(id);
+        if query.subscriber_count + query.dependent_count == 0 {
+            let (key, derived) = (std::mem::take(&mut query.key), query.derived.take());
             self.end_subscription(id);
             self.overlay.remove_query(id);
             self.queries.remove(&id);
             self.query_ids_by_key.remove(&key);
+            self.release_parent(derived);
         }
-        Ok(())
     }
 
     pub(super) fn get_query(&mut self, id: QueryId) -> &mut Query {
@@ -91,54 +111,80 @@ impl Device {
     /// Follows a change of the catalog or the claims. Each membership is shown until it is replaced.
     pub(super) fn bind_queries(&mut self) {
         for id in self.queries.keys().copied().collect::<Vec<_>>() {
-            let binding = self.create_binding(&self.queries[&id]);
-            let (target, error) = binding
+            // A parent may have been removed with its last derived query's earlier binding.
+            let Some(query) = self.queries.get(&id) else { continue };
+            let (target, error) = self
+                .create_binding(query)
                 .map_or_else(|error| (None, Some(error.to_string())), |target| (target, None));
-            if target.is_none() || target != self.queries[&id].target {
+            if target.is_none() || target != query.target {
                 self.end_subscription(id);
                 let query = self.get_query(id);
+                query.working_set.take_if(|set| {
+                    Some(set.format.plan.id) != target.as_ref().map(|target| target.plan.id)
+                });
                 (query.target, query.error, query.retry_at, query.failure_count) =
                     (target, error, None, 0);
+                if let Err(error) = self.attach_parent(id) {
+                    let query = self.get_query(id);
+                    (query.target, query.error) = (None, Some(error.to_string()));
+                }
                 self.register_if_unconfirmed(id);
             }
         }
     }
 
-    /// Gives the overlay the stored membership of a new query, unless it is missing or damaged.
-    fn load_membership(&mut self, id: QueryId, query: &mut Query) -> Result<(), Error> {
-        let known_plan = query.target.as_ref().map(|target| &target.plan);
-        let loaded = self.confirmed.load_query(&query.key, known_plan).and_then(|record| {
-            record.map(|record| Ok((self.confirmed.load_entries(&record)?, record))).transpose()
-        });
-        let (entries, record) = match loaded {
-            Ok(Some(loaded)) => loaded,
-            Ok(None) => return Ok(()),
-            Err(error @ Error::StoreCorrupt(_)) => {
-                self.recover_confirmed_store(&error);
-                return Ok(());
+    /// Shows the stored membership of a query, unless it is missing or damaged.
+    pub(super) fn load_membership(&mut self, id: QueryId) -> Result<(), Error> {
+        match self.read_membership(id) {
+            Ok(()) | Err(SetError::Mismatch) => {}
+            Err(SetError::Store(error @ Error::StoreCorrupt(_))) => {
+                self.recover_confirmed_store(&error)
             }
-            Err(error) => return Err(error),
-        };
-        let progress = record.get_progress();
-        let has_log = self.queue.get_expired_id()? <= progress.watermark;
-        if let Some(entries) = entries.filter(|_| has_log) {
-            self.load_log(progress.watermark)?;
-            let membership = Membership { entries, is_exhaustive: record.is_exhaustive, progress };
-            if self.install_membership(id, &record.binding, membership).is_ok() {
-                query.confirmed = Some(Confirmed {
-                    record_id: Some(record.id),
-                    binding: record.binding,
-                    digest: record.digest,
-                    is_exhaustive: record.is_exhaustive,
-                    checkpoint: record.checkpoint,
-                });
-                return Ok(());
-            }
-        }
-        if let Err(error) = self.confirmed.delete_query(record.id) {
-            self.recover_confirmed_store(&error);
+            Err(SetError::Store(error)) => return Err(error),
+            Err(error @ SetError::DamagedPage(_)) => self.recover_set(Some(id), error),
         }
         Ok(())
+    }
+
+    fn read_membership(&mut self, id: QueryId) -> Result<(), SetError> {
+        let query = &self.queries[&id];
+        if query.is_derived() {
+            return Ok(());
+        }
+        let known_plan = query.target.as_ref().map(|target| &target.plan);
+        let mut record = self.confirmed.load_query(&query.key, known_plan)?;
+        let record_id = record.as_ref().map(|record| record.id);
+        if let Some(watermark) = record.as_ref().map(|record| record.checkpoint.watermark) {
+            match self.queue.get_expired_id()? <= watermark {
+                true => self.load_log(watermark)?,
+                false => record = None,
+            }
+        }
+        let set = self.load_set(id, record.as_ref().filter(|record| record.is_set))?;
+        match record {
+            Some(record) if set.is_some() || self.install_stored_entries(id, &record)? => {
+                let QueryRecord { binding, digest, is_exhaustive, checkpoint, .. } = record;
+                self.get_query(id).confirmed =
+                    Some(Confirmed { record_id, binding, digest, is_exhaustive, checkpoint, set });
+            }
+            _ => record_id
+                .into_iter()
+                .try_for_each(|record_id| self.confirmed.delete_query(record_id))?,
+        }
+        Ok(())
+    }
+
+    /// Returns false if `record` is not a list whose entries are intact.
+    fn install_stored_entries(&mut self, id: QueryId, record: &QueryRecord) -> Result<bool, Error> {
+        let Some(entries) = self.confirmed.load_entries(record)?.filter(|_| !record.is_set) else {
+            return Ok(false);
+        };
+        let membership = Membership {
+            entries,
+            is_exhaustive: record.is_exhaustive,
+            progress: record.get_progress(),
+        };
+        Ok(self.install_membership(id, &record.binding, membership).is_ok())
     }
 
     pub(super) fn install_membership(
@@ -165,13 +211,14 @@ impl Device {
     }
 
     /// The overlay knows a query before its first membership, so that writes store what it reads.
-    fn register_if_unconfirmed(&mut self, id: QueryId) {
+    pub(super) fn register_if_unconfirmed(&mut self, id: QueryId) {
         let Some(query) = self.queries.get_mut(&id).filter(|query| query.confirmed.is_none())
         else {
             return;
         };
         self.overlay.remove_query(id);
         if let Some(Binding { plan, parameters, .. }) = &query.target
+            && plan.parent.is_none()
             && let Err(error) = self.overlay.add_query(id, plan.clone(), parameters.to_vec())
         {
             (query.target, query.error) = (None, Some(error.to_string()));
@@ -184,7 +231,8 @@ impl Device {
         let (mut subscriptions, mut size) = (Vec::new(), 0);
         for (&query_id, query) in &mut self.queries {
             query.retry_at.take_if(|retry_at| *retry_at <= self.now.monotonic);
-            let is_due = query.subscription.is_none() && query.retry_at.is_none();
+            let is_due =
+                query.subscription.is_none() && query.retry_at.is_none() && !query.is_derived();
             let Some(target) =
                 query.target.as_ref().filter(|_| is_due && size < FRAME_ARGUMENTS_SIZE_MAX)
             else {
@@ -195,13 +243,14 @@ impl Device {
             session.next_subscription_id += 1;
             session.query_ids.insert(id, query_id);
             size += arguments.len();
-            let digest = base.map(|(digest, _)| digest);
+            let set = query.working_set.as_ref();
+            let digest = set.map_or(base.map(|(digest, _)| digest), WorkingSet::get_digest);
             subscriptions.push(muster_protocol::Subscription {
                 id,
                 definition: target.plan.id,
                 arguments,
                 digest,
-                is_large_set: false,
+                is_large_set: set.is_some(),
             });
             query.subscription = Some(Subscription { id, base, summary_keys: None, staged: None });
         }
@@ -210,9 +259,8 @@ impl Device {
 
     /// Discards what is staged for the query, and ignores the node's further messages about it.
     fn end_subscription(&mut self, id: QueryId) {
-        let query = self.get_query(id);
-        query.is_current = false;
-        if let (Some(subscription), Some(session)) = (query.subscription.take(), &mut self.session)
+        if let (Some(subscription), Some(session)) =
+            (self.get_query(id).take_subscription(), &mut self.session)
         {
             session.query_ids.remove(&subscription.id);
             session.outbox.push_back(ClientMessage::Unsubscribe(vec![subscription.id]));
@@ -222,6 +270,7 @@ impl Device {
     /// The node's change does not fit the membership, which is shown until a whole one arrives.
     pub(super) fn restart_subscription(&mut self, id: QueryId) {
         self.end_subscription(id);
+        self.get_query(id).working_set.iter_mut().for_each(WorkingSet::forget_digest);
         if std::mem::replace(&mut self.get_query(id).needs_replacement, true) {
             self.get_query(id).error =
                 Some("the node sent a membership that does not match its digest".into());
@@ -257,13 +306,22 @@ impl Device {
     /// A failed query gets no checkpoint, so rejected writes leave its overlay without one.
     pub(super) fn roll_back_failed_queries(&mut self) {
         let decided_id = self.verdicts.decided_id;
-        for (&id, query) in self.queries.iter().filter(|(_, query)| query.error.is_some()) {
-            let Some(record_id) = query.get_record_id() else { continue };
-            match self.confirmed.save_rollback(record_id, decided_id) {
-                Ok(()) => self.overlay.roll_back_query(id, decided_id),
-                Err(error) => self.last_error = Some(error.to_string()),
+        let mut set_ids = Vec::new();
+        for (&id, query) in self.queries.iter_mut().filter(|(_, query)| query.error.is_some()) {
+            let Some(Confirmed { record_id: Some(record_id), set, .. }) = &mut query.confirmed
+            else {
+                continue;
+            };
+            match (self.confirmed.save_rollback(*record_id, decided_id), set) {
+                (Err(error), _) => self.last_error = Some(error.to_string()),
+                (Ok(()), None) => self.overlay.roll_back_query(id, decided_id),
+                (Ok(()), Some(set)) => {
+                    set.query.progress.rolled_back_id = decided_id;
+                    set_ids.push(id);
+                }
             }
         }
+        self.refresh_sets(|id, set| set_ids.contains(&id) && !set.pending.is_empty());
     }
 
     pub(super) fn send_summaries(
@@ -303,52 +361,5 @@ impl Device {
         for confirmed in current.filter_map(|query| query.confirmed.as_mut()) {
             confirmed.checkpoint.confirmed_at_ms = self.now.unix_ms;
         }
-    }
-
-    /// Emits one notification with every result whose rows or status changed.
-    pub(super) fn publish_results(&mut self) {
-        let changed_rows = self.overlay.take_changed_results();
-        let needs_result = |id: &QueryId, query: &Query| {
-            changed_rows.binary_search_by_key(id, |(id, _)| *id).is_ok()
-                || query.shown.as_ref().is_none_or(|shown| {
-                    shown.status != query.get_status()
-                        || shown.position.is_some() != query.confirmed.is_some()
-                })
-        };
-        let ids: Vec<_> = self
-            .queries
-            .iter()
-            .filter(|(id, query)| needs_result(id, query))
-            .map(|(&id, _)| id)
-            .collect();
-        let mut changes = Vec::new();
-        for id in ids {
-            let result = self.create_result(id);
-            let shown = &mut self.get_query(id).shown;
-            if !shown.as_ref().is_some_and(|shown| shown.is_same(&result)) {
-                changes.push(ResultChange { previous: shown.replace(result.clone()), result });
-            }
-        }
-        if !changes.is_empty() {
-            self.emit_event(Event::Notification(changes));
-        }
-    }
-
-    fn create_result(&mut self, id: QueryId) -> Arc<QueryResult> {
-        let query = &self.queries[&id];
-        let confirmed = query.confirmed.as_ref();
-        let rows = confirmed.and_then(|_| self.overlay.get_result(id));
-        let binding = confirmed.map(|confirmed| &confirmed.binding).or(query.target.as_ref());
-        Arc::new(QueryResult {
-            query_id: id,
-            name: query.name.clone(),
-            arguments: query.arguments.clone(),
-            status: query.get_status(),
-            is_complete: rows.as_ref().is_some_and(|result| result.is_complete),
-            columns: binding.map(|binding| binding.columns.clone()).unwrap_or_default(),
-            rows: Rows(rows),
-            position: confirmed.map(|confirmed| confirmed.checkpoint.position),
-            watermark: confirmed.map_or(0, |confirmed| confirmed.checkpoint.watermark),
-        })
     }
 }

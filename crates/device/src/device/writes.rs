@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_overlay::{Mutation, NoStoredRows};
+use muster_overlay::Mutation;
 use muster_plan::{bind_parameters, encode_row, parse_arguments};
 use muster_protocol::{ClientMessage, Push, PushReply, Rejection, StreamCursor};
 
 use super::Device;
+use super::set_reads::SetLookup;
+use crate::query::Query;
 use crate::store::{StoredMutation, Verdicts};
 use crate::{Error, Event, JsonObject, MUTATION_SIZE_MAX, MutationId, RejectionReport, SavedWrite};
 
@@ -38,13 +40,20 @@ impl Device {
         let cursor = self.streams.get_cursor(mutation_id);
         let name = plan.name.clone();
         let mutation = Mutation { id: mutation_id, plan, parameters };
+        let sets = self.queries.values().filter_map(Query::get_shown_set).collect();
+        let lookup = SetLookup { store: &self.confirmed, sets, failure: None.into() };
         let images = self
             .overlay
-            .prepare_mutation(&mutation, &NoStoredRows)
+            .prepare_mutation(&mutation, &lookup)
             .map_err(|error| Error::from_arguments(&name, error))?;
+        let lookup_failure = lookup.failure.into_inner();
         self.queue.save_mutation(&mutation, &encoded_parameters, &images, cursor, self.ordinal)?;
         self.streams.append_mutation();
+        let plan = mutation.plan.clone();
         self.overlay.add_mutation(mutation, &images, false);
+        // A row that could not be read is only unknown to the overlay, so the write stands.
+        lookup_failure.into_iter().for_each(|error| self.recover_set(None, error));
+        self.show_write_in_sets(&plan);
         let StreamCursor { stream_id, sequence } = cursor;
         self.emit_event(Event::WriteSaved(SavedWrite {
             mutation_id,
@@ -126,7 +135,10 @@ impl Device {
     #[cfg(feature = "test-faults")]
     fn retire_without_checkpoint(&mut self, watermark: MutationId) {
         use muster_overlay::{Checkpoint, EntriesChange, QueryUpdate};
-        let confirmed = self.queries.iter().filter(|(_, query)| query.confirmed.is_some());
+        let confirmed = self
+            .queries
+            .iter()
+            .filter(|(_, query)| query.confirmed.is_some() && !query.is_rebinding());
         let updates = confirmed
             .map(|(&query, _)| QueryUpdate { query, change: EntriesChange::Unchanged })
             .collect();

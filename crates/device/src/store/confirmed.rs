@@ -16,7 +16,8 @@ use crate::{Error, MutationId};
 
 const FORMAT: Format = Format {
     application_id: i32::from_be_bytes(*b"MstC"),
-    migrations: &["
+    migrations: &[
+        "
         CREATE TABLE owner (device_id BLOB NOT NULL);
         CREATE TABLE plans (id BLOB PRIMARY KEY, json TEXT NOT NULL);
         CREATE TABLE checkpoints (
@@ -30,7 +31,9 @@ const FORMAT: Format = Format {
         CREATE TABLE entries (
             query_id INTEGER NOT NULL, key BLOB NOT NULL, entry BLOB NOT NULL,
             PRIMARY KEY (query_id, key)) WITHOUT ROWID;
-    "],
+    ",
+        super::sets::MIGRATION,
+    ],
 };
 
 /// The most unsubscribed queries that stay in the file.
@@ -41,11 +44,13 @@ pub(crate) type RecordId = i64;
 
 /// Invariant: each query's entries have its digest, and are its membership at its checkpoint.
 pub(crate) struct ConfirmedStore {
-    connection: Connection,
+    pub(super) connection: Connection,
     device_id: DeviceId,
     /// The last row written to `checkpoints`, and exactly the queries that refer to it. While they
     /// advance together, a checkpoint updates that row and not one row per query.
-    last_group: Option<(i64, Vec<RecordId>)>,
+    pub(super) last_group: Option<(i64, Vec<RecordId>)>,
+    /// Whether `reclaim_space` may find anything.
+    pub(super) has_unused_space: bool,
 }
 
 /// Where a membership stands.
@@ -62,6 +67,7 @@ pub(crate) struct QueryRecord {
     pub binding: Binding,
     pub digest: Digest,
     pub is_exhaustive: bool,
+    pub is_set: bool,
     pub checkpoint: CheckpointRecord,
     rolled_back_id: MutationId,
 }
@@ -88,7 +94,12 @@ impl ConfirmedStore {
         device_id: DeviceId,
         decided_id: MutationId,
     ) -> Result<(Self, u64), Error> {
-        let mut store = Self { connection: open_connection(path)?, device_id, last_group: None };
+        let mut store = Self {
+            connection: open_connection(path)?,
+            device_id,
+            last_group: None,
+            has_unused_space: false,
+        };
         match store.prepare(decided_id) {
             Ok(ordinal) => Ok((store, ordinal)),
             Err(Error::StoreCorrupt(_) | Error::StoreVersion { .. }) => {
@@ -146,7 +157,7 @@ impl ConfirmedStore {
     ) -> Result<Option<QueryRecord>, Error> {
         let mut statement = self.connection.prepare_cached(
             "SELECT q.id, plan_id, parameters, digest, is_exhaustive, rolled_back_id, ordinal, epoch,
-                    lsn, watermark, confirmed_at_ms, unsubscribed_at_ms IS NOT NULL
+                    lsn, watermark, confirmed_at_ms, unsubscribed_at_ms IS NOT NULL, is_set
              FROM queries AS q JOIN checkpoints AS c ON c.id = checkpoint_id WHERE key = ?",
         )?;
         let mut rows = statement.query([key])?;
@@ -168,6 +179,7 @@ impl ConfirmedStore {
             binding: Binding::new(plan, parameters),
             digest: Digest(row.get(3)?),
             is_exhaustive: row.get(4)?,
+            is_set: row.get(12)?,
             rolled_back_id: row.get(5)?,
             checkpoint: CheckpointRecord {
                 ordinal: row.get(6)?,
@@ -237,12 +249,7 @@ impl ConfirmedStore {
             writes.iter().any(|write| matches!(write, QueryWrite::Replace { .. }));
         let reused_id =
             last_group.filter(|(_, last)| *last == ids && !has_replacement).map(|group| group.0);
-        let CheckpointRecord { ordinal, position, watermark, confirmed_at_ms } = checkpoint;
-        let (epoch, lsn) = (position.epoch.cast_signed(), position.lsn.cast_signed());
-        transaction
-            .prepare_cached("REPLACE INTO checkpoints VALUES (?, ?, ?, ?, ?, ?)")?
-            .execute((reused_id, ordinal, epoch, lsn, watermark, confirmed_at_ms))?;
-        let checkpoint_id = transaction.last_insert_rowid();
+        let checkpoint_id = write_checkpoint(&transaction, reused_id, checkpoint)?;
         if reused_id.is_none() {
             let mut statement =
                 transaction.prepare_cached("UPDATE queries SET checkpoint_id = ? WHERE id = ?")?;
@@ -276,11 +283,11 @@ impl ConfirmedStore {
         Ok(transaction.commit()?)
     }
 
-    /// Starts the retention period of the queries that are not in `subscribed_ids`, and deletes
+    /// Starts the retention period of the queries that are not in `subscribed_keys`, and deletes
     /// those whose period started before `before_ms`.
     pub fn expire_queries(
         &mut self,
-        subscribed_ids: &[RecordId],
+        subscribed_keys: &[&str],
         now_ms: u64,
         before_ms: u64,
     ) -> Result<(), Error> {
@@ -292,15 +299,15 @@ impl ConfirmedStore {
                      SELECT id, unsubscribed_at_ms,
                             row_number() OVER (ORDER BY unsubscribed_at_ms DESC, id DESC) AS rank
                      FROM queries
-                     WHERE unsubscribed_at_ms IS NOT NULL AND id NOT IN (SELECT value FROM json_each(?)))
+                     WHERE unsubscribed_at_ms IS NOT NULL AND key NOT IN (SELECT value FROM json_each(?)))
                  SELECT id FROM retained WHERE unsubscribed_at_ms < ? OR rank > ?",
             )?
-            .query_map((encode_json(&subscribed_ids), before_ms, RETAINED_QUERY_COUNT_MAX), |row| row.get(0))?
+            .query_map((encode_json(&subscribed_keys), before_ms, RETAINED_QUERY_COUNT_MAX), |row| row.get(0))?
             .collect::<Result<_, _>>()?;
         transaction.execute(
             "UPDATE queries SET unsubscribed_at_ms = iif(unsubscribed_at_ms IS NULL, ?, NULL)
-             WHERE (unsubscribed_at_ms IS NULL) <> (id IN (SELECT value FROM json_each(?)))",
-            (now_ms, encode_json(&subscribed_ids)),
+             WHERE (unsubscribed_at_ms IS NULL) <> (key IN (SELECT value FROM json_each(?)))",
+            (now_ms, encode_json(&subscribed_keys)),
         )?;
         if !expired_ids.is_empty() {
             self.last_group = None;
@@ -308,8 +315,12 @@ impl ConfirmedStore {
             delete_unused_checkpoints(&transaction)?;
             transaction
                 .execute("DELETE FROM plans WHERE id NOT IN (SELECT plan_id FROM queries)", [])?;
-            transaction.pragma_query(None, "incremental_vacuum", |_| Ok(()))?;
         }
+        transaction.execute(
+            "DELETE FROM sets WHERE key NOT IN (SELECT key FROM queries UNION SELECT value FROM json_each(?))",
+            [encode_json(&subscribed_keys)],
+        )?;
+        self.has_unused_space = true;
         Ok(transaction.commit()?)
     }
 }
@@ -324,7 +335,11 @@ fn write_query(transaction: &Transaction, write: &QueryWrite) -> Result<RecordId
             (id, change)
         }
         QueryWrite::Replace { key, binding, change } => {
-            (replace_query(transaction, key, binding, change)?, change)
+            transaction.prepare_cached("DELETE FROM sets WHERE key = ?")?.execute([key])?;
+            (
+                insert_query(transaction, key, binding, (change.digest, change.is_exhaustive))?.0,
+                change,
+            )
         }
     };
     let mut put = transaction.prepare_cached("REPLACE INTO entries VALUES (?, ?, ?)")?;
@@ -339,38 +354,51 @@ fn write_query(transaction: &Transaction, write: &QueryWrite) -> Result<RecordId
     Ok(id)
 }
 
-/// Creates a record without entries, in place of any that has the same key.
-fn replace_query(
-    transaction: &Transaction,
+/// Creates a record without entries. Returns its id, and that of the record that it replaces.
+pub(super) fn insert_query(
+    transaction: &Connection,
     key: &str,
     binding: &Binding,
-    change: &StagedChange,
-) -> Result<RecordId, Error> {
+    (digest, is_exhaustive): (Digest, bool),
+) -> Result<(RecordId, Option<RecordId>), Error> {
     let mut find_query = transaction.prepare_cached("SELECT id FROM queries WHERE key = ?")?;
-    if let Some(id) = find_query.query_row([key], |row| row.get(0)).optional()? {
-        delete_query(transaction, id)?;
-    }
+    let replaced_id = find_query.query_row([key], |row| row.get(0)).optional()?;
+    replaced_id.map(|id| delete_query(transaction, id)).transpose()?;
     let plan_id = binding.plan.id.0;
     if !transaction.prepare_cached("SELECT 1 FROM plans WHERE id = ?")?.exists([plan_id])? {
         let mut insert_plan = transaction.prepare_cached("INSERT INTO plans VALUES (?, ?)")?;
         insert_plan.execute((plan_id, encode_json(&binding.plan)))?;
     }
     let parameters = encode_row(&binding.parameters);
-    Ok(transaction
+    let id = transaction
         .prepare_cached(
             "INSERT INTO queries (key, plan_id, parameters, digest, is_exhaustive, checkpoint_id)
              VALUES (?, ?, ?, ?, ?, 0)",
         )?
-        .insert(params![key, plan_id, parameters, change.digest.0, change.is_exhaustive])?)
+        .insert(params![key, plan_id, parameters, digest.0, is_exhaustive])?;
+    Ok((id, replaced_id))
 }
 
-fn delete_query(transaction: &Transaction, id: RecordId) -> Result<(), Error> {
+/// Writes row `id` of `checkpoints`, or a new one, and returns its id.
+pub(super) fn write_checkpoint(
+    transaction: &Connection,
+    id: Option<i64>,
+    checkpoint: &CheckpointRecord,
+) -> Result<i64, Error> {
+    let CheckpointRecord { ordinal, position, watermark, confirmed_at_ms } = checkpoint;
+    let (epoch, lsn) = (position.epoch.cast_signed(), position.lsn.cast_signed());
+    let mut statement =
+        transaction.prepare_cached("REPLACE INTO checkpoints VALUES (?, ?, ?, ?, ?, ?)")?;
+    Ok(statement.insert((id, ordinal, epoch, lsn, watermark, confirmed_at_ms))?)
+}
+
+fn delete_query(transaction: &Connection, id: RecordId) -> Result<(), Error> {
     transaction.prepare_cached("DELETE FROM entries WHERE query_id = ?")?.execute([id])?;
     transaction.prepare_cached("DELETE FROM queries WHERE id = ?")?.execute([id])?;
     Ok(())
 }
 
-fn delete_unused_checkpoints(transaction: &Transaction) -> Result<(), Error> {
+pub(super) fn delete_unused_checkpoints(transaction: &Connection) -> Result<(), Error> {
     let sql = "DELETE FROM checkpoints WHERE id NOT IN (SELECT checkpoint_id FROM queries)";
     transaction.prepare_cached(sql)?.execute([])?;
     Ok(())

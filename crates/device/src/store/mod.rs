@@ -2,6 +2,7 @@
 
 mod confirmed;
 mod queue;
+mod sets;
 
 use std::path::Path;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use std::time::Duration;
 pub(crate) use confirmed::*;
 pub(crate) use queue::*;
 use rusqlite::{Connection, OpenFlags, TransactionBehavior};
+pub(crate) use sets::SetId;
 
 use crate::Error;
 
@@ -27,7 +29,7 @@ fn open_connection(path: &Path) -> Result<Connection, Error> {
     }
     // Long enough for a process that was just killed to release its lock.
     connection.busy_timeout(Duration::from_millis(250))?;
-    connection.set_prepared_statement_cache_capacity(32);
+    connection.set_prepared_statement_cache_capacity(64);
     Ok(connection)
 }
 

@@ -1,0 +1,340 @@
+//! Schedules the work on large sets in bounded steps, and confirms them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use muster_overlay::Progress;
+use muster_protocol::{
+    ChunkInfo, ClientMessage, Digest, Position, SET_MESSAGE_SIZE_MAX, SetDataDecoder, SetMessage,
+    SetRequest,
+};
+
+use super::Device;
+use crate::query::Confirmed;
+use crate::sets::{SetError, SetFormat, ShownSet, WorkingSet};
+use crate::store::CheckpointRecord;
+use crate::{AppliedCheckpoint, Event, QueryId};
+
+/// A task reads or writes about one page. Lists and writes wait for at most one step.
+const STEP_TASK_COUNT: usize = 8;
+
+/// One connection's set data. A piece is acknowledged when it is decoded, which happens only after
+/// the earlier messages are stored, so the node sends no faster than the store writes.
+#[derive(Default)]
+pub(super) struct SetInbox {
+    pieces: VecDeque<Bytes>,
+    size: usize,
+    decoder: SetDataDecoder,
+    /// A message that needs further tasks, or that waits for a held checkpoint.
+    unfinished: Option<SetMessage>,
+}
+
+impl SetInbox {
+    pub fn is_waiting(&self) -> bool {
+        self.unfinished.is_some()
+    }
+}
+
+/// The outcome of one task on a message.
+#[derive(PartialEq, Eq)]
+enum Outcome {
+    Finished,
+    Unfinished,
+    Blocked,
+}
+
+/// The failure of a task, and the query that it was for.
+pub(super) type TaskResult = Result<bool, (Option<QueryId>, SetError)>;
+
+impl Device {
+    pub(super) fn receive_set_data(&mut self, piece: Bytes) -> Result<(), String> {
+        let Some(session) = &mut self.session else { return Ok(()) };
+        session.set_inbox.size += piece.len();
+        if session.set_inbox.size > SET_MESSAGE_SIZE_MAX {
+            return Err("the node sent set data beyond its window".into());
+        }
+        session.set_inbox.pieces.push_back(piece);
+        self.has_set_work = true;
+        Ok(())
+    }
+
+    pub(super) fn run_set_step(&mut self) {
+        let mut result = Ok(true);
+        for _ in 0..STEP_TASK_COUNT {
+            if matches!(result, Ok(true)) {
+                result = self.run_set_task();
+            }
+        }
+        self.has_set_work = matches!(result, Ok(true));
+        if let Err((id, error)) = result {
+            self.recover_set(id, error);
+        }
+        if let Err(error) = self.confirmed.finish_batch() {
+            self.recover_set(None, error.into());
+        }
+        self.publish_download_progress();
+    }
+
+    /// Returns whether there was a task. What a user waits for comes first.
+    fn run_set_task(&mut self) -> TaskResult {
+        Ok(self.advance_derived_queries()?
+            || self.advance_reconciliations()?
+            || self.advance_set_message()?
+            || self.index_page()?
+            || self.confirmed.reclaim_space().map_err(|error| (None, error.into()))?)
+    }
+
+    fn advance_reconciliations(&mut self) -> TaskResult {
+        let Some(session) = &mut self.session else { return Ok(false) };
+        for (&id, query) in &mut self.queries {
+            let (Some(set), Some(subscription)) = (&mut query.working_set, &query.subscription)
+            else {
+                continue;
+            };
+            let has_compared =
+                set.compare_chunks(&mut self.confirmed).map_err(|error| (Some(id), error))?;
+            let request = set
+                .poll_request(&mut self.confirmed, subscription.id)
+                .map_err(|error| (Some(id), error))?;
+            session.outbox.extend(request.map(ClientMessage::Set));
+            if has_compared {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn advance_set_message(&mut self) -> TaskResult {
+        let Some(message) = self.poll_set_message() else { return Ok(false) };
+        let (SetMessage::Manifest { id, .. }
+        | SetMessage::Chunk { id, .. }
+        | SetMessage::Delta { id, .. }
+        | SetMessage::Confirm { id, .. }) = message;
+        let Some(id) = self.find_query_id(id) else { return Ok(true) };
+        let outcome = self.receive_set_message(id, &message).map_err(|error| (Some(id), error))?;
+        if let Some(session) = self.session.as_mut().filter(|_| outcome != Outcome::Finished) {
+            session.set_inbox.unfinished = Some(message);
+        }
+        Ok(outcome != Outcome::Blocked)
+    }
+
+    fn poll_set_message(&mut self) -> Option<SetMessage> {
+        let session = self.session.as_mut()?;
+        let inbox = &mut session.set_inbox;
+        while inbox.unfinished.is_none() {
+            match inbox.decoder.poll_message() {
+                Ok(Some(message)) => return Some(message),
+                Ok(None) => {
+                    let piece = inbox.pieces.pop_front()?;
+                    inbox.size -= piece.len();
+                    inbox.decoder.push(&piece);
+                    session
+                        .outbox
+                        .push_back(ClientMessage::Set(SetRequest::Acknowledge(piece.len() as u32)));
+                }
+                Err(error) => {
+                    self.fail_link(error.to_string(), std::time::Duration::ZERO);
+                    return None;
+                }
+            }
+        }
+        inbox.unfinished.take()
+    }
+
+    fn receive_set_message(
+        &mut self,
+        id: QueryId,
+        message: &SetMessage,
+    ) -> Result<Outcome, SetError> {
+        let set = self.queries.get_mut(&id).and_then(|query| query.working_set.as_mut());
+        match (message, set) {
+            (SetMessage::Manifest { digest, chunks, .. }, _) => {
+                self.receive_manifest(id, *digest, chunks.clone())?
+            }
+            (_, None) => return Err(SetError::Mismatch),
+            (SetMessage::Chunk { index, mask, entries, .. }, Some(set)) => {
+                set.receive_chunk(&mut self.confirmed, *index, *mask, entries.clone())?
+            }
+            (SetMessage::Delta { base, digest, changes, .. }, Some(set))
+                if !set.is_buffer_full() =>
+            {
+                set.buffer_delta(*base, *digest, changes)?
+            }
+            (SetMessage::Confirm { digest, position, sequences, .. }, Some(set))
+                if !set.has_buffered_changes() =>
+            {
+                return self.confirm_set(id, *digest, *position, sequences);
+            }
+            (_, Some(set)) => {
+                return set.flush_page(&mut self.confirmed).map(|()| Outcome::Unfinished);
+            }
+        }
+        Ok(Outcome::Finished)
+    }
+
+    /// The first manifest makes a query a large set. Its earlier membership is shown until then.
+    fn receive_manifest(
+        &mut self,
+        id: QueryId,
+        digest: Digest,
+        chunks: Vec<ChunkInfo>,
+    ) -> Result<(), SetError> {
+        let query = self.queries.get_mut(&id).ok_or(SetError::Mismatch)?;
+        let (Some(target), Some(subscription)) = (&query.target, &mut query.subscription) else {
+            return Err(SetError::Mismatch);
+        };
+        (subscription.base, subscription.staged, query.is_current) = (None, None, false);
+        let _is_new = query.working_set.is_none() && {
+            let has_donor = self.confirmed.create_working_set(&query.key, target.plan.id)?;
+            let record = self.confirmed.load_set(&query.key)?.ok_or(SetError::Mismatch)?;
+            let format = SetFormat::new(&target.plan, self.faults);
+            query.working_set =
+                Some(WorkingSet::new(record.id, format, record.working_pages, None));
+            !has_donor
+        };
+        let set = query.working_set.as_mut().ok_or(SetError::Mismatch)?;
+        set.start_reconciliation(&mut self.confirmed, digest, chunks)?;
+        #[cfg(feature = "test-faults")]
+        set.assign_light_role(&target.parameters, _is_new);
+        Ok(())
+    }
+
+    /// Shows the working set, unless it is held: another confirmation follows the next verdict.
+    fn confirm_set(
+        &mut self,
+        id: QueryId,
+        digest: Digest,
+        position: Position,
+        sequences: &[u64],
+    ) -> Result<Outcome, SetError> {
+        let stream_range = self.session.as_ref().map(|session| session.stream_range.clone());
+        let stream_range = stream_range
+            .filter(|range| range.len() == sequences.len())
+            .ok_or(SetError::Mismatch)?;
+        let watermark = self.streams.get_watermark(stream_range, sequences);
+        if watermark > self.verdicts.verified_id {
+            return Ok(Outcome::Blocked);
+        }
+        let query = self.queries.get_mut(&id).ok_or(SetError::Mismatch)?;
+        // In a replay, the set would hide writes that were confirmed before.
+        if query
+            .confirmed
+            .as_ref()
+            .is_some_and(|confirmed| watermark < confirmed.checkpoint.watermark)
+        {
+            return Ok(Outcome::Finished);
+        }
+        let (Some(working), Some(binding)) = (&mut query.working_set, query.target.clone()) else {
+            return Err(SetError::Mismatch);
+        };
+        let (set_id, format) = (working.id, working.format.clone());
+        let same_pages = query
+            .confirmed
+            .as_ref()
+            .filter(|confirmed| confirmed.digest == digest && confirmed.binding == binding);
+        let is_unchanged = same_pages.is_some_and(|confirmed| {
+            confirmed.set.as_ref().is_some_and(|shown| shown.pending.is_empty())
+        });
+        let mut pages = working.get_snapshot(digest)?;
+        if let Some(shown) = query.get_shown_set()
+            && shown.pages.iter().map(|page| page.id).eq(pages.iter().map(|page| page.id))
+        {
+            pages = shown.pages.clone();
+        }
+        if self.advance_scans(id, &format, &pages)? {
+            return Ok(Outcome::Unfinished);
+        }
+
+        self.load_log(watermark)?;
+        let ordinal = self.ordinal + 1;
+        let mut next = ShownSet::new(
+            format,
+            &binding,
+            Progress { watermark, rolled_back_id: watermark, ordinal },
+            pages,
+        );
+        next.apply_pending_writes(&mut self.overlay, &self.confirmed)?;
+        let query = self.queries.get_mut(&id).ok_or(SetError::Mismatch)?;
+        let is_unchanged = is_unchanged && next.pending.is_empty();
+        if let Some(shown) = query.confirmed.as_mut().and_then(|confirmed| confirmed.set.as_mut()) {
+            if shown.query.plan.id == binding.plan.id
+                && shown.must_hold(&next, &mut self.overlay, &self.confirmed)?
+            {
+                query.is_current = false;
+                return Ok(Outcome::Finished);
+            }
+            next.continue_from(shown);
+            if is_unchanged {
+                (next.rows, next.row_count) = (shown.rows.clone(), shown.row_count);
+            }
+        }
+        if !is_unchanged {
+            next.update_rows(&self.confirmed, self.storage_limits.result_row_count_max)?;
+        }
+        let checkpoint =
+            CheckpointRecord { ordinal, position, watermark, confirmed_at_ms: self.now.unix_ms };
+        let record_id = self.confirmed.save_confirmation(
+            (&query.key, set_id),
+            &binding,
+            digest,
+            &checkpoint,
+            !is_unchanged,
+        )?;
+        let (record_id, set) = (Some(record_id), Some(next));
+        query.confirmed =
+            Some(Confirmed { record_id, binding, digest, is_exhaustive: true, checkpoint, set });
+        query.mark_current();
+        self.overlay.remove_query(id);
+        self.ordinal = ordinal;
+        self.prune_log();
+        self.emit_event(Event::Checkpoint(AppliedCheckpoint {
+            position,
+            watermark,
+            query_ids: vec![id],
+        }));
+        self.publish_results();
+        Ok(Outcome::Finished)
+    }
+
+    /// Adds one page to the index of the derived queries. Until then they read it.
+    fn index_page(&mut self) -> TaskResult {
+        for (&id, query) in &self.queries {
+            let Some(set) = &query.working_set else { continue };
+            let Some(index) = self.indexes.get(&set.format.plan.id) else { continue };
+            let mut pages = set.get_pages().iter();
+            if let Some(page) =
+                pages.find(|page: &&Arc<_>| page.index_id.load(Ordering::Relaxed) != index.id)
+            {
+                let entries = self.confirmed.read_page(page).map_err(|error| (Some(id), error))?;
+                let saved = self.confirmed.save_page_tokens(
+                    page,
+                    index.id,
+                    &index.create_document(&entries),
+                );
+                return saved.map(|()| true).map_err(|error| (Some(id), error.into()));
+            }
+        }
+        Ok(false)
+    }
+
+    /// Reports each further percent of a download.
+    fn publish_download_progress(&mut self) {
+        for (&query_id, query) in &mut self.queries {
+            let progress = query.working_set.as_ref().and_then(WorkingSet::get_download_progress);
+            let percent = progress
+                .map(|progress| progress.stored_row_count * 100 / progress.row_count.max(1));
+            if let Some(progress) = progress.filter(|_| percent != query.reported_percent) {
+                let (name, arguments) = (query.name.clone(), query.arguments.clone());
+                self.outputs.push_back(crate::Output::Event(Event::Download {
+                    query_id,
+                    name,
+                    arguments,
+                    progress,
+                }));
+            }
+            query.reported_percent = percent;
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Finds the pages that may match a derived query's filter.
+//!
+//! Each page is one document of an FTS5 table. Its tokens are hashes: of each value of a field that
+//! a derived query compares with `=`, and of each 3-gram and 6-gram of one that it tests with LIKE.
+//! A lookup gives a superset, and the filter decides.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use muster_plan::{
+    Catalog, CompareOperator, Expr, Function, QueryPlan, RowScope, Type, Value, decode_row,
+    encode_row, split_row,
+};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const GRAM_LENGTHS: [usize; 2] = [3, 6];
+/// The stored tokens are rebuilt when it changes.
+const TOKEN_VERSION: u64 = 1;
+
+/// A field of the parent's entries, and how it is searched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum IndexedField {
+    Equality(usize),
+    Text(usize),
+}
+
+/// The indexed fields of one set: those that the catalog's derived queries search.
+#[derive(Clone, Default)]
+pub(crate) struct IndexDefinition {
+    /// 0 if there are no fields.
+    pub id: u64,
+    fields: BTreeSet<IndexedField>,
+}
+
+/// A condition that every matching entry meets.
+pub(crate) enum Lookup {
+    /// The field has this encoded value.
+    Equal(usize, Vec<u8>),
+    /// The folded text of the field contains these bytes.
+    Contains(usize, Vec<u8>),
+    All(Vec<Lookup>),
+    Any(Vec<Lookup>),
+}
+
+impl IndexDefinition {
+    pub fn new(catalog: &Catalog, parent: &QueryPlan) -> Self {
+        let mut fields = BTreeSet::new();
+        for plan in catalog.queries.iter().filter(|plan| plan.parent == Some(parent.id)) {
+            for conjunct in &plan.sources[0].filter {
+                conjunct.visit(&mut |expr| {
+                    fields.extend(find_search(expr, plan, parent).map(|(field, _)| field))
+                });
+            }
+        }
+        let seeds = fields.iter().flat_map(|field| field.get_seed().to_le_bytes());
+        let id = if fields.is_empty() { 0 } else { xxh3_64(&seeds.collect::<Vec<_>>()) | 1 };
+        Self { id, fields }
+    }
+
+    /// The distinct tokens of a page, separated by spaces.
+    pub fn create_document(&self, entries: &[Bytes]) -> String {
+        let mut hashes = Vec::new();
+        for (&field, entry) in
+            self.fields.iter().flat_map(|field| entries.iter().map(move |entry| (field, entry)))
+        {
+            match field {
+                IndexedField::Equality(index) => {
+                    hashes.push(field.hash_term(get_field(entry, index)))
+                }
+                IndexedField::Text(index) => {
+                    let text = read_folded_text(entry, index);
+                    let grams = GRAM_LENGTHS.iter().flat_map(|&length| text.windows(length));
+                    hashes.extend(grams.map(|gram| field.hash_term(gram)));
+                }
+            }
+        }
+        hashes.sort_unstable();
+        hashes.dedup();
+        hashes.into_iter().flat_map(|hash| format_token(hash).chain([' '])).collect()
+    }
+
+    /// An FTS5 query for `lookup`, unless the index cannot narrow it down.
+    pub fn create_query(&self, lookup: &Lookup) -> Option<String> {
+        let join = |parts: Vec<String>, operator| {
+            (!parts.is_empty()).then(|| format!("({})", parts.join(operator)))
+        };
+        let find_terms = |field: IndexedField, terms: &mut dyn Iterator<Item = &[u8]>| {
+            let tokens = terms.map(|term| format_token(field.hash_term(term)).collect());
+            join(tokens.collect(), " AND ").filter(|_| self.fields.contains(&field))
+        };
+        match lookup {
+            Lookup::Equal(index, value) => {
+                find_terms(IndexedField::Equality(*index), &mut [&value[..]].into_iter())
+            }
+            Lookup::Contains(index, text) => {
+                let length = GRAM_LENGTHS.into_iter().rfind(|&length| length <= text.len())?;
+                find_terms(IndexedField::Text(*index), &mut text.windows(length).take(32))
+            }
+            Lookup::All(parts) => join(
+                parts.iter().filter_map(|part| self.create_query(part)).take(32).collect(),
+                " AND ",
+            ),
+            Lookup::Any(parts) => join(
+                parts.iter().map(|part| self.create_query(part)).collect::<Option<_>>()?,
+                " OR ",
+            ),
+        }
+    }
+}
+
+impl IndexedField {
+    fn get_seed(self) -> u64 {
+        let (index, kind) = match self {
+            Self::Equality(index) => (index, 0),
+            Self::Text(index) => (index, 1),
+        };
+        TOKEN_VERSION << 32 | (index as u64) << 1 | kind
+    }
+
+    fn hash_term(self, term: &[u8]) -> u32 {
+        xxh3_64_with_seed(term, self.get_seed()) as u32 >> 2
+    }
+}
+
+impl Lookup {
+    pub fn new(plan: &QueryPlan, parameters: &[Value], parent: &QueryPlan) -> Self {
+        let conjuncts = plan.sources[0].filter.iter();
+        Self::All(
+            conjuncts.map(|conjunct| Self::from_expr(conjunct, plan, parameters, parent)).collect(),
+        )
+    }
+
+    fn from_expr(expr: &Expr, plan: &QueryPlan, parameters: &[Value], parent: &QueryPlan) -> Self {
+        let convert = |parts: &[Expr]| {
+            parts.iter().map(|part| Self::from_expr(part, plan, parameters, parent)).collect()
+        };
+        let search = find_search(expr, plan, parent).and_then(|(field, operand)| {
+            Some((field, operand.evaluate(&RowScope { row: &[], parameters }).ok()?))
+        });
+        match (expr, search) {
+            (Expr::And(parts), _) => Self::All(convert(parts)),
+            (Expr::Or(parts), _) => Self::Any(convert(parts)),
+            (_, Some((IndexedField::Equality(index), value))) => {
+                Self::Equal(index, encode_row(&[value]))
+            }
+            (_, Some((IndexedField::Text(index), Value::Text(pattern)))) => {
+                // Case mapping outside ASCII depends on the locale, so only ASCII runs are searched.
+                let runs = pattern.split(|character: char| {
+                    matches!(character, '%' | '_' | '\\') || !character.is_ascii()
+                });
+                Self::All(
+                    runs.filter(|run| !run.is_empty())
+                        .map(|run| Self::Contains(index, fold_text(run)))
+                        .collect(),
+                )
+            }
+            _ => Self::All(Vec::new()),
+        }
+    }
+
+    /// Much cheaper than decoding the entry and evaluating the filter.
+    pub fn may_match(&self, entry: &[u8]) -> bool {
+        match self {
+            Self::Equal(index, value) => get_field(entry, *index) == value,
+            Self::Contains(index, part) => {
+                read_folded_text(entry, *index).windows(part.len()).any(|window| window == part)
+            }
+            Self::All(parts) => parts.iter().all(|part| part.may_match(entry)),
+            Self::Any(parts) => parts.iter().any(|part| part.may_match(entry)),
+        }
+    }
+}
+
+/// Recognises `column = operand` and `column LIKE operand`, where `operand` reads no column.
+fn find_search<'a>(
+    expr: &'a Expr,
+    plan: &QueryPlan,
+    parent: &QueryPlan,
+) -> Option<(IndexedField, &'a Expr)> {
+    let find_field = |column: &Expr, operand: &'a Expr| {
+        let mut reads_column = false;
+        operand.visit(&mut |expr| reads_column |= matches!(expr, Expr::Column(_)));
+        let column = match column {
+            Expr::Cast { operand, from: Type::Text(_), to: Type::Text(None) } => operand,
+            column => column,
+        };
+        let Expr::Column(column) = column else { return None };
+        let name = &plan.sources[0].table.columns[column.column].name;
+        let index = parent.fields.iter().position(|field| field.name == *name)?;
+        (!reads_column).then_some((index, operand))
+    };
+    match expr {
+        Expr::Compare { comparison, left, right }
+            if comparison.operator == CompareOperator::Equal
+                && has_one_encoding(&comparison.operand_type) =>
+        {
+            let (index, operand) = find_field(left, right).or_else(|| find_field(right, left))?;
+            Some((IndexedField::Equality(index), operand))
+        }
+        Expr::Call { function: Function::Like | Function::ILike, arguments, .. } => {
+            let [column, pattern] = &arguments[..] else { return None };
+            find_field(column, pattern).map(|(index, operand)| (IndexedField::Text(index), operand))
+        }
+        _ => None,
+    }
+}
+
+/// Whether values that are equal in SQL have equal bytes.
+fn has_one_encoding(value_type: &Type) -> bool {
+    use Type::*;
+    matches!(
+        value_type,
+        Int2 | Int4 | Int8 | Text(_) | Uuid | Date | Timestamp | TimestampTz | Enum(_)
+    )
+}
+
+fn get_field(entry: &[u8], index: usize) -> &[u8] {
+    split_row(entry).nth(index).and_then(Result::ok).unwrap_or_default()
+}
+
+fn read_folded_text(entry: &[u8], index: usize) -> Vec<u8> {
+    match decode_row(get_field(entry, index)).as_deref() {
+        Ok([Value::Text(text)]) => fold_text(text),
+        _ => Vec::new(),
+    }
+}
+
+/// Lower case, with every form of `i` that some locale maps to or from ASCII made equal.
+fn fold_text(text: &str) -> Vec<u8> {
+    match text.is_ascii() {
+        true => text.to_ascii_lowercase().into(),
+        false => text.to_lowercase().replace('\u{307}', "").replace('ı', "i").into(),
+    }
+}
+
+/// Six characters that the `ascii` tokenizer keeps together and that are no FTS5 keyword.
+fn format_token(hash: u32) -> impl Iterator<Item = char> {
+    (0..6).rev().filter_map(move |digit| char::from_digit(hash >> (5 * digit) & 31, 32))
+}

@@ -1,0 +1,57 @@
+//! Large sets: memberships that stay in the store as immutable compressed pages.
+//!
+//! A set has two lists of pages, which share most of them. The node's messages change the
+//! [`WorkingSet`]; a confirmation makes it the [`ShownSet`]. Every operation here reads or writes a
+//! bounded number of pages, so that the caller can interleave lists and writes.
+
+mod index;
+#[cfg(feature = "test-faults")]
+mod light;
+mod page;
+mod reconciliation;
+mod scan;
+mod shown;
+mod working;
+
+pub(crate) use index::*;
+#[cfg(feature = "test-faults")]
+pub use light::LightSets;
+pub(crate) use page::*;
+pub(crate) use scan::*;
+pub(crate) use shown::*;
+pub(crate) use working::*;
+
+use crate::Error;
+
+#[derive(Debug)]
+pub(crate) enum SetError {
+    Store(Error),
+    /// The stored bytes of this page do not have its digest.
+    DamagedPage(PageId),
+    /// A message of the node does not fit the working set.
+    Mismatch,
+}
+
+impl From<Error> for SetError {
+    fn from(error: Error) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl From<rusqlite::Error> for SetError {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Store(error.into())
+    }
+}
+
+impl From<muster_protocol::FrameError> for SetError {
+    fn from(_: muster_protocol::FrameError) -> Self {
+        Self::Mismatch
+    }
+}
+
+impl From<muster_overlay::OverlayError> for SetError {
+    fn from(_: muster_overlay::OverlayError) -> Self {
+        Self::Mismatch
+    }
+}

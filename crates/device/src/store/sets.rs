@@ -1,0 +1,305 @@
+//! The pages of large sets, in the file of the confirmed data.
+//!
+//! Changes to working pages are batched in transactions without an fsync: a power loss takes back
+//! whole batches, which are downloaded again. A confirmation is durable like any checkpoint.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use muster_plan::DefinitionId;
+use muster_protocol::{Digest, decode_chunk};
+use rusqlite::{Connection, OptionalExtension};
+
+use super::confirmed::{delete_unused_checkpoints, insert_query, write_checkpoint};
+use super::{CheckpointRecord, ConfirmedStore, RecordId};
+use crate::Error;
+use crate::query::Binding;
+use crate::sets::{Page, PageId, SetError, compute_digest};
+
+pub(super) const MIGRATION: &str = "
+    ALTER TABLE queries ADD is_set INTEGER NOT NULL DEFAULT 0;
+    CREATE TABLE sets (
+        id INTEGER PRIMARY KEY, key TEXT NOT NULL, plan_id BLOB NOT NULL, working_digest BLOB);
+    CREATE TABLE pages (
+        id INTEGER PRIMARY KEY AUTOINCREMENT, first_key BLOB NOT NULL, last_key BLOB NOT NULL,
+        digest BLOB NOT NULL, row_count INTEGER NOT NULL, checksum INTEGER NOT NULL,
+        index_id INTEGER NOT NULL);
+    CREATE TABLE page_data (id INTEGER PRIMARY KEY, entries BLOB NOT NULL);
+    CREATE TABLE set_pages (
+        set_id INTEGER NOT NULL, page_id INTEGER NOT NULL,
+        is_shown INTEGER NOT NULL, is_working INTEGER NOT NULL,
+        PRIMARY KEY (set_id, page_id)) WITHOUT ROWID;
+    CREATE INDEX set_pages_by_page ON set_pages (page_id);
+    CREATE INDEX set_pages_changed ON set_pages (set_id) WHERE is_shown <> is_working;
+    CREATE TABLE unused_pages (id INTEGER PRIMARY KEY);
+    CREATE TRIGGER release_page AFTER DELETE ON set_pages
+        WHEN NOT EXISTS (SELECT 1 FROM set_pages WHERE page_id = old.page_id)
+        BEGIN INSERT OR IGNORE INTO unused_pages VALUES (old.page_id); END;
+    CREATE TRIGGER release_set AFTER DELETE ON sets
+        BEGIN DELETE FROM set_pages WHERE set_id = old.id; END;
+    CREATE VIRTUAL TABLE page_index USING fts5(
+        tokens, content = '', contentless_delete = 1, detail = none, tokenize = 'ascii');
+";
+
+/// A row of the `sets` table.
+pub(crate) type SetId = i64;
+
+pub(crate) struct SetRecord {
+    pub id: SetId,
+    pub plan_id: DefinitionId,
+    pub working_digest: Option<Digest>,
+    pub shown_pages: Vec<Arc<Page>>,
+    pub working_pages: Vec<Arc<Page>>,
+}
+
+impl ConfirmedStore {
+    /// Starts a batch unless one is open.
+    fn get_batch(&self) -> Result<&Connection, Error> {
+        if self.connection.is_autocommit() {
+            self.connection.execute_batch("PRAGMA synchronous = NORMAL; BEGIN")?;
+        }
+        Ok(&self.connection)
+    }
+
+    fn execute_in_batch(
+        &self,
+        sql: &str,
+        parameters: impl rusqlite::Params,
+    ) -> Result<usize, Error> {
+        Ok(self.get_batch()?.prepare_cached(sql)?.execute(parameters)?)
+    }
+
+    /// It must precede every call of a method that is not in this module.
+    pub fn finish_batch(&mut self) -> Result<(), Error> {
+        if !self.connection.is_autocommit() {
+            self.connection.execute_batch("COMMIT; PRAGMA synchronous = FULL")?;
+        }
+        Ok(())
+    }
+
+    /// SQLite may have rolled back already, as it does on a full disk.
+    pub fn abort_batch(&mut self) -> Result<(), Error> {
+        if !self.connection.is_autocommit() {
+            self.connection.execute_batch("ROLLBACK")?;
+        }
+        Ok(self.connection.pragma_update(None, "synchronous", "FULL")?)
+    }
+
+    pub fn load_set(&self, key: &str) -> Result<Option<SetRecord>, Error> {
+        let sql = "SELECT id, plan_id, working_digest FROM sets WHERE key = ?";
+        let row = self
+            .connection
+            .prepare_cached(sql)?
+            .query_row([key], |row| row.try_into())
+            .optional()?;
+        let Some((id, plan_id, working_digest)): Option<(_, _, Option<_>)> = row else {
+            return Ok(None);
+        };
+        let mut statement = self.connection.prepare_cached(
+            "SELECT id, first_key, last_key, digest, row_count, checksum, index_id, is_shown, is_working
+             FROM set_pages JOIN pages ON id = page_id WHERE set_id = ?",
+        )?;
+        let (mut rows, mut shown_pages, mut working_pages) =
+            (statement.query([id])?, Vec::new(), Vec::new());
+        while let Some(row) = rows.next()? {
+            let page = Arc::new(Page {
+                id: row.get(0)?,
+                first_key: row.get(1)?,
+                last_key: row.get(2)?,
+                digest: Digest(row.get(3)?),
+                row_count: row.get(4)?,
+                checksum: row.get(5).map(i64::cast_unsigned)?,
+                index_id: row.get(6).map(i64::cast_unsigned)?.into(),
+            });
+            shown_pages.extend(row.get::<_, bool>(7)?.then(|| page.clone()));
+            working_pages.extend(row.get::<_, bool>(8)?.then_some(page));
+        }
+        for pages in [&mut shown_pages, &mut working_pages] {
+            pages.sort_by(|left, right| left.last_key.cmp(&right.last_key));
+            if !pages.iter().flat_map(|page| [&page.first_key, &page.last_key]).is_sorted() {
+                return Err(Error::from_corruption("the pages of a large set overlap"));
+            }
+        }
+        let working_digest = working_digest.map(Digest);
+        Ok(Some(SetRecord {
+            id,
+            plan_id: DefinitionId(plan_id),
+            working_digest,
+            shown_pages,
+            working_pages,
+        }))
+    }
+
+    /// Starts the working pages of `key` again, as those of the newest other set of the same plan.
+    /// Returns whether there is such a set.
+    pub fn create_working_set(&mut self, key: &str, plan_id: DefinitionId) -> Result<bool, Error> {
+        let batch = self.get_batch()?;
+        let find_id = |sql, plan_id: Option<[u8; 8]>| {
+            batch.query_row(sql, (key, plan_id), |row| row.get::<_, SetId>(0)).optional()
+        };
+        let donor_id = find_id(
+            "SELECT id FROM sets WHERE key <> ? AND plan_id = ? ORDER BY id DESC",
+            Some(plan_id.0),
+        )?;
+        let id = find_id("SELECT id FROM sets WHERE key = ? AND ? IS NULL", None)?;
+        batch.execute("INSERT INTO sets VALUES (?, ?, ?, NULL) ON CONFLICT DO UPDATE SET plan_id = ?3, working_digest = NULL", (id, key, plan_id.0))?;
+        let id = id.unwrap_or(batch.last_insert_rowid());
+        batch.execute("DELETE FROM set_pages WHERE set_id = ? AND NOT is_shown", [id])?;
+        batch.execute("UPDATE set_pages SET is_working = 0 WHERE set_id = ?", [id])?;
+        batch.execute(
+            "INSERT INTO set_pages SELECT ?, page_id, 0, 1 FROM set_pages WHERE set_id = ? AND is_working
+             ON CONFLICT DO UPDATE SET is_working = 1",
+            (id, donor_id),
+        )?;
+        self.has_unused_space = true;
+        Ok(donor_id.is_some())
+    }
+
+    /// Adds a working page, and gives it its id.
+    pub fn insert_page(
+        &mut self,
+        set_id: SetId,
+        mut page: Page,
+        compressed: &[u8],
+    ) -> Result<Page, Error> {
+        let values = (
+            &page.first_key,
+            &page.last_key,
+            page.digest.0,
+            page.row_count,
+            page.checksum.cast_signed(),
+        );
+        self.execute_in_batch("INSERT INTO pages VALUES (NULL, ?, ?, ?, ?, ?, 0)", values)?;
+        page.id = self.connection.last_insert_rowid();
+        self.execute_in_batch("INSERT INTO page_data VALUES (?, ?)", (page.id, compressed))?;
+        self.execute_in_batch("INSERT INTO set_pages VALUES (?, ?, 0, 1)", (set_id, page.id))?;
+        Ok(page)
+    }
+
+    pub fn remove_working_page(&mut self, set_id: SetId, page_id: PageId) -> Result<(), Error> {
+        for sql in [
+            "DELETE FROM set_pages WHERE set_id = ? AND page_id = ? AND NOT is_shown",
+            "UPDATE set_pages SET is_working = 0 WHERE set_id = ? AND page_id = ?",
+        ] {
+            self.execute_in_batch(sql, (set_id, page_id))?;
+        }
+        self.has_unused_space = true;
+        Ok(())
+    }
+
+    /// Every set that had the page then lacks its digest, and gets only that chunk again.
+    pub fn remove_damaged_page(&mut self, page_id: PageId) -> Result<(), Error> {
+        self.has_unused_space = true;
+        self.execute_in_batch("DELETE FROM set_pages WHERE page_id = ?", [page_id]).map(drop)
+    }
+
+    pub fn save_working_digest(&mut self, set_id: SetId, digest: Digest) -> Result<(), Error> {
+        self.execute_in_batch("UPDATE sets SET working_digest = ? WHERE id = ?", (digest.0, set_id))
+            .map(drop)
+    }
+
+    /// The entries, verified against the page's digest.
+    pub fn read_page(&self, page: &Page) -> Result<Vec<Bytes>, SetError> {
+        let mut statement =
+            self.connection.prepare_cached("SELECT entries FROM page_data WHERE id = ?")?;
+        let decode = |row: &rusqlite::Row| {
+            Ok(row.get_ref(0)?.as_blob().ok().and_then(|blob| decode_chunk(blob).ok()))
+        };
+        let entries = statement.query_row([page.id], decode).optional()?.flatten();
+        let is_intact = |entries: &Vec<Bytes>| {
+            entries.len() as u64 == page.row_count && compute_digest(entries) == page.digest
+        };
+        entries.filter(is_intact).ok_or(SetError::DamagedPage(page.id))
+    }
+
+    /// Makes the working pages the shown ones, in place of any earlier membership of `key`.
+    /// Without `needs_fsync`, a power loss may restore that membership.
+    pub fn save_confirmation(
+        &mut self,
+        (key, set_id): (&str, SetId),
+        binding: &Binding,
+        digest: Digest,
+        checkpoint: &CheckpointRecord,
+        needs_fsync: bool,
+    ) -> Result<RecordId, Error> {
+        if needs_fsync {
+            self.finish_batch()?;
+            self.connection.execute_batch("BEGIN")?;
+        }
+        self.save_working_digest(set_id, digest)?;
+        let changed = "set_id = ? AND is_shown <> is_working";
+        let sql = format!(
+            "DELETE FROM set_pages INDEXED BY set_pages_changed WHERE {changed} AND is_shown"
+        );
+        self.has_unused_space |= self.execute_in_batch(&sql, [set_id])? > 0;
+        let sql = format!(
+            "UPDATE set_pages INDEXED BY set_pages_changed SET is_shown = 1 WHERE {changed}"
+        );
+        self.execute_in_batch(&sql, [set_id])?;
+        let (id, replaced_id) = insert_query(&self.connection, key, binding, (digest, true))?;
+        self.last_group.take_if(|(_, ids)| replaced_id.is_some_and(|id| ids.contains(&id)));
+        let checkpoint_id = write_checkpoint(&self.connection, None, checkpoint)?;
+        self.execute_in_batch(
+            "UPDATE queries SET is_set = 1, checkpoint_id = ? WHERE id = ?",
+            (checkpoint_id, id),
+        )?;
+        delete_unused_checkpoints(&self.connection)?;
+        self.finish_batch()?;
+        Ok(id)
+    }
+
+    pub fn save_page_tokens(
+        &mut self,
+        page: &Page,
+        index_id: u64,
+        document: &str,
+    ) -> Result<(), Error> {
+        self.execute_in_batch(
+            "REPLACE INTO page_index (rowid, tokens) VALUES (?, ?)",
+            (page.id, document),
+        )?;
+        self.execute_in_batch(
+            "UPDATE pages SET index_id = ? WHERE id = ?",
+            (index_id.cast_signed(), page.id),
+        )?;
+        page.index_id.store(index_id, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// The pages of any set whose tokens match an FTS5 query.
+    pub fn search_pages(&self, query: &str) -> Result<HashSet<PageId>, Error> {
+        let mut statement = self.connection.prepare_cached("SELECT rowid FROM page_index(?)")?;
+        Ok(statement.query_map([query], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    }
+
+    /// Deletes a few unused pages, or returns a few free ones to the file system. Returns whether
+    /// there was anything to do.
+    pub fn reclaim_space(&mut self) -> Result<bool, Error> {
+        if !self.has_unused_space {
+            return Ok(false);
+        }
+        let sql = "SELECT id, index_id <> 0 FROM unused_pages JOIN pages USING (id) LIMIT 4";
+        let pages: Vec<(PageId, bool)> = self
+            .connection
+            .prepare_cached(sql)?
+            .query_map([], |row| row.try_into())?
+            .collect::<Result<_, _>>()?;
+        for &(id, is_indexed) in &pages {
+            let tables = ["unused_pages", "pages", "page_data", "page_index"];
+            for table in &tables[..3 + usize::from(is_indexed)] {
+                self.execute_in_batch(&format!("DELETE FROM {table} WHERE rowid = ?"), [id])?;
+            }
+        }
+        if pages.is_empty() {
+            // Rewritten pages reuse the free space that is kept.
+            let sql = "SELECT freelist_count > 16 + page_count / 16 FROM pragma_freelist_count, pragma_page_count";
+            self.has_unused_space = self.connection.query_row(sql, [], |row| row.get(0))?;
+            if self.has_unused_space {
+                self.get_batch()?.pragma(None, "incremental_vacuum", 16, |_| Ok(()))?;
+            }
+        }
+        Ok(self.has_unused_space)
+    }
+}
