@@ -5,6 +5,7 @@ mod dev;
 mod device_process;
 mod device_reads;
 mod device_restores;
+mod device_sets;
 mod device_tokens;
 mod device_writes;
 mod harness;

@@ -152,13 +152,15 @@ impl Script {
     /// Fires every timeout on the way.
     pub fn advance_time(&mut self, duration: Duration) {
         let end = self.now.monotonic + duration;
+        let mut idle_step_count = 0;
         while self.now.monotonic < end {
             let deadline = self.device.as_ref().unwrap().get_deadline();
+            idle_step_count = if deadline > self.now.monotonic { 0 } else { idle_step_count + 1 };
             assert!(
-                deadline > self.now.monotonic,
-                "a deadline that has passed makes a driver spin"
+                idle_step_count < 10_000,
+                "a deadline that stays in the past makes a driver spin"
             );
-            let next = deadline.min(end);
+            let next = deadline.clamp(self.now.monotonic, end);
             self.now.unix_ms += (next - self.now.monotonic).as_millis() as u64;
             self.now.monotonic = next;
             self.run(Device::handle_timeout);

@@ -16,7 +16,11 @@ fn an_unsubscribed_query_is_freed_after_its_retention_time() {
     let rows: Vec<_> = (0..20_000).map(|part_id| (part_id, 50)).collect();
     let mut script =
         Script::start(&[("stock", &rows), ("low_stock", &[(1, 5)]), ("depots", &[(7, 7)])]);
-    script.set_online(false);
+    let get_file_size =
+        |script: &Script| std::fs::metadata(get_confirmed_path(script)).unwrap().len();
+    script.config.is_online = false;
+    script.reopen(&["stock", "low_stock", "depots"]);
+    let full_size = get_file_size(&script);
     script.unsubscribe("stock");
     script.unsubscribe("low_stock");
     script.advance_time(DAY * 6);
@@ -29,7 +33,7 @@ fn an_unsubscribed_query_is_freed_after_its_retention_time() {
         (script.get_rows("low_stock"), script.get_rows("depots")),
         (vec![(1, 5)], vec![(7, 7)])
     );
-    assert!(std::fs::metadata(get_confirmed_path(&script)).unwrap().len() < 100_000);
+    assert!(get_file_size(&script) < full_size / 3);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use muster_checker::log::{self, LogWriter, StoreOrigin, get_time_us};
-use muster_client::{Client, Options};
+use muster_client::{Client, LightSets, Options};
 use muster_plan::Catalog;
 use muster_server::DevelopmentCredentials;
 use rand::Rng;
@@ -37,6 +37,8 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3_600);
 const UNIQUE_INTEGERS_PER_START: i64 = 5_000;
 /// An idle device reports its results at most this often.
 const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+static LIGHT_SETS: LightSets = LightSets::new();
 
 /// What a host gives to one process of devices.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -139,6 +141,9 @@ impl<'a> Device<'a> {
         options.faults.retire_on_ack = config.test_faults.contains(&TestFault::RetireOnAck);
         options.faults.skip_hold = config.test_faults.contains(&TestFault::SkipHold);
         options.faults.skip_admission = config.test_faults.contains(&TestFault::SkipAdmission);
+        options.faults.light_sets = (!plan.is_full).then_some(&LIGHT_SETS);
+        options.faults.hash_set_row = Some(results::hash_set_row);
+        options.storage.result_row_count_max = 0;
         options.faults.clock_offset_ms = clock_error_us / 1_000;
         let (client, events) = Client::open_with_events(options).await?;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use muster_checker::log::{self, ResultDigest, RowDelta, ShownResult, Status, SubscriptionId};
 use muster_client::{MutationId, Position, QueryResult, QueryStatus, Row, Subscription};
-use muster_plan::{JsonObject, Value};
+use muster_plan::{JsonObject, Name, Type, Value};
 
 use crate::metrics::hash_key;
 
@@ -20,6 +20,8 @@ pub struct TrackedQuery {
     pub subscription: Subscription,
     pub is_large_set: bool,
     pub is_sampled: bool,
+    /// The device stores the rows of large sets.
+    pub is_full: bool,
     /// The watermark of the last checkpoint since the link returned.
     pub confirmed_watermark: Option<MutationId>,
     pub result: Option<Arc<QueryResult>>,
@@ -31,8 +33,16 @@ impl TrackedQuery {
         self.result.as_ref().is_some_and(|result| result.status == QueryStatus::Current)
     }
 
-    pub fn get_digest(&self) -> ResultDigest {
-        ResultDigest::from_row_hashes(self.row_hashes.iter().copied())
+    /// `None` for a large set on a light device.
+    pub fn get_digest(&self) -> Option<ResultDigest> {
+        match self.result.as_ref().and_then(|result| Some((result.row_count, result.large_set?))) {
+            None => Some(ResultDigest::from_row_hashes(self.row_hashes.iter().copied())),
+            Some((row_count, set)) => self.is_full.then_some(ResultDigest {
+                row_count,
+                unordered: set.checksum,
+                ordered: 0,
+            }),
+        }
     }
 
     /// Adds the keys of the rows that changed to `changed_keys`.
@@ -79,11 +89,11 @@ impl TrackedQuery {
                 QueryStatus::Current => Status::Current,
                 QueryStatus::Error { .. } => Status::Error,
             },
-            is_complete: result.is_complete,
+            is_complete: result.is_complete || result.large_set.is_some(),
             position: result.position.map(to_logged_position),
             watermark: result.watermark,
-            digest: Some(self.get_digest()),
-            delta: self.is_sampled.then_some(delta),
+            digest: self.get_digest(),
+            delta: (self.is_sampled && result.large_set.is_none()).then_some(delta),
         }
     }
 }
@@ -120,6 +130,14 @@ fn match_rows(old_rows: &[Arc<Row>], new_rows: &[Arc<Row>]) -> Vec<Option<usize>
 
 pub fn get_json_value(result: &QueryResult, row: &Row, column: usize) -> serde_json::Value {
     row.get_values()[column].to_json(&result.columns[column].1)
+}
+
+/// The checker's hash of a row, which the SDK sums over a large set as it stores it.
+pub fn hash_set_row(columns: &[(Name, Type)], row: &Row) -> u64 {
+    let values = row.get_values().iter().zip(columns);
+    log::hash_row(
+        &values.map(|(value, (_, value_type))| value.to_json(value_type)).collect::<Vec<_>>(),
+    )
 }
 
 fn to_logged_row(result: &QueryResult, row: &Row) -> log::Row {

@@ -99,6 +99,7 @@ impl<'a> Session<'a> {
             subscription,
             is_large_set,
             is_sampled: self.plan.is_sampled && !is_large_set,
+            is_full: self.plan.is_full,
             confirmed_watermark: None,
             result: None,
             row_hashes: Vec::new(),
@@ -201,6 +202,7 @@ impl<'a> Session<'a> {
                 reason: report.reason,
             })?,
             Event::Replay { first_mutation_id, .. } => self.watermark = first_mutation_id - 1,
+            Event::Download { .. } => {}
             Event::Connection(status) => self.is_connected = status == ConnectionStatus::Connected,
         }
         self.link.set_expects_reply(self.is_connected && self.watermark < self.last_saved_id);
@@ -232,7 +234,8 @@ impl<'a> Session<'a> {
     async fn handle_checkpoint(&mut self, checkpoint: AppliedCheckpoint) -> Result<()> {
         let time_us = get_time_us();
         let AppliedCheckpoint { position, watermark, query_ids } = checkpoint;
-        (self.watermark, self.follows_checkpoint) = (watermark, true);
+        // A large set may be confirmed at an earlier watermark than the lists.
+        (self.watermark, self.follows_checkpoint) = (self.watermark.max(watermark), true);
         let mut subscriptions = Vec::new();
         for query_id in query_ids {
             if let Some(query) = self.find_query(query_id) {
@@ -275,12 +278,14 @@ impl<'a> Session<'a> {
     }
 
     pub fn summarize_results(&self) -> Vec<ResultSummary> {
-        let summarize = |query: &TrackedQuery| ResultSummary {
-            query: query.name.clone(),
-            arguments: query.arguments.clone(),
-            unordered_digest: query.get_digest().unordered,
+        let summarize = |query: &TrackedQuery| {
+            Some(ResultSummary {
+                query: query.name.clone(),
+                arguments: query.arguments.clone(),
+                unordered_digest: query.get_digest()?.unordered,
+            })
         };
-        self.queries.iter().map(summarize).collect()
+        self.queries.iter().filter_map(summarize).collect()
     }
 
     /// Logs the final results and closes the store.

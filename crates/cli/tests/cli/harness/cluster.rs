@@ -247,8 +247,17 @@ impl Deployment {
     /// The rows of a Wicklow query's own SQL.
     pub fn run_query(&self, name: &str, arguments: &Json, claims: &Json) -> Json {
         let definitions = muster_catalog::split_definitions(WICKLOW_QUERIES_SQL);
+        let get_select = |definition: &muster_catalog::DefinitionSource| {
+            definition.sql[..definition.sql.rfind(";\n").or(definition.sql.rfind(';')).unwrap()]
+                .to_owned()
+        };
         let mut sql =
-            definitions.into_iter().find(|definition| definition.name == name).unwrap().sql;
+            get_select(definitions.iter().find(|definition| definition.name == name).unwrap());
+        if let Some(parent) =
+            definitions.iter().find(|parent| sql.contains(&format!("FROM {}\n", parent.name)))
+        {
+            sql = format!("WITH {} AS (\n{})\n{sql}", parent.name, get_select(parent));
+        }
         for (prefix, values) in [(":auth_", claims), (":", arguments)] {
             for (name, value) in values.as_object().unwrap() {
                 let text = value.as_str().map_or_else(
@@ -258,9 +267,8 @@ impl Deployment {
                 sql = sql.replace(&format!("{prefix}{name}"), &format!("'{text}'"));
             }
         }
-        let (select, _) = sql.rsplit_once(';').unwrap();
         serde_json::from_str(
-            &self.run_sql(&format!("SELECT coalesce(json_agg(q), '[]') FROM (\n{select}) AS q")),
+            &self.run_sql(&format!("SELECT coalesce(json_agg(q), '[]') FROM (\n{sql}) AS q")),
         )
         .unwrap()
     }
