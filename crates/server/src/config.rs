@@ -130,7 +130,7 @@ impl Default for Limits {
             opening_count_max: 512,
             view_memory_mb: 4096,
             view_row_count_max: 2_000_000,
-            set_row_count: 0,
+            set_row_count: 10_000,
             set_disk_mb: 32_768,
             set_memory_mb: 1024,
             set_build_count: 4,
