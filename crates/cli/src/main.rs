@@ -37,6 +37,10 @@ fn initialize_logging(format: LogFormat) {
     }
 }
 
+/// A node frees most memory on another thread than the one that allocated it; see journal/node-cpu.md.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     initialize_logging(arguments.log_format);

@@ -55,6 +55,10 @@ enum Command {
     DeviceProcess { config: PathBuf },
 }
 
+/// The allocator of the `muster` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     match run_command(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
