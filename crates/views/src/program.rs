@@ -8,13 +8,13 @@
 use std::sync::Arc;
 
 use muster_plan::{
-    CompareOperator, Expr, LinkKind, Output, QueryPlan, RowScope, Scope, Truth, Value,
-    encode_sort_key, encode_value, evaluate_conjuncts,
+    ColumnRef, CompareOperator, EvaluationError, Expr, LinkKind, Output, QueryPlan, RowScope,
+    Scope, SortKey, Truth, Value, encode_sort_key, encode_value, evaluate_conjuncts,
 };
 
-use crate::LargeSetOptions;
 use crate::error::ViewError;
 use crate::row::KeyedRow;
+use crate::{LargeSetOptions, encode_set_entry};
 
 pub(crate) struct Program {
     pub plan: Arc<QueryPlan>,
@@ -22,6 +22,8 @@ pub(crate) struct Program {
     pub sources: Vec<SourceAccess>,
     /// The anchor is the root and alone decides the order, so rows beyond a boundary are not held.
     pub is_windowed: bool,
+    /// The plan's order on the root's columns, if every sort key is one of them.
+    root_order: Option<Vec<SortKey>>,
     /// The size above which a view is a large set, if the plan's form allows one.
     pub large_sets: Option<LargeSetOptions>,
     /// The router's index of `sources[0]`; the other sources follow it.
@@ -85,7 +87,14 @@ impl Program {
                 && matches!(plan.output, Output::Rows { .. })
                 && plan.order == muster_protocol::SetKeyEncoder::new(&plan).get_field_order()
         });
-        Self { plan, anchor, sources, is_windowed, large_sets, first_route }
+        let root_order = plan.order.iter().map(|key| match plan.fields[key.index].expr {
+            Expr::Column(ColumnRef { source: 0, column }) => {
+                Some(SortKey { index: column, ..key.clone() })
+            }
+            _ => None,
+        });
+        let root_order = root_order.collect();
+        Self { plan, anchor, sources, is_windowed, root_order, large_sets, first_route }
     }
 
     pub fn matches_filter(
@@ -103,14 +112,40 @@ impl Program {
         row: &[Value],
         parameters: &[Value],
     ) -> Result<Vec<u8>, ViewError> {
+        let mut sort_key = Vec::with_capacity(64);
+        self.append_root_sort_key(row, parameters, &mut sort_key)?;
+        Ok(sort_key)
+    }
+
+    fn append_root_sort_key(
+        &self,
+        row: &[Value],
+        parameters: &[Value],
+        output: &mut Vec<u8>,
+    ) -> Result<(), EvaluationError> {
+        if let Some(order) = &self.root_order {
+            return encode_sort_key(order, row, output);
+        }
         let scope = RowScope { row, parameters };
         let mut fields = vec![Value::Null; self.plan.fields.len()];
         for key in &self.plan.order {
             fields[key.index] = self.plan.fields[key.index].expr.evaluate(&scope)?;
         }
-        let mut sort_key = Vec::with_capacity(64);
-        encode_sort_key(&self.plan.order, &fields, &mut sort_key)?;
-        Ok(sort_key)
+        encode_sort_key(&self.plan.order, &fields, output)
+    }
+
+    /// [`Self::create_entry`] for a single table, without copying values. `buffer` is scratch space.
+    pub fn create_table_entry(
+        &self,
+        row: &[Value],
+        parameters: &[Value],
+        buffer: &mut Vec<u8>,
+    ) -> Result<KeyedRow, ViewError> {
+        buffer.clear();
+        self.append_root_sort_key(row, parameters, buffer)?;
+        let key_length = buffer.len();
+        encode_set_entry(&self.plan, row, parameters, buffer)?;
+        Ok(KeyedRow::new(key_length, buffer))
     }
 
     /// An entry keyed by its sort key.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use muster_plan::{RowScope, Value, encode_row};
+use muster_plan::{Value, encode_row};
 
 use crate::Snapshot;
 use crate::error::ViewError;
@@ -190,8 +190,9 @@ impl View {
         if let Content::Join(join) = &mut self.content {
             self.unready_slice_count += join.add_rows(program, source, rows, events)?;
         } else {
+            let mut buffer = Vec::with_capacity(512);
             let entries =
-                rows.iter().map(|row| program.create_entry(&RowScope { row, parameters }, &[]));
+                rows.iter().map(|row| program.create_table_entry(row, parameters, &mut buffer));
             self.entries.replace_many(Vec::new(), entries.collect::<Result<_, _>>()?);
         }
         Ok(())
@@ -245,7 +246,8 @@ impl View {
             encode_set_entry(&program.plan, row, parameters, &mut entry)?;
             set.add_image(xid, is_insertion, entry);
         } else if is_insertion {
-            let entry = program.create_entry(&RowScope { row, parameters }, &[])?;
+            let entry =
+                program.create_table_entry(row, parameters, &mut Vec::with_capacity(512))?;
             if is_beyond(entry.get_key()) {
                 return Ok(false);
             }
