@@ -17,3 +17,4 @@ mod node_operations;
 mod node_overload;
 mod node_upgrades;
 mod shards;
+mod stored_formats;

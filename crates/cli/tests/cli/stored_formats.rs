@@ -1,0 +1,156 @@
+//! A database, a device store with pending writes, and frames, all written by an earlier build.
+//!
+//! If a test here fails, a stored or wire format has changed: add a migration or a version. Each
+//! release adds a directory with `cargo test -p muster-cli write_fixture -- --ignored`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use muster_catalog::fixtures::{WICKLOW_MUTATIONS_SQL, WICKLOW_QUERIES_SQL};
+use muster_cluster::Installation;
+use muster_protocol::*;
+
+use crate::harness::*;
+
+const FIXTURES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+const JOBS: &str = "my_open_jobs_by_priority";
+const USAGE: &str = "my_recent_part_usage";
+const STORE_FILES: [&str; 2] = ["technician-1.store", "technician-1.store-confirmed"];
+
+fn list_fixtures() -> Vec<PathBuf> {
+    let paths: Vec<_> =
+        fs::read_dir(FIXTURES_DIRECTORY).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!paths.is_empty());
+    paths
+}
+
+/// Only the definitions that the fixture uses, so that it stays small.
+fn write_application(directory: &Path) {
+    fs::create_dir_all(directory).unwrap();
+    for (file, sql) in
+        [("queries.sql", WICKLOW_QUERIES_SQL), ("mutations.sql", WICKLOW_MUTATIONS_SQL)]
+    {
+        let names = [JOBS, USAGE, "log_part", "close_job", "create_note"];
+        let blocks =
+            sql.split("-- name: ").filter(|block| names.contains(&block.lines().next().unwrap()));
+        fs::write(
+            directory.join(file),
+            blocks.map(|block| format!("-- name: {block}")).collect::<String>(),
+        )
+        .unwrap();
+    }
+}
+
+fn remove_muster(cluster: &Cluster) {
+    cluster.run_command(&["uninstall", "--discard-write-streams"]);
+}
+
+#[test]
+#[ignore = "writes tests/fixtures/VERSION"]
+fn write_fixture() {
+    let directory = Path::new(FIXTURES_DIRECTORY).join(env!("CARGO_PKG_VERSION"));
+    let mut cluster = Cluster::start(0);
+    remove_muster(&cluster);
+    write_application(&cluster.get_path("application"));
+    cluster.deploy_application(&cluster.get_path("application"));
+    cluster.add_node(|_| {});
+    let mut device = cluster.start_device(1, &[JOBS, USAGE]);
+    let proxy = &cluster.nodes[0].proxy;
+    // One confirmed write, one rejection, one write whose verdict is lost, and two unsent ones.
+    device.log_part(1);
+    device.create_note(1, 99, "Rejected");
+    cluster.wait_until_settled(&mut device);
+    let mut traffic = proxy.take_traffic();
+    proxy.hold_from_node(|message| is_checkpoint(message) || is_push_reply(message));
+    device.log_part(2);
+    cluster.wait_for_sql("SELECT count(*) FROM part_usage", "2");
+    device.set_online(false);
+    device.log_part(3);
+    device.close_job(1);
+    device.stop();
+
+    fs::create_dir_all(&directory).unwrap();
+    for name in STORE_FILES {
+        fs::copy(cluster.get_path(name), directory.join(name)).unwrap();
+    }
+    let mut dump = Installation::find().unwrap().create_command("pg_dump");
+    let dump = expect_success(dump.args(["--no-owner", &cluster.database_url]).output().unwrap());
+    let is_kept =
+        |line: &&str| !line.is_empty() && !line.starts_with("--") && !line.contains("restrict ");
+    let dump: Vec<_> = dump.lines().filter(is_kept).collect();
+    fs::write(directory.join("database.sql"), dump.join("\n") + "\n").unwrap();
+    for message in &mut traffic.from_device {
+        if let ClientMessage::Hello(hello) = message {
+            hello.token = "token".to_owned();
+        }
+    }
+    fs::write(directory.join("device.frame"), encode_client_frame(&traffic.from_device)).unwrap();
+    fs::write(directory.join("node.frame"), encode_server_frame(&traffic.from_node)).unwrap();
+}
+
+#[test]
+fn stored_database_and_device_with_pending_writes_continue_after_an_upgrade() {
+    for fixture in list_fixtures() {
+        let mut cluster = Cluster::start(0);
+        remove_muster(&cluster);
+        cluster.run_sql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+        cluster.run_sql(&fs::read_to_string(fixture.join("database.sql")).unwrap());
+        cluster.deploy_application(WICKLOW_DIRECTORY.as_ref());
+        cluster.add_node(|_| {});
+        for name in STORE_FILES {
+            fs::copy(fixture.join(name), cluster.get_path(name)).unwrap();
+        }
+        let mut options = cluster.get_device_options(1);
+        options.extra_arguments.push("--offline".into());
+        let mut device = DeviceProcess::start(options);
+        [JOBS, USAGE].iter().for_each(|query| device.subscribe(query, json!({})));
+        assert_eq!(device.get_status()["pending_write_count"], 3);
+
+        device.set_online(true);
+        cluster.wait_until_settled(&mut device);
+        assert_eq!(device.get_history(JOBS, 0, read_numbers), [[2, 3]]);
+        assert_eq!(device.get_history(USAGE, 0, read_numbers), [[1, 2, 3]]);
+        let rejections = device.get_rejections();
+        assert_eq!(
+            rejections.iter().map(|own| &own["args"]["body"]).collect::<Vec<_>>(),
+            ["Rejected"]
+        );
+        assert_eq!(cluster.get_stock(3), 997);
+    }
+}
+
+#[test]
+fn stored_frames_still_decode() {
+    for fixture in list_fixtures() {
+        let from_device =
+            decode_client_frame(&fs::read(fixture.join("device.frame")).unwrap(), usize::MAX)
+                .unwrap();
+        assert!(matches!(&from_device[0], ClientMessage::Hello(hello) if hello.token == "token"));
+        let pushes = from_device.iter().filter_map(|message| match message {
+            ClientMessage::Push(push) => Some(push.mutations.len()),
+            _ => None,
+        });
+        assert_eq!(pushes.sum::<usize>(), 2);
+
+        let from_node =
+            decode_server_frame(&fs::read(fixture.join("node.frame")).unwrap(), usize::MAX)
+                .unwrap();
+        let rejections = from_node.iter().flat_map(|message| match message {
+            ServerMessage::Checkpoint(checkpoint) => &checkpoint.rejections[..],
+            _ => &[],
+        });
+        assert_eq!(
+            rejections.map(|own| (own.sequence, &*own.code)).collect::<Vec<_>>(),
+            [(2, "no_row")]
+        );
+    }
+}
+
+#[test]
+fn node_refuses_a_schema_that_is_newer_than_it_knows() {
+    let mut cluster = Cluster::start(1);
+    cluster.nodes[0].process.stop().unwrap();
+    cluster.run_sql("INSERT INTO muster.migrations SELECT max(version) + 1 FROM muster.migrations");
+    let output = run_muster(&["serve", "--config", cluster.nodes[0].config_path.to_str().unwrap()]);
+    assert_contains(&expect_failure(output), "upgrade this program");
+}
