@@ -86,3 +86,22 @@ impl PushWindow {
         self.retry_at = Some(retry_at.max(now + retry_after));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn committed_push_is_repeated_until_a_checkpoint_reflects_it() {
+        let mut window = PushWindow::default();
+        window.record_push(3, 1);
+        window.record_commit(3, Duration::ZERO);
+        assert_eq!(window.get_next_id(Duration::ZERO), Some(4));
+        assert_eq!(window.get_next_id(CONFIRMATION_TIMEOUT), Some(3));
+
+        window.record_push(3, 1);
+        window.record_commit(3, CONFIRMATION_TIMEOUT);
+        window.skip_through(3);
+        assert_eq!(window.get_deadline(), None);
+    }
+}

@@ -211,7 +211,8 @@ impl Members {
         previous
     }
 
-    fn get_position(&self, row: &Row) -> usize {
+    /// The number of entries that sort before `row`.
+    pub fn get_position(&self, row: &Row) -> usize {
         self.order.partition_point(|&slot| self.get_slot(slot).get_sort_key() < row.get_sort_key())
     }
 

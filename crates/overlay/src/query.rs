@@ -253,15 +253,17 @@ impl ConfirmedQuery {
             return Vec::new();
         }
         self.rebuild_if_needed(log);
-        if !self
-            .pending
-            .values()
-            .any(|entry| entry.row.as_ref().is_some_and(|row| row.has_pending_writes()))
-        {
+        let last_row = self.get_last_row_of_limit();
+        let shown_entries: Vec<(Key, Arc<PendingEntry>)> = (self.pending.iter())
+            .filter(|(_, entry)| {
+                self.get_admitted_row(entry)
+                    .is_some_and(|row| row.has_pending_writes() && is_within_limit(row, last_row))
+            })
+            .map(|(key, entry)| (key.clone(), entry.clone()))
+            .collect();
+        if shown_entries.is_empty() {
             return Vec::new();
         }
-        let shown_rows: Vec<Arc<Row>> =
-            self.iter_shown_entries().filter(|row| row.has_pending_writes()).cloned().collect();
         let previous = (
             self.pending.clone(),
             self.range.clone(),
@@ -272,16 +274,11 @@ impl ConfirmedQuery {
         let inverse = self.advance(log, changes.clone(), is_exhaustive, progress);
         self.rebuild_if_needed(log);
 
-        let mut removed_keys: HashSet<&[u8]> = shown_rows.iter().map(|row| row.get_key()).collect();
-        for row in self.iter_shown_entries() {
-            removed_keys.remove(row.get_key());
-        }
-        let removed_writes = previous
-            .0
-            .values()
-            .filter(|entry| {
-                entry.row.as_ref().is_some_and(|row| removed_keys.contains(row.get_key()))
-            })
+        let last_row = self.get_last_row_of_limit();
+        let removed_writes = shown_entries
+            .iter()
+            .filter(|(key, _)| !self.is_shown(key, last_row))
+            .map(|(_, entry)| entry)
             .flat_map(|entry| &entry.written_rows)
             .filter(|row| log.is_written(row, &self.range))
             .cloned()
@@ -307,6 +304,20 @@ impl ConfirmedQuery {
         })
     }
 
+    /// Returns `None` unless the result has as many entries as its limit.
+    fn get_last_row_of_limit(&self) -> Option<&Arc<Row>> {
+        let index = (self.query.plan.limit? as usize).checked_sub(1)?;
+        self.iter_shown_entries().nth(index)
+    }
+
+    fn is_shown(&self, root_key: &Key, last_row: Option<&Arc<Row>>) -> bool {
+        let row = match self.pending.get(root_key) {
+            Some(entry) => self.get_admitted_row(entry),
+            None => self.members.get_row(root_key),
+        };
+        row.is_some_and(|row| is_within_limit(row, last_row))
+    }
+
     /// The entries with the overlay applied, in order and up to the limit.
     fn iter_shown_entries(&self) -> impl Iterator<Item = &Arc<Row>> {
         let replaced: HashSet<*const Row> = self
@@ -317,17 +328,19 @@ impl ConfirmedQuery {
         let mut members = self
             .members
             .iter_rows()
-            .filter(move |row| !replaced.contains(&Arc::as_ptr(row)))
+            .enumerate()
+            .filter(move |(_, row)| !replaced.contains(&Arc::as_ptr(row)))
             .peekable();
         let mut overlaid: Vec<&Arc<Row>> =
             self.pending.values().filter_map(|entry| self.get_admitted_row(entry)).collect();
         overlaid.sort_unstable_by_key(|row| row.get_sort_key());
-        let mut overlaid = overlaid.into_iter().peekable();
-        std::iter::from_fn(move || match (members.peek(), overlaid.peek()) {
-            (Some(member), Some(row)) if row.get_sort_key() < member.get_sort_key() => {
-                overlaid.next()
-            }
-            _ => members.next().or_else(|| overlaid.next()),
+        // A binary search for each overlaid row avoids reading the sort key of every member.
+        let mut overlaid =
+            overlaid.into_iter().map(|row| (self.members.get_position(row), row)).peekable();
+        std::iter::from_fn(move || {
+            let member_index = members.peek().map_or(usize::MAX, |(index, _)| *index);
+            let next = overlaid.next_if(|(position, _)| *position <= member_index);
+            next.or_else(|| members.next()).map(|(_, row)| row)
         })
         .take(self.query.plan.limit.map_or(usize::MAX, |limit| limit as usize))
     }
@@ -369,4 +382,8 @@ impl ConfirmedQuery {
             }
         }
     }
+}
+
+fn is_within_limit(row: &Row, last_row: Option<&Arc<Row>>) -> bool {
+    last_row.is_none_or(|last_row| row.get_sort_key() <= last_row.get_sort_key())
 }

@@ -41,6 +41,7 @@ define_branches! {
     CommittedPushLost,
     Tombstone,
     Rejection,
+    RejectionRepeatedInNewEpoch,
     ClaimsChangedRejection,
     Replay,
     HoldExpired,

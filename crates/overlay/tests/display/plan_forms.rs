@@ -172,3 +172,28 @@ fn malformed_input_is_refused_and_changes_nothing() {
         assert!(matches!(MutationImages::from_bytes(bytes), Err(OverlayError::MalformedImages(_))));
     }
 }
+
+#[test]
+fn write_to_a_row_without_an_image_reaches_the_members_that_link_to_it() {
+    let catalog = muster_reference::application::get_catalog();
+    let mut server = Server { database: Database::new(catalog), ..Server::default() };
+    let job = [("id", 1), ("owner_id", 1), ("status", 1)];
+    server.database.put_row("jobs", &job.map(|(name, value)| (name, Value::Int(value))));
+    server.database.put_row("tasks", &[("id", Value::Int(1)), ("job_id", Value::Int(1))]);
+    let plan = catalog.find_query("open_job_tasks").unwrap().clone();
+    let mut device = TestDevice::new(Faults::default());
+    let parameters = vec![Value::Int(1)];
+    device.subscribe(
+        0,
+        TestQuery { plan, parameters, window_size: None, is_stored: false, confirmed: None },
+    );
+    device.apply_checkpoint(&server, &[0], false);
+
+    for (name, parameters, expected_count) in
+        [("move_task", vec![2, 1], 1), ("delete_job", vec![2], 0)]
+    {
+        let plan = catalog.find_mutation(name).unwrap().clone();
+        device.mutate(plan, parameters.into_iter().map(Value::Int).collect());
+        assert_eq!(device.get_result(0).unwrap().rows.len(), expected_count, "after {name}");
+    }
+}

@@ -47,6 +47,16 @@ impl World {
         let is_first = !std::mem::replace(&mut self.connections[index].has_checkpoint, true);
         self.coverage
             .record_if(is_first && !checkpoint.unchanged.is_empty(), Branch::ResumedUnchanged);
+        let streams = self.connections[index].streams.iter().flatten();
+        let is_repeated = streams
+            .flat_map(|stream| {
+                checkpoint.rejections.iter().map(move |rejection| (stream, rejection))
+            })
+            .any(|(stream, rejection)| {
+                stream.stream_id == rejection.stream_id
+                    && rejection.sequence <= stream.decided_sequence
+            });
+        self.coverage.record_if(is_repeated, Branch::RejectionRepeatedInNewEpoch);
         if self.devices[device].connection == Some(index) {
             self.oracle.user_ids.insert((device, position), user_id);
         }
