@@ -23,6 +23,8 @@ pub(crate) struct Rebase {
 struct Correction {
     image: Image,
     columns: BTreeSet<usize>,
+    /// The part of `columns` that no later write has replaced.
+    restored_columns: BTreeSet<usize>,
     replaces_row: bool,
     rejected_id: MutationId,
 }
@@ -102,7 +104,17 @@ fn record_corrections(
         correction.replaces_row |= write.action != Action::Update;
         if !is_rolled_back {
             write.apply_to_image(&mut correction.image);
-        } else if write.action == Action::Insert && correction.image.presence == Presence::Unknown {
+            let constants = write.assignments.iter().filter(|(_, value)| value.is_some());
+            correction
+                .restored_columns
+                .retain(|restored| constants.clone().all(|(column, _)| column != restored));
+        } else if write.action == Action::Delete {
+            correction
+                .restored_columns
+                .extend(correction.image.iter_known().map(|(column, _)| column));
+        } else if write.action == Action::Update {
+            correction.restored_columns.extend(write.assignments.iter().map(|(column, _)| column));
+        } else if correction.image.presence == Presence::Unknown {
             correction.image.presence = Presence::Absent;
             write
                 .iter_key_columns()
@@ -120,5 +132,6 @@ impl Correction {
                 image.set_value(column, self.image.get_value(column).clone());
             }
         }
+        image.restored_columns = self.restored_columns.iter().copied().collect();
     }
 }

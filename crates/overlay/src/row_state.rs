@@ -11,6 +11,8 @@ pub(crate) enum Phase {
     After,
     /// `After`, with `Unknown` for the values that only a possibly stale image supplied.
     AfterWithoutImages,
+    /// `After`, with `Unknown` for the values that a rollback restored in an image.
+    AfterWithoutRollbacks,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -18,10 +20,12 @@ struct Cell {
     before: Value,
     /// `before` comes from a mutation's image and not from the confirmed copy.
     is_borrowed: bool,
+    is_restored: bool,
     written: Option<Value>,
 }
 
-const UNKNOWN_CELL: Cell = Cell { before: Value::Unknown, is_borrowed: false, written: None };
+const UNKNOWN_CELL: Cell =
+    Cell { before: Value::Unknown, is_borrowed: false, is_restored: false, written: None };
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct RowState {
@@ -66,6 +70,7 @@ impl RowState {
                 let cell = self.get_cell_mut(column);
                 if cell.written.is_none() && is_unknown(&cell.before) {
                     (cell.before, cell.is_borrowed) = (value.clone(), true);
+                    cell.is_restored = image.restored_columns.contains(&column);
                 }
             }
         }
@@ -103,7 +108,9 @@ impl RowState {
     pub fn get_value(&self, column: usize, phase: Phase) -> &Value {
         let Some(cell) = self.cells.get(column) else { return &Value::Unknown };
         match (phase, &cell.written) {
-            (Phase::After | Phase::AfterWithoutImages, Some(value)) => value,
+            (Phase::Before, _) => &cell.before,
+            (_, Some(value)) => value,
+            (Phase::AfterWithoutRollbacks, None) if cell.is_restored => &Value::Unknown,
             (Phase::AfterWithoutImages, None) if cell.is_borrowed => &Value::Unknown,
             _ => &cell.before,
         }
@@ -122,13 +129,23 @@ impl RowState {
         })
     }
 
+    /// The state after the writes, without restored values, which a new image would make trusted.
     pub fn into_image(self) -> Image {
         if self.presence_after == Presence::Absent {
             return Image::new(Presence::Absent);
         }
         Image::from_values(
             self.presence_after,
-            self.cells.into_iter().map(|cell| cell.written.unwrap_or(cell.before)).collect(),
+            self.cells
+                .into_iter()
+                .map(|cell| {
+                    cell.written.unwrap_or(if cell.is_restored {
+                        Value::Unknown
+                    } else {
+                        cell.before
+                    })
+                })
+                .collect(),
         )
     }
 }

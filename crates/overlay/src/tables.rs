@@ -99,16 +99,18 @@ pub(crate) enum Presence {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Image {
     pub presence: Presence,
+    /// The columns that a rollback has restored. The rejection suggests that they were stale.
+    pub restored_columns: Vec<usize>,
     values: Vec<Value>,
 }
 
 impl Image {
     pub fn new(presence: Presence) -> Self {
-        Self { presence, values: Vec::new() }
+        Self::from_values(presence, Vec::new())
     }
 
     pub fn from_values(presence: Presence, values: Vec<Value>) -> Self {
-        Self { presence, values }
+        Self { presence, restored_columns: Vec::new(), values }
     }
 
     pub fn into_values(self) -> Vec<Value> {

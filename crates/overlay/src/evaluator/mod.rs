@@ -212,9 +212,12 @@ impl Evaluator<'_> {
             };
             let before = if is_fact { Truth::True } else { test(Phase::Before) };
             let after = match (is_changed, is_fact) {
+                // A rollback must not admit a row on the evidence of the image that it disproved.
+                (_, false) if is_changed || !self.rows.range.rebase.mutations.is_empty() => {
+                    test(Phase::AfterWithoutRollbacks)
+                }
                 (false, _) => before,
-                (true, false) => test(Phase::After),
-                (true, true) => match test(Phase::AfterWithoutImages) {
+                (true, _) => match test(Phase::AfterWithoutImages) {
                     // Images that contradict the fact are stale, and cannot decide.
                     Truth::Unknown if test(Phase::Before) != Truth::NotTrue => test(Phase::After),
                     truth => truth,

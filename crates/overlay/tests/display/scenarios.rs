@@ -288,3 +288,16 @@ fn f4_deleted_row_never_returns_to_a_full_window() {
     wicklow.synchronize();
     assert_eq!(wicklow.get_ids("my_recent_notes"), expected);
 }
+
+#[test]
+fn rejected_close_does_not_admit_a_later_note_on_the_reassigned_job() {
+    let mut wicklow = create_wicklow("in_progress");
+    wicklow.mutate("close_job", job(1));
+    wicklow.mutate("create_note", json!({"job_id": format_uuid(1), "note_id": format_uuid(21)}));
+    assert_eq!(wicklow.get_ids("my_open_job_notes"), json!([]));
+    reassign_job(&mut wicklow, 1, 2);
+    decide_mutation(&mut wicklow, true);
+    assert!(wicklow.synchronize().contains(&get_query_id("my_open_job_notes")));
+    assert_eq!(wicklow.get_ids("my_open_job_notes"), json!([]));
+    assert_eq!(wicklow.get_ids("my_recent_notes"), json!([21]));
+}
