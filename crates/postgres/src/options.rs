@@ -10,6 +10,12 @@ pub struct Options {
     /// For the scans that build large sets.
     pub scan_connection_count: usize,
     pub push_connection_count: usize,
+    /// The most mutations in one transaction, from one device or several. A larger value spreads a
+    /// slow commit over more mutations and holds row locks for longer.
+    pub push_transaction_size_max: usize,
+    /// The mutations that share a savepoint. When one fails, those before it run again, so 1 is
+    /// better if many are rejected at random (journal/push-throughput.md).
+    pub push_savepoint_interval: usize,
     /// A push that would make the queue longer than this is answered with `Retry`.
     pub queued_mutation_count_max: usize,
     /// The memory that one transaction's decoded rows may take. Beyond it, the transaction's
@@ -35,6 +41,8 @@ impl Options {
             fetch_connection_count: 8,
             scan_connection_count: 4,
             push_connection_count: 8,
+            push_transaction_size_max: 512,
+            push_savepoint_interval: 8,
             queued_mutation_count_max: 500_000,
             transaction_bytes_max: 256 << 20,
             abandoned_slot_timeout: Duration::from_secs(120),

@@ -80,7 +80,9 @@ impl AuthConfig {
 pub struct RoutingConfig {
     /// Devices with equal values prefer the same nodes. Defaults to the subject.
     pub affinity_claim: Option<String>,
-    /// Pushes with equal values run one transaction at a time. Defaults to the subject.
+    /// Pushes with equal values run one transaction at a time. Defaults to the subject, because
+    /// pushes that update the same row already take turns and a wider claim makes them wait more
+    /// (journal/push-throughput.md). Set it if triggers update rows that many devices share.
     pub contention_claim: Option<String>,
     /// The claim whose values are assigned to shards. Without it there is one shard.
     pub shard_claim: Option<String>,

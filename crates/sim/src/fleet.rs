@@ -71,7 +71,7 @@ pub async fn load_fleet(
         "`devices` of simulation.toml returns {} rows, but dataset.devices = {device_count}",
         device_count - missing_count
     );
-    Ok(plan_fleet(workload, simulation.contention_claim.as_deref(), shard_rows))
+    Ok(plan_fleet(workload, simulation.group_claim.as_deref(), shard_rows))
 }
 
 /// The outage takes the first devices of each shard, up to the end of a `group_claim` value.

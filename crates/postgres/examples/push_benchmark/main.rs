@@ -41,6 +41,18 @@ struct Arguments {
     /// Push connections per node.
     #[arg(long, default_value_t = 8)]
     connections: usize,
+    /// The most mutations in one transaction.
+    #[arg(long, default_value_t = Options::new("").push_transaction_size_max)]
+    transaction_size: usize,
+    /// The mutations that share a savepoint.
+    #[arg(long, default_value_t = Options::new("").push_savepoint_interval)]
+    savepoint_interval: usize,
+    /// Make the depot the contention key, instead of the device.
+    #[arg(long)]
+    contend_by_depot: bool,
+    /// A server setting, as NAME=VALUE.
+    #[arg(long = "set")]
+    settings: Vec<String>,
     /// The CPUs of the database, in the syntax of taskset.
     #[arg(long)]
     cpus: Option<String>,
@@ -61,7 +73,12 @@ async fn main() -> Result<()> {
     let seed_options = SeedOptions { app_directory: app_directory.clone(), variables };
     let seeded = seed_database(&seed_options, &|line| eprintln!("{line}"))?;
     let cpu_affinity = arguments.cpus.clone();
-    let options = ClusterOptions { standby_count: 1, cpu_affinity, ..ClusterOptions::default() };
+    let settings = (arguments.settings.iter())
+        .map(|text| text.split_once('=').map(|(name, value)| (name.into(), value.into())))
+        .collect::<Option<_>>()
+        .context("--set needs NAME=VALUE")?;
+    let options =
+        ClusterOptions { standby_count: 1, cpu_affinity, settings, ..ClusterOptions::default() };
     let cluster = DatabaseCluster::start(options, Some(&seeded))?;
     let mut client = muster_postgres::connect(&cluster.get_url()).await?;
     let compilation = muster_catalog::check_application(&client, &app_directory).await?;
@@ -75,8 +92,12 @@ async fn main() -> Result<()> {
 
     let (mut nodes, mut drains) = (Vec::new(), Vec::new());
     for _ in 0..arguments.nodes {
-        let push_connection_count = arguments.connections;
-        let options = Options { push_connection_count, ..Options::new(&cluster.get_url()) };
+        let options = Options {
+            push_connection_count: arguments.connections,
+            push_transaction_size_max: arguments.transaction_size,
+            push_savepoint_interval: arguments.savepoint_interval,
+            ..Options::new(&cluster.get_url())
+        };
         let (database, mut events) = Database::open(options).await?;
         events.recv().await;
         nodes.push(database);
@@ -99,7 +120,12 @@ async fn main() -> Result<()> {
         let database = nodes[index % nodes.len()].clone();
         tokio::spawn(push_backlog(database, request, start_time + Duration::from_secs_f64(delay)))
     });
-    let results: Vec<_> = try_join_all(pushes).await?.into_iter().collect::<Result<_>>()?;
+    let mut waits = BTreeMap::new();
+    let results = tokio::select! {
+        results = try_join_all(pushes) => results?,
+        result = sample_waits(&client, &mut waits) => return result,
+    };
+    let results: Vec<_> = results.into_iter().collect::<Result<_>>()?;
     let push_seconds = start_time.elapsed().as_secs_f64();
     nodes.iter().for_each(|database| database.request_barrier(1));
     try_join_all(drains).await?;
@@ -127,7 +153,24 @@ async fn main() -> Result<()> {
         row.get::<_, i64>(1),
         retry_counts.iter().sum::<usize>(),
     );
+    let sample_count: usize = waits.values().sum();
+    let shares = (waits.iter().filter(|&(_, count)| 50 * count >= sample_count))
+        .map(|(event, count)| format!("{event} {}%", 100 * count / sample_count));
+    println!("time of the pushes: {}", Vec::from_iter(shares).join(", "));
     Ok(())
+}
+
+/// Counts what the pushes are waiting for, until it is cancelled.
+async fn sample_waits(client: &Client, counts: &mut BTreeMap<String, usize>) -> Result<()> {
+    let sql = "SELECT coalesce(wait_event, 'CPU') FROM pg_stat_activity
+               WHERE state = 'active' AND query LIKE 'CALL muster.push%'";
+    let statement = client.prepare(sql).await?;
+    loop {
+        for row in client.query(&statement, &[]).await? {
+            *counts.entry(row.get(0)).or_default() += 1;
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
 }
 
 /// Returns the time from `arrival_time` until the backlog was committed, and the retries.
@@ -161,7 +204,7 @@ async fn create_requests(
     let length_max = if arguments.lognormal { BACKLOG_MAX } else { arguments.backlog };
     let mut requests = BTreeMap::new();
     for row in client.query(sql, &[&(length_max as i32)]).await? {
-        let (device_index, contention_key): (i64, i64) = (row.get(0), row.get(1));
+        let (device_index, depot_id): (i64, i64) = (row.get(0), row.get(1));
         let plan = catalog.find_mutation(row.get(2)).context("unknown mutation")?.clone();
         let values: serde_json::Value = row.get(3);
         let parameters = (plan.parameters.iter())
@@ -171,7 +214,8 @@ async fn create_requests(
         let request = requests.entry(device_index).or_insert_with(|| PushRequest {
             subject: device_index.to_string().into(),
             device_id: DeviceId(id),
-            contention_key: contention_key.unsigned_abs(),
+            contention_key: if arguments.contend_by_depot { depot_id } else { device_index }
+                .unsigned_abs(),
             stream_id: StreamId(id),
             previous: None,
             first_sequence: 1,

@@ -1,8 +1,8 @@
--- Each technician works through their assigned jobs. One job in 20 belongs to a colleague, so its
+-- Each technician works through their assigned jobs, maintenance first. One job in 20 is a colleague's, so its
 -- start, tasks and close are rejected. Parts follow a Zipf distribution.
 WITH visits AS (
     SELECT d.*, j.id AS job_id, j.title, j.priority,
-           row_number() OVER (PARTITION BY d.device_index ORDER BY j.id) AS visit
+           row_number() OVER (PARTITION BY d.device_index ORDER BY j.kind <> 'maintenance', j.id) AS visit
     FROM simulation.devices AS d
     CROSS JOIN LATERAL (
         SELECT * FROM jobs WHERE status = 'assigned' AND technician_id = d.technician_id

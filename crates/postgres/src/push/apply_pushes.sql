@@ -26,7 +26,8 @@ CREATE OR REPLACE FUNCTION muster.apply_pushes(
     subjects text[], device_ids uuid[], stream_ids uuid[], previous_stream_ids uuid[],
     previous_sequences bigint[], first_sequences bigint[], mutation_counts integer[],
     mutation_ids bigint[], argument_offsets integer[], arguments text[], codes text[],
-    reasons text[], OUT statuses text[], OUT sequences bigint[])
+    reasons text[], lock_keys bigint[], savepoint_interval integer,
+    OUT statuses text[], OUT sequences bigint[])
 LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
 DECLARE
     push_subject text;
@@ -37,6 +38,10 @@ DECLARE
     decided_sequence bigint;
     mutation_offset integer := 0;
     mutation_index integer;
+    run_start integer;
+    run_end integer;
+    failed_index integer := 0;
+    push_end integer;
     rejection_code text;
     rejection_reason text;
     is_applied boolean;
@@ -48,6 +53,9 @@ BEGIN
                FILTER (WHERE NOT condeferred AND has_schema_privilege(connamespace, 'USAGE'))
     INTO has_deferred_constraints, immediate_constraints
     FROM pg_constraint WHERE condeferrable;
+
+    -- Every node takes these in ascending order before any row lock, so pushes cannot deadlock.
+    PERFORM pg_advisory_xact_lock(lock_key) FROM unnest(lock_keys) AS lock_key;
 
     FOR push_index IN 1 .. cardinality(subjects) LOOP
         push_subject := subjects[push_index];
@@ -90,41 +98,57 @@ BEGIN
             UPDATE muster.write_streams SET sequence = last_sequence, updated_at = now()
             WHERE subject = push_subject AND device_id = push_device_id
               AND stream_id = push_stream_id AND sequence < last_sequence;
-            FOR number IN decided_sequence - first_sequence + 2 .. mutation_counts[push_index] LOOP
-                mutation_index := mutation_offset + number;
+            mutation_index := mutation_offset + decided_sequence - first_sequence + 2;
+            push_end := mutation_offset + mutation_counts[push_index];
+
+            -- A run of mutations shares a savepoint. A failure of its first mutation is a rejection.
+            -- After any other, the mutations before it run again and it starts the next run.
+            WHILE mutation_index <= push_end LOOP
                 rejection_code := codes[mutation_index];
                 rejection_reason := reasons[mutation_index];
-                IF rejection_code IS NULL AND mutation_ids[mutation_index] IS NOT NULL THEN
+                IF rejection_code IS NULL THEN
+                    run_start := mutation_index;
+                    run_end := CASE WHEN failed_index > run_start THEN failed_index - 1
+                                    ELSE least(push_end, run_start + savepoint_interval - 1) END;
                     BEGIN
-                        is_applied := muster.run_mutation(mutation_ids[mutation_index], arguments,
-                                                          argument_offsets[mutation_index]);
-                        -- Check what the mutation's own commit would, then restore the modes.
-                        IF has_deferred_constraints THEN
-                            SET CONSTRAINTS ALL IMMEDIATE;
-                            SET CONSTRAINTS ALL DEFERRED;
-                            IF immediate_constraints IS NOT NULL THEN
-                                EXECUTE 'SET CONSTRAINTS ' || immediate_constraints || ' IMMEDIATE';
+                        LOOP
+                            is_applied := mutation_ids[mutation_index] IS NULL OR muster.run_mutation(
+                                mutation_ids[mutation_index], arguments,
+                                argument_offsets[mutation_index]);
+                            -- Check what the mutation's own commit would, then restore the modes.
+                            IF has_deferred_constraints THEN
+                                SET CONSTRAINTS ALL IMMEDIATE;
+                                SET CONSTRAINTS ALL DEFERRED;
+                                IF immediate_constraints IS NOT NULL THEN
+                                    EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', immediate_constraints);
+                                END IF;
                             END IF;
-                        END IF;
+                            mutation_index := mutation_index + 1;
+                            EXIT WHEN mutation_index > run_end OR codes[mutation_index] IS NOT NULL;
+                        END LOOP;
                     EXCEPTION WHEN OTHERS OR assert_failure THEN
-                        rejection_code := muster.get_rejection_code(SQLSTATE);
-                        IF rejection_code IS NULL THEN
+                        IF muster.get_rejection_code(SQLSTATE) IS NULL THEN
                             RAISE;
+                        ELSIF mutation_index > run_start THEN
+                            failed_index := mutation_index;
+                            mutation_index := run_start;
+                        ELSE
+                            rejection_code := muster.get_rejection_code(SQLSTATE);
+                            -- Not the detail, which can quote columns that the device may not read.
+                            rejection_reason := left(SQLERRM, 1000);
                         END IF;
-                        -- Not the detail, which can quote columns that the device may not read.
-                        rejection_reason := left(SQLERRM, 1000);
                     END;
                 END IF;
-                IF rejection_code IS NOT NULL THEN
-                    INSERT INTO muster.rejections
-                    SELECT push_subject, push_device_id, push_stream_id,
-                           first_sequence + number - 1, rejection_code, rejection_reason, m.name,
-                           jsonb_object(m.parameter_names, arguments[
-                               argument_offsets[mutation_index] + 1 :
-                               argument_offsets[mutation_index] + cardinality(m.parameter_names)])
-                    FROM (SELECT) AS one_row
-                    LEFT JOIN muster.mutations AS m ON m.id = mutation_ids[mutation_index];
-                END IF;
+                CONTINUE WHEN rejection_code IS NULL;
+                INSERT INTO muster.rejections
+                SELECT push_subject, push_device_id, push_stream_id,
+                       last_sequence - (push_end - mutation_index), rejection_code, rejection_reason,
+                       m.name, jsonb_object(m.parameter_names, arguments[
+                           argument_offsets[mutation_index] + 1 :
+                           argument_offsets[mutation_index] + cardinality(m.parameter_names)])
+                FROM (SELECT) AS one_row
+                LEFT JOIN muster.mutations AS m ON m.id = mutation_ids[mutation_index];
+                mutation_index := mutation_index + 1;
             END LOOP;
         END IF;
         mutation_offset := mutation_offset + mutation_counts[push_index];
@@ -135,10 +159,10 @@ END $$;
 -- locks held and no timeout running.
 CREATE OR REPLACE PROCEDURE muster.push(
     text[], uuid[], uuid[], uuid[], bigint[], bigint[], integer[], bigint[], integer[], text[],
-    text[], text[], OUT statuses text[], OUT sequences bigint[])
+    text[], text[], bigint[], integer, OUT statuses text[], OUT sequences bigint[])
 LANGUAGE plpgsql AS $$
 BEGIN
     SELECT * INTO statuses, sequences
-    FROM muster.apply_pushes($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12);
+    FROM muster.apply_pushes($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14);
     COMMIT;
 END $$;

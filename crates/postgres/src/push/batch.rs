@@ -7,12 +7,14 @@ use tokio_postgres::types::ToSql;
 use uuid::Uuid;
 
 use super::functions::get_mutation_id;
+use super::locks::LockKey;
+use super::queue::Group;
 use super::{Mutation, PushOutcome, PushRequest};
 use crate::Options;
 use crate::error::Error;
 use crate::pool::Session;
 
-const PARAMETERS_SQL: &str = "$1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12";
+const PARAMETERS_SQL: &str = "$1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14";
 
 /// The pushes of one transaction, as the parallel arrays that `apply_pushes.sql` describes.
 #[derive(Default)]
@@ -29,21 +31,29 @@ pub(super) struct Batch {
     arguments: Vec<Option<String>>,
     codes: Vec<Option<String>>,
     reasons: Vec<Option<String>>,
+    lock_keys: Vec<LockKey>,
+    savepoint_interval: i32,
     #[cfg(feature = "test-faults")]
     faults: crate::Faults,
 }
 
 impl Batch {
-    pub fn new(_options: &Options) -> Self {
-        Self {
+    pub fn new(group: &Group, options: &Options) -> Self {
+        let mut batch = Self {
+            lock_keys: group.lock_keys.iter().copied().collect(),
+            savepoint_interval: options.push_savepoint_interval.clamp(1, 1 << 16) as i32,
             #[cfg(feature = "test-faults")]
-            faults: _options.faults,
+            faults: options.faults,
             ..Self::default()
+        };
+        for job in &group.jobs {
+            batch.add_push(&job.request, job.range.clone());
         }
+        batch
     }
 
     /// Adds the mutations of `request` with the indexes in `range`.
-    pub fn add_push(&mut self, request: &PushRequest, range: Range<usize>) {
+    fn add_push(&mut self, request: &PushRequest, range: Range<usize>) {
         let previous = request
             .previous
             .unwrap_or(StreamCursor { stream_id: StreamId::default(), sequence: 0 });
@@ -91,7 +101,7 @@ impl Batch {
 
     /// Commits the batch and returns the outcome of each push.
     pub async fn apply(&self, session: &mut Session) -> Result<Vec<PushOutcome>, Error> {
-        let parameters: [&(dyn ToSql + Sync); 12] = [
+        let parameters: [&(dyn ToSql + Sync); 14] = [
             &self.subjects,
             &self.device_ids,
             &self.stream_ids,
@@ -104,6 +114,8 @@ impl Batch {
             &self.arguments,
             &self.codes,
             &self.reasons,
+            &self.lock_keys,
+            &self.savepoint_interval,
         ];
         #[cfg(feature = "test-faults")]
         if self.faults.skip_deduplication {

@@ -2,6 +2,7 @@
 
 mod batch;
 mod functions;
+mod locks;
 mod queue;
 
 use std::sync::{Arc, Mutex};
@@ -31,7 +32,8 @@ const SETTINGS: &str = "SET synchronous_commit = on; SET lock_timeout = '500ms'"
 pub struct PushRequest {
     pub subject: Arc<str>,
     pub device_id: DeviceId,
-    /// Pushes with equal keys tend to lock the same rows, so one node runs them one at a time.
+    /// Pushes with equal keys never run at the same time, on any node. Nor do those that update the
+    /// same row, so this is for rows that triggers update.
     pub contention_key: u64,
     pub stream_id: StreamId,
     pub previous: Option<StreamCursor>,
@@ -81,7 +83,7 @@ impl Pusher {
         let shared = Arc::new(Shared {
             options: options.clone(),
             pool: Pool::new(connector, primary, worker_count, STATEMENT_TIMEOUT, SETTINGS),
-            queue: Mutex::default(),
+            queue: Mutex::new(Queue::new(options.push_transaction_size_max)),
             work_available: Notify::new(),
         });
         let workers = (0..worker_count).map(|_| run_worker(shared.clone())).collect();
@@ -90,6 +92,8 @@ impl Pusher {
 
     pub fn push(&self, request: PushRequest) -> impl Future<Output = PushOutcome> + Send + use<> {
         let (reply, outcome) = oneshot::channel();
+        let job = Job::new(request, reply);
+        let request = &job.request;
         let mut queue = self.shared.queue.lock().unwrap();
         let count_max = self.shared.options.queued_mutation_count_max;
         let end_sequence = request.first_sequence.checked_add(request.mutations.len() as u64);
@@ -100,7 +104,7 @@ impl Pusher {
         } else if queue.get_mutation_count() >= count_max {
             format!("the push queue is full: it holds {count_max} mutations or more")
         } else {
-            queue.add_job(Job::new(request, reply));
+            queue.add_job(job);
             self.shared.work_available.notify_one();
             "the database handle is closed".to_owned()
         };
@@ -114,17 +118,15 @@ impl Pusher {
 
 async fn run_worker(shared: Arc<Shared>) {
     loop {
-        let Some(job) = shared.queue.lock().unwrap().take_job() else {
+        let Some(group) = shared.queue.lock().unwrap().take_group() else {
             shared.work_available.notified().await;
             continue;
         };
         // Another worker may find work too.
         shared.work_available.notify_one();
-        let mut batch = Batch::new(&shared.options);
-        batch.add_push(&job.request, job.get_next_range());
+        let batch = Batch::new(&group, &shared.options);
         let result =
             shared.pool.run(async move |session: &mut Session| batch.apply(session).await).await;
-        let outcome = result.map(|mut outcomes| outcomes.remove(0));
-        shared.queue.lock().unwrap().finish_job(job, outcome);
+        shared.queue.lock().unwrap().finish_group(group, result);
     }
 }

@@ -1,97 +1,265 @@
-//! Decides which push runs next.
+//! Decides which pushes share the next transaction.
 
-use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
 use foldhash::HashMap;
+use muster_protocol::DeviceId;
 use tokio::sync::oneshot;
 
+use super::locks::{KEY_COUNT_MAX, LockKey, LockSet};
 use super::{PushOutcome, PushRequest};
 use crate::error::Error;
 
-/// The most mutations in one transaction.
-const BATCH_SIZE_MAX: usize = 200;
-/// A failed batch is tried again this many times smaller, until it has one mutation.
-const BATCH_SIZE_DIVISOR: usize = 8;
+/// A device with no more queued mutations than this goes before those with a backlog.
+const SHORT_BACKLOG_COUNT_MAX: usize = 16;
+/// A push that fails by itself is tried again this many times shorter, until it has one mutation.
+const RANGE_LENGTH_DIVISOR: usize = 8;
+
+type DeviceKey = (Arc<str>, DeviceId);
 
 pub(super) struct Job {
     pub request: PushRequest,
+    locks: LockSet,
     reply: oneshot::Sender<PushOutcome>,
-    /// The mutations before this index are decided.
-    next_index: usize,
-    batch_size: usize,
+    arrival_number: u64,
+    /// The mutations of the next transaction. Those before it are decided.
+    pub range: Range<usize>,
+    /// The last transaction failed, so the next one has no other job.
+    is_isolated: bool,
 }
 
 impl Job {
     pub fn new(request: PushRequest, reply: oneshot::Sender<PushOutcome>) -> Self {
-        Self { request, reply, next_index: 0, batch_size: BATCH_SIZE_MAX }
+        let locks = LockSet::new(&request);
+        Self { request, locks, reply, arrival_number: 0, range: 0..0, is_isolated: false }
     }
 
-    pub fn get_next_range(&self) -> Range<usize> {
-        self.next_index..self.request.mutations.len().min(self.next_index + self.batch_size)
+    fn set_range(&mut self, start: usize, length_max: usize) {
+        let end = self.request.mutations.len().min(start + length_max);
+        self.range = self.locks.limit_range(start..end);
+    }
+
+    fn get_device_key(&self) -> DeviceKey {
+        (self.request.subject.clone(), self.request.device_id)
+    }
+
+    /// An empty push counts as one mutation, so that the bounds also hold for those.
+    fn get_size(&self) -> usize {
+        self.request.mutations.len().max(1)
     }
 }
 
-/// Invariant: a contention key with jobs is either in `ready_keys` or has one job running.
+/// The jobs of one transaction, at most one per device, and the keys that it locks.
 #[derive(Default)]
+pub(super) struct Group {
+    pub jobs: Vec<Job>,
+    pub lock_keys: BTreeSet<LockKey>,
+}
+
+/// Invariant: each device in `jobs_by_device` is in exactly one of `ready_devices`, a list of
+/// `waiters_by_lock`, and a group that is running. Running groups have no lock key in common.
 pub(super) struct Queue {
-    jobs_by_key: HashMap<u64, VecDeque<Job>>,
-    ready_keys: VecDeque<u64>,
+    group_size_max: usize,
+    jobs_by_device: HashMap<DeviceKey, VecDeque<Job>>,
+    /// By whether the device has a long backlog, then by the arrival of its first job.
+    ready_devices: BinaryHeap<Reverse<(bool, u64, DeviceKey)>>,
+    /// Has an entry for each key of a running group.
+    waiters_by_lock: HashMap<LockKey, Vec<DeviceKey>>,
+    arrival_count: u64,
     mutation_count: usize,
 }
 
 impl Queue {
+    pub fn new(group_size_max: usize) -> Self {
+        Self {
+            group_size_max: group_size_max.max(1),
+            jobs_by_device: HashMap::default(),
+            ready_devices: BinaryHeap::new(),
+            waiters_by_lock: HashMap::default(),
+            arrival_count: 0,
+            mutation_count: 0,
+        }
+    }
+
     pub fn get_mutation_count(&self) -> usize {
         self.mutation_count
     }
 
-    pub fn add_job(&mut self, job: Job) {
-        self.mutation_count += job.request.mutations.len().max(1);
-        let entry = self.jobs_by_key.entry(job.request.contention_key);
-        if let Entry::Vacant(entry) = &entry {
-            self.ready_keys.push_back(*entry.key());
+    pub fn add_job(&mut self, mut job: Job) {
+        self.arrival_count += 1;
+        self.mutation_count += job.get_size();
+        job.arrival_number = self.arrival_count;
+        job.set_range(0, self.group_size_max);
+        let device = job.get_device_key();
+        let is_new = !self.jobs_by_device.contains_key(&device);
+        self.jobs_by_device.entry(device.clone()).or_default().push_back(job);
+        if is_new {
+            self.schedule_device(device);
         }
-        entry.or_default().push_back(job);
     }
 
-    pub fn take_job(&mut self) -> Option<Job> {
-        self.jobs_by_key.get_mut(&self.ready_keys.pop_front()?)?.pop_front()
-    }
-
-    /// Records the result of the job's next range, and answers the job if that ends it.
-    pub fn finish_job(&mut self, mut job: Job, result: Result<PushOutcome, Error>) {
-        let (key, range) = (job.request.contention_key, job.get_next_range());
-        let outcome = match result {
-            Ok(PushOutcome::Committed(_)) if range.end < job.request.mutations.len() => {
-                job.next_index = range.end;
-                job.batch_size = (2 * job.batch_size).min(BATCH_SIZE_MAX);
-                None
-            }
-            Ok(outcome) => Some(outcome),
-            // The mutations before the one that fails can still be applied.
-            Err(error) if error.get_code().is_some() && range.len() > 1 => {
-                job.batch_size = range.len().div_ceil(BATCH_SIZE_DIVISOR);
-                None
-            }
-            Err(error) => {
-                let error = error.to_redacted_string();
-                tracing::warn!(error, subject = ?job.request.subject, "a push must be retried");
-                Some(PushOutcome::Retry(error))
-            }
+    fn schedule_device(&mut self, device: DeviceKey) {
+        let jobs = &self.jobs_by_device[&device];
+        let Some(first) = jobs.front() else {
+            self.jobs_by_device.remove(&device);
+            return;
         };
-        let jobs = self.jobs_by_key.entry(key).or_default();
-        match outcome {
-            Some(outcome) => {
-                self.mutation_count -= job.request.mutations.len().max(1);
-                let _ = job.reply.send(outcome);
+        let backlog = jobs.iter().map(Job::get_size).sum::<usize>() - first.range.start;
+        let is_long = backlog > SHORT_BACKLOG_COUNT_MAX;
+        self.ready_devices.push(Reverse((is_long, first.arrival_number, device)));
+    }
+
+    /// Takes the first jobs that need no key of a running group, as many as fit in a transaction.
+    /// A short backlog never shares one with a long backlog, which would delay it.
+    pub fn take_group(&mut self) -> Option<Group> {
+        let (mut group, mut size, mut is_group_long) = (Group::default(), 0, false);
+        while let Some(Reverse((is_long, _, device))) = self.ready_devices.peek().cloned() {
+            let jobs = self.jobs_by_device.get_mut(&device)?;
+            let job = jobs.front()?;
+            let job_size =
+                if job.is_isolated { self.group_size_max } else { job.range.len().max(1) };
+            let list_keys = || job.locks.list_keys(job.range.clone());
+            if size > 0
+                && (is_long != is_group_long
+                    || size + job_size > self.group_size_max
+                    || group.lock_keys.len() + list_keys().count() > KEY_COUNT_MAX)
+            {
+                break;
             }
-            None => jobs.push_front(job),
+            self.ready_devices.pop();
+            if let Some(key) = list_keys().find(|key| self.waiters_by_lock.contains_key(key)) {
+                self.waiters_by_lock.entry(key).or_default().push(device);
+            } else {
+                (size, is_group_long) = (size + job_size, is_long);
+                group.lock_keys.extend(list_keys());
+                group.jobs.extend(jobs.pop_front());
+            }
         }
-        if jobs.is_empty() {
-            self.jobs_by_key.remove(&key);
-        } else {
-            self.ready_keys.push_back(key);
+        self.waiters_by_lock.extend(group.lock_keys.iter().map(|&key| (key, Vec::new())));
+        (size > 0).then_some(group)
+    }
+
+    /// Records the result of a group's transaction, and answers the jobs that it ends.
+    pub fn finish_group(&mut self, group: Group, result: Result<Vec<PushOutcome>, Error>) {
+        for key in group.lock_keys {
+            for device in self.waiters_by_lock.remove(&key).unwrap_or_default() {
+                self.schedule_device(device);
+            }
         }
+        let is_shared = group.jobs.len() > 1;
+        for (index, mut job) in group.jobs.into_iter().enumerate() {
+            let device = job.get_device_key();
+            let outcome = match &result {
+                Ok(outcomes) => self.handle_outcome(&mut job, outcomes[index].clone()),
+                Err(error) => handle_error(&mut job, error, is_shared),
+            };
+            match outcome {
+                Some(outcome) => {
+                    self.mutation_count -= job.get_size();
+                    let _ = job.reply.send(outcome);
+                }
+                None => self.jobs_by_device.entry(device.clone()).or_default().push_front(job),
+            }
+            self.schedule_device(device);
+        }
+    }
+
+    /// Returns the job's final outcome, or prepares its next transaction.
+    fn handle_outcome(&self, job: &mut Job, outcome: PushOutcome) -> Option<PushOutcome> {
+        let PushOutcome::Committed(cursor) = outcome else { return Some(outcome) };
+        // Another attempt may have decided more than this transaction held.
+        let decided_count = (cursor.sequence + 1).saturating_sub(job.request.first_sequence);
+        if decided_count >= job.request.mutations.len() as u64 {
+            return Some(outcome);
+        }
+        job.set_range(decided_count as usize, self.group_size_max.min(4 * job.range.len()));
+        job.is_isolated = false;
+        None
+    }
+}
+
+/// Narrows a server's error down to one mutation, so that it delays neither other devices nor the
+/// mutations before it.
+fn handle_error(job: &mut Job, error: &Error, is_shared: bool) -> Option<PushOutcome> {
+    job.is_isolated = true;
+    match error.get_code() {
+        Some(_) if is_shared => None,
+        Some(_) if job.range.len() > 1 => {
+            job.set_range(job.range.start, job.range.len().div_ceil(RANGE_LENGTH_DIVISOR));
+            None
+        }
+        _ => {
+            let error = error.to_redacted_string();
+            tracing::warn!(error, subject = ?job.request.subject, "a push must be retried");
+            Some(PushOutcome::Retry(error))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use muster_protocol::{StreamCursor, StreamId};
+
+    use super::*;
+    use crate::Mutation;
+
+    fn add_push(queue: &mut Queue, device: u8, contention_key: u64, mutation_count: usize) {
+        let request = PushRequest {
+            subject: "subject".into(),
+            device_id: DeviceId([device; 16]),
+            contention_key,
+            stream_id: StreamId::default(),
+            previous: None,
+            first_sequence: 1,
+            mutations: vec![Mutation::Tombstone; mutation_count],
+        };
+        queue.add_job(Job::new(request, oneshot::channel().0));
+    }
+
+    fn list_jobs(group: &Group) -> Vec<(u8, Range<usize>)> {
+        group.jobs.iter().map(|job| (job.request.device_id.0[0], job.range.clone())).collect()
+    }
+
+    fn commit_group(queue: &mut Queue, group: Group) {
+        let outcomes = group.jobs.iter().map(|job| {
+            let sequence = job.range.end as u64;
+            PushOutcome::Committed(StreamCursor { stream_id: StreamId::default(), sequence })
+        });
+        let outcomes = outcomes.collect();
+        queue.finish_group(group, Ok(outcomes));
+    }
+
+    #[test]
+    fn short_backlogs_go_first_and_share_a_transaction() {
+        let mut queue = Queue::new(50);
+        for (device, mutation_count) in [(1, 80), (2, 40), (3, 1), (4, 2), (3, 5)] {
+            add_push(&mut queue, device, device.into(), mutation_count);
+        }
+        let expected: [&[_]; 5] =
+            [&[(3, 0..1), (4, 0..2)], &[(3, 0..5)], &[(1, 0..50)], &[(1, 50..80)], &[(2, 0..40)]];
+        for expected_jobs in expected {
+            let group = queue.take_group().unwrap();
+            assert_eq!(list_jobs(&group), expected_jobs);
+            commit_group(&mut queue, group);
+        }
+        assert!(queue.take_group().is_none());
+        assert!(queue.jobs_by_device.is_empty() && queue.waiters_by_lock.is_empty());
+        assert_eq!(queue.get_mutation_count(), 0);
+    }
+
+    #[test]
+    fn job_that_needs_a_held_key_waits_and_blocks_no_other() {
+        let mut queue = Queue::new(50);
+        for (device, contention_key) in [(1, 7), (2, 7), (3, 8)] {
+            add_push(&mut queue, device, contention_key, 50);
+        }
+        let (first, second) = (queue.take_group().unwrap(), queue.take_group().unwrap());
+        assert_eq!([list_jobs(&first), list_jobs(&second)], [[(1, 0..50)], [(3, 0..50)]]);
+        assert!(queue.take_group().is_none());
+        commit_group(&mut queue, first);
+        assert_eq!(list_jobs(&queue.take_group().unwrap()), [(2, 0..50)]);
     }
 }

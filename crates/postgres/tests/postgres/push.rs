@@ -1,5 +1,7 @@
 //! Pushes.
 
+use std::collections::BTreeMap;
+
 use futures_util::future::join_all;
 use muster_plan::Value;
 use muster_postgres::{Mutation, Options, PushOutcome, PushRequest};
@@ -64,6 +66,59 @@ async fn rejection_undoes_only_its_own_mutation_and_records_the_arguments() {
             r#"take|{"id": "1", "amount": "1"}|it's \0 changed"#
         ]
     );
+}
+
+/// Rejections fall at every position of a savepoint's run and of a shared transaction.
+#[tokio::test(flavor = "multi_thread")]
+async fn batches_give_the_outcome_of_one_mutation_at_a_time() {
+    let fixture = Fixture::start().await;
+    let node = fixture.start_node().await;
+    let mut random = rand::rngs::StdRng::seed_from_u64(5);
+    let (mut quantities, mut rejections) = (BTreeMap::new(), Vec::new());
+    let mut pushes = Vec::new();
+    for device in 10..50 {
+        let mutation_count = if device % 8 == 0 { 700 } else { random.random_range(1..40) };
+        let mutations = (1..=mutation_count).map(|sequence| {
+            let [id, other_id] =
+                [(); 2].map(|()| i64::from(device) * 10 + random.random_range(0..3));
+            let mut changed = quantities.clone();
+            let (mutation, error) = match random.random_range(0..20) {
+                0 => (Mutation::Tombstone, None),
+                1 => (
+                    Mutation::Reject { code: "x".into(), reason: "x".into(), call: None },
+                    Some("x"),
+                ),
+                2..=4 => (fixture.create_add(id, 9), changed.insert(id, 9).map(|_| "23505")),
+                _ => {
+                    let mut add = |id, amount| match changed.get_mut(&id) {
+                        None => Some("no_row"),
+                        Some(quantity) => {
+                            *quantity += amount;
+                            (*quantity < 0).then_some("23514")
+                        }
+                    };
+                    (
+                        fixture.create_transfer(id, other_id, 4),
+                        add(other_id, 4).or_else(|| add(id, -4)),
+                    )
+                }
+            };
+            match error {
+                Some(code) => rejections.push(format!("{sequence}:{code}")),
+                None => quantities = changed,
+            }
+            mutation
+        });
+        pushes.push(expect_committed(
+            &node,
+            create_push(device, 1, mutations.collect()),
+            mutation_count,
+        ));
+    }
+    join_all(pushes).await;
+    let items = quantities.iter().map(|(id, quantity)| format!("{id}={quantity}"));
+    assert_eq!(fixture.run_sql(ITEMS_SQL), Vec::from_iter(items).join(" "));
+    assert_eq!(fixture.run_sql(REJECTIONS_SQL), rejections.join(" "));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -228,9 +283,11 @@ async fn f12_h11_paused_node_holds_no_lock_and_the_retry_applies_nothing_twice()
 
 /// Two nodes get every push, and the transfers lock rows in conflicting orders.
 #[tokio::test(flavor = "multi_thread")]
-async fn f12_concurrent_pushes_to_two_nodes_apply_once() {
+async fn f12_concurrent_pushes_to_two_nodes_apply_once_without_deadlock() {
     let fixture = Fixture::start().await;
     fixture.run_sql("INSERT INTO items SELECT n, 1, 10000 FROM generate_series(0, 19) AS n");
+    // A deadlock is counted only if it is detected before the push's lock timeout.
+    fixture.run_sql("ALTER DATABASE postgres SET deadlock_timeout = '10ms'");
     let nodes = [fixture.start_node().await, fixture.start_node().await];
     let mut random = rand::rngs::StdRng::seed_from_u64(12);
     let mut expected = [10_000; 20];
@@ -242,8 +299,7 @@ async fn f12_concurrent_pushes_to_two_nodes_apply_once() {
             expected[target] += 1;
             fixture.create_transfer(source as i64, target as i64, 1)
         });
-        let request = create_push(device as u8, 1, mutations.collect());
-        requests.push(PushRequest { contention_key: device as u64 % 4, ..request });
+        requests.push(create_push(device as u8, 1, mutations.collect()));
     }
     let pushes = nodes.iter().flat_map(|node| {
         (requests.iter())
@@ -253,6 +309,12 @@ async fn f12_concurrent_pushes_to_two_nodes_apply_once() {
     let expected = expected.iter().enumerate().map(|(id, quantity)| format!("{id}={quantity}"));
     assert_eq!(fixture.run_sql(ITEMS_SQL), Vec::from_iter(expected).join(" "));
     assert_eq!(fixture.run_sql(REJECTIONS_SQL), "");
+    // A backend reports its statistics when it exits.
+    drop(nodes);
+    fixture
+        .wait_for_sql("NOT EXISTS (SELECT FROM pg_stat_activity WHERE query LIKE 'CALL%')")
+        .await;
+    assert_eq!(fixture.run_sql("SELECT sum(deadlocks) FROM pg_stat_database"), "0");
 }
 
 #[tokio::test(flavor = "multi_thread")]

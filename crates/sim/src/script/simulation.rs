@@ -24,6 +24,8 @@ pub struct Simulation {
     pub shard_claim: Option<String>,
     pub affinity_claim: Option<String>,
     pub contention_claim: Option<String>,
+    /// Devices with equal values go offline together.
+    pub group_claim: Option<String>,
     /// The queries that every device subscribes to. Defaults to those that are not derived.
     pub queries: Option<Vec<String>>,
     #[serde(default)]
