@@ -9,7 +9,7 @@ use futures_util::TryStreamExt;
 use serde_json::Value;
 use tokio_postgres::types::{Kind, Type};
 use tokio_postgres::{Client, Statement};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::application::number_parameters;
 use crate::database::{JsonParameter, connect};
@@ -51,8 +51,8 @@ pub(crate) struct Connection {
     pub client: Client,
     /// By SQL text. A text is either always executed or always selected from.
     statements: HashMap<String, Arc<Prepared>>,
-    /// By the hash of their text: consecutive results share most rows.
-    cached_rows: HashMap<u64, Arc<Row>>,
+    /// By statement and the hash of their text: consecutive results share most rows.
+    cached_rows: HashMap<(u64, u64), Arc<Row>>,
 }
 
 impl Connection {
@@ -81,12 +81,12 @@ impl Connection {
         }
         while let Some(row) = stream.try_next().await? {
             let text: &str = row.get(0);
-            let text_hash = xxh3_64_with_seed(text.as_bytes(), prepared.id);
-            if let Entry::Vacant(entry) = self.cached_rows.entry(text_hash) {
+            let cache_key = (prepared.id, xxh3_64(text.as_bytes()));
+            if let Entry::Vacant(entry) = self.cached_rows.entry(cache_key) {
                 let content = log::Row { values: prepared.parse_row(text)?, ..Default::default() };
                 entry.insert(Row::new(content, key_columns));
             }
-            rows.push(self.cached_rows[&text_hash].clone());
+            rows.push(self.cached_rows[&cache_key].clone());
         }
         Ok(rows.into())
     }

@@ -229,6 +229,14 @@ impl<'a> Comparison<'a> {
         let previous_rows =
             rows_before_checkpoint.iter().chain(rows_before_write).flat_map(|rows| rows.iter());
         let previous_keys: HashSet<u64> = previous_rows.map(|row| row.key).collect();
+        // Even in an incomplete result, a row must not skip one that precedes it both before and
+        // after the writes: it would have come from beyond the boundary without a cause.
+        let get_ranks = |key| Some((self.confirmed.get(&key)?.0, self.expected.get(&key)?.0));
+        let is_skipped = |key| {
+            let mut shown_ranks = self.shown.iter().filter_map(|row| get_ranks(row.key));
+            get_ranks(key)
+                .is_some_and(|own| shown_ranks.any(|other| own.0 < other.0 && own.1 < other.1))
+        };
         for (rank, row) in self.evidence.expected.iter().enumerate() {
             if shown.contains_key(&row.key) {
                 continue;
@@ -237,7 +245,12 @@ impl<'a> Comparison<'a> {
                 self.confirmed.get(&row.key).is_some_and(|&(rank, _)| rank < self.limit);
             let is_covered = rank < covered_count;
             let (promise, is_required) = match self.is_affected(row.key) {
-                false => (Promise::P2, is_covered || (is_member && !is_full)),
+                false => (
+                    Promise::P2,
+                    is_covered
+                        || (is_member && !is_full)
+                        || (!result.is_complete && is_skipped(row.key)),
+                ),
                 true => {
                     let was_shown = previous_keys.contains(&row.key)
                         && (rows_before_write.is_some() || self.find_write(row.key).is_some());

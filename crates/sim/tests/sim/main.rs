@@ -3,4 +3,5 @@
 mod harness;
 mod lifecycle;
 mod roles;
+mod test_faults;
 mod workloads;

@@ -1,0 +1,126 @@
+//! Checks scripted logs and transactions, each with one defect, against real PostgreSQL servers.
+
+mod harness;
+
+use harness::Run;
+use muster_checker::Promise;
+use muster_checker::log::Event;
+
+const DECREMENT_SQL: &str = "UPDATE items SET quantity = quantity - 1 WHERE id = 1";
+
+/// A run in which the device shows items 1 and 2, and has taken one of item 1.
+async fn start_with_pending_write() -> Run {
+    let mut run = Run::start().await;
+    run.show_checkpoint(0, &[(1, 5), (2, 5)]);
+    run.save_write(1);
+    run.show_rows(&[(1, 4), (2, 5)]);
+    run
+}
+
+#[tokio::test]
+async fn correct_run_has_no_violation() {
+    let mut run = start_with_pending_write().await;
+    run.decide_write(DECREMENT_SQL, false);
+    run.show_checkpoint(1, &[(1, 4), (2, 5)]);
+    let report = run.check().await;
+    assert_eq!(report.count_violations(), 0, "{report:?}");
+    assert_eq!((report.results_shown, report.results_checked), (3, 3));
+}
+
+#[tokio::test]
+async fn rejection_of_a_valid_write_violates_p1() {
+    let mut run = start_with_pending_write().await;
+    run.decide_write("", true);
+    run.log(Event::Rejection { local_id: 1, code: "no_row".into(), reason: String::new() });
+    run.show_checkpoint(1, &[(1, 5), (2, 5)]);
+    run.assert_violation(Promise::P1, "but its SQL succeeds there").await;
+}
+
+#[tokio::test]
+async fn unreported_rejection_violates_p1() {
+    let mut run = start_with_pending_write().await;
+    run.run_sql("DELETE FROM items WHERE id = 1");
+    run.decide_write("", true);
+    run.show_checkpoint(1, &[(2, 5)]);
+    run.assert_violation(Promise::P1, "did not report").await;
+}
+
+#[tokio::test]
+async fn write_applied_twice_violates_p1() {
+    let mut run = start_with_pending_write().await;
+    run.decide_write(&format!("{DECREMENT_SQL}; {DECREMENT_SQL}"), false);
+    run.show_checkpoint(1, &[(1, 3), (2, 5)]);
+    run.assert_violation(Promise::P1, "that one run of its writes does not").await;
+}
+
+#[tokio::test]
+async fn accepted_write_without_its_effect_violates_p1() {
+    let mut run = start_with_pending_write().await;
+    run.decide_write("", false);
+    run.show_checkpoint(1, &[(1, 5), (2, 5)]);
+    run.assert_violation(Promise::P1, "changed fewer rows").await;
+}
+
+#[tokio::test]
+async fn undecided_write_violates_p1() {
+    let run = start_with_pending_write().await;
+    run.assert_violation(Promise::P1, "neither applied nor rejected").await;
+}
+
+#[tokio::test]
+async fn ghost_beside_a_pending_write_violates_p2() {
+    let mut run = start_with_pending_write().await;
+    run.run_sql("DELETE FROM items WHERE id = 2");
+    run.show_checkpoint(0, &[(1, 4), (2, 5)]);
+    run.assert_violation(Promise::P2, "[2,5] is no member").await;
+}
+
+#[tokio::test]
+async fn checkpoint_without_its_notification_violates_p2() {
+    let mut run = Run::start().await;
+    run.show_checkpoint(0, &[(1, 5), (2, 5)]);
+    run.run_sql(DECREMENT_SQL);
+    run.log_checkpoint(0);
+    run.show_checkpoint(0, &[(1, 4), (2, 5)]);
+    run.assert_violation(Promise::P2, "left unchanged").await;
+}
+
+#[tokio::test]
+async fn digests_of_a_large_set_are_checked_at_their_positions() {
+    let mut run = Run::start().await;
+    run.is_sampled = false;
+    run.show_checkpoint(0, &[(1, 5), (2, 5)]);
+    run.run_sql(DECREMENT_SQL);
+    run.show_checkpoint(0, &[(1, 4), (2, 9)]);
+    run.run_sql("DELETE FROM items WHERE id = 2; INSERT INTO items VALUES (3, 7, 1), (4, 8, 1)");
+    run.show_checkpoint(0, &[(1, 4), (3, 1)]);
+    let report = run.check().await;
+    assert_eq!(Vec::from_iter(report.violation_counts), [(Promise::P2, 1)]);
+    assert_eq!(report.results_checked, 3);
+}
+
+#[tokio::test]
+async fn watermark_ahead_of_the_stream_violates_p3() {
+    let mut run = start_with_pending_write().await;
+    run.show_checkpoint(1, &[(1, 5), (2, 5)]);
+    run.assert_violation(Promise::P3, "the last write decided there is 0").await;
+}
+
+#[tokio::test]
+async fn outdated_final_result_violates_p4() {
+    let mut run = Run::start().await;
+    run.show_checkpoint(0, &[(1, 5), (2, 5)]);
+    run.run_sql(DECREMENT_SQL);
+    run.assert_violation(Promise::P4, "rows differ").await;
+}
+
+#[tokio::test]
+async fn result_that_moves_back_violates_p5() {
+    let mut run = Run::start().await;
+    let first_lsn = run.lsn;
+    run.run_sql(DECREMENT_SQL);
+    run.show_checkpoint(0, &[(1, 4), (2, 5)]);
+    run.lsn = first_lsn;
+    run.show_checkpoint(0, &[(1, 5), (2, 5)]);
+    run.assert_violation(Promise::P5, "moved back").await;
+}
