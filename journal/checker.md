@@ -35,8 +35,10 @@ trial writes of a depot's devices would wait for each other's stock rows.
   `skip-hold` and `skip-admission` passed with 0 violations. The likely reasons are that a push is
   decided before the first checkpoint, and that no backlog uses up 25 spare rows. The `tickets`
   application has a slow trigger and a limit of 3, and shows both (4 and 32 violations on 4 devices).
-- **`skip-deduplication` was not caught with lost replies alone** (7 lost, 4 devices): no push was
-  applied twice. The test also cuts connections while pushes run.
+- **`skip-deduplication` did not show on `tickets`**, with lost replies or with disconnects. The
+  history had one transaction per device: the repeated push arrived while the slow first one was still
+  open, so the bug had no committed sequence to move back. It needs fast pushes, and shows with lost
+  replies on Wicklow (43 violations on 10 devices).
 - **The checker's own bug:** its row cache was keyed by `xxh3_64_with_seed(text, statement number)`.
   For inputs of at most 8 bytes, small seeds and similar texts collide, and `[111,0]` came back as
   another row. It showed as six P3 violations that named no write. The key is now the pair.
