@@ -24,9 +24,9 @@ const ITEM_COUNT_PER_WORKER_MIN: usize = 10_000;
 
 /// Checks a finished run against the promises. A broken promise is in the report, not an error.
 pub async fn check(input: &CheckInput) -> Result<CheckReport> {
-    let shards =
-        input.shards.iter().map(|shard| Shard::load(&input.app_directory, shard).map(Arc::new));
-    let shards: Arc<[Arc<Shard>]> = shards.collect::<Result<_>>()?;
+    let load_shard = |shard| Shard::load(&input.app_directory, shard).map(Arc::new);
+    let shards = input.shards.iter().map(|shard| shard.as_ref().map(load_shard).transpose());
+    let shards: Arc<[Option<Arc<Shard>>]> = shards.collect::<Result<_>>()?;
     let mut paths = Vec::new();
     for directory in &input.log_directories {
         paths.extend(find_logs(directory)?);
@@ -41,12 +41,14 @@ pub async fn check(input: &CheckInput) -> Result<CheckReport> {
         })
         .buffer_unordered(get_worker_count_max())
         .map(resume_panic)
+        .try_filter_map(async |device| Ok(device))
         .try_collect()
         .await?;
     devices.sort_by_key(|device| device.start.device);
 
     let mut report = CheckReport::default();
     for (index, shard) in (0..).zip(shards.iter()) {
+        let Some(shard) = shard else { continue };
         let devices = devices.extract_if(.., |device| device.start.shard == index).collect();
         check_shard(shard, devices, &mut report).await?;
     }
@@ -61,15 +63,20 @@ fn resume_panic<T>(outcome: Result<T, JoinError>) -> T {
     outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
-fn load_device(shards: &[Arc<Shard>], path: PathBuf) -> Result<DeviceRecord> {
-    let records: Vec<Record> = read_log(&path)?.collect::<Result<_, _>>()?;
+/// Returns `None` if the device's shard is not checked.
+fn load_device(shards: &[Option<Arc<Shard>>], path: PathBuf) -> Result<Option<DeviceRecord>> {
+    let mut records = read_log(&path)?;
+    let first_record = records.next().transpose()?;
     let create_error = |problem| CheckError::Input(format!("{} {problem}", path.display()));
-    let Some(Event::Start(start)) = records.first().map(|record| &record.event) else {
+    let Some(Event::Start(start)) = first_record.as_ref().map(|record| record.event.clone()) else {
         return Err(create_error("does not begin with a start event"));
     };
     let shard =
         shards.get(start.shard as usize).ok_or_else(|| create_error("names an unknown shard"))?;
-    read_device(shard, start.clone(), records)
+    let Some(shard) = shard else { return Ok(None) };
+    let records = first_record.map(Ok).into_iter().chain(records);
+    let records: Vec<Record> = records.collect::<Result<_, _>>()?;
+    read_device(shard, start, records).map(Some)
 }
 
 async fn check_shard(

@@ -14,8 +14,9 @@ pub struct CheckInput {
     pub app_directory: PathBuf,
     /// Searched with [`crate::log::find_logs`]: one directory per device host, or one for all.
     pub log_directories: Vec<PathBuf>,
-    /// Indexed by [`crate::log::Start::shard`].
-    pub shards: Vec<ShardInput>,
+    /// Indexed by [`crate::log::Start::shard`]. `None` is a shard that another machine checks: the
+    /// logs of its devices are skipped.
+    pub shards: Vec<Option<ShardInput>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,7 +73,7 @@ impl CheckReport {
         self.add_example(Violation { promise, device, time_us, message });
     }
 
-    pub(crate) fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: Self) {
         self.results_shown += other.results_shown;
         self.results_checked += other.results_checked;
         for (promise, count) in other.violation_counts {

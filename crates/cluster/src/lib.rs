@@ -23,7 +23,7 @@ mod tools;
 mod watchdog;
 
 pub use cache::{CACHE_DIRECTORY_VARIABLE, get_cache_directory, lock_file, try_lock_file};
-pub use cluster::{ClusterOptions, DatabaseCluster, Failover};
+pub use cluster::{ClusterOptions, DatabaseCluster, Failover, Member, MemberOptions};
 pub use command::wait_until;
 pub use directory::{TemporaryDirectory, copy_directory};
 pub use error::{Error, Result};

@@ -55,7 +55,7 @@ pub struct SeededDatabase {
 }
 
 impl SeededDatabase {
-    pub(crate) fn get_data_directory(&self) -> PathBuf {
+    pub fn get_data_directory(&self) -> PathBuf {
         self.entry.path.join("data")
     }
 }

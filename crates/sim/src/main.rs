@@ -37,10 +37,13 @@ enum Command {
     Run(run::RunArguments),
     /// Runs several workloads, and prints one line of results for each.
     RunAll(matrix::MatrixArguments),
-    /// Role: builds the seeded database of one shard in the cache.
+    /// Role: builds the seeded database of one shard in the cache, and prints its directory.
     Seed(roles::SeedArguments),
     /// Role: runs one shard's PostgreSQL servers, with the catalog deployed, until SIGTERM.
     Database(roles::DatabaseArguments),
+    /// Role: runs one PostgreSQL server of a shard whose servers are on separate machines, until
+    /// SIGTERM.
+    Member(roles::MemberArguments),
     /// Role: creates the token key and the TLS certificate that nodes and devices share.
     Credentials(roles::CredentialsArguments),
     /// Role: runs one node until SIGTERM.
@@ -48,9 +51,13 @@ enum Command {
     /// Role: runs this machine's share of the devices.
     Devices(roles::DeviceHostArguments),
     /// Role: makes the dispatchers' writes.
-    Dispatcher(roles::RoleArguments),
+    Dispatcher(roles::DispatcherArguments),
     /// Role: checks the merged logs of a run and writes its report.
     Check(roles::CheckArguments),
+    /// Role: checks the logs of one shard's devices, for `report`.
+    CheckShard(roles::CheckShardArguments),
+    /// Role: writes the report of a run from its metrics and the results of `check-shard`.
+    Report(roles::ReportArguments),
     #[command(hide = true)]
     DeviceProcess { config: PathBuf },
 }
@@ -95,6 +102,7 @@ fn run_command(command: Command) -> Result<()> {
         };
         match command {
             Command::Database(arguments) => roles::run_database(arguments, termination).await,
+            Command::Member(arguments) => roles::run_member(arguments, termination).await,
             Command::Node(arguments) => roles::run_node(arguments, termination).await,
             // Dropping the command stops its processes and removes its directories.
             command => tokio::select! {
@@ -116,7 +124,12 @@ async fn run_to_completion(command: Command) -> Result<()> {
         Command::Devices(arguments) => roles::run_device_host(arguments).await,
         Command::Dispatcher(arguments) => roles::run_dispatcher(arguments).await,
         Command::Check(arguments) => roles::run_check(arguments).await,
-        Command::Database(_) | Command::Node(_) | Command::DeviceProcess { .. } => {
+        Command::CheckShard(arguments) => roles::run_check_shard(arguments).await,
+        Command::Report(arguments) => roles::run_report(&arguments),
+        Command::Database(_)
+        | Command::Member(_)
+        | Command::Node(_)
+        | Command::DeviceProcess { .. } => {
             unreachable!("run_command handles {command:?}")
         }
     }

@@ -1,11 +1,11 @@
 //! Streaming replication without a cluster manager.
 
 use super::progress::StandbyProgress;
+use super::settings::create_replication_settings;
 use super::{Topology, get_member_name};
 use crate::command::wait_until;
 use crate::error::{Error, Result};
 use crate::process::SupervisedProcess;
-use crate::psql::{DATABASE_NAME, SUPERUSER};
 use crate::server::{START_TIMEOUT, Server, Settings, create_settings};
 
 /// Invariant: every member but `primary` has a standby signal file, or is a former primary, which
@@ -38,23 +38,11 @@ impl ManualTopology {
         (0..self.servers.len()).filter(move |&index| index != primary)
     }
 
-    /// Every member names the others as its standbys, so that it is synchronous once promoted.
     fn write_settings(&self, index: usize) -> Result<()> {
-        let others: Vec<String> =
-            (0..self.servers.len()).filter(|&other| other != index).map(get_member_name).collect();
-        let mut settings = Vec::new();
-        if !others.is_empty() {
-            let (primary, name) = (&self.servers[self.primary].psql, get_member_name(index));
-            let connection = format!(
-                "host={} port={} user={SUPERUSER} password={} dbname={DATABASE_NAME} \
-                 application_name={name}",
-                primary.host, primary.port, primary.password
-            );
-            settings = create_settings(&[
-                ("synchronous_standby_names", &format!("ANY 1 ({})", others.join(", "))),
-                ("primary_conninfo", &connection),
-                ("primary_slot_name", &name),
-            ]);
+        let primary = &self.servers[self.primary].psql;
+        let mut settings = create_replication_settings(index, self.servers.len(), primary);
+        if self.servers.len() > 1 {
+            settings.extend(create_settings(&[("primary_slot_name", &get_member_name(index))]));
         }
         self.servers[index].write_settings(&[settings, self.settings.clone()].concat())
     }

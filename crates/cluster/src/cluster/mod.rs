@@ -3,6 +3,7 @@
 mod automatic;
 mod etcd;
 mod manual;
+mod member;
 mod patroni;
 mod progress;
 mod rejoin;
@@ -12,6 +13,8 @@ use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+pub use member::{Member, MemberOptions};
 
 use crate::account::DatabaseDirectory;
 use crate::cache::try_lock_file;

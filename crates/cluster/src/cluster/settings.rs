@@ -4,9 +4,10 @@ use std::path::Path;
 
 use nix::unistd::{SysconfVar, sysconf};
 
-use super::{ClusterOptions, Failover};
+use super::{ClusterOptions, Failover, get_member_name};
 use crate::directory::get_tree_size;
 use crate::installation::Installation;
+use crate::psql::{DATABASE_NAME, Psql, SUPERUSER};
 use crate::server::{Settings, create_settings};
 
 const MEGABYTE: u64 = 1 << 20;
@@ -53,4 +54,28 @@ pub(super) fn get_cluster_settings(
     }
     settings.extend(options.settings.iter().cloned());
     settings
+}
+
+/// Every member names the others as its standbys, so that it is synchronous once promoted.
+pub(super) fn create_replication_settings(
+    index: usize,
+    member_count: usize,
+    primary: &Psql,
+) -> Settings {
+    let others: Vec<String> =
+        (0..member_count).filter(|&other| other != index).map(get_member_name).collect();
+    if others.is_empty() {
+        return Settings::new();
+    }
+    let connection = format!(
+        "host={} port={} user={SUPERUSER} password={} dbname={DATABASE_NAME} application_name={}",
+        primary.host,
+        primary.port,
+        primary.password,
+        get_member_name(index)
+    );
+    create_settings(&[
+        ("synchronous_standby_names", &format!("ANY 1 ({})", others.join(", "))),
+        ("primary_conninfo", &connection),
+    ])
 }

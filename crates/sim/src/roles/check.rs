@@ -1,12 +1,15 @@
-//! The `check` role: runs the checker on the merged logs and writes the report.
+//! The `check` role, which runs the checker on the merged logs and writes the report, and its two
+//! halves for large runs: `check-shard` and `report`.
 
-use std::path::PathBuf;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
 use muster_checker::{CheckInput, CheckReport, ShardInput};
-use muster_cluster::{ClusterOptions, TemporaryDirectory};
+use muster_cluster::{ClusterOptions, Member, MemberOptions, PortReservation, TemporaryDirectory};
+use tokio::task::spawn_blocking;
 
 use super::{Database, DatabaseUrls};
 use crate::metrics::read_metrics;
@@ -30,13 +33,115 @@ pub struct CheckArguments {
     pub report: Option<PathBuf>,
 }
 
+#[derive(Debug, clap::Args)]
+pub struct CheckShardArguments {
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    #[command(flatten)]
+    databases: DatabaseUrls,
+    #[arg(long)]
+    shard: usize,
+    /// Holds the logs of the shard's devices, at any depth, and receives `check-SHARD.json`.
+    #[arg(long)]
+    output_directory: PathBuf,
+    /// Holds `data`, a copy of the directory that `muster-sim seed` printed. The checker changes it.
+    #[arg(long)]
+    data_directory: PathBuf,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ReportArguments {
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    /// Holds the `check-SHARD.json` of each shard, and the metrics of all roles at any depth.
+    #[arg(long)]
+    output_directory: PathBuf,
+    /// Receives the report as JSON.
+    #[arg(long)]
+    report: Option<PathBuf>,
+}
+
 pub async fn run_check(arguments: CheckArguments) -> Result<()> {
     let workload = arguments.workload.load_workload()?;
     let check = check_promises(&arguments, &workload).await?;
+    write_report(&workload, &arguments.output_directory, Ok(check), arguments.report.as_deref())
+}
+
+pub async fn run_check_shard(arguments: CheckShardArguments) -> Result<()> {
+    let CheckShardArguments { workload, databases, shard, output_directory, data_directory } =
+        arguments;
+    let app_directory = workload.find_app_directory(&workload.load_workload()?)?;
+    let database_url = databases.urls.get(shard).context("--shard has no --database-url")?.clone();
+    let port = PortReservation::reserve()?;
+    let options = MemberOptions {
+        directory: data_directory,
+        addresses: vec![SocketAddrV4::new(Ipv4Addr::LOCALHOST, port.get_port())],
+        index: 0,
+        settings: create_replay_settings(),
+    };
+    let replay = spawn_blocking(move || Member::start(options)).await??;
+    let history_path = get_history_path(&output_directory, shard);
+    muster_checker::save_history(&database_url, &history_path).await?;
+    let mut shards = vec![None; databases.urls.len()];
+    let replay_database_url = replay.get_url().to_owned();
+    shards[shard] = Some(ShardInput { database_url, replay_database_url, history_path });
+    let path = get_check_path(&output_directory, shard);
+    let input = CheckInput { app_directory, log_directories: vec![output_directory], shards };
+    let check = muster_checker::check(&input).await?;
+    std::fs::write(&path, serde_json::to_vec(&check)?)
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    ensure!(check.results_checked > 0, "no result was checked");
+    ensure!(check.count_violations() == 0, "{} violations", check.count_violations());
+    Ok(())
+}
+
+pub fn run_report(arguments: &ReportArguments) -> Result<()> {
+    let workload = arguments.workload.load_workload()?;
+    let mut shards = 0..workload.server.shards as usize;
+    let check = shards.try_fold(CheckReport::default(), |mut merged, shard| {
+        let path = get_check_path(&arguments.output_directory, shard);
+        let json =
+            std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let check: CheckReport = serde_json::from_slice(&json)?;
+        ensure!(check.results_checked > 0, "no result of shard {shard} was checked");
+        merged.merge(check);
+        Ok(merged)
+    });
+    write_report(&workload, &arguments.output_directory, check, arguments.report.as_deref())
+}
+
+fn get_history_path(output_directory: &Path, shard: usize) -> PathBuf {
+    output_directory.join(format!("history-{shard}.jsonl"))
+}
+
+fn get_check_path(output_directory: &Path, shard: usize) -> PathBuf {
+    output_directory.join(format!("check-{shard}.json"))
+}
+
+/// The replay database is disposable.
+fn create_replay_settings() -> Vec<(String, String)> {
+    let settings = [
+        ("fsync", "off"),
+        ("full_page_writes", "off"),
+        ("max_wal_size", "1GB"),
+        ("min_wal_size", "80MB"),
+    ];
+    settings.map(|(name, value)| (name.to_owned(), value.to_owned())).into()
+}
+
+/// If `check` is an error, the report has the timings and that failure.
+fn write_report(
+    workload: &Workload,
+    output_directory: &Path,
+    check: Result<CheckReport>,
+    report_path: Option<&Path>,
+) -> Result<()> {
     let mut metrics = Vec::new();
-    read_metrics(&arguments.output_directory, &mut metrics)?;
-    let report = Report::create(&workload, &metrics, check)?;
-    if let Some(path) = &arguments.report {
+    read_metrics(output_directory, &mut metrics)?;
+    let failure = check.as_ref().err().map(|error| format!("{error:#}"));
+    let mut report = Report::create(workload, &metrics, check.unwrap_or_default())?;
+    report.failures.extend(failure);
+    if let Some(path) = report_path {
         std::fs::write(path, serde_json::to_string_pretty(&report)? + "\n")
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
@@ -49,10 +154,10 @@ async fn check_promises(arguments: &CheckArguments, workload: &Workload) -> Resu
     let app_directory = arguments.workload.find_app_directory(workload)?;
     let data_directory = TemporaryDirectory::create_in(&arguments.data_directory)?;
     let shards = (0..).zip(&arguments.databases.urls).map(async |(shard, url)| {
-        let history_path = arguments.output_directory.join(format!("history-{shard}.jsonl"));
+        let history_path = get_history_path(&arguments.output_directory, shard as usize);
         let options = ClusterOptions {
             directory: Some(data_directory.get_path().join(format!("replay-{shard}"))),
-            settings: vec![("fsync".to_owned(), "off".to_owned())],
+            settings: create_replay_settings(),
             ..ClusterOptions::default()
         };
         let (replay, ()) = tokio::try_join!(
@@ -61,7 +166,7 @@ async fn check_promises(arguments: &CheckArguments, workload: &Workload) -> Resu
         )?;
         let replay_database_url = replay.url.clone();
         anyhow::Ok((
-            ShardInput { database_url: url.clone(), replay_database_url, history_path },
+            Some(ShardInput { database_url: url.clone(), replay_database_url, history_path }),
             replay,
         ))
     });

@@ -51,7 +51,9 @@ pub struct Database {
 pub async fn run_seed(arguments: SeedArguments) -> Result<()> {
     let workload = arguments.workload.load_workload()?;
     let app_directory = arguments.workload.find_app_directory(&workload)?;
-    seed_shard(&workload, &app_directory, arguments.shard).await.map(drop)
+    let seeded = seed_shard(&workload, &app_directory, arguments.shard).await?;
+    println!("{}", seeded.get_data_directory().display());
+    Ok(())
 }
 
 pub async fn run_database(
@@ -122,17 +124,7 @@ impl Database {
             ..options
         };
         let database = Self::start_from_seed(workload, app_directory, shard, options).await?;
-        let mut client = muster_postgres::connect(&database.url).await?;
-        let compilation = muster_catalog::check_application(&client, app_directory).await?;
-        let catalog = compilation.catalog.with_context(|| {
-            let lines = compilation.diagnostics.iter().map(ToString::to_string);
-            format!("the application is refused:\n{}", Vec::from_iter(lines).join("\n"))
-        })?;
-        Simulation::load(app_directory)?.validate(&catalog)?;
-        metrics.append(&Metric::TableRows(count_table_rows(&client).await?))?;
-        muster_postgres::deploy_catalog(&mut client, &catalog).await?;
-        crate::reservations::create_table(&client).await?;
-        muster_checker::start_recording(&database.url).await?;
+        deploy_application(&database.url, app_directory, metrics).await?;
         if workload.has_database_fault() {
             let database = database.clone();
             let copy =
@@ -168,16 +160,45 @@ impl Database {
 
     /// Records the CPU time of all servers, standbys included. Returns only on failure.
     pub async fn sample_usage(&self, metrics: &MetricsWriter) -> Result<()> {
-        let series = rand::random();
-        loop {
-            let (cpu_s, time_us) =
-                self.control(|cluster| Ok((cluster.get_cpu_seconds(), get_time_us()))).await?;
-            let role = Role::Database;
-            let usage = Usage { role, series, time_us, cpu_s, rss_bytes: 0, device_count: 0 };
-            metrics.append(&Metric::Usage(usage))?;
-            tokio::time::sleep(USAGE_INTERVAL).await;
-        }
+        sample_database_usage(metrics, || {
+            self.control(|cluster| Ok((cluster.get_cpu_seconds(), get_time_us())))
+        })
+        .await
     }
+}
+
+/// `measure` returns the CPU seconds so far and the time of that reading. Returns only on failure.
+pub async fn sample_database_usage<F: Future<Output = Result<(f64, u64)>>>(
+    metrics: &MetricsWriter,
+    measure: impl Fn() -> F,
+) -> Result<()> {
+    let series = rand::random();
+    loop {
+        let (cpu_s, time_us) = measure().await?;
+        let role = Role::Database;
+        let usage = Usage { role, series, time_us, cpu_s, rss_bytes: 0, device_count: 0 };
+        metrics.append(&Metric::Usage(usage))?;
+        tokio::time::sleep(USAGE_INTERVAL).await;
+    }
+}
+
+/// Deploys the catalog, and starts the checker's recording.
+pub async fn deploy_application(
+    url: &str,
+    app_directory: &Path,
+    metrics: &MetricsWriter,
+) -> Result<()> {
+    let mut client = muster_postgres::connect(url).await?;
+    let compilation = muster_catalog::check_application(&client, app_directory).await?;
+    let catalog = compilation.catalog.with_context(|| {
+        let lines = compilation.diagnostics.iter().map(ToString::to_string);
+        format!("the application is refused:\n{}", Vec::from_iter(lines).join("\n"))
+    })?;
+    Simulation::load(app_directory)?.validate(&catalog)?;
+    metrics.append(&Metric::TableRows(count_table_rows(&client).await?))?;
+    muster_postgres::deploy_catalog(&mut client, &catalog).await?;
+    crate::reservations::create_table(&client).await?;
+    Ok(muster_checker::start_recording(url).await?)
 }
 
 async fn count_table_rows(client: &muster_postgres::Client) -> Result<BTreeMap<String, u64>> {

@@ -1,6 +1,7 @@
 //! The `dispatcher` role: the office's plain SQL during the outage and the window.
 
 use std::collections::{HashMap, HashSet};
+use std::num::NonZeroUsize;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -33,6 +34,16 @@ const LIVE_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(5);
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// After this many activities in a row without a row to work on, a write is given up.
 const ATTEMPT_COUNT_MAX: usize = 50;
+
+#[derive(Debug, clap::Args)]
+pub struct DispatcherArguments {
+    #[command(flatten)]
+    role: RoleArguments,
+    /// The concurrent transactions during the outage, over all shards. Raise it if the databases
+    /// are on other machines.
+    #[arg(long, default_value_t = NonZeroUsize::new(CONNECTION_COUNT).expect("it is not 0"))]
+    outage_concurrency: NonZeroUsize,
+}
 
 struct Dispatcher {
     workload: Workload,
@@ -71,7 +82,8 @@ enum WriteKind {
     Open(u64),
 }
 
-pub async fn run_dispatcher(role: RoleArguments) -> Result<()> {
+pub async fn run_dispatcher(arguments: DispatcherArguments) -> Result<()> {
+    let (role, concurrency) = (arguments.role, arguments.outage_concurrency.get());
     let schedule = role.schedule.follow_schedule();
     let workload = role.workload.load_workload()?;
     let app_directory = role.workload.find_app_directory(&workload)?;
@@ -107,10 +119,10 @@ pub async fn run_dispatcher(role: RoleArguments) -> Result<()> {
         ranking,
         reserved,
     };
-    dispatcher.cause_conflicts(&backlogs).await?;
+    dispatcher.cause_conflicts(&backlogs, concurrency).await?;
     stream::iter(0..dispatcher.workload.outage.dispatcher_writes)
         .map(Ok)
-        .try_for_each_concurrent(CONNECTION_COUNT, |index| {
+        .try_for_each_concurrent(concurrency, |index| {
             dispatcher.make_write(WriteKind::Outage, index)
         })
         .await?;
@@ -139,7 +151,7 @@ impl Dispatcher {
     }
 
     /// Causes conflicts at random until they cover `conflict_fraction` of the backlogs' writes.
-    async fn cause_conflicts(&self, backlogs: &[Backlog]) -> Result<()> {
+    async fn cause_conflicts(&self, backlogs: &[Backlog], concurrency: usize) -> Result<()> {
         let mut candidates: Vec<(u32, &Value, &String, u64)> = Vec::new();
         for backlog in backlogs {
             let first_index = candidates.len();
@@ -180,7 +192,7 @@ impl Dispatcher {
             Ok(())
         };
         let candidates = stream::iter((0..).zip(candidates)).map(Ok);
-        candidates.try_for_each_concurrent(CONNECTION_COUNT, cause_conflict).await?;
+        candidates.try_for_each_concurrent(concurrency, cause_conflict).await?;
         self.metrics.append(&Metric::Conflicts { write_count: write_count.load(Relaxed) })
     }
 

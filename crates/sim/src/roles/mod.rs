@@ -6,6 +6,7 @@ mod database;
 mod device_host;
 mod device_process;
 mod dispatcher;
+mod member;
 mod node;
 
 use std::ffi::OsString;
@@ -18,6 +19,7 @@ pub use database::*;
 pub use device_host::*;
 pub use device_process::*;
 pub use dispatcher::*;
+pub use member::*;
 use muster_plan::Catalog;
 pub use node::*;
 use serde::{Deserialize, Serialize};
