@@ -46,6 +46,8 @@ enum Command {
     Member(roles::MemberArguments),
     /// Role: creates the token key and the TLS certificate that nodes and devices share.
     Credentials(roles::CredentialsArguments),
+    /// Role: records in the databases which shard serves each device.
+    AssignShards(roles::AssignShardsArguments),
     /// Role: runs one node until SIGTERM.
     Node(roles::NodeArguments),
     /// Role: runs this machine's share of the devices.
@@ -121,6 +123,7 @@ async fn run_to_completion(command: Command) -> Result<()> {
         Command::RunAll(arguments) => matrix::run_matrix(arguments).await,
         Command::Seed(arguments) => roles::run_seed(arguments).await,
         Command::Credentials(arguments) => roles::create_credentials(&arguments),
+        Command::AssignShards(arguments) => roles::run_assign_shards(arguments).await,
         Command::Devices(arguments) => roles::run_device_host(arguments).await,
         Command::Dispatcher(arguments) => roles::run_dispatcher(arguments).await,
         Command::Check(arguments) => roles::run_check(arguments).await,

@@ -35,7 +35,7 @@ pub struct ScheduleArguments {
     #[arg(long, required_unless_present = "is_child")]
     start_at: Option<f64>,
     /// Reads the times from standard input and reports progress on standard output.
-    #[arg(long, hide = true)]
+    #[arg(long = "schedule-from-input", alias = "is-child")]
     pub is_child: bool,
 }
 

@@ -8,6 +8,7 @@ mod device_process;
 mod dispatcher;
 mod member;
 mod node;
+mod shards;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -23,6 +24,7 @@ pub use member::*;
 use muster_plan::Catalog;
 pub use node::*;
 use serde::{Deserialize, Serialize};
+pub use shards::*;
 
 use crate::schedule::ScheduleArguments;
 use crate::workload::WorkloadArguments;

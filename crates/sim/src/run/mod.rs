@@ -5,7 +5,6 @@ mod faults;
 mod nodes;
 mod phases;
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -22,7 +21,9 @@ use tokio::sync::{mpsc, watch};
 use crate::child::ChildRole;
 use crate::fleet::{DevicePlan, load_fleet};
 use crate::metrics::MetricsWriter;
-use crate::roles::{CheckArguments, Database, DatabaseUrls, TestFault, load_catalog, run_check};
+use crate::roles::{
+    CheckArguments, Database, DatabaseUrls, TestFault, assign_shard_keys, load_catalog, run_check,
+};
 use crate::schedule::{Schedule, ScheduleReceiver};
 use crate::script::Simulation;
 use crate::workload::{Action, Workload, WorkloadArguments};
@@ -240,31 +241,4 @@ impl Run<'_> {
             () = collect_progress(receiver, &state) => Ok(()),
         }
     }
-}
-
-/// Records which shard serves each value of the shard claim.
-async fn assign_shard_keys(
-    simulation: &Simulation,
-    fleet: &[DevicePlan],
-    database_urls: &[String],
-) -> Result<()> {
-    let Some(claim) = simulation.shard_claim.as_ref().filter(|_| database_urls.len() > 1) else {
-        return Ok(());
-    };
-    let mut shards = BTreeMap::new();
-    for device in fleet {
-        let value =
-            device.get_claims().remove(claim).with_context(|| format!("no claim {claim}"))?;
-        let key = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
-        let shard = *shards.entry(key).or_insert(device.shard);
-        ensure!(
-            shard == device.shard,
-            "{claim} = {value} is on shards {shard} and {}",
-            device.shard
-        );
-    }
-    for (key, shard) in shards {
-        muster_server::assign_shard_key(database_urls, &key, shard as usize).await?;
-    }
-    Ok(())
 }
