@@ -8,6 +8,9 @@ briefly on the node is cheaper than a refusal, which costs a second handshake; o
 Throttled pushes wait on the node for the same reason: a retry sends the backlog over a 2 Mbit/s link again. These thresholds
 are reasoned, not tuned.
 
+The first throttle stopped long backlogs entirely while the stream lagged. A lag that pushes do not cause, such as a distant standby's,
+would have starved them for ever. One push at a time now runs whatever the lag.
+
 ## Routing
 
 The first sketch put the rendezvous winner first in `Welcome`. That sends a device away from the node that has just built its

@@ -108,7 +108,7 @@ pub struct Limits {
     pub set_build_count: usize,
     /// The memory of the pushes that are not answered yet.
     pub push_memory_mb: usize,
-    /// Long backlogs wait while the change stream lags more; short ones, four times as much.
+    /// Long backlogs run one push at a time above this lag; short ones, above four times as much.
     pub stream_lag_ms_max: u64,
     pub fetch_connection_count: usize,
     pub push_connection_count: usize,

@@ -23,6 +23,7 @@ pub(crate) struct Metrics {
     pub checkpoints: Counter,
     pub first_checkpoint_seconds: Histogram,
     pub pushes: LabelledCounter,
+    pub throttled_pushes: Counter,
     pub mutations: Counter,
     pub push_seconds: Histogram,
     pub fetch_seconds: Histogram,
@@ -49,7 +50,7 @@ impl Metrics {
     pub fn new() -> Self {
         let mut registry = Registry::with_prefix("muster");
         let r = &mut registry;
-        Self {
+        let metrics = Self {
             sessions: register(r, "sessions", "Authenticated connections"),
             refusals: register(r, "refusals", "Connections that the node closed, by error code"),
             failed_handshakes: register(
@@ -66,6 +67,11 @@ impl Metrics {
                 "Time from a verified Hello to the first checkpoint",
             ),
             pushes: register(r, "pushes", "Answered pushes, by outcome"),
+            throttled_pushes: register(
+                r,
+                "throttled_pushes",
+                "Pushes that arrived while the stream lagged",
+            ),
             mutations: register(r, "mutations", "Mutations in committed pushes"),
             push_seconds: register_durations(
                 r,
@@ -82,7 +88,14 @@ impl Metrics {
             engine_busy_seconds: register(r, "engine_busy_seconds", "Time that the engine worked"),
             audits: register(r, "audits", "Comparisons of a view with PostgreSQL, by outcome"),
             registry,
+        };
+        // Prometheus sees no increase in a series that first appears with the value 1.
+        drop(metrics.audits.get_or_create(&[("outcome", "different")]));
+        drop(metrics.pushes.get_or_create(&[("outcome", "retry")]));
+        for code in [ErrorCode::Overloaded, ErrorCode::InvalidToken] {
+            drop(metrics.refusals.get_or_create(&[("code", format!("{code:?}"))]));
         }
+        metrics
     }
 
     pub fn count_refusal(&self, code: ErrorCode) {

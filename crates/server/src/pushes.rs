@@ -124,14 +124,13 @@ async fn submit_push<'a>(
 ) -> impl Future<Output = PushReply> + 'a {
     let QueuedPush { push, deadline, own_permit, mut node_permit } = queued;
     let mutation_count = push.mutations.len();
-    let submitted = wait_for_stream(node, session, deadline)
-        .await
-        .and_then(|()| bind_push(node, session, push, &mut node_permit))
-        .map(|(request, unbound_error)| {
-            let outcome = node.database.push(request);
-            // The database keeps the push when the connection ends, so the permit must stay too.
-            (tokio::spawn(outcome.inspect(move |_| drop(node_permit))), unbound_error)
-        });
+    let submitted = wait_for_stream(node, session, deadline).await.and_then(|throttle_permit| {
+        let (request, unbound_error) = bind_push(node, session, push, &mut node_permit)?;
+        // The database keeps the push when the connection ends, so the permits must stay too.
+        let permits = (node_permit, throttle_permit);
+        let outcome = tokio::spawn(node.database.push(request).inspect(move |_| drop(permits)));
+        Ok((outcome, unbound_error))
+    });
     let started_at = Instant::now();
     async move {
         let (outcome, unbound_error) = submitted?;
@@ -163,24 +162,37 @@ async fn submit_push<'a>(
     })
 }
 
-/// Writes that outrun the change stream would only make every device's lists older.
+/// Writes that outrun the change stream would only make every device's lists older. While it lags,
+/// pushes run one at a time, with the returned permit, so that other writers cannot starve them.
 async fn wait_for_stream(
     node: &Node,
     session: &Session,
     deadline: Instant,
-) -> Result<(), WireError> {
+) -> Result<Option<OwnedSemaphorePermit>, WireError> {
     let mut lag_max = Duration::from_millis(node.config.limits.stream_lag_ms_max);
     if session.queued_mutation_count.load(Ordering::Relaxed) <= SHORT_BACKLOG_COUNT_MAX {
         lag_max *= SHORT_BACKLOG_LAG_FACTOR;
     }
-    while node.database.get_statistics().stream_lag > lag_max {
-        if Instant::now() >= deadline {
-            let message = format!("the change stream lags by more than {lag_max:?}");
-            return Err(create_error(ErrorCode::Overloaded, message));
-        }
-        tokio::time::sleep(Duration::from_millis(rand::random_range(25..100))).await;
+    let is_lagging = || node.database.get_statistics().stream_lag > lag_max;
+    if !is_lagging() {
+        return Ok(None);
     }
-    Ok(())
+    node.metrics.throttled_pushes.inc();
+    let wait_until_caught_up = async {
+        while is_lagging() {
+            tokio::time::sleep(Duration::from_millis(rand::random_range(25..100))).await;
+        }
+    };
+    let wait = async {
+        tokio::select! {
+            permit = node.admission.throttled_push.clone().acquire_owned() => permit.ok(),
+            () = wait_until_caught_up => None,
+        }
+    };
+    Box::pin(tokio::time::timeout_at(deadline, wait)).await.map_err(|_| {
+        let message = format!("the change stream lags by more than {lag_max:?}");
+        create_error(ErrorCode::Overloaded, message)
+    })
 }
 
 /// An array takes many times more memory when it is decoded than the push was charged for.

@@ -206,19 +206,26 @@ fn metrics_count_traffic_and_the_log_has_no_token_or_row() {
 }
 
 #[test]
-fn alert_rules_name_only_metrics_that_exist() {
+fn alert_rules_name_only_series_that_a_new_node_has() {
     let cluster = Cluster::start(1);
     let metrics = cluster.nodes[0].request_admin_path("/metrics").unwrap();
     let rules = include_str!("../../../../deploy/alerts.yml");
-    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
-    let names: Vec<_> = words.filter(|word| word.starts_with("muster_")).collect();
-    assert!(!names.is_empty());
-    for name in names {
-        let family = name.trim_end_matches("_total").trim_end_matches("_bucket");
-        // A family with labels is listed only once it has a series.
-        let is_labelled = ["muster_audits", "muster_pushes", "muster_refusals"].contains(&family);
-        assert!(is_labelled || metrics.contains(&format!("# TYPE {family} ")), "{name}");
-    }
+    let words = rules.split([' ', '(', '[']);
+    let all_series: Vec<_> = words.filter(|word| word.starts_with("muster_")).collect();
+    assert!(!all_series.is_empty());
+    all_series.iter().for_each(|series| assert_contains(&metrics, &format!("\n{series} ")));
+}
+
+#[test]
+fn example_configuration_is_valid() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/muster.toml");
+    let mut command = std::process::Command::new(MUSTER);
+    command.args(["serve", "--config", path]).env("MUSTER_DATABASE_URL", "postgres://unused");
+    command
+        .env("MUSTER_TLS__KEY_FILE", "missing.pem")
+        .env("MUSTER_TLS__CERTIFICATE_FILE", "missing.pem");
+    // The certificate is the first thing that a node loads after it has validated the settings.
+    assert_contains(&expect_failure(command.output().unwrap()), "cannot load missing.pem for TLS");
 }
 
 #[test]

@@ -143,6 +143,22 @@ fn views_beyond_the_memory_budget_are_refused_and_existing_ones_stay_live() {
 }
 
 #[test]
+fn pushes_are_throttled_and_still_progress_while_the_stream_lags() {
+    let mut cluster = Cluster::start(0);
+    cluster.add_node(|config| config.limits.stream_lag_ms_max = 0);
+    let mut devices =
+        [1, 2].map(|technician_id| cluster.start_device(technician_id, &["my_recent_part_usage"]));
+    for (device, first_number) in devices.iter_mut().zip([0, 1000]) {
+        device.set_online(false);
+        (0..150).for_each(|index| _ = device.log_part(first_number + index));
+    }
+    devices.iter_mut().for_each(|device| device.set_online(true));
+    devices.iter_mut().for_each(|device| cluster.wait_until_settled(device));
+    assert_eq!(cluster.get_stock(3), 700);
+    assert!(cluster.nodes[0].read_metric("muster_throttled_pushes_total") >= 2.0);
+}
+
+#[test]
 fn h10_node_without_its_stream_stops_reporting_current_and_sends_devices_elsewhere() {
     let mut cluster = Cluster::start(0);
     let stream = cluster.add_node_with_stream_proxy();
