@@ -1,6 +1,7 @@
 //! Runs programs in the repository.
 
 use std::env;
+use std::ffi::OsStr;
 use std::path::Path;
 use std::process::Command;
 
@@ -12,7 +13,12 @@ pub fn get_repository_root() -> &'static Path {
 
 /// Returns a `cargo` command in the repository's root. `arguments` are separated by spaces.
 pub fn create_cargo_command(arguments: &str) -> Command {
-    let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    create_command(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()), arguments)
+}
+
+/// As [`create_cargo_command`], for another toolchain's `cargo`.
+pub fn create_command(program: impl AsRef<OsStr>, arguments: &str) -> Command {
+    let mut command = Command::new(program);
     // `cargo run` describes this package in these variables. Build scripts that watch them would
     // run again whenever builds alternate between `cargo xtask` and plain `cargo`.
     for (name, _) in env::vars_os() {

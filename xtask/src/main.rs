@@ -1,9 +1,11 @@
 //! Repository automation, which is the same locally and in CI.
 
+mod app;
 mod command;
 mod demo;
 mod install;
 mod test;
+mod web;
 
 use std::process::ExitCode;
 
@@ -12,15 +14,23 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "cargo xtask", bin_name = "cargo xtask")]
 enum Task {
+    App(app::Arguments),
+    /// Time the web SDK in Chromium, beside the native device.
+    BenchmarkWeb,
     Demo(demo::Arguments),
     CheckInstall(install::Arguments),
+    /// Build the web SDK and write its tarball to target/.
+    PackWeb,
     Test(test::Arguments),
 }
 
 fn main() -> ExitCode {
     let result = match Task::parse() {
+        Task::App(arguments) => app::run(&arguments),
+        Task::BenchmarkWeb => web::run_benchmark(),
         Task::Demo(arguments) => demo::run(&arguments),
         Task::CheckInstall(arguments) => install::run(&arguments),
+        Task::PackWeb => web::pack_sdk(),
         Task::Test(arguments) => test::run(&arguments),
     };
     match result {

@@ -24,6 +24,8 @@ const STEPS: &[Step] = &[
     Step { name: "format", run: check_format },
     Step { name: "clippy", run: run_clippy },
     Step { name: "rust", run: run_rust_tests },
+    Step { name: "web-lint", run: crate::web::run_lints },
+    Step { name: "web", run: crate::web::run_browser_tests },
 ];
 
 /// A failed step does not stop the later ones.

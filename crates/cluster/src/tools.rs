@@ -115,7 +115,10 @@ impl FailoverTools {
 
 /// Runs `install` unless an earlier call completed. An installation cannot be renamed into place,
 /// because its scripts contain its path.
-fn install_once(directory: &Path, install: impl FnOnce() -> Result<()>) -> Result<()> {
+pub fn install_once<E: From<Error>>(
+    directory: &Path,
+    install: impl FnOnce() -> std::result::Result<(), E>,
+) -> std::result::Result<(), E> {
     let marker = directory.join("installed");
     if marker.exists() {
         return Ok(());
@@ -123,7 +126,7 @@ fn install_once(directory: &Path, install: impl FnOnce() -> Result<()>) -> Resul
     eprintln!("Installing {}", directory.display());
     remove_directory(directory)?;
     install()?;
-    std::fs::write(&marker, "").with_action(|| format!("write {}", marker.display()))
+    Ok(std::fs::write(&marker, "").with_action(|| format!("write {}", marker.display()))?)
 }
 
 fn install_patroni(directory: &Path) -> Result<PathBuf> {

@@ -221,7 +221,7 @@ fn format_rejection(report: &RejectionReport) -> Json {
     })
 }
 
-fn format_status(status: &SyncStatus) -> Json {
+pub fn format_status(status: &SyncStatus) -> Json {
     json!({
         "connection": format_connection(status.connection),
         "url": status.url,

@@ -28,6 +28,6 @@ async fn wicklow_passes_the_check_without_warnings() {
     let compilation = check_application(&client, &app_directory).await.unwrap();
     assert_eq!(compilation.diagnostics, []);
     let catalog = compilation.catalog.unwrap();
-    assert_eq!((catalog.queries.len(), catalog.mutations.len()), (34, 12));
+    assert_eq!((catalog.queries.len(), catalog.mutations.len()), (36, 12));
     assert!(catalog == compile_wicklow());
 }

@@ -105,7 +105,8 @@ impl Device {
         Ok(Response::Done)
     }
 
-    fn get_status(&self) -> Result<SyncStatus, Error> {
+    /// Unlike a request, this never waits for the catalog.
+    pub fn get_status(&self) -> Result<SyncStatus, Error> {
         let last_mutation_id = self.streams.get_last_id();
         Ok(SyncStatus {
             connection: self.get_connection_status(),

@@ -319,6 +319,13 @@ impl Device {
         Ok(false)
     }
 
+    /// The large sets that are being downloaded, by the names of their queries.
+    pub fn list_downloads(&self) -> impl Iterator<Item = (&str, crate::DownloadProgress)> {
+        self.queries.values().filter_map(|query| {
+            Some((&*query.name, query.working_set.as_ref()?.get_download_progress()?))
+        })
+    }
+
     /// Reports each further percent of a download.
     fn publish_download_progress(&mut self) {
         for (&query_id, query) in &mut self.queries {

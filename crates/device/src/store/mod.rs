@@ -27,6 +27,8 @@ fn open_connection(path: &Path) -> Result<Connection, Error> {
     if connection.path() == Some("") {
         return Err(Error::InvalidOption(format!("store_path {path:?} does not name a file")));
     }
+    // If this precedes the first read, WAL mode needs no shared memory, which a browser lacks.
+    connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
     // Long enough for a process that was just killed to release its lock.
     connection.busy_timeout(Duration::from_millis(250))?;
     connection.set_prepared_statement_cache_capacity(64);
@@ -35,8 +37,6 @@ fn open_connection(path: &Path) -> Result<Connection, Error> {
 
 /// Locks the file until the connection closes, and upgrades it in one transaction.
 fn prepare_file(connection: &mut Connection, format: &Format) -> Result<(), Error> {
-    // With an exclusive lock, WAL mode needs no shared memory, which a browser does not have.
-    connection.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
     let version = read_version(connection, format)?;
     connection.execute_batch(
         "PRAGMA journal_mode = WAL;

@@ -1,0 +1,54 @@
+import { useClient, useSyncStatus } from '@muster/web/react';
+import { useContext } from 'react';
+
+import { formatCount, formatLabel } from '../format.ts';
+import { setOfflineSwitch } from '../session.ts';
+import { AppContext } from '../writes.ts';
+
+const CONNECTION_LABELS = {
+  connected: 'Online',
+  connecting: 'No connection',
+  offline: 'Working offline',
+  token_required: 'Sign-in expired',
+  closed: 'Stopped: reload the app',
+};
+
+export function SyncPanel() {
+  const client = useClient();
+  const { showError } = useContext(AppContext);
+  const { connection, pendingWriteCount, downloads, lastError } = useSyncStatus();
+  return (
+    <section className="sync" aria-label="Sync">
+      <strong className={`connection ${connection}`} title={lastError ?? undefined}>
+        {CONNECTION_LABELS[connection]}
+      </strong>
+      <small>
+        {pendingWriteCount > 0
+          ? `${formatCount(pendingWriteCount, 'change')} to send`
+          : 'All work sent'}
+      </small>
+      {downloads.map(({ query, storedRowCount, rowCount }) => (
+        <label key={query} className="download">
+          <small>
+            {formatLabel(query.replace('region_', ''))}
+            <span>{Math.floor((100 * storedRowCount) / (rowCount || 1))}%</span>
+          </small>
+          <progress value={storedRowCount} max={rowCount} />
+        </label>
+      ))}
+      <label className="switch">
+        Work offline
+        <input
+          type="checkbox"
+          role="switch"
+          checked={connection === 'offline'}
+          onChange={({ target }) => {
+            setOfflineSwitch(client, target.checked).catch((error: Error) =>
+              showError(error.message),
+            );
+          }}
+        />
+      </label>
+    </section>
+  );
+}

@@ -1,0 +1,81 @@
+import { useQuery } from '@muster/web/react';
+import { useMemo, useState } from 'react';
+
+import { Form, SearchBox } from '../components/forms.tsx';
+import { ListEnd, PendingMark } from '../components/labels.tsx';
+import { formatQuantity } from '../format.ts';
+import { mutations, queries } from '../generated.ts';
+import { type Job, useJobWrite } from './job.ts';
+
+const MATCH_COUNT_MAX = 5;
+
+/** The depot's stock, and the same rows by part id. */
+export function useDepotStock() {
+  const { rows } = useQuery(queries.depotStockByPartName);
+  return { rows, parts: useMemo(() => new Map(rows.map((row) => [row.part_id, row])), [rows]) };
+}
+
+export function Parts({ job }: { job: Job }) {
+  const result = useQuery(queries.myOpenJobPartUsage);
+  const { rows, parts } = useDepotStock();
+  const write = useJobWrite(job);
+  const [text, setText] = useState('');
+  const usages = result.rows.filter((usage) => usage.job_id === job.id);
+  const matches = text
+    ? rows.filter((part) => `${part.sku} ${part.name}`.toLowerCase().includes(text.toLowerCase()))
+    : [];
+  return (
+    <div className="card">
+      <SearchBox label="Find a part by name or code" value={text} onChange={setText} />
+      {matches.slice(0, MATCH_COUNT_MAX).map((part) => (
+        <Form
+          key={part.$key}
+          className="entry match"
+          onSaved={() => setText('')}
+          onSave={({ quantity = '' }) =>
+            write(mutations.logPart, {
+              usage_id: crypto.randomUUID(),
+              job_id: job.id!,
+              part_id: part.part_id!,
+              quantity,
+              occurred_at: new Date(),
+            })
+          }
+        >
+          <div className="grow">
+            {part.name}
+            <small className="row">
+              {part.sku} · {formatQuantity(part.quantity_on_hand)} in stock
+            </small>
+          </div>
+          <input
+            name="quantity"
+            aria-label="Quantity"
+            type="number"
+            min="0.001"
+            max="9999999"
+            step="0.001"
+            defaultValue={1}
+            required
+          />
+          <button>Log part</button>
+        </Form>
+      ))}
+      {usages.map((usage) => (
+        <article key={usage.$key} className="entry">
+          <span className="grow">
+            {formatQuantity(usage.quantity)} ×{' '}
+            {parts.get(usage.part_id)?.name ?? `Part ${usage.part_id}`}
+          </span>
+          <PendingMark row={usage} />
+          <small>
+            {usage.unit_price === undefined ? 'Priced when sent' : `€${usage.unit_price}`}
+          </small>
+        </article>
+      ))}
+      <ListEnd result={result} count={usages.length}>
+        No parts used
+      </ListEnd>
+    </div>
+  );
+}

@@ -1,0 +1,73 @@
+/** Calls the company's back end, which is `server/office.ts`. These calls need a network. */
+
+import { useEffect, useState } from 'react';
+
+export interface Technician {
+  id: string;
+  name: string;
+  depot: string;
+  jobCount: string;
+}
+
+export interface DispatchJob {
+  id: string;
+  number: string;
+  title: string;
+  status: string;
+  site: string;
+  scheduledStart: string | null;
+}
+
+export interface OfficeApi {
+  listTechnicians: (input: object) => Promise<Technician[]>;
+  listJobs: (input: { technicianId: string }) => Promise<DispatchJob[]>;
+  reassignJobs: (input: {
+    jobIds: string[];
+    technicianId: string;
+  }) => Promise<{ statement: string; rowCount: number }>;
+  signIn: (input: { technicianId: string }) => Promise<{ token: string; urls: string[] }>;
+}
+
+type Input<Name extends keyof OfficeApi> = Parameters<OfficeApi[Name]>[0];
+export type Output<Name extends keyof OfficeApi> = {
+  [Key in keyof OfficeApi]: Awaited<ReturnType<OfficeApi[Key]>>;
+}[Name];
+
+export async function callOffice<Name extends keyof OfficeApi>(
+  name: Name,
+  input: Input<Name>,
+): Promise<Output<Name>> {
+  const headers = { 'content-type': 'application/json' };
+  const body = JSON.stringify(input);
+  const response = await fetch(`/api/${name}`, { method: 'POST', headers, body });
+  const output: unknown = await response.json();
+  if (!response.ok) throw new Error((output as { error: string }).error);
+  return output as Output<Name>;
+}
+
+const POLL_INTERVAL_MS = 2000;
+
+/** Polls a read-only call. A change of `revision` repeats it at once. */
+export function useOffice<Name extends keyof OfficeApi>(
+  name: Name,
+  input: Input<Name>,
+  revision?: unknown,
+) {
+  const [state, setState] = useState<{ output?: Output<Name>; error?: string }>({});
+  const json = JSON.stringify(input);
+  useEffect(() => {
+    let isActive = true;
+    const poll = () =>
+      void callOffice(name, JSON.parse(json) as Input<Name>).then(
+        (output) => isActive && setState({ output }),
+        (error: Error) => isActive && setState((state) => ({ ...state, error: error.message })),
+      );
+    poll();
+    const timer = setInterval(poll, POLL_INTERVAL_MS);
+    return () => {
+      isActive = false;
+      clearInterval(timer);
+    };
+  }, [name, json, revision]);
+  return state;
+}

@@ -1,0 +1,106 @@
+import type { RowOf } from '@muster/web';
+import { useQuery } from '@muster/web/react';
+import { ScanSearch } from 'lucide-react';
+import { useContext, useState } from 'react';
+
+import { SearchBox } from '../components/forms.tsx';
+import { Badge, ListEnd, ListHeader } from '../components/labels.tsx';
+import { formatDate, formatJobNumber, formatLabel } from '../format.ts';
+import { queries } from '../generated.ts';
+import { AppContext } from '../writes.ts';
+
+type Asset = RowOf<typeof queries.assetsByText>;
+
+/** Every query here is derived from a set that the tablet stores, so any search works offline. */
+export function AssetsScreen({ selectedId = '' }: { selectedId?: string }) {
+  const [text, setText] = useState(decodeURIComponent(selectedId));
+  const [selectedKey, setSelectedKey] = useState<string>();
+  const latest = useQuery(queries.assetsByText, {
+    pattern: `%${text.trim().replace(/[\\%_]/g, '\\$&')}%`,
+  });
+  // The previous matches stay on screen while the next search runs.
+  const [result, setResult] = useState(latest);
+  if (latest !== result && latest.status !== 'loading') setResult(latest);
+  const selected = result.rows.find((row) => row.$key === selectedKey) ?? result.rows[0];
+  return (
+    <main className="split">
+      <section className="list" aria-label="Assets">
+        <ListHeader title="Assets" result={result} />
+        <SearchBox label="Serial number or model" value={text} onChange={setText} />
+        <div className="items" aria-busy={latest !== result}>
+          {result.rows.map((asset) => (
+            <button
+              key={asset.$key}
+              className="item"
+              aria-current={asset === selected}
+              onClick={() => setSelectedKey(asset.$key)}
+            >
+              <strong>
+                {formatLabel(asset.category)} · {asset.model}
+              </strong>
+              <small>{asset.serial_number ?? 'No serial number'}</small>
+            </button>
+          ))}
+          <ListEnd result={result}>No asset matches</ListEnd>
+        </div>
+      </section>
+      {selected ? (
+        <AssetDetails asset={selected} />
+      ) : (
+        <section className="details placeholder">
+          <ScanSearch /> Search the assets of your region
+        </section>
+      )}
+    </main>
+  );
+}
+
+function AssetDetails({ asset }: { asset: Asset }) {
+  const { historyStart } = useContext(AppContext).session;
+  const site = useQuery(queries.storedSite, { site_id: asset.site_id! }).rows[0];
+  const history = useQuery(queries.storedAssetHistory, {
+    history_start: historyStart,
+    asset_id: asset.id!,
+  });
+  return (
+    <section className="details" aria-label="Asset">
+      <small>{asset.serial_number}</small>
+      <h2>
+        {formatLabel(asset.category)} · {asset.model}
+      </h2>
+      <dl className="facts card">
+        <div>
+          <dt>Site</dt>
+          <dd>
+            {site?.name}
+            <small>{site?.address}</small>
+          </dd>
+        </div>
+        <div>
+          <dt>Location</dt>
+          <dd>{asset.location ?? 'Not recorded'}</dd>
+        </div>
+        <div>
+          <dt>Last serviced</dt>
+          <dd>{formatDate(asset.last_serviced_on) ?? 'Never'}</dd>
+        </div>
+      </dl>
+      <h3>Service history</h3>
+      <div className="card">
+        {history.rows.map((visit) => (
+          <article key={visit.$key} className="entry">
+            <div className="grow">
+              <small>
+                {formatDate(visit.serviced_on)} · {formatJobNumber(visit.job_number)} ·{' '}
+                {formatLabel(visit.kind)}
+              </small>
+              <p>{visit.summary}</p>
+            </div>
+            <Badge value={visit.outcome} />
+          </article>
+        ))}
+        <ListEnd result={history}>No recorded visits</ListEnd>
+      </div>
+    </section>
+  );
+}

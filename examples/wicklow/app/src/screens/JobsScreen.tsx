@@ -1,0 +1,66 @@
+import { useQuery } from '@muster/web/react';
+import { memo, useState } from 'react';
+
+import { SearchBox } from '../components/forms.tsx';
+import { Badge, ListEnd, ListHeader, PendingMark } from '../components/labels.tsx';
+import { formatCount, formatDateTime, formatJobNumber } from '../format.ts';
+import { queries } from '../generated.ts';
+import { JobDetails } from '../job/JobDetails.tsx';
+import type { Job } from '../job/job.ts';
+
+const JobItem = memo(function JobItem({ job, isSelected }: { job: Job; isSelected: boolean }) {
+  return (
+    <a
+      className="item"
+      href={`#/jobs/${job.id}`}
+      aria-current={isSelected}
+      data-job={job.id}
+      data-status={job.status}
+    >
+      <small className="row">
+        {formatJobNumber(job.job_number)} · {formatDateTime(job.scheduled_start) ?? 'Unscheduled'}
+        <span className={`priority p${job.priority}`}>P{job.priority}</span>
+      </small>
+      <strong>{job.title}</strong>
+      <small className="row">
+        <span className="truncated">{job.site_name}</span>
+        <PendingMark row={job} />
+        <Badge value={job.status} />
+      </small>
+    </a>
+  );
+});
+
+export function JobsScreen({ selectedId }: { selectedId?: string }) {
+  const result = useQuery(queries.myOpenJobDetails);
+  const [text, setText] = useState('');
+  const jobs = result.rows.filter((job) =>
+    `${job.job_number} ${job.title} ${job.site_name}`.toLowerCase().includes(text.toLowerCase()),
+  );
+  const selected = result.rows.find((job) => job.id === selectedId);
+  return (
+    <main className="split">
+      <section className="list" aria-label="My jobs">
+        <ListHeader title="My jobs" result={result} />
+        <SearchBox
+          label={`Search ${formatCount(result.rows.length, 'job')}`}
+          value={text}
+          onChange={setText}
+        />
+        <div className="items">
+          {jobs.map((job) => (
+            <JobItem key={job.$key} job={job} isSelected={job === selected} />
+          ))}
+          <ListEnd result={result} count={jobs.length}>
+            No open jobs
+          </ListEnd>
+        </div>
+      </section>
+      <JobDetails
+        key={selectedId}
+        job={selected}
+        isMissing={Boolean(selectedId) && result.isComplete}
+      />
+    </main>
+  );
+}

@@ -1,0 +1,126 @@
+import { join } from 'node:path';
+
+import { expect, type Page } from '@playwright/test';
+import { preview } from 'vite';
+
+import { Cluster, MUSTER_PROGRAM } from '../../../../sdks/web/tests/support/cluster.ts';
+import { type Tablet, test as base } from '../../../../sdks/web/tests/support/tablet.ts';
+import { Recorder } from './recorder.ts';
+
+const APP_DIRECTORY = join(import.meta.dirname, '..');
+
+/** The built application, served as `cargo xtask app` serves it. */
+export interface Office {
+  readonly cluster: Cluster;
+  readonly url: string;
+}
+
+export const test = base.extend<{ recorder: Recorder }, { office: Office }>({
+  office: [
+    async ({}, provide) => {
+      const cluster = await Cluster.start(join(APP_DIRECTORY, '..'), {
+        rows: 200_000,
+        devices: 20,
+      });
+      Object.assign(process.env, { MUSTER_DATA_DIRECTORY: cluster.dataDirectory, MUSTER_PROGRAM });
+      const server = await preview({ root: APP_DIRECTORY, preview: { port: 0 } });
+      await provide({ cluster, url: server.resolvedUrls!.local[0]! });
+      await server.close();
+      await cluster.stop();
+    },
+    { scope: 'worker', timeout: 300_000 },
+  ],
+  recorder: async ({ tablet }, provide) => {
+    const recorder = new Recorder();
+    tablet.prepareContext = recorder.attach;
+    await provide(recorder);
+  },
+});
+
+/** Returns when the application is installed, and has the details of every job. */
+export async function signIn(tablet: Tablet, office: Office, technicianId: number): Promise<Page> {
+  const page = await tablet.openTab(office.url);
+  await page.getByLabel('Technician').selectOption(String(technicianId));
+  await page.getByRole('button', { name: 'Sign in' }).click();
+  await waitUntilSynced(page, office, technicianId);
+  await page.waitForFunction(() => navigator.serviceWorker.controller);
+  await page.locator('[data-job]').first().click();
+  for (const panel of await page.getByRole('tabpanel', { includeHidden: true }).all()) {
+    await expect(panel).not.toContainText('Waiting for data');
+  }
+  return page;
+}
+
+/** Waits until nothing is pending and the job list equals a fresh run of its query. */
+export async function waitUntilSynced(page: Page, office: Office, technicianId: number) {
+  await expect(page.getByLabel('Sync')).toContainText('OnlineAll work sent');
+  await expect(page.locator('.freshness')).toHaveText('Up to date');
+  const expected = await office.cluster.runSql(
+    `SELECT id AS job, status FROM jobs
+     WHERE technician_id = $1 AND status IN ('assigned', 'in_progress', 'on_hold')
+     ORDER BY scheduled_start NULLS LAST, id`,
+    technicianId,
+  );
+  const readJobs = () =>
+    page.locator('[data-job]').evaluateAll((items) => items.map((item) => ({ ...item.dataset })));
+  await expect.poll(readJobs).toEqual(expected);
+  await expect(page.locator('.pending')).toHaveCount(0);
+}
+
+/** Jobs that have not been started. */
+export async function listAssignedJobs(office: Office, technicianId: number) {
+  const sql = `SELECT id FROM jobs WHERE technician_id = $1 AND status = 'assigned' ORDER BY id`;
+  const rows = await office.cluster.runSql<{ id: string }>(sql, technicianId);
+  return rows.map(({ id }) => id) as [string, string, string, ...string[]];
+}
+
+export async function openJob(page: Page, jobId: string, tab = 'Checklist'): Promise<void> {
+  await page.locator(`[data-job="${jobId}"]`).click();
+  await expect(page.locator(`[data-job="${jobId}"]`)).toHaveAttribute('aria-current', 'true');
+  await page.getByRole('tab', { name: tab }).click();
+}
+
+export async function startJob(page: Page, jobId: string): Promise<void> {
+  await openJob(page, jobId);
+  await page.getByRole('button', { name: 'Start job' }).click();
+  await expect(page.locator(`[data-job="${jobId}"]`)).toContainText('In progress');
+}
+
+export async function addNote(page: Page, jobId: string, body: string): Promise<void> {
+  await openJob(page, jobId, 'Notes');
+  await page.getByLabel('Note', { exact: true }).fill(body);
+  await page.getByRole('button', { name: 'Add note' }).click();
+  await expect(page.locator('[data-note]').filter({ hasText: body })).toBeVisible();
+}
+
+export async function finishJob(page: Page, jobId: string, resolution: string): Promise<void> {
+  await startJob(page, jobId);
+  for (const task of await page.locator('[data-task]').all()) {
+    await task.click();
+    await expect(task).toBeChecked();
+  }
+  await page.getByRole('button', { name: 'Close job' }).click();
+  await page.getByLabel('Resolution').fill(resolution);
+  await page.getByRole('button', { name: 'Confirm close' }).click();
+  await expect(page.locator(`[data-job="${jobId}"]`)).toHaveCount(0);
+}
+
+/** Uses the dispatcher's page, in a browser whose network is up. */
+export async function reassignJobs(
+  desktop: Tablet,
+  office: Office,
+  fromId: number,
+  toId: number,
+  jobIds: string[],
+) {
+  const page = await desktop.openTab(`${office.url}dispatcher.html`);
+  await page
+    .locator('nav button')
+    .nth(fromId - 1)
+    .click();
+  for (const id of jobIds) await page.locator(`input[value="${id}"]`).check();
+  await page.getByLabel('New technician').selectOption(String(toId));
+  await page.getByRole('button', { name: 'Reassign selected' }).click();
+  await expect(page.getByRole('status')).toContainText(`-- ${jobIds.length} job`);
+  await page.close();
+}

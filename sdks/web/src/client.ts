@@ -1,0 +1,319 @@
+import type { Catalog, Mutation, Query, Row } from './definitions.js';
+import { type ErrorFields, MusterError } from './errors.js';
+import { Link } from './link.js';
+import {
+  getClientLockName,
+  MESSAGE_VERSION,
+  type Operation,
+  type QueryTarget,
+  type Response,
+  type ResultChange,
+  type SharedState,
+} from './messages.js';
+import { competeForStore, waitForAbort } from './ownership.js';
+import { applyChange, LOADING_RESULT, replaceRows } from './results.js';
+import type { QueryResult, Rejection, SyncStatus } from './state.js';
+import { encodeArguments } from './values.js';
+
+export interface ClientOptions {
+  /** Names the store in this origin. A store belongs to one token subject. */
+  readonly name: string;
+  /** The `ws://` or `wss://` URLs of one or more nodes. */
+  readonly urls: readonly string[];
+  /** Without one, the client works offline with its stored claims. */
+  readonly token?: string | undefined;
+  /** From `muster generate`. Without it, nothing can be written before the first connection. */
+  readonly catalog?: Catalog | undefined;
+  /** By default the client is online, unless another tab has set the store offline. */
+  readonly isOnline?: boolean | undefined;
+}
+
+/** A query stays subscribed for this long after its last listener, for a screen that returns. */
+const UNSUBSCRIBE_DELAY_MS = 1000;
+
+interface LiveQuery {
+  readonly target: QueryTarget;
+  readonly listeners: Set<() => void>;
+  result: QueryResult<object>;
+  /** The current owner's id for the query, from the response to `subscribe`. */
+  queryId?: number | undefined;
+  unsubscribeTimer?: ReturnType<typeof setTimeout>;
+}
+
+/** One tab's handle on a store. All tabs of an origin share the store and its connection. */
+export class Client {
+  private readonly link: Link;
+  private readonly queries = new Map<string, LiveQuery>();
+  private readonly stateListeners = new Set<() => void>();
+  private readonly dueListeners = new Set<() => void>();
+  private readonly unansweredCalls = new Set<Promise<unknown>>();
+  private state: SharedState;
+  private isOpen = false;
+
+  private constructor(
+    options: ClientOptions,
+    clientId: string,
+    version: string,
+    private readonly lifetime: AbortController,
+  ) {
+    const { name, urls, token, isOnline = true } = options;
+    const ownSettings = { token, isOnline };
+    this.state = {
+      settings: ownSettings,
+      status: {
+        connection: 'connecting',
+        lastError: null,
+        pendingWriteCount: 0,
+        replayedWriteCount: 0,
+        downloads: [],
+      },
+      rejections: [],
+    };
+    this.link = new Link(name, clientId, version, {
+      handleOwner: () => this.queries.forEach((query) => this.sendSubscribe(query)),
+      handleState: (state) => this.updateState(state),
+      handleChanges: (changes) => this.applyChanges(changes),
+      finishMessage: () => this.notifyListeners(),
+      handleError: (error) => this.stopClient(error),
+    });
+    const getWorkerOptions = () => {
+      const settings = this.isOpen ? this.state.settings : ownSettings;
+      return { name, version, urls, catalog: options.catalog?.json, settings };
+    };
+    const { signal } = lifetime;
+    competeForStore(name, getWorkerOptions, (error) => this.stopClient(error), signal);
+    // The device then dials at once, instead of at the end of its backoff.
+    const redial = () => {
+      if (this.state.settings.isOnline) this.setOnline(true).catch(() => {});
+    };
+    addEventListener('online', redial, { signal });
+  }
+
+  /** Opens or creates the store. It fails if the browser cannot keep the store on disk. */
+  static async open(options: ClientOptions): Promise<Client> {
+    checkEnvironment(options);
+    const [clientId, lifetime] = [crypto.randomUUID(), new AbortController()];
+    const version = await computeVersion(options.catalog);
+    await new Promise<void>((resolve, reject) => {
+      const holdLock = () => (resolve(), waitForAbort(lifetime.signal));
+      navigator.locks.request(getClientLockName(clientId), holdLock).catch((error: unknown) => {
+        reject(new MusterError({ code: 'storage_unavailable', message: String(error) }));
+      });
+    });
+    const client = new Client(options, clientId, version, lifetime);
+    try {
+      // The store may be open in another tab, for another subject.
+      if (options.token !== undefined) await client.setToken(options.token);
+      if (options.isOnline !== undefined) await client.setOnline(options.isOnline);
+      await client.call({ op: 'get_status' });
+    } catch (error) {
+      await client.close();
+      throw error;
+    }
+    client.isOpen = true;
+    // Asks the browser not to evict the store, which may hold the only copy of a write.
+    navigator.storage.persist().catch(() => {});
+    return client;
+  }
+
+  /**
+   * Calls `listener` with each new result until the returned function is called. When listeners
+   * run, every result that changed together has already been replaced.
+   */
+  subscribe<Arguments extends object, Columns extends object>(
+    query: Query<Arguments, Columns>,
+    values: NoInfer<Arguments>,
+    listener: (result: QueryResult<Columns>) => void,
+  ): () => void {
+    const target = createTarget(query, values);
+    const key = JSON.stringify(target);
+    const existing = this.queries.get(key);
+    const live: LiveQuery = existing ?? { target, listeners: new Set(), result: LOADING_RESULT };
+    const notify = () => {
+      if (live.listeners.has(notify)) listener(live.result);
+    };
+    live.listeners.add(notify);
+    clearTimeout(live.unsubscribeTimer);
+    if (!existing) {
+      this.queries.set(key, live);
+      this.sendSubscribe(live);
+    }
+    if (live.result !== LOADING_RESULT) queueMicrotask(notify);
+    return () => {
+      if (!live.listeners.delete(notify) || live.listeners.size > 0) return;
+      live.unsubscribeTimer = setTimeout(() => {
+        this.queries.delete(key);
+        this.link.sendRequest({ op: 'unsubscribe', ...target }, () => {});
+      }, UNSUBSCRIBE_DELAY_MS);
+    };
+  }
+
+  /** The last result of a subscribed query; otherwise `loading`. */
+  getResult<Arguments extends object, Columns extends object>(
+    query: Query<Arguments, Columns>,
+    values: NoInfer<Arguments>,
+  ): QueryResult<Columns> {
+    const live = this.queries.get(JSON.stringify(createTarget(query, values)));
+    return live?.result ?? LOADING_RESULT;
+  }
+
+  /** Reads up to `limit` rows (at most 10,000) of a subscribed query, from row `offset` on. */
+  async getPage<Arguments extends object, Columns extends object>(
+    query: Query<Arguments, Columns>,
+    values: NoInfer<Arguments>,
+    { offset, limit }: { offset: number; limit: number },
+  ): Promise<QueryResult<Columns>> {
+    return this.readRows({ op: 'get_page', ...createTarget(query, values), offset, limit });
+  }
+
+  /** Reads the row of a subscribed query whose primary key has the values `key`. */
+  async getRow<Arguments extends object, Columns extends object>(
+    query: Query<Arguments, Columns>,
+    values: NoInfer<Arguments>,
+    key: readonly unknown[],
+  ): Promise<Row<Columns> | undefined> {
+    const target = { ...createTarget(query, values), key: encodeArguments({ key }).key ?? [] };
+    return (await this.readRows<Columns>({ op: 'get_row', ...target })).rows[0];
+  }
+
+  /** Resolves to the write's id once it is on disk and every subscribed result shows it. */
+  async mutate<Arguments extends object>(
+    mutation: Mutation<Arguments>,
+    values: NoInfer<Arguments>,
+  ): Promise<number> {
+    const args = encodeArguments(values);
+    return (await this.call({ op: 'mutate', mutation: mutation.name, args })).mutation_id as number;
+  }
+
+  /** Applies to all tabs. */
+  async setOnline(isOnline: boolean): Promise<void> {
+    await this.call({ op: 'set_online', online: isOnline });
+  }
+
+  /** Applies to all tabs. The subject must stay the same. */
+  async setToken(token: string): Promise<void> {
+    await this.call({ op: 'set_token', token });
+  }
+
+  /** Deletes the report. It does nothing if another tab has already done so. */
+  async acknowledgeRejection(mutationId: number): Promise<void> {
+    try {
+      await this.call({ op: 'acknowledge_rejection', mutation_id: mutationId });
+    } catch (error) {
+      if ((error as MusterError).code !== 'unknown_rejection') throw error;
+    }
+  }
+
+  readonly getStatus = (): SyncStatus => this.state.status;
+
+  /** The unacknowledged rejections, oldest first. They survive restarts. */
+  readonly getRejections = (): readonly Rejection[] => this.state.rejections;
+
+  /** Calls `listener` when the status or the rejections change. Returns a function that stops it. */
+  readonly subscribeToState = (listener: () => void): (() => void) => {
+    this.stateListeners.add(listener);
+    return () => this.stateListeners.delete(listener);
+  };
+
+  /** Waits for the calls in progress, then leaves the store to the other tabs. */
+  async close(): Promise<void> {
+    while (this.unansweredCalls.size > 0) await Promise.allSettled(this.unansweredCalls);
+    this.stopClient({ code: 'closed', message: 'the client is closed' });
+  }
+
+  private call(operation: Operation): Promise<Response> {
+    const promise = new Promise<Response>((resolve, reject) => {
+      this.link.sendRequest(operation, (response) =>
+        response.error ? reject(new MusterError(response.error)) : resolve(response),
+      );
+    }).finally(() => this.unansweredCalls.delete(promise));
+    this.unansweredCalls.add(promise);
+    return promise;
+  }
+
+  private async readRows<Columns extends object>(operation: Operation) {
+    const { result } = await this.call(operation);
+    return replaceRows([], result as ResultChange) as QueryResult<Columns>;
+  }
+
+  private sendSubscribe(query: LiveQuery): void {
+    query.queryId = undefined;
+    this.link.sendRequest({ op: 'subscribe', ...query.target }, ({ result, error }) => {
+      query.queryId = result?.queryId;
+      if (result) this.setResult(query, replaceRows(query.result.rows, result));
+      if (error) this.failQuery(query, error);
+    });
+    if (this.lifetime.signal.aborted) queueMicrotask(() => this.notifyListeners());
+  }
+
+  private applyChanges(changes: readonly ResultChange[]): void {
+    const changesById = new Map<unknown, ResultChange>(changes.map((item) => [item.queryId, item]));
+    for (const query of this.queries.values()) {
+      const change = changesById.get(query.queryId);
+      if (change) this.setResult(query, applyChange(query.result.rows, change));
+    }
+  }
+
+  private failQuery(query: LiveQuery, { message }: ErrorFields): void {
+    this.setResult(query, { ...query.result, status: 'error', error: message });
+  }
+
+  private setResult(query: LiveQuery, result: QueryResult<object>): void {
+    query.result = result;
+    query.listeners.forEach((listener) => this.dueListeners.add(listener));
+  }
+
+  private updateState(state: Partial<SharedState>): void {
+    this.state = { ...this.state, ...state };
+    if (state.status ?? state.rejections) {
+      this.stateListeners.forEach((listener) => this.dueListeners.add(listener));
+    }
+  }
+
+  private notifyListeners(): void {
+    for (const listener of this.dueListeners) {
+      this.dueListeners.delete(listener);
+      try {
+        listener();
+      } catch (error) {
+        reportError(error);
+      }
+    }
+  }
+
+  private stopClient(error: ErrorFields): void {
+    if (this.lifetime.signal.aborted) return;
+    this.lifetime.abort();
+    this.link.close(error);
+    this.queries.forEach((query) => this.failQuery(query, error));
+    const status = {
+      ...this.state.status,
+      connection: 'closed',
+      lastError: error.message,
+    } as const;
+    this.updateState({ status });
+    this.notifyListeners();
+  }
+}
+
+function createTarget(query: Query, values: object): QueryTarget {
+  return { query: query.name, args: encodeArguments(values) };
+}
+
+function checkEnvironment({ name }: ClientOptions): void {
+  if (typeof name !== 'string' || name.length === 0 || encodeURIComponent(name).length > 200) {
+    const message = 'name must be a string of 1 to 200 URL-encoded characters';
+    throw new MusterError({ code: 'invalid_option', message });
+  }
+  if (!('locks' in navigator && 'storage' in navigator && 'getDirectory' in navigator.storage)) {
+    throw new MusterError({
+      code: 'storage_unavailable',
+      message: 'Muster needs OPFS and Web Locks, which browsers offer only on HTTPS and localhost',
+    });
+  }
+}
+
+async function computeVersion(catalog: Catalog | undefined): Promise<string> {
+  const digest = await crypto.subtle.digest('SHA-256', new TextEncoder().encode(catalog?.json));
+  return [MESSAGE_VERSION, ...new Uint32Array(digest)].join('.');
+}

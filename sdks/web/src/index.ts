@@ -1,0 +1,4 @@
+export { Client, type ClientOptions } from './client.js';
+export * from './definitions.js';
+export { MusterError } from './errors.js';
+export type * from './state.js';

@@ -1,0 +1,135 @@
+import type { ErrorFields } from './errors.js';
+import {
+  getChannelName,
+  type Operation,
+  type OwnerMessage,
+  type Request,
+  type Response,
+  type ResultChange,
+  type SharedState,
+  type TabMessage,
+} from './messages.js';
+
+const UNANSWERED_COUNT_MAX = 10_000;
+
+export interface LinkListener {
+  /** The owner has changed, and has none of this client's subscriptions. */
+  handleOwner(): void;
+  handleState(state: Partial<SharedState>): void;
+  handleChanges(changes: readonly ResultChange[]): void;
+  /** Everything in one message has been delivered. */
+  finishMessage(): void;
+  handleError(error: ErrorFields): void;
+}
+
+interface UnansweredRequest {
+  readonly operation: Operation;
+  readonly onResponse: (response: Response) => void;
+  isSent: boolean;
+}
+
+/**
+ * One client's side of the store's broadcast channel.
+ *
+ * Invariant: `outbox` has the unanswered requests that the current owner has not been sent, in order.
+ */
+export class Link {
+  private readonly channel: BroadcastChannel;
+  private readonly unanswered = new Map<number, UnansweredRequest>();
+  private outbox: number[] = [];
+  private nextRequestId = 1;
+  private ownerId: string | undefined;
+  private closeError: ErrorFields | undefined;
+
+  constructor(
+    storeName: string,
+    private readonly clientId: string,
+    private readonly version: string,
+    private readonly listener: LinkListener,
+  ) {
+    this.channel = new BroadcastChannel(getChannelName(storeName));
+    this.channel.onmessage = (event: MessageEvent<OwnerMessage | TabMessage>) =>
+      this.receiveMessage(event.data);
+    this.postMessage({ type: 'discover' });
+  }
+
+  /** The requests of one task travel, and are answered, together. */
+  sendRequest(operation: Operation, onResponse: (response: Response) => void): void {
+    if (this.closeError) return onResponse({ error: this.closeError });
+    if (this.unanswered.size >= UNANSWERED_COUNT_MAX && !isSubscription(operation)) {
+      const message = `${UNANSWERED_COUNT_MAX} requests are already waiting for the store`;
+      return onResponse({ error: { code: 'limit_exceeded', message } });
+    }
+    const id = this.nextRequestId++;
+    this.unanswered.set(id, { operation, onResponse, isSent: false });
+    if (this.outbox.push(id) === 1) queueMicrotask(() => this.flushOutbox());
+  }
+
+  close(error: ErrorFields): void {
+    this.closeError = error;
+    this.channel.close();
+    this.outbox = [];
+    for (const request of this.unanswered.values()) request.onResponse({ error });
+    this.unanswered.clear();
+  }
+
+  private flushOutbox(): void {
+    if (this.ownerId === undefined || this.outbox.length === 0) return;
+    const requests: Request[] = [];
+    for (const id of this.outbox.splice(0)) {
+      const request = this.unanswered.get(id);
+      if (!request) continue;
+      requests.push({ id, operation: request.operation, isRetry: request.isSent });
+      request.isSent = true;
+    }
+    const { ownerId, clientId } = this;
+    this.postMessage({ type: 'requests', ownerId, clientId, requests });
+  }
+
+  private postMessage(message: TabMessage): void {
+    this.channel.postMessage(message);
+  }
+
+  private receiveMessage(message: OwnerMessage | TabMessage): void {
+    if (message.type === 'owner' && message.ownerId !== this.ownerId) {
+      if (message.version !== this.version) {
+        return this.listener.handleError({
+          code: 'version_mismatch',
+          message: 'another tab has this store open with another catalog or SDK version; close it',
+        });
+      }
+      this.listener.handleState(message.state);
+      this.changeOwner(message.ownerId);
+      this.listener.finishMessage();
+    } else if (message.type === 'outputs' && message.ownerId === this.ownerId) {
+      this.listener.handleState(message.state);
+      for (const output of message.outputs) {
+        if ('changes' in output) {
+          this.listener.handleChanges(output.changes);
+        } else if (output.clientId === this.clientId) {
+          const request = this.unanswered.get(output.requestId);
+          this.unanswered.delete(output.requestId);
+          request?.onResponse(output.response);
+        }
+      }
+      this.listener.finishMessage();
+    }
+  }
+
+  private changeOwner(ownerId: string): void {
+    this.ownerId = ownerId;
+    for (const [id, { operation }] of this.unanswered) {
+      if (isSubscription(operation)) this.unanswered.delete(id);
+    }
+    // The subscriptions go first, so that a write is shown before its response.
+    const retriedIds = [...this.unanswered.keys()];
+    this.outbox = [];
+    this.listener.handleOwner();
+    this.outbox.push(...retriedIds);
+    this.flushOutbox();
+  }
+}
+
+function isSubscription(operation: Operation): boolean {
+  return operation.op === 'subscribe' || operation.op === 'unsubscribe';
+}

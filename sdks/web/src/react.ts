@@ -1,0 +1,69 @@
+/** React hooks. A row keeps its object until it changes, so a memoized row renders only then. */
+
+import {
+  createContext,
+  createElement,
+  type ReactNode,
+  useCallback,
+  useContext,
+  useMemo,
+  useSyncExternalStore,
+} from 'react';
+
+import type { Client } from './client.js';
+import type { Mutation, NoArguments, Query } from './definitions.js';
+import type { QueryResult, Rejection, SyncStatus } from './state.js';
+import { encodeArguments } from './values.js';
+
+const ClientContext = createContext<Client | undefined>(undefined);
+
+export function MusterProvider(props: { client: Client; children?: ReactNode }): ReactNode {
+  return createElement(ClientContext.Provider, { value: props.client }, props.children);
+}
+
+export function useClient(): Client {
+  const client = useContext(ClientContext);
+  if (!client) throw new Error('a Muster hook was called outside <MusterProvider>');
+  return client;
+}
+
+/** The arguments are optional for a query that has none. */
+type ArgumentList<Arguments> = NoArguments extends Arguments
+  ? [values?: Arguments]
+  : [values: Arguments];
+
+/** Arguments are compared by value. Results that changed together render together. */
+export function useQuery<Arguments extends object, Columns extends object>(
+  query: Query<Arguments, Columns>,
+  ...[values]: ArgumentList<NoInfer<Arguments>>
+): QueryResult<Columns> {
+  const client = useClient();
+  const json = JSON.stringify(encodeArguments(values ?? {}));
+  const { subscribe, getResult } = useMemo(() => {
+    const encoded = JSON.parse(json) as Arguments;
+    return {
+      subscribe: (listener: () => void) => client.subscribe(query, encoded, listener),
+      getResult: () => client.getResult(query, encoded),
+    };
+  }, [client, query, json]);
+  return useSyncExternalStore(subscribe, getResult);
+}
+
+/** Returns a stable function that calls `Client.mutate`. */
+export function useMutation<Arguments extends object>(
+  mutation: Mutation<Arguments>,
+): (values: Arguments) => Promise<number> {
+  const client = useClient();
+  return useCallback((values) => client.mutate(mutation, values), [client, mutation]);
+}
+
+export function useSyncStatus(): SyncStatus {
+  const client = useClient();
+  return useSyncExternalStore(client.subscribeToState, client.getStatus);
+}
+
+/** Each one stays until `Client.acknowledgeRejection`. */
+export function useRejections(): readonly Rejection[] {
+  const client = useClient();
+  return useSyncExternalStore(client.subscribeToState, client.getRejections);
+}

@@ -1,0 +1,58 @@
+/** Applies the owner's changes to a result, reusing the object of every row that is equal. */
+
+import type { Row } from './definitions.js';
+import type { EncodedRow, ResultChange } from './messages.js';
+import type { QueryResult } from './state.js';
+import { decodeRow } from './values.js';
+
+type Rows = readonly Row<object>[];
+
+export const LOADING_RESULT: QueryResult<never> = {
+  status: 'loading',
+  isComplete: false,
+  rowCount: 0,
+  rows: [],
+};
+
+const encodedRows = new WeakMap<Row<object>, EncodedRow>();
+
+export function applyChange(previous: Rows, change: ResultChange): QueryResult<object> {
+  if (change.removed.length + change.inserted.length === 0) {
+    return { ...change.state, rows: previous };
+  }
+  const removed = new Set(change.removed);
+  const keptRows = previous.filter((_, index) => !removed.has(index));
+  const removedRows = previous.filter((_, index) => removed.has(index));
+  return insertRows(previous, keptRows, removedRows, change);
+}
+
+/** `change` has a whole result. */
+export function replaceRows(previous: Rows, change: ResultChange): QueryResult<object> {
+  return insertRows(previous, [], previous, change);
+}
+
+function insertRows(
+  previous: Rows,
+  keptRows: Rows,
+  removedRows: Rows,
+  { state, columns, inserted }: ResultChange,
+): QueryResult<object> {
+  const reusableRows = new Map(removedRows.map((row) => [row.$key, row]));
+  const rows: Row<object>[] = [];
+  let keptIndex = 0;
+  const appendKeptRows = (length: number) => {
+    for (let row; rows.length < length && (row = keptRows[keptIndex]); keptIndex++) rows.push(row);
+  };
+  for (const [index, encoded] of inserted) {
+    appendKeptRows(index);
+    let row = reusableRows.get(encoded[0]);
+    if (!row || JSON.stringify(encodedRows.get(row)) !== JSON.stringify(encoded)) {
+      row = decodeRow(columns, encoded);
+      encodedRows.set(row, encoded);
+    }
+    rows.push(row);
+  }
+  appendKeptRows(Infinity);
+  const isSame = rows.length === previous.length && rows.every((row, i) => row === previous[i]);
+  return { ...state, rows: isSame ? previous : rows };
+}

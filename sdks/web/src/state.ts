@@ -1,0 +1,55 @@
+/** What a client reports to its application. */
+
+import type { JsonObject, Row } from './definitions.js';
+
+export type QueryState = {
+  /**
+   * False if rows may be missing at the end: while loading, when pending writes have used up a
+   * limited query's spare rows, and when a large set has more rows than a result holds.
+   */
+  readonly isComplete: boolean;
+  /** The count of all rows. `Client.getPage` reads those that a large set's result omits. */
+  readonly rowCount: number;
+  /** Only for a large set. Pages with equal revisions fit together. */
+  readonly revision?: number;
+} & (
+  | { readonly status: 'loading' }
+  | { readonly status: 'stale'; readonly confirmedAtMs: number }
+  | { readonly status: 'current' }
+  | { readonly status: 'error'; readonly error: string }
+);
+
+/** `loading` means never confirmed, which is not empty. An `error` keeps the last rows. */
+export type QueryResult<Columns extends object> = QueryState & {
+  readonly rows: readonly Row<Columns>[];
+};
+
+export interface SyncStatus {
+  /** `offline` is set by the application. Without a network the state is `connecting`. */
+  readonly connection: 'offline' | 'connecting' | 'connected' | 'token_required' | 'closed';
+  /** The last failure of a connection or a push, or the failure that closed the client. */
+  readonly lastError: string | null;
+  /** The writes that have no verdict yet. */
+  readonly pendingWriteCount: number;
+  /** Confirmed writes that a database restore lost, and that the device has pushed again. */
+  readonly replayedWriteCount: number;
+  /** The large sets that are being downloaded. */
+  readonly downloads: readonly Download[];
+}
+
+export interface Download {
+  readonly query: string;
+  readonly storedRowCount: number;
+  readonly rowCount: number;
+}
+
+/** A write that the server refused and the device rolled back. */
+export interface Rejection {
+  readonly mutationId: number;
+  readonly mutation: string;
+  /** The arguments in their JSON forms, in which a `bigint` or a `Date` is a string. */
+  readonly arguments: JsonObject;
+  /** A SQLSTATE, or one of Muster's own codes such as `no_row`. */
+  readonly code: string;
+  readonly reason: string;
+}

@@ -1,0 +1,223 @@
+import type { JsonObject } from '../definitions.js';
+import {
+  getChannelName,
+  getClientLockName,
+  type Output,
+  type OwnerMessage,
+  type QueryTarget,
+  type Request,
+  type Response,
+  type ResultChange,
+  type SharedState,
+  type TabMessage,
+  type WorkerOptions,
+} from '../messages.js';
+import type { SyncStatus } from '../state.js';
+import { Driver } from './driver.js';
+import type { Receipts } from './receipts.js';
+import type { WasmDevice } from '../../wasm/dist/muster_wasm.js';
+
+/** The lines of `WasmDevice.takeOutputs`. */
+type Line =
+  | ({ event?: undefined } & Response)
+  | { event: 'notification'; changes: ResultChange[] }
+  | { event: 'replay'; mutation_count: number }
+  | { event: 'connection' | 'download' }
+  | {
+      event: 'rejection';
+      mutation_id: number;
+      mutation: string;
+      args: JsonObject;
+      code: string;
+      reason: string;
+    };
+
+interface DeviceStatus {
+  connection: SyncStatus['connection'];
+  last_error: string | null;
+  pending_write_count: number;
+  last_mutation_id: number;
+  downloads: SyncStatus['downloads'];
+}
+
+interface QueuedRequest extends Request {
+  readonly clientId: string;
+}
+
+/**
+ * Serves the tabs' requests from one device, and broadcasts its outputs.
+ *
+ * Invariant: the device has at most one unanswered request, `activeRequest`. So the next write's id
+ * is `lastMutationId + 1`.
+ */
+export class Hub {
+  private readonly ownerId = crypto.randomUUID();
+  private readonly channel: BroadcastChannel;
+  private readonly driver: Driver;
+  /** The queries of each live client, by their JSON. */
+  private readonly subscriptions = new Map<string, Map<string, QueryTarget>>();
+  /** Each client bounds its own unanswered requests. */
+  private readonly queue: QueuedRequest[] = [];
+  private activeRequest: QueuedRequest | undefined;
+  private lastMutationId: number;
+  private outputs: Output[] = [];
+  private state: SharedState;
+  private changedState: Partial<SharedState> = {};
+
+  constructor(
+    private readonly device: WasmDevice,
+    private readonly receipts: Receipts,
+    private readonly options: WorkerOptions,
+  ) {
+    const status = this.readStatus();
+    if (!status) throw new Error('the status of the store cannot be read');
+    this.lastMutationId = status.last_mutation_id;
+    this.state = { settings: options.settings, status: convertStatus(status, 0), rejections: [] };
+    this.driver = new Driver(device, () => this.finishInput());
+    this.channel = new BroadcastChannel(getChannelName(options.name));
+    this.channel.onmessage = (event: MessageEvent<TabMessage>) => this.receiveMessage(event.data);
+    this.finishInput();
+    this.announceOwner();
+  }
+
+  private announceOwner(): void {
+    const { ownerId, state } = this;
+    this.postMessage({ type: 'owner', ownerId, version: this.options.version, state });
+  }
+
+  private postMessage(message: OwnerMessage): void {
+    this.channel.postMessage(message);
+  }
+
+  private receiveMessage(message: TabMessage): void {
+    if (message.type === 'discover') return this.announceOwner();
+    if (message.type !== 'requests' || message.ownerId !== this.ownerId) return;
+    const { clientId } = message;
+    if (!this.subscriptions.has(clientId)) {
+      this.subscriptions.set(clientId, new Map());
+      void navigator.locks.request(getClientLockName(clientId), () => this.removeClient(clientId));
+    }
+    for (const request of message.requests) this.queue.push({ ...request, clientId });
+    this.finishInput();
+  }
+
+  private removeClient(clientId: string): void {
+    const targets = this.subscriptions.get(clientId)?.values() ?? [];
+    this.subscriptions.delete(clientId);
+    for (const target of targets) this.queueUnsubscribe(clientId, target);
+    this.finishInput();
+  }
+
+  private queueUnsubscribe(clientId: string, target: QueryTarget): void {
+    const operation = { op: 'unsubscribe', ...target } as const;
+    this.queue.push({ clientId, id: 0, operation, isRetry: false });
+  }
+
+  private finishInput(): void {
+    this.takeOutputs();
+    while (!this.activeRequest && (this.activeRequest = this.queue.shift())) {
+      this.startRequest(this.activeRequest);
+      this.takeOutputs();
+    }
+    this.driver.performActions();
+    this.takeOutputs();
+    this.updateStatus(0);
+    const { ownerId, outputs, changedState: state } = this;
+    if (outputs.length > 0 || Object.keys(state).length > 0) {
+      [this.outputs, this.changedState] = [[], {}];
+      this.postMessage({ type: 'outputs', ownerId, outputs, state });
+    }
+  }
+
+  private startRequest({ clientId, id, operation, isRetry }: QueuedRequest): void {
+    if (operation.op === 'mutate') {
+      const key = `${clientId}:${id}`;
+      try {
+        const savedId = isRetry && this.receipts.findMutationId(key, this.lastMutationId);
+        if (savedId) return this.finishRequest({ mutation_id: savedId });
+        this.receipts.writeRecord(key, this.lastMutationId + 1);
+      } catch (error) {
+        const code = (error as Error).name === 'QuotaExceededError' ? 'store_full' : 'store_failed';
+        return this.finishRequest({ error: { code, message: String(error) } });
+      }
+    } else if (operation.op === 'unsubscribe' && id !== 0) {
+      // The device counts subscribers, so a client may end only a subscription that it has.
+      if (!this.subscriptions.get(clientId)?.delete(getTargetKey(operation))) {
+        return this.finishRequest({});
+      }
+    }
+    this.device.handleRequest(JSON.stringify(operation));
+  }
+
+  private takeOutputs(): void {
+    for (const line of JSON.parse(this.device.takeOutputs()) as Line[]) {
+      if (line.event === undefined) {
+        this.finishRequest(line);
+      } else if (line.event === 'notification' && line.changes.length > 0) {
+        this.outputs.push({ changes: line.changes });
+      } else if (line.event === 'replay') {
+        this.updateStatus(line.mutation_count);
+      } else if (line.event === 'rejection') {
+        const { mutation_id: mutationId, mutation, args, code, reason } = line;
+        const rejection = { mutationId, mutation, arguments: args, code, reason };
+        this.updateState({ rejections: [...this.getOtherRejections(mutationId), rejection] });
+      }
+    }
+  }
+
+  private finishRequest(response: Response): void {
+    if (!this.activeRequest) throw new Error('the device answered a request that was not made');
+    const { clientId, id, operation } = this.activeRequest;
+    this.activeRequest = undefined;
+    this.outputs.push({ clientId, requestId: id, response });
+    if (response.error) return;
+    this.lastMutationId = Math.max(this.lastMutationId, response.mutation_id ?? 0);
+    if (operation.op === 'subscribe') {
+      const target = { query: operation.query, args: operation.args };
+      const targets = this.subscriptions.get(clientId);
+      if (targets) targets.set(getTargetKey(target), target);
+      else this.queueUnsubscribe(clientId, target);
+    } else if (operation.op === 'set_online') {
+      this.updateState({ settings: { ...this.state.settings, isOnline: operation.online } });
+    } else if (operation.op === 'set_token') {
+      this.updateState({ settings: { ...this.state.settings, token: operation.token } });
+    } else if (operation.op === 'acknowledge_rejection') {
+      this.updateState({ rejections: this.getOtherRejections(operation.mutation_id) });
+    }
+  }
+
+  private getOtherRejections(mutationId: number) {
+    return this.state.rejections.filter((rejection) => rejection.mutationId !== mutationId);
+  }
+
+  private readStatus(): DeviceStatus | null {
+    return JSON.parse(this.device.getStatus() ?? 'null') as DeviceStatus | null;
+  }
+
+  private updateStatus(addedReplayCount: number): void {
+    const [previous, deviceStatus] = [this.state.status, this.readStatus()];
+    if (!deviceStatus) return;
+    const status = convertStatus(deviceStatus, previous.replayedWriteCount + addedReplayCount);
+    if (JSON.stringify(status) !== JSON.stringify(previous)) this.updateState({ status });
+  }
+
+  private updateState(state: Partial<SharedState>): void {
+    this.state = { ...this.state, ...state };
+    this.changedState = { ...this.changedState, ...state };
+  }
+}
+
+function getTargetKey({ query, args }: QueryTarget): string {
+  return JSON.stringify([query, args]);
+}
+
+function convertStatus(status: DeviceStatus, replayedWriteCount: number): SyncStatus {
+  const { connection, last_error: lastError, pending_write_count: pendingWriteCount } = status;
+  return {
+    connection,
+    lastError,
+    pendingWriteCount,
+    replayedWriteCount,
+    downloads: status.downloads,
+  };
+}

@@ -1,0 +1,10 @@
+-- name: create_item
+INSERT INTO items (id, owner_id, title) VALUES (:id, :auth_owner_id, :title);
+
+-- name: increment_counter
+UPDATE items SET counter = counter + 1 WHERE id = :id AND owner_id = :auth_owner_id;
+
+-- name: set_values
+UPDATE items
+SET amount = :amount, seen_at = :seen_at, ratio = :ratio, photo = :photo, related_ids = :related_ids
+WHERE id = :id AND owner_id = :auth_owner_id;

@@ -1,0 +1,16 @@
+-- name: items
+SELECT id, title, counter FROM items WHERE owner_id = :auth_owner_id ORDER BY counter, id;
+
+-- name: item_count
+SELECT count(*) AS item_count FROM items WHERE owner_id = :auth_owner_id;
+
+-- name: item_values
+SELECT id, serial_number, amount, seen_at, ratio, photo, related_ids
+FROM items
+WHERE owner_id = :auth_owner_id AND id = :id;
+
+-- name: all_readings
+SELECT id, asset_id, recorded_on, amount, summary FROM readings WHERE owner_id = :auth_owner_id;
+
+-- name: readings_of_asset
+SELECT id FROM all_readings WHERE asset_id = :asset_id ORDER BY id;

@@ -1,0 +1,178 @@
+/** Times the web SDK, and the same work through `muster device` as the native reference. */
+
+import { spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { join } from 'node:path';
+import { createInterface } from 'node:readline';
+
+import { expect, type Page } from '@playwright/test';
+
+import type { ClientOptions } from '@muster/web';
+import { createTemporaryDirectory, MUSTER_PROGRAM, removeDirectory } from '../support/cluster.ts';
+import { test } from '../support/owner.ts';
+
+const LIST_ROW_COUNT = 200;
+const WRITE_COUNT = 500;
+const SET_ROW_COUNT = 1_000_000;
+const ROUND_COUNT = 3;
+
+/** Milliseconds, by the name of the measurement. */
+type Samples = Record<string, number[]>;
+
+/** One device, whose store survives `reopen`. */
+interface Subject {
+  /** Starts offline or online, and returns the time until the list is shown. */
+  reopen(isOnline: boolean): Promise<number>;
+  /** The time of each write until the list shows it. */
+  write(ids: number[]): Promise<number[]>;
+  /** The time until no write is pending. */
+  reconnect(): Promise<number>;
+  /** The time until the set is current with `SET_ROW_COUNT` rows. */
+  download(): Promise<number>;
+  close(): Promise<unknown>;
+}
+
+function createWebSubject(page: Page, options: ClientOptions): Subject {
+  return {
+    async reopen(isOnline) {
+      await page.reload();
+      return page.evaluate(
+        async (options) => {
+          const start = performance.now();
+          window.client = await window.muster.Client.open(options);
+          window.renderList();
+          await window.waitForScreen(() => document.querySelector('li'));
+          return performance.now() - start;
+        },
+        { ...options, isOnline },
+      );
+    },
+    write: (ids) =>
+      page.evaluate(async (ids) => {
+        const times = [];
+        for (const id of ids) {
+          const [start, renderCount] = [performance.now(), window.renderedTitles.length];
+          await window.mutate('increment_counter', { id });
+          await window.waitForScreen(() => window.renderedTitles.length > renderCount);
+          times.push(performance.now() - start);
+        }
+        return times;
+      }, ids),
+    reconnect: () =>
+      page.evaluate(async () => {
+        const [start, output] = [performance.now(), document.querySelector('output')];
+        await window.client.setOnline(true);
+        await window.waitForScreen(() => output?.textContent === 'connected current 0');
+        return performance.now() - start;
+      }),
+    async download() {
+      const [time, rowCount] = await page.evaluate(async () => {
+        const start = performance.now();
+        const { rowCount } = await window.waitForResult('all_readings', {}, 'current');
+        return [performance.now() - start, rowCount] as const;
+      });
+      expect(rowCount).toBe(SET_ROW_COUNT);
+      return time;
+    },
+    close: () => page.close(),
+  };
+}
+
+interface Line {
+  query?: string;
+  status?: string;
+  row_count?: number;
+  pending_rows?: unknown[];
+  mutation_id?: number;
+}
+
+function createNativeSubject({ urls, token }: ClientOptions): Subject {
+  const directory = createTemporaryDirectory();
+  const options = ['device', `--store=${join(directory, 'store')}`, `--url=${urls[0]}`];
+  let device: ReturnType<typeof startDevice> | undefined;
+  const startDevice = (isOnline: boolean) => {
+    const env = { MUSTER_TOKEN: token };
+    const child = spawn(MUSTER_PROGRAM, isOnline ? options : [...options, '--offline'], { env });
+    return { child, lines: createInterface(child.stdout)[Symbol.asyncIterator]() };
+  };
+  const stopDevice = async () => {
+    if (device?.child.kill()) await once(device.child, 'exit');
+  };
+  const measure = async (requests: object[], isLast: (line: Line) => unknown) => {
+    const start = performance.now();
+    for (const request of requests) device!.child.stdin.write(`${JSON.stringify(request)}\n`);
+    while (!isLast(JSON.parse((await device!.lines.next()).value as string) as Line));
+    return performance.now() - start;
+  };
+  const createSubscribe = (query: string) => ({ op: 'subscribe', query });
+  return {
+    async reopen(isOnline) {
+      await stopDevice();
+      device = startDevice(isOnline);
+      const requests = ['items', 'item_count'].map(createSubscribe);
+      return measure(requests, (line) => line.query === 'items' && line.row_count);
+    },
+    async write(ids) {
+      const times = [];
+      for (const id of ids) {
+        const request = { op: 'mutate', mutation: 'increment_counter', args: { id } };
+        times.push(await measure([request], (line) => line.mutation_id));
+      }
+      return times;
+    },
+    reconnect: () =>
+      measure(
+        [{ op: 'set_online', online: true }],
+        (line) => line.query === 'items' && line.pending_rows?.length === 0,
+      ),
+    download: () =>
+      measure([createSubscribe('all_readings')], (line) => line.row_count === SET_ROW_COUNT),
+    close: () => stopDevice().then(() => removeDirectory(directory)),
+  };
+}
+
+async function runRound(subject: Subject, itemIds: number[], samples: Samples): Promise<void> {
+  const addSamples = (name: string, ...times: number[]) => (samples[name] ??= []).push(...times);
+  addSamples('first open, to the confirmed list', await subject.reopen(true));
+  await subject.reopen(false);
+  const ids = Array.from({ length: WRITE_COUNT }, (_, index) => itemIds[index % itemIds.length]!);
+  addSamples('write to screen', ...(await subject.write(ids)));
+  for (let index = 0; index < 5; index++) {
+    addSamples(`open with ${WRITE_COUNT} pending writes`, await subject.reopen(false));
+  }
+  addSamples(`reconnect with ${WRITE_COUNT} writes`, await subject.reconnect());
+  addSamples(`download of ${SET_ROW_COUNT} rows`, await subject.download());
+  await subject.close();
+}
+
+function summarizeSamples(times: number[]) {
+  const sorted = times.toSorted((left, right) => left - right);
+  const getQuantile = (fraction: number) =>
+    Number(sorted[Math.ceil(fraction * sorted.length) - 1]?.toFixed(1));
+  return { 'p50 ms': getQuantile(0.5), 'p99 ms': getQuantile(0.99), samples: sorted.length };
+}
+
+test('benchmark', async ({ owner, cluster, tablet, pageUrl }) => {
+  await owner.insertReadings(SET_ROW_COUNT);
+  await cluster.runSql(
+    `INSERT INTO items (id, owner_id, title) SELECT -n, $1, md5(n::text) FROM generate_series(4, $2) AS n`,
+    owner.id,
+    LIST_ROW_COUNT,
+  );
+  const itemIds = (await cluster.runSql('SELECT id FROM items')).map(({ id }) => Number(id));
+  // The node builds the set during this round, which is not counted.
+  await runRound(createNativeSubject(owner.options), itemIds, {});
+  const samples: Record<'web' | 'native', Samples> = { web: {}, native: {} };
+  for (let round = 0; round < ROUND_COUNT; round++) {
+    const options = { ...owner.options, name: `round-${round}` };
+    await runRound(createWebSubject(await tablet.openTab(pageUrl), options), itemIds, samples.web);
+    await runRound(createNativeSubject(options), itemIds, samples.native);
+  }
+  const expectedSum = String((2 * ROUND_COUNT + 1) * WRITE_COUNT);
+  expect(await cluster.runSql('SELECT sum(counter) FROM items')).toEqual([{ sum: expectedSum }]);
+  for (const [name, measurements] of Object.entries(samples)) {
+    const rows = Object.entries(measurements).map(([key, times]) => [key, summarizeSamples(times)]);
+    console.log(name);
+    console.table(Object.fromEntries(rows));
+  }
+});

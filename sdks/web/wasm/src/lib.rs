@@ -1,0 +1,202 @@
+//! The device behind a JavaScript interface. `src/worker` of the web SDK drives it.
+
+#![cfg(target_arch = "wasm32")]
+
+mod results;
+
+use std::time::Duration;
+
+use muster_device::json::{JsonAdapter, format_status};
+use muster_device::{
+    Action, Config, Device, DownloadProgress, Error, Event, Output, Response, Time,
+};
+use muster_plan::Catalog;
+use serde::Deserialize;
+use serde_json::{Value as Json, json};
+use sqlite_wasm_rs::WasmOsCallback;
+use sqlite_wasm_vfs::sahpool::{self, OpfsSAHPoolCfgBuilder};
+use wasm_bindgen::prelude::*;
+
+use crate::results::{format_change, format_rows};
+
+/// Each of the device's databases needs a file for itself, its WAL and a rollback journal.
+const FILE_COUNT: usize = 12;
+
+#[wasm_bindgen(typescript_custom_section)]
+const SOCKET_INTERFACE: &str = "export interface Socket {
+  dial(connection: bigint, url: string): void;
+  send(frame: Uint8Array<ArrayBuffer>): void;
+  disconnect(): void;
+}";
+
+#[wasm_bindgen]
+extern "C" {
+    /// Performs the device's actions. Its methods must not call the device.
+    #[wasm_bindgen(typescript_type = "Socket")]
+    pub type Socket;
+    #[wasm_bindgen(method)]
+    fn dial(this: &Socket, connection: u64, url: &str);
+    #[wasm_bindgen(method)]
+    fn send(this: &Socket, frame: Vec<u8>);
+    #[wasm_bindgen(method)]
+    fn disconnect(this: &Socket);
+
+    #[wasm_bindgen(js_namespace = performance, js_name = now)]
+    fn get_monotonic_ms() -> f64;
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Options {
+    urls: Vec<String>,
+    token: Option<String>,
+    is_online: bool,
+}
+
+/// Makes `directory` of the origin private file system SQLite's default VFS.
+#[wasm_bindgen(js_name = installFileSystem)]
+pub async fn install_file_system(directory: &str) -> Result<FileSystem, JsError> {
+    std::panic::set_hook(Box::new(|info| wasm_bindgen::throw_str(&info.to_string())));
+    let config = OpfsSAHPoolCfgBuilder::new().directory(directory).initial_capacity(FILE_COUNT);
+    sahpool::install::<WasmOsCallback>(&config.build(), true).await?;
+    Ok(FileSystem(()))
+}
+
+/// Proves that OPFS is SQLite's default VFS. Until then the default is in memory.
+#[wasm_bindgen]
+pub struct FileSystem(());
+
+#[wasm_bindgen]
+pub struct WasmDevice {
+    device: Device,
+    adapter: JsonAdapter,
+    refusals: Vec<Json>,
+}
+
+#[wasm_bindgen]
+impl WasmDevice {
+    /// `options` is JSON, and `seed` is 32 random bytes. Throws an object with `code` and `message`.
+    #[wasm_bindgen(constructor)]
+    pub fn open(
+        _file_system: &FileSystem,
+        options: &str,
+        catalog: Option<String>,
+        seed: &[u8],
+    ) -> Result<WasmDevice, JsValue> {
+        let device = open_device(options, catalog, seed).map_err(|error| {
+            let error = json!({"code": error.get_code(), "message": error.to_string()});
+            js_sys::JSON::parse(&error.to_string()).unwrap_or_else(|exception| exception)
+        })?;
+        Ok(Self { device, adapter: JsonAdapter::default(), refusals: Vec::new() })
+    }
+
+    #[wasm_bindgen(js_name = handleRequest)]
+    pub fn handle_request(&mut self, request: &str) {
+        match self.adapter.parse_request(request.as_bytes()) {
+            Ok(request) => self.device.handle_request(request, get_time()),
+            Err(refusal) => self.refusals.push(refusal),
+        }
+    }
+
+    #[wasm_bindgen(js_name = handleConnected)]
+    pub fn handle_connected(&mut self, connection: u64) {
+        self.device.handle_connected(connection, get_time());
+    }
+
+    #[wasm_bindgen(js_name = handleFrame)]
+    pub fn handle_frame(&mut self, connection: u64, frame: &[u8]) {
+        self.device.handle_frame(connection, frame, get_time());
+    }
+
+    #[wasm_bindgen(js_name = handleDisconnected)]
+    pub fn handle_disconnected(&mut self, connection: u64, reason: &str) {
+        self.device.handle_disconnected(connection, reason, get_time());
+    }
+
+    #[wasm_bindgen(js_name = handleTimeout)]
+    pub fn handle_timeout(&mut self) {
+        self.device.handle_timeout(get_time());
+    }
+
+    /// The value of `performance.now()` at which to call `handleTimeout`.
+    #[wasm_bindgen(js_name = getDeadline)]
+    pub fn get_deadline(&self) -> f64 {
+        self.device.get_deadline().as_secs_f64() * 1000.0
+    }
+
+    #[wasm_bindgen(js_name = performActions)]
+    pub fn perform_actions(&mut self, socket: &Socket) {
+        while let Some(action) = self.device.poll_action(get_time()) {
+            match action {
+                Action::Dial { connection, url } => socket.dial(connection, &url),
+                Action::Send(frame) => socket.send(frame),
+                Action::Disconnect => socket.disconnect(),
+            }
+        }
+    }
+
+    /// A JSON array of the adapter's lines, except that results have the forms of `results.rs`.
+    #[wasm_bindgen(js_name = takeOutputs)]
+    pub fn take_outputs(&mut self) -> String {
+        let mut lines = std::mem::take(&mut self.refusals);
+        while let Some(output) = self.device.poll_output() {
+            match &output {
+                Output::Event(Event::Notification(changes)) => {
+                    let changes: Vec<_> = changes.iter().filter_map(format_change).collect();
+                    lines.push(json!({"event": "notification", "changes": changes}));
+                }
+                Output::Response(Ok(Response::Subscribed { result, .. })) => {
+                    lines.push(self.format_response(format_rows(result, &result.rows)));
+                }
+                Output::Response(Ok(Response::Rows(page))) => {
+                    lines.push(self.format_response(format_rows(&page.result, &page.rows)));
+                }
+                _ => lines.extend(self.adapter.format_output(&output)),
+            }
+        }
+        Json::from(lines).to_string()
+    }
+
+    /// JSON, or `undefined` if the store cannot be read.
+    #[wasm_bindgen(js_name = getStatus)]
+    pub fn get_status(&self) -> Option<String> {
+        let mut status = format_status(&self.device.get_status().ok()?);
+        let downloads = self.device.list_downloads().map(|(query, progress)| {
+            let DownloadProgress { stored_row_count, row_count } = progress;
+            json!({"query": query, "storedRowCount": stored_row_count, "rowCount": row_count})
+        });
+        status["downloads"] = downloads.collect();
+        Some(status.to_string())
+    }
+
+    fn format_response(&mut self, result: Json) -> Json {
+        let mut line = self.adapter.format_output(&Output::Response(Ok(Response::Done))).remove(0);
+        line["result"] = result;
+        line
+    }
+}
+
+fn open_device(options: &str, catalog: Option<String>, seed: &[u8]) -> Result<Device, Error> {
+    let refuse = |error: &dyn ToString| Error::InvalidOption(error.to_string());
+    let Options { urls, token, is_online } =
+        serde_json::from_str(options).map_err(|error| refuse(&error))?;
+    let catalog = catalog.map(|json| Catalog::from_json(json.as_bytes())).transpose();
+    let config = Config {
+        store_path: "store".into(),
+        urls,
+        token,
+        catalog: catalog.map_err(|error| refuse(&error))?,
+        is_online,
+        seed: seed.try_into().map_err(|error| refuse(&error))?,
+        storage: Default::default(),
+        faults: Default::default(),
+    };
+    Device::open(config, get_time())
+}
+
+fn get_time() -> Time {
+    Time {
+        monotonic: Duration::from_secs_f64(get_monotonic_ms() / 1000.0),
+        unix_ms: js_sys::Date::now() as u64,
+    }
+}

@@ -1,0 +1,87 @@
+//! Results as JSON that `JSON.parse` reads without loss. `src/messages.ts` declares these forms.
+
+use std::sync::Arc;
+
+use muster_device::{Diff, QueryResult, QueryStatus, ResultChange, Row};
+use muster_plan::{Name, Type, Value};
+use serde_json::{Value as Json, json};
+
+/// Some or all rows of `result`, as a change from no rows.
+pub fn format_rows(result: &QueryResult, rows: &[Arc<Row>]) -> Json {
+    format_diff(result, rows, Diff { added: (0..rows.len()).collect(), ..Diff::default() })
+}
+
+/// Returns `None` for the first result of a query, which its response has already delivered.
+pub fn format_change(change: &ResultChange) -> Option<Json> {
+    let ResultChange { result, previous } = change;
+    previous.as_ref().map(|_| format_diff(result, &result.rows, change.compute_diff()))
+}
+
+fn format_diff(result: &QueryResult, rows: &[Arc<Row>], diff: Diff) -> Json {
+    let Diff { mut removed, mut added, changed } = diff;
+    removed.extend(changed.iter().map(|(previous_index, _)| previous_index));
+    added.extend(changed.iter().map(|(_, index)| index));
+    added.sort_unstable();
+    let format_insertion =
+        |index: usize| Json::from(vec![index.into(), format_row(&result.columns, &rows[index])]);
+    let mut change = json!({
+        "queryId": result.query_id,
+        "state": format_state(result),
+        "columns": format_columns(&result.columns),
+        "removed": removed,
+    });
+    change["inserted"] = added.into_iter().map(format_insertion).collect();
+    change
+}
+
+fn format_state(result: &QueryResult) -> Json {
+    let mut state = match &result.status {
+        QueryStatus::Loading => json!({"status": "loading"}),
+        QueryStatus::Stale { confirmed_at_ms } => {
+            json!({"status": "stale", "confirmedAtMs": confirmed_at_ms})
+        }
+        QueryStatus::Current => json!({"status": "current"}),
+        QueryStatus::Error { message } => json!({"status": "error", "error": message}),
+    };
+    state["isComplete"] = result.is_complete.into();
+    state["rowCount"] = result.row_count.into();
+    if let Some(set) = result.large_set {
+        state["revision"] = set.revision.into();
+    }
+    state
+}
+
+fn format_columns(columns: &[(Name, Type)]) -> Json {
+    let get_conversion = |value_type: &Type| match value_type.get_scalar_type() {
+        Type::Int8 => "bigint",
+        Type::Float4 | Type::Float8 => "float",
+        Type::Bytes => "bytes",
+        _ => "none",
+    };
+    columns.iter().map(|(name, value_type)| json!([name, get_conversion(value_type)])).collect()
+}
+
+/// The key, the values, and for a row with pending writes the indexes of its unknown values.
+fn format_row(columns: &[(Name, Type)], row: &Row) -> Json {
+    let values = row.get_values().iter().zip(columns);
+    let mut parts: Vec<Json> = vec![
+        hex::encode(row.get_key()).into(),
+        values.map(|(value, (_, value_type))| format_value(value, value_type)).collect(),
+    ];
+    if row.has_pending_writes() {
+        let values = row.get_values().iter().enumerate();
+        let unknown_values = values.filter(|(_, value)| **value == Value::Unknown);
+        parts.push(unknown_values.map(|(index, _)| index).collect());
+    }
+    parts.into()
+}
+
+fn format_value(value: &Value, value_type: &Type) -> Json {
+    match (value, value_type) {
+        (Value::Int(value), Type::Int8) => value.to_string().into(),
+        (Value::Array(elements), Type::Array(element_type)) => {
+            elements.iter().map(|element| format_value(element, element_type)).collect()
+        }
+        _ => value.to_json(value_type),
+    }
+}
