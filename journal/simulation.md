@@ -1,0 +1,62 @@
+# Deterministic simulation
+
+## Problem
+
+Tests with real processes reach one interleaving per run and take seconds. The dangerous cases need
+three or four coincidences, such as a commit that is released but not visible during a failover.
+
+## Choices
+
+- **The shipped cores, with models around them.** The device and the engine take time as an argument, so
+  they run unchanged. PostgreSQL is a log of commits, each with the tables after it, so the oracle can run
+  a query at any position of any epoch.
+- **Real SQLite files in `/dev/shm`.** A simulated VFS needs unsafe code. A crash instead copies the files
+  before and after one input and keeps none, the queue's, or both. Torn writes are left to SQLite.
+- **Closures on an event queue**, not an event enum: each delay is written where it happens.
+- **Each history has its own subset of faults.** Holds and reconciliations need a device that stays
+  connected for a while, which frequent crashes would prevent.
+- **A loose oracle for non-members.** Predicting them needs the device's partial knowledge, which would be
+  a second overlay. The overlay's own property test has the exact cases.
+
+The engine and the overlay use randomly seeded hash maps. A test that hashes every frame shows that no
+iteration order reaches the wire.
+
+## Cost
+
+A history takes 37 ms on one thread, with a flat profile (22% kernel, 19% libc). With 16 threads, 3,000
+histories took 112 s of user and 88 s of system time. SQLite's allocation statistics and its shared page
+cache each take a process-wide mutex. Built without them, 3,000 other seeds took 88 s and 28 s. The flags
+are not in the workspace's configuration; `docs/simulation.md` has them.
+
+## Bugs found
+
+| Rate | Promise | History | Cause and fix |
+|---|---|---|---|
+| 1 of the first 500 | P4 | A push is acknowledged. A failover or restore loses the commit, and the connection survives | The device never pushed it again and waited for ever. It now repeats the last mutation if no checkpoint reflects it in 10 s; the reply `Behind` rewinds it |
+| 2 of 30,000 | P3 | A task is moved to a job that the device does not have, the job is deleted, and the device restarts | The incremental overlay missed the task, so it vanished only at the restart. See `overlay.md` |
+| 7 of 30,000 | P1 | After a restore a write is decided a second time, now as rejected, and the device never sees the lower sequence | The node sent only rejections above the device's sequence. `Hello` now has the last stored epoch, and the first checkpoint of another epoch repeats every rejection |
+| 1 of about 5,000 | P1 | The same after that fix, when the rejection commits between `Hello` and the first checkpoint | The fix skipped the repetition if the device had no rejections when the session first saw the epoch. It now holds until a checkpoint is sent |
+| See below | P1 | The same, but a reported rejection becomes an acceptance | Not fixed |
+
+The device misses the lower sequence in three ways: a late push of an old connection arrives first; the
+device is itself restored from a backup; or its node still sends checkpoints of the lost history while the
+same connection's pushes already run in the new one. Resending only on a surviving connection would have
+fixed just the third.
+
+The open case needs a fence: a push may run only if its device has seen the database's current epoch.
+That costs every device a round trip before its backlog after each failover, so it was not built. The
+checker exempts exactly this case (accepted, with the right arguments, from a push sent before the report)
+and prints its seeds. The exemption has not had an independent review.
+
+## Mistakes in the simulation
+
+- No snapshot saw a commit that a failover then lost: replication was always faster than a fetch. The
+  branch counter showed it. The primary is now cut off from its standbys for a few steps first.
+- Three false alarms: a deletion can admit a row (`NOT EXISTS`); a query without claims stays `current` when
+  they change; and a connection has the claims of its `Hello`, not those at the time of dialling.
+
+## Runs
+
+| Code | New seeds | Violations | Known exceptions |
+|---|---|---|---|
+| After the first fix | 30,000 | 10, the rows above | not yet counted apart |
