@@ -44,4 +44,10 @@ trial writes of a depot's devices would wait for each other's stock rows.
   another row. It showed as six P3 violations that named no write. The key is now the pair.
 - **Checking every unchanged result after every write** took 175 s on `peer_push` (50,000 writes, on
   a machine at three times its capacity): a job update concerns 25 queries and changes few. Long
-  backlogs now check the unchanged ones after every 16th write.
+  backlogs now check the unchanged ones after every 16th write: 46 s. That is one run each, of a
+  debug build, at load averages of 100 to 180 on 32 cores.
+
+## Bugs that it found
+
+A rejected `close_job` restored a stale image of a reassigned job, which then admitted a later note
+to `my_open_job_notes` for two watermarks (P2, in `faults/devices_partition.toml`).
