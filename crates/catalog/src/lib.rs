@@ -12,6 +12,7 @@ mod diagnostic;
 mod expr_tree;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+mod generate;
 mod mutation;
 mod query;
 mod schema;
@@ -22,6 +23,7 @@ mod syntax;
 pub use check::{CheckError, check_application};
 pub use compile::{Compilation, MUTATIONS_FILE, QUERIES_FILE, compile};
 pub use diagnostic::{Diagnostic, Severity};
+pub use generate::{Language, NameCollision, generate_code};
 pub use schema::*;
 pub use schema_loader::load_schema;
 pub use source::{

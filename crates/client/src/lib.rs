@@ -6,6 +6,7 @@ mod dispatch;
 mod driver;
 mod options;
 mod transport;
+pub mod typed;
 
 pub use client::*;
 pub use connector::*;

@@ -5,6 +5,7 @@ mod definitions;
 mod deploy;
 mod dev;
 mod device;
+mod generate;
 mod grants;
 mod inspect;
 mod retire;
@@ -19,6 +20,7 @@ mod verify;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Check(check::Arguments),
+    Generate(generate::Arguments),
     Definitions(definitions::Arguments),
     Deploy(deploy::Arguments),
     Dev(dev::Arguments),
@@ -39,6 +41,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Check(arguments) => block_on(check::run(arguments)),
+            Self::Generate(arguments) => block_on(generate::run(arguments)),
             Self::Definitions(arguments) => block_on(definitions::run(arguments)),
             Self::Deploy(arguments) => block_on(deploy::run(arguments)),
             Self::Dev(arguments) => block_on(dev::run(arguments)),

@@ -1,0 +1,114 @@
+//! What the Rust output of `muster generate` is written in.
+
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+pub use serde;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+pub use serde_json::Value as Json;
+
+use crate::{Client, Error, MutationId, QueryResult, Row, Subscription, Value};
+
+/// A query's arguments.
+pub trait Query: Serialize {
+    const NAME: &'static str;
+    type Row;
+    const WRAP_ROW: fn(RowView) -> Self::Row;
+}
+
+/// A mutation's arguments.
+pub trait Mutation: Serialize {
+    const NAME: &'static str;
+}
+
+pub type Column<T> = Result<T, ColumnError>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ColumnError {
+    /// A pending write leaves the value to the server.
+    #[error("the value is not known until the server confirms the row's writes")]
+    Unknown,
+    /// An enum label that was added later, or a NULL element of an array.
+    #[error("the value does not fit the generated type: {0}")]
+    Type(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct RowView {
+    pub row: Arc<Row>,
+    result: Arc<QueryResult>,
+}
+
+impl RowView {
+    pub fn get_column<T: DeserializeOwned>(&self, index: usize) -> Column<T> {
+        match (self.row.get_values().get(index), self.result.columns.get(index)) {
+            (Some(Value::Unknown), _) => Err(ColumnError::Unknown),
+            (Some(value), Some((_, value_type))) => {
+                serde_json::from_value(value.to_json(value_type))
+                    .map_err(|error| ColumnError::Type(error.to_string()))
+            }
+            _ => Err(ColumnError::Type(format!("the result has no column {index}"))),
+        }
+    }
+}
+
+/// A `real` or `double precision`. JSON has no number for NaN and the infinities, so a plain `f64`
+/// would turn them into NULL.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub struct Float(pub f64);
+
+impl Serialize for Float {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Value::Float(self.0).to_json(&muster_plan::Type::Float8).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Float {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match Value::from_json(&muster_plan::Type::Float8, &Json::deserialize(deserializer)?) {
+            Ok(Value::Float(value)) => Ok(Self(value)),
+            _ => Err(serde::de::Error::custom("expected a floating-point number")),
+        }
+    }
+}
+
+/// A [`Subscription`] whose rows have a generated type.
+pub struct TypedSubscription<Q>(Subscription, PhantomData<fn() -> Q>);
+
+impl<Q: Query> TypedSubscription<Q> {
+    pub fn get_rows(&self) -> Vec<Q::Row> {
+        let result = self.get_result();
+        let views =
+            result.rows.iter().map(|row| RowView { row: row.clone(), result: result.clone() });
+        views.map(Q::WRAP_ROW).collect()
+    }
+}
+
+impl<Q> Deref for TypedSubscription<Q> {
+    type Target = Subscription;
+
+    fn deref(&self) -> &Subscription {
+        &self.0
+    }
+}
+
+impl<Q> DerefMut for TypedSubscription<Q> {
+    fn deref_mut(&mut self) -> &mut Subscription {
+        &mut self.0
+    }
+}
+
+impl Client {
+    /// [`Client::subscribe`] with a generated query.
+    pub async fn subscribe_to<Q: Query>(&self, query: &Q) -> Result<TypedSubscription<Q>, Error> {
+        let subscription = self.subscribe(Q::NAME, serde_json::json!(query)).await?;
+        Ok(TypedSubscription(subscription, PhantomData))
+    }
+
+    /// [`Client::mutate`] with a generated mutation.
+    pub async fn run_mutation<M: Mutation>(&self, mutation: &M) -> Result<MutationId, Error> {
+        self.mutate(M::NAME, serde_json::json!(mutation)).await
+    }
+}
