@@ -4,22 +4,28 @@ import type { Socket, WasmDevice } from '../../wasm/dist/muster_wasm.js';
 export class Driver implements Socket {
   private socket: WebSocket | undefined;
   private timer: ReturnType<typeof setTimeout> | undefined;
+  /** Queues a task behind the frames and requests that have arrived. A timer would wait 4 ms. */
+  private readonly tasks = new MessageChannel();
+  private isTimeoutQueued = false;
 
   constructor(
     private readonly device: WasmDevice,
     private readonly onInput: () => void,
-  ) {}
+  ) {
+    this.tasks.port2.onmessage = () => {
+      this.isTimeoutQueued = false;
+      device.handleTimeout();
+      onInput();
+    };
+  }
 
-  /** Must follow every input to the device. */
+  /** Must follow every input to the device. The deadline is due as long as it has work left. */
   performActions(): void {
     this.device.performActions(this);
-    this.startTimer(Math.ceil(this.device.getDeadline() - performance.now()), () => {
-      // After a long input, the frames that arrived meanwhile are no silence: they go first.
-      this.startTimer(0, () => {
-        this.device.handleTimeout();
-        this.onInput();
-      });
-    });
+    clearTimeout(this.timer);
+    const delayMs = Math.ceil(this.device.getDeadline() - performance.now());
+    if (delayMs <= 0) this.queueTimeout();
+    else this.timer = setTimeout(() => this.queueTimeout(), delayMs);
   }
 
   dial(connection: bigint, url: string): void {
@@ -57,8 +63,8 @@ export class Driver implements Socket {
     this.socket = undefined;
   }
 
-  private startTimer(delayMs: number, callback: () => void): void {
-    clearTimeout(this.timer);
-    this.timer = setTimeout(callback, delayMs);
+  private queueTimeout(): void {
+    if (!this.isTimeoutQueued) this.tasks.port1.postMessage(undefined);
+    this.isTimeoutQueued = true;
   }
 }

@@ -19,8 +19,9 @@ use wasm_bindgen::prelude::*;
 
 use crate::results::{format_change, format_rows};
 
-/// Each of the device's databases needs a file for itself, its WAL and a rollback journal.
-const FILE_COUNT: usize = 12;
+/// Each of the device's two databases needs a file for itself, its WAL and a rollback journal.
+/// Every further file would slow each opening.
+const FILE_COUNT: usize = 6;
 
 #[wasm_bindgen(typescript_custom_section)]
 const SOCKET_INTERFACE: &str = "export interface Socket {
