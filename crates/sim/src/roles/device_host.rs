@@ -37,7 +37,8 @@ pub struct DeviceHostArguments {
     /// The directory that `muster-sim credentials` filled.
     #[arg(long)]
     credentials_directory: PathBuf,
-    /// This host runs the devices whose index modulo `host_count` is `host_index`.
+    /// This host runs the processes whose index modulo `host_count` is `host_index`. All hosts need
+    /// the same `--devices-per-process`.
     #[arg(long, default_value_t = 0)]
     host_index: u32,
     #[arg(long, default_value_t = 1)]
@@ -65,7 +66,13 @@ pub async fn run_device_host(arguments: DeviceHostArguments) -> Result<()> {
         "--node-urls must be given once per shard"
     );
     let catalog = super::load_catalog(&role.databases.urls[0]).await?;
-    let plans = Vec::from_iter(fleet.iter().filter(|plan| plan.index % host_count == *host_index));
+    let is_small = workload.dataset.devices <= SMALL_FLEET_SIZE;
+    let default_size = if is_small { 1 } else { LARGE_FLEET_DEVICES_PER_PROCESS };
+    let group_size = arguments.devices_per_process.unwrap_or(default_size);
+    // Consecutive devices share their large sets, which each process downloads once.
+    let is_on_host = |plan: &&DevicePlan| plan.index / group_size % host_count == *host_index;
+    let plans = Vec::from_iter(fleet.iter().filter(is_on_host));
+    ensure!(!plans.is_empty(), "host {host_index} has no devices: lower --devices-per-process");
 
     let disk_directory = TemporaryDirectory::create_in(&arguments.data_directory)?;
     let memory_directory = (plans.iter().any(|plan| !plan.is_full))
@@ -77,9 +84,7 @@ pub async fn run_device_host(arguments: DeviceHostArguments) -> Result<()> {
         let parent = memory_directory.as_ref().filter(|_| !plan.is_full).unwrap_or(&disk_directory);
         ((*plan).clone(), parent.get_path().join(format!("store-{}", plan.index)))
     };
-    let is_small = workload.dataset.devices <= SMALL_FLEET_SIZE;
-    let default_size = if is_small { 1 } else { LARGE_FLEET_DEVICES_PER_PROCESS };
-    let groups = plans.chunks(arguments.devices_per_process.unwrap_or(default_size) as usize);
+    let groups = plans.chunks(group_size as usize);
     let process_count = groups.len();
 
     let metrics = MetricsWriter::create(&role.output_directory, "host")?;
