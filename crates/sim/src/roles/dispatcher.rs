@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use muster_checker::log::get_time_us;
@@ -43,9 +43,14 @@ pub struct DispatcherArguments {
     /// are on other machines.
     #[arg(long, default_value_t = NonZeroUsize::new(CONNECTION_COUNT).expect("it is not 0"))]
     outage_concurrency: NonZeroUsize,
+    /// Makes only the writes of this shard, so that each shard can have a dispatcher near it.
+    #[arg(long)]
+    shard: Option<u32>,
 }
 
 struct Dispatcher {
+    /// The only shard that it writes to, if the others have their own dispatchers.
+    shard: Option<u32>,
     workload: Workload,
     simulation: Simulation,
     /// The statements of `dispatcher.sql`.
@@ -86,6 +91,8 @@ pub async fn run_dispatcher(arguments: DispatcherArguments) -> Result<()> {
     let (role, concurrency) = (arguments.role, arguments.outage_concurrency.get());
     let schedule = role.schedule.follow_schedule();
     let workload = role.workload.load_workload()?;
+    let shard = arguments.shard;
+    ensure!(shard.unwrap_or(0) < workload.server.shards, "--shard must be below server.shards");
     let app_directory = role.workload.find_app_directory(&workload)?;
     let simulation = Simulation::load(&app_directory)?;
     let path = app_directory.join("dispatcher.sql");
@@ -98,8 +105,11 @@ pub async fn run_dispatcher(arguments: DispatcherArguments) -> Result<()> {
     schedule.wait_for_phase(|schedule| schedule.dispatch_us).await;
     let mut backlogs = Vec::new();
     let mut reserved = Vec::new();
-    for url in &role.databases.urls {
-        let taken = take_backlogs(&muster_postgres::connect(url).await?).await?;
+    for (index, url) in (0..).zip(&role.databases.urls) {
+        let mut taken = Vec::new();
+        if shard.is_none_or(|shard| shard == index) {
+            taken = take_backlogs(&muster_postgres::connect(url).await?).await?;
+        }
         let reservations = taken.iter().flat_map(|backlog| &backlog.reservations);
         reserved.push(reservations.map(|reservation| reservation.value.clone()).collect());
         backlogs.extend(taken);
@@ -113,6 +123,7 @@ pub async fn run_dispatcher(arguments: DispatcherArguments) -> Result<()> {
         metrics: MetricsWriter::create(&role.output_directory, "dispatcher")?,
         transaction_count: AtomicU64::new(0),
         failure_count: AtomicU64::new(0),
+        shard,
         workload,
         simulation,
         fleet,
@@ -251,12 +262,25 @@ impl Dispatcher {
             WriteKind::Bulk => ("bulk", "bulk", &self.simulation.bulk),
         };
         let mut state = self.create_state(purpose, index);
-        for _ in 0..ATTEMPT_COUNT_MAX {
-            let activity = choose_activity(table, activities, &mut state.random)?;
+        let choose_device = |state: &mut GeneratorState| {
             let rank =
                 sample_zipf_index(&mut state.random, self.fleet.len(), settings.technician_zipf);
+            &self.fleet[self.ranking[rank.unwrap_or_default()]]
+        };
+        let is_foreign =
+            |device: &DevicePlan| self.shard.is_some_and(|shard| shard != device.shard);
+        for attempt in 0..ATTEMPT_COUNT_MAX {
+            let activity = choose_activity(table, activities, &mut state.random)?;
+            let mut device = choose_device(&mut state);
+            // All dispatchers draw the same first device, and its shard's dispatcher makes the write.
+            if attempt == 0 && is_foreign(device) {
+                return Ok(());
+            }
+            while is_foreign(device) {
+                device = choose_device(&mut state);
+            }
             let transaction = Transaction {
-                device: &self.fleet[self.ranking[rank.unwrap_or_default()]],
+                device,
                 steps: &activity.steps,
                 extra_variable: ("row_count", settings.bulk_transaction_rows.into()),
                 observe: activity.observe.as_ref().filter(|_| kind == WriteKind::Live),
