@@ -46,8 +46,14 @@ is not there yet. The start time alone would miss a backend crash, after which t
 ## The durability gate
 
 The gate polls `pg_stat_get_wal_senders()` only when the next transaction is beyond the last known quorum position: four times
-back to back, then with a delay of an eighth of the time waited. Barriers commit with `synchronous_commit = local`, since the gate
+back to back, then with a delay of a quarter of the time waited. Barriers commit with `synchronous_commit = local`, since the gate
 does the waiting and a commit that waits for a standby cannot be timed out.
+
+A profile of a 400-device storm showed the gate, the barriers and their decoding taking 1.6 cores of the primary while fetches took 0.9:
+each node committed barriers back to back, and every node polled for every other node's. Now another node's barrier is dropped before
+the gate, barriers are limited to one per 5 ms and polls to one per 2 ms, each after a burst of 6, so an idle node adds no delay. With
+3 nodes requesting barriers continuously (`push_benchmark wicklow --backlog 1 --rate 40 --nodes 3 --barriers`), the two servers went from
+1.70, 1.86 and 1.80 cores to 0.81, 0.84 and 0.90. The three changes were measured only together.
 
 `synchronous_standby_names = '*'` also matches a logical walsender. A node acknowledges only what it has released and seen, so as the
 chosen synchronous standby it would block commits for ever. A node therefore never streams under `*`. Patroni sets `*` itself

@@ -55,7 +55,8 @@ impl Database {
         let (stream, events) =
             ChangeStream::start(connector.clone(), &options, primary_sender, catalog_sender);
         let fetcher = Fetcher::new(connector.clone(), primary.clone(), &options);
-        let pusher = Pusher::start(connector.clone(), primary.clone(), &options);
+        let get_lag = Box::new(stream.create_lag_reader());
+        let pusher = Pusher::start(connector.clone(), primary.clone(), get_lag, &options);
         let inner = Inner { connector, primary, catalogs, stream, fetcher, pusher };
         Ok((Self { inner: Arc::new(inner) }, events))
     }

@@ -16,6 +16,9 @@ pub struct Options {
     /// The mutations that share a savepoint. When one fails, those before it run again, so 1 is
     /// better if many are rejected at random (journal/push-throughput.md).
     pub push_savepoint_interval: usize,
+    /// Long backlogs stay in the queue while the change stream lags by more than this, because
+    /// writes that outrun it only make every device's lists older.
+    pub push_stream_lag_max: Duration,
     /// A push that would make the queue longer than this is answered with `Retry`.
     pub queued_mutation_count_max: usize,
     /// The memory that one transaction's decoded rows may take. Beyond it, the transaction's
@@ -43,6 +46,7 @@ impl Options {
             push_connection_count: 8,
             push_transaction_size_max: 512,
             push_savepoint_interval: 8,
+            push_stream_lag_max: Duration::from_millis(500),
             queued_mutation_count_max: 500_000,
             transaction_bytes_max: 256 << 20,
             abandoned_slot_timeout: Duration::from_secs(120),

@@ -50,6 +50,12 @@ struct Arguments {
     /// Make the depot the contention key, instead of the device.
     #[arg(long)]
     contend_by_depot: bool,
+    /// The stream lag above which long backlogs wait.
+    #[arg(long, default_value_t = 500)]
+    lag_ms_max: u64,
+    /// Request barriers continuously, as a node does in a storm.
+    #[arg(long)]
+    barriers: bool,
     /// A server setting, as NAME=VALUE.
     #[arg(long = "set")]
     settings: Vec<String>,
@@ -96,6 +102,7 @@ async fn main() -> Result<()> {
             push_connection_count: arguments.connections,
             push_transaction_size_max: arguments.transaction_size,
             push_savepoint_interval: arguments.savepoint_interval,
+            push_stream_lag_max: Duration::from_millis(arguments.lag_ms_max),
             ..Options::new(&cluster.get_url())
         };
         let (database, mut events) = Database::open(options).await?;
@@ -103,7 +110,7 @@ async fn main() -> Result<()> {
         nodes.push(database);
         drains.push(tokio::spawn(async move {
             while let Some(event) = events.recv().await {
-                if matches!(event, StreamEvent::Transaction(t) if t.barrier == Some(1)) {
+                if matches!(event, StreamEvent::Transaction(t) if t.barrier == Some(u64::MAX)) {
                     return;
                 }
             }
@@ -123,11 +130,12 @@ async fn main() -> Result<()> {
     let mut waits = BTreeMap::new();
     let results = tokio::select! {
         results = try_join_all(pushes) => results?,
+        () = request_barriers(&nodes), if arguments.barriers => unreachable!(),
         result = sample_waits(&client, &mut waits) => return result,
     };
     let results: Vec<_> = results.into_iter().collect::<Result<_>>()?;
     let push_seconds = start_time.elapsed().as_secs_f64();
-    nodes.iter().for_each(|database| database.request_barrier(1));
+    nodes.iter().for_each(|database| database.request_barrier(u64::MAX));
     try_join_all(drains).await?;
     let stream_seconds = start_time.elapsed().as_secs_f64();
     let cpu_seconds = cluster.get_cpu_seconds() - start_cpu_seconds;
@@ -142,10 +150,10 @@ async fn main() -> Result<()> {
     let row = client.query_one(sql, &[&start_lsn]).await?;
     anyhow::ensure!(row.get::<_, i64>(0) == mutation_count as i64, "not all were decided");
     println!(
-        "{:.0} mutations/s, {:.0} streamed/s, {:.0} us CPU and {:.0} B WAL each, \
+        "{:.0} mutations/s, stream {:.0} ms behind, {:.0} us CPU and {:.0} B WAL each, \
          latency p50 {} p99 {} ms, {} rejected, {} retries",
         mutation_count as f64 / push_seconds,
-        mutation_count as f64 / stream_seconds,
+        1e3 * (stream_seconds - push_seconds),
         1e6 * cpu_seconds / mutation_count as f64,
         row.get::<_, f64>(2) / mutation_count as f64,
         get_percentile(50),
@@ -158,6 +166,13 @@ async fn main() -> Result<()> {
         .map(|(event, count)| format!("{event} {}%", 100 * count / sample_count));
     println!("time of the pushes: {}", Vec::from_iter(shares).join(", "));
     Ok(())
+}
+
+async fn request_barriers(nodes: &[Database]) {
+    for number in 1.. {
+        nodes.iter().for_each(|database| database.request_barrier(number));
+        tokio::time::sleep(Duration::from_micros(500)).await;
+    }
 }
 
 /// Counts what the pushes are waiting for, until it is cancelled.

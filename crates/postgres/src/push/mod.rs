@@ -27,6 +27,10 @@ const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// push, which is retried, gives way to the application's own transaction.
 const SETTINGS: &str = "SET synchronous_commit = on; SET lock_timeout = '500ms'";
 
+const THROTTLE_INTERVAL: Duration = Duration::from_millis(25);
+
+type LagReader = Box<dyn Fn() -> Duration + Send + Sync>;
+
 /// Consecutive mutations of one write stream, any number of them.
 #[derive(Clone, Debug)]
 pub struct PushRequest {
@@ -69,6 +73,7 @@ pub(crate) struct Pusher {
 struct Shared {
     options: Options,
     pool: Pool,
+    get_stream_lag: LagReader,
     queue: Mutex<Queue>,
     work_available: Notify,
 }
@@ -77,12 +82,14 @@ impl Pusher {
     pub fn start(
         connector: Arc<Connector>,
         primary: watch::Receiver<Primary>,
+        get_stream_lag: LagReader,
         options: &Options,
     ) -> Self {
         let worker_count = options.push_connection_count.max(1);
         let shared = Arc::new(Shared {
             options: options.clone(),
             pool: Pool::new(connector, primary, worker_count, STATEMENT_TIMEOUT, SETTINGS),
+            get_stream_lag,
             queue: Mutex::new(Queue::new(options.push_transaction_size_max)),
             work_available: Notify::new(),
         });
@@ -118,8 +125,12 @@ impl Pusher {
 
 async fn run_worker(shared: Arc<Shared>) {
     loop {
-        let Some(group) = shared.queue.lock().unwrap().take_group() else {
-            shared.work_available.notified().await;
+        let is_throttled = (shared.get_stream_lag)() > shared.options.push_stream_lag_max;
+        let Some(group) = shared.queue.lock().unwrap().take_group(is_throttled) else {
+            tokio::select! {
+                () = shared.work_available.notified() => {}
+                () = tokio::time::sleep(THROTTLE_INTERVAL), if is_throttled => {}
+            }
             continue;
         };
         // Another worker may find work too.

@@ -113,10 +113,13 @@ impl Queue {
     }
 
     /// Takes the first jobs that need no key of a running group, as many as fit in a transaction.
-    /// A short backlog never shares one with a long backlog, which would delay it.
-    pub fn take_group(&mut self) -> Option<Group> {
+    /// A short backlog never shares one with a long backlog, which would delay it. While
+    /// `is_throttled`, only short backlogs run.
+    pub fn take_group(&mut self, is_throttled: bool) -> Option<Group> {
         let (mut group, mut size, mut is_group_long) = (Group::default(), 0, false);
-        while let Some(Reverse((is_long, _, device))) = self.ready_devices.peek().cloned() {
+        while let Some(Reverse((is_long, _, device))) = self.ready_devices.peek().cloned()
+            && !(is_long && is_throttled)
+        {
             let jobs = self.jobs_by_device.get_mut(&device)?;
             let job = jobs.front()?;
             let job_size =
@@ -241,13 +244,23 @@ mod tests {
         let expected: [&[_]; 5] =
             [&[(3, 0..1), (4, 0..2)], &[(3, 0..5)], &[(1, 0..50)], &[(1, 50..80)], &[(2, 0..40)]];
         for expected_jobs in expected {
-            let group = queue.take_group().unwrap();
+            let group = queue.take_group(false).unwrap();
             assert_eq!(list_jobs(&group), expected_jobs);
             commit_group(&mut queue, group);
         }
-        assert!(queue.take_group().is_none());
+        assert!(queue.take_group(false).is_none());
         assert!(queue.jobs_by_device.is_empty() && queue.waiters_by_lock.is_empty());
         assert_eq!(queue.get_mutation_count(), 0);
+    }
+
+    #[test]
+    fn throttle_holds_only_long_backlogs() {
+        let mut queue = Queue::new(50);
+        add_push(&mut queue, 1, 1, 40);
+        add_push(&mut queue, 2, 2, 1);
+        assert_eq!(list_jobs(&queue.take_group(true).unwrap()), [(2, 0..1)]);
+        assert!(queue.take_group(true).is_none());
+        assert_eq!(list_jobs(&queue.take_group(false).unwrap()), [(1, 0..40)]);
     }
 
     #[test]
@@ -256,10 +269,10 @@ mod tests {
         for (device, contention_key) in [(1, 7), (2, 7), (3, 8)] {
             add_push(&mut queue, device, contention_key, 50);
         }
-        let (first, second) = (queue.take_group().unwrap(), queue.take_group().unwrap());
+        let (first, second) = (queue.take_group(false).unwrap(), queue.take_group(false).unwrap());
         assert_eq!([list_jobs(&first), list_jobs(&second)], [[(1, 0..50)], [(3, 0..50)]]);
-        assert!(queue.take_group().is_none());
+        assert!(queue.take_group(false).is_none());
         commit_group(&mut queue, first);
-        assert_eq!(list_jobs(&queue.take_group().unwrap()), [(2, 0..50)]);
+        assert_eq!(list_jobs(&queue.take_group(false).unwrap()), [(2, 0..50)]);
     }
 }

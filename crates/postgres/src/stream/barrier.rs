@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use bytes::Buf;
 
-use super::Context;
+use super::{Context, create_rate_limiter};
 use crate::error::{Error, run_with_timeout};
 use crate::pool::{CONTROL_TIMEOUT, Session};
 
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval while the lag exceeds it, so that throttled pushes resume as soon as it falls.
 const LAGGING_INTERVAL: Duration = Duration::from_millis(100);
+/// The least mean interval between barriers. Each costs a flush on every server, and every node
+/// decodes it.
+const BARRIER_INTERVAL: Duration = Duration::from_millis(5);
 /// The number is the version of the message's format.
 pub(super) const MESSAGE_PREFIX: &str = "muster_barrier_1";
 
@@ -77,7 +80,9 @@ pub(super) async fn write_barriers(
     let statement =
         run_with_timeout("preparing a barrier", CONTROL_TIMEOUT, session.prepare(&sql)).await?;
     let mut numbers = context.barrier_number.subscribe();
+    let rate_limiter = create_rate_limiter(BARRIER_INTERVAL);
     loop {
+        rate_limiter.until_ready().await;
         let (number, sent_time) = (*numbers.borrow_and_update(), context.start_time.elapsed());
         let message = Barrier { node_id: context.node_id, number, sent_time }.encode();
         context.lag_meter.lock().unwrap().handle_send(sent_time);

@@ -9,6 +9,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_postgres::types::PgLsn;
 
 use super::barrier::HEARTBEAT_INTERVAL;
+use super::create_rate_limiter;
 use super::output::{DecodedTransaction, Output};
 use crate::error::{Error, run_with_timeout};
 use crate::pool::{CONTROL_TIMEOUT, Session};
@@ -17,6 +18,8 @@ use crate::settings::parse_quorum_size;
 /// Without a release for this long the stream is lost. The margin below 5 s is for the node to
 /// tell its devices.
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(4500);
+/// The least mean interval between polls.
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const POLL_DELAY_MAX: Duration = Duration::from_millis(50);
 
 /// `pg_stat_replication` also reads `pg_stat_activity`, which costs more than this whole query.
@@ -32,6 +35,7 @@ pub(super) type QueuedTransaction = (DecodedTransaction, OwnedSemaphorePermit);
 pub(super) struct Gate {
     session: Session,
     host_count: usize,
+    rate_limiter: governor::DefaultDirectRateLimiter,
     /// The standby quorum has flushed the WAL up to here.
     durable_lsn: u64,
     /// The server has no synchronous standbys, so until this time its own flush is enough.
@@ -40,7 +44,13 @@ pub(super) struct Gate {
 
 impl Gate {
     pub fn new(session: Session, host_count: usize) -> Self {
-        Self { session, host_count, durable_lsn: 0, standalone_until: None }
+        Self {
+            session,
+            host_count,
+            rate_limiter: create_rate_limiter(POLL_INTERVAL),
+            durable_lsn: 0,
+            standalone_until: None,
+        }
     }
 
     pub async fn release_transactions(
@@ -77,9 +87,10 @@ impl Gate {
         while lsn > self.durable_lsn && self.standalone_until.is_none_or(|time| time < start_time) {
             // A standby's flush takes about as long as two polls, and a timer at least 1 ms.
             if poll_count > 3 {
-                tokio::time::sleep((start_time.elapsed() / 8).min(POLL_DELAY_MAX)).await;
+                tokio::time::sleep((start_time.elapsed() / 4).min(POLL_DELAY_MAX)).await;
             }
             poll_count += 1;
+            self.rate_limiter.until_ready().await;
             run_with_timeout(
                 "reading the standbys' flush LSNs",
                 CONTROL_TIMEOUT,

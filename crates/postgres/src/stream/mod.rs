@@ -14,9 +14,11 @@ mod session;
 mod slot;
 mod types;
 
+use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use muster_plan::Catalog;
 use muster_views::StreamEvent;
 use tokio::sync::{mpsc, watch};
@@ -100,6 +102,12 @@ impl ChangeStream {
         self.context.get_lag()
     }
 
+    /// Returns a function that reads the current lag.
+    pub fn create_lag_reader(&self) -> impl Fn() -> Duration + Send + Sync + use<> {
+        let context = self.context.clone();
+        move || context.get_lag()
+    }
+
     pub async fn close(&self) {
         self.stop.cancel();
         if let Some(task) = self.task.lock().await.take()
@@ -108,6 +116,13 @@ impl ChangeStream {
             tracing::error!(%error, "the change stream's task failed");
         }
     }
+}
+
+/// Limits a loop to one iteration per `interval`, without delaying the first few after a pause.
+fn create_rate_limiter(interval: Duration) -> DefaultDirectRateLimiter {
+    const BURST_SIZE: NonZeroU32 = NonZeroU32::new(6).unwrap();
+    let quota = Quota::with_period(interval).expect("the interval is not zero");
+    RateLimiter::direct(quota.allow_burst(BURST_SIZE))
 }
 
 async fn follow_primary(

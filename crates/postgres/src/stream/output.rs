@@ -113,11 +113,9 @@ impl Output {
         if size_bytes > LARGE_TRANSACTION_BYTES {
             drop(self.sender.reserve_many(self.sender.max_capacity()).await);
         }
-        if !changes.is_empty() || barrier.is_some() {
-            let barrier = barrier.map(|barrier| barrier.number);
-            let transaction = Transaction { xid: commit.xid, position, changes, barrier };
-            self.send(StreamEvent::Transaction(Arc::new(transaction))).await;
-        }
+        let number = barrier.map(|barrier| barrier.number);
+        let transaction = Transaction { xid: commit.xid, position, changes, barrier: number };
+        self.send(StreamEvent::Transaction(Arc::new(transaction))).await;
         self.position = position;
         self.release_count += 1;
         if let Some(barrier) = barrier {

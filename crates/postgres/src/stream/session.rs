@@ -243,6 +243,10 @@ impl Reader {
                     }
                     let acknowledged_lsn = context.progress.lock().unwrap().acknowledged_lsn;
                     self.replication.0.update_applied_lsn(Lsn(acknowledged_lsn));
+                    // Another node's barrier is not worth a poll of the gate.
+                    if changes.is_empty() && barrier.is_none() {
+                        continue;
+                    }
                     let end_lsn = end_lsn.0;
                     let transaction =
                         DecodedTransaction { commit, end_lsn, changes, size_bytes, barrier };
