@@ -120,6 +120,7 @@ async fn main() -> Result<()> {
     let mutation_count: usize = requests.iter().map(|request| request.mutations.len()).sum();
     let start_lsn: String =
         client.query_one("SELECT pg_current_wal_lsn()::text", &[]).await?.get(0);
+    let lengths = Vec::from_iter(requests.iter().map(|request| request.mutations.len()));
     eprintln!("pushing {mutation_count} mutations");
     let (start_time, start_cpu_seconds) = (Instant::now(), cluster.get_cpu_seconds());
     let pushes = requests.into_iter().enumerate().map(|(index, request)| {
@@ -141,6 +142,8 @@ async fn main() -> Result<()> {
     let cpu_seconds = cluster.get_cpu_seconds() - start_cpu_seconds;
 
     let (mut latencies, retry_counts): (Vec<_>, Vec<usize>) = results.into_iter().unzip();
+    let short_latencies = latencies.iter().zip(lengths).filter(|&(_, length)| length <= 16);
+    let short_latency_max = short_latencies.map(|(latency, _)| latency.as_millis()).max();
     latencies.sort();
     let get_percentile =
         |percent: usize| latencies[(latencies.len() - 1) * percent / 100].as_millis();
@@ -151,13 +154,14 @@ async fn main() -> Result<()> {
     anyhow::ensure!(row.get::<_, i64>(0) == mutation_count as i64, "not all were decided");
     println!(
         "{:.0} mutations/s, stream {:.0} ms behind, {:.0} us CPU and {:.0} B WAL each, \
-         latency p50 {} p99 {} ms, {} rejected, {} retries",
+         latency p50 {} p99 {} ms (backlogs up to 16: max {}), {} rejected, {} retries",
         mutation_count as f64 / push_seconds,
         1e3 * (stream_seconds - push_seconds),
         1e6 * cpu_seconds / mutation_count as f64,
         row.get::<_, f64>(2) / mutation_count as f64,
         get_percentile(50),
         get_percentile(99),
+        short_latency_max.unwrap_or(0),
         row.get::<_, i64>(1),
         retry_counts.iter().sum::<usize>(),
     );
