@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use rustls::ServerConfig;
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::ProducesTickets;
@@ -15,7 +17,7 @@ const TICKET_LIFETIME_S: u32 = 24 * 3600;
 const TICKET_SALT_SIZE: usize = 16;
 
 #[expect(deprecated, reason = "the PostgreSQL client needs ring, and one provider is enough")]
-pub(crate) fn create_crypto_provider() -> rustls::crypto::CryptoProvider {
+pub(crate) fn create_crypto_provider() -> CryptoProvider {
     rustls::crypto::ring::default_provider()
 }
 
@@ -29,7 +31,11 @@ pub(crate) fn load_tls(config: &TlsConfig) -> Result<Arc<ServerConfig>, ServerEr
         .map_err(|error| describe(certificate_file, error))?;
     let key = PrivateKeyDer::from_pem_file(key_file).map_err(|error| describe(key_file, error))?;
     let secret = blake3::derive_key("muster TLS session tickets, version 1", key.secret_der());
-    let mut server = ServerConfig::builder_with_provider(create_crypto_provider().into())
+    // rustls prefers P-384 whenever both ends support it, whatever their order. That costs a
+    // HelloRetryRequest, so one more round trip, and several times the CPU. Every TLS 1.3 client has P-256.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    let provider = CryptoProvider { kx_groups, ..create_crypto_provider() };
+    let mut server = ServerConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
         .map_err(|error| describe(certificate_file, error))?;

@@ -3,6 +3,7 @@
 use std::net::TcpStream;
 use std::sync::Arc;
 
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
@@ -26,7 +27,8 @@ impl Deployment {
             .add(CertificateDer::from_pem_file(self.credentials.get_certificate_path()).unwrap())
             .unwrap();
         let mut provider = rustls::crypto::ring::default_provider();
-        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+        // As in the SDK and in browsers: a node that chose P-384 would need a HelloRetryRequest.
+        provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
         let builder = ClientConfig::builder_with_provider(provider.into());
         let builder = builder.with_safe_default_protocol_versions().unwrap();
         builder.with_root_certificates(roots).with_no_client_auth().into()
