@@ -147,6 +147,35 @@ for (const [ending, endOwner] of Object.entries(OWNER_ENDINGS)) {
   });
 }
 
+test('a write whose response is lost with its owner is not repeated', async ({
+  owner,
+  cluster,
+}) => {
+  const [first, second] = [await owner.openList(), await owner.openList()];
+  const [id] = owner.itemIds;
+  const readCounter = () => cluster.runSql('SELECT counter FROM items WHERE id = $1', id);
+  await first
+    .workers()[0]!
+    .evaluate(() => void (BroadcastChannel.prototype.postMessage = () => {}));
+  const writing = mutate(second, 'increment_counter', { id });
+  await expect.poll(readCounter).toEqual([{ counter: 1 }]);
+  await crashTab(first);
+
+  expect(await writing).toBe(1);
+  await waitUntilSettled(second);
+  expect(await readCounter()).toEqual([{ counter: 1 }]);
+});
+
+test('a tab that resumes can own the store again', async ({ owner }) => {
+  const [first, second] = [await owner.openList(), await owner.openList()];
+  await first.evaluate(() => document.dispatchEvent(new Event('freeze')));
+  await expect.poll(() => second.workers().length).toBe(1);
+  await first.evaluate(() => document.dispatchEvent(new Event('resume')));
+  await second.close();
+  await mutate(first, 'increment_counter', { id: owner.itemIds[0] });
+  await expect(first.locator('li')).toHaveText(['b=0', 'c=0', 'a=1']);
+});
+
 test('the next owner stays offline', async ({ owner }) => {
   const [first, second] = [await owner.openList(), await owner.openList()];
   await setOnline(first, false);

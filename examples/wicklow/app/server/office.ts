@@ -46,7 +46,8 @@ function createApi(statementsPath: string): OfficeApi {
     nodes: { url: string }[];
   };
   const pool = new pg.Pool({ connectionString: cluster.database_urls[0], allowExitOnIdle: true });
-  pool.on('error', (error) => console.error(`database connection: ${error.message}`));
+  // The pool replaces an idle connection that is lost.
+  pool.on('error', () => {});
   const selectRows = async <Row>(sql: string, ...values: unknown[]) =>
     (await pool.query(sql, values)).rows as Row[];
   const statement = /dispatcher_reassign_jobs[^]*?(^UPDATE[^;]*;)/m.exec(

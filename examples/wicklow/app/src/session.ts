@@ -15,6 +15,7 @@ export interface Session {
 
 const SESSION_KEY = 'wicklow-session';
 const OFFLINE_KEY = 'wicklow-offline';
+const TOKEN_CHECK_INTERVAL_MS = 5000;
 const HISTORY_YEAR_COUNT = 4;
 
 export function loadSession(): Session | null {
@@ -46,12 +47,12 @@ export async function openClient(session: Session): Promise<Client> {
   const isOnline = localStorage.getItem(OFFLINE_KEY) !== 'true';
   const name = `technician-${technicianId}`;
   const client = await Client.open({ name, urls, token, catalog, isOnline });
-  client.subscribeToState(() => {
+  setInterval(() => {
     if (client.getStatus().connection !== 'token_required') return;
     signIn(technicianId)
       .then((renewed) => client.setToken(renewed.token))
       .catch(console.error);
-  });
+  }, TOKEN_CHECK_INTERVAL_MS);
   keepQueriesSynced(client, session);
   // The first screen is drawn with its stored rows, never without them.
   await new Promise((resolve) => client.subscribe(queries.myOpenJobDetails, {}, resolve));
@@ -75,9 +76,10 @@ function keepQueriesSynced(client: Client, session: Session): void {
   // The long results load after the first screen has been drawn.
   setTimeout(() => {
     client.subscribe(queries.depotStockByPartName, {}, ignoreResult);
-    client.subscribe(queries.regionSites, {}, ignoreResult);
-    client.subscribe(queries.regionAssets, {}, ignoreResult);
-    const history = { history_start: session.historyStart };
-    client.subscribe(queries.regionServiceHistory, history, ignoreResult);
+    // A derived query holds its parent set in the store, and sends none of its rows to the page.
+    client.subscribe(queries.storedSite, { site_id: 0 }, ignoreResult);
+    client.subscribe(queries.assetsBySerialNumber, { serial_number: '' }, ignoreResult);
+    const history = { history_start: session.historyStart, asset_id: 0 };
+    client.subscribe(queries.storedAssetHistory, history, ignoreResult);
   }, 100);
 }

@@ -1,8 +1,14 @@
+import { execFileSync } from 'node:child_process';
+import { readFileSync } from 'node:fs';
+import { join } from 'node:path';
+
 import { expect } from '@playwright/test';
 
+import { MUSTER_PROGRAM } from '../../../../sdks/web/tests/support/cluster.ts';
 import { crashTab } from '../../../../sdks/web/tests/support/tablet.ts';
 import {
   addNote,
+  APP_DIRECTORY,
   finishJob,
   listAssignedJobs,
   openJob,
@@ -140,7 +146,11 @@ test('HTML in a note stays text', async ({ tablet, office }) => {
   await expect(page).toHaveTitle('Wicklow Field Services');
 });
 
-test('screens first opened offline have their rows', async ({ tablet, office }) => {
+test('parts and assets download, and are then searched offline', async ({
+  tablet,
+  office,
+  recorder,
+}) => {
   const page = await signIn(tablet, office, 5);
   const [jobId] = await listAssignedJobs(office, 5);
   const [part] = await office.cluster.runSql(
@@ -155,6 +165,8 @@ test('screens first opened offline have their rows', async ({ tablet, office }) 
   await page.getByRole('link', { name: 'Assets' }).click();
   await expect(page.getByLabel('Asset', { exact: true })).toBeVisible();
   await expect(page.getByText('Waiting for data')).toHaveCount(0);
+  await expect(page.locator('progress')).toHaveCount(0);
+  expect(recorder.getStates(page).some((state) => state.hasProgressBar)).toBe(true);
   await page.getByRole('link', { name: 'Low stock' }).click();
   await expect(page.locator('tbody tr').first()).not.toContainText(/Part \d/);
   await page.getByRole('link', { name: 'My jobs' }).click();
@@ -183,6 +195,17 @@ test('the application is installable', async ({ tablet, office }) => {
   const session = await page.context().newCDPSession(page);
   expect((await session.send('Page.getAppManifest')).data).toContain('"display":"standalone"');
   expect(await session.send('Page.getInstallabilityErrors')).toEqual({ installabilityErrors: [] });
+});
+
+test('generated.ts is the output of muster generate', ({ office }) => {
+  const { databaseUrl, dataDirectory } = office.cluster;
+  const path = join(dataDirectory, 'generated.ts');
+  const options = [`--database-url=${databaseUrl}`, `--output=${path}`];
+  execFileSync(MUSTER_PROGRAM, ['generate', join(APP_DIRECTORY, '..'), ...options]);
+  const isCurrent = readFileSync(path).equals(
+    readFileSync(join(APP_DIRECTORY, 'src/generated.ts')),
+  );
+  expect(isCurrent, 'run muster generate, as examples/wicklow/README.md shows').toBe(true);
 });
 
 test('findViolations reports each kind of violation', () => {

@@ -7,7 +7,7 @@ import { Cluster, MUSTER_PROGRAM } from '../../../../sdks/web/tests/support/clus
 import { type Tablet, test as base } from '../../../../sdks/web/tests/support/tablet.ts';
 import { Recorder } from './recorder.ts';
 
-const APP_DIRECTORY = join(import.meta.dirname, '..');
+export const APP_DIRECTORY = join(import.meta.dirname, '..');
 
 /** The built application, served as `cargo xtask app` serves it. */
 export interface Office {

@@ -5,6 +5,7 @@ import type { BrowserContext, Page } from '@playwright/test';
 export interface ScreenState {
   /** The class of the job list's freshness label; `null` on another screen. */
   readonly listStatus: string | null;
+  readonly hasProgressBar?: boolean;
   /** Each job's status, by id, in list order. */
   readonly jobs: Record<string, string>;
   /** The open job's id, with its tasks' marks and its notes' texts, by id. */
@@ -28,6 +29,7 @@ function observeScreen(): void {
     reportState({
       listStatus: document.querySelector('[aria-label="My jobs"] .freshness')?.classList[1] ?? null,
       jobs: Object.fromEntries(readValues('job', (element) => element.dataset.status)),
+      hasProgressBar: document.querySelector('progress') !== null,
       details: jobId ? { jobId, entries } : null,
     });
   }).observe(document, { subtree: true, childList: true, attributes: true, characterData: true });

@@ -126,7 +126,10 @@ function createNativeSubject({ urls, token }: ClientOptions): Subject {
         (line) => line.query === 'items' && line.pending_rows?.length === 0,
       ),
     download: () =>
-      measure([createSubscribe('all_readings')], (line) => line.status === 'current' && line.row_count === SET_ROW_COUNT),
+      measure(
+        [createSubscribe('all_readings')],
+        (line) => line.status === 'current' && line.row_count === SET_ROW_COUNT,
+      ),
     close: () => stopDevice().then(() => removeDirectory(directory)),
   };
 }

@@ -1,0 +1,134 @@
+/** Runs the code blocks of the tutorial in a directory outside the checkout. */
+
+import { type ChildProcess, execFile, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { readFileSync, writeFileSync } from 'node:fs';
+import { type AddressInfo, createServer } from 'node:net';
+import { dirname, join } from 'node:path';
+import { promisify } from 'node:util';
+
+import { expect } from '@playwright/test';
+
+import {
+  createTemporaryDirectory,
+  MUSTER_PROGRAM,
+  removeDirectory,
+  REPOSITORY_ROOT,
+  waitForLine,
+} from './support/cluster.ts';
+import { test as base } from './support/page.ts';
+
+async function findFreePort(): Promise<string> {
+  const server = createServer().listen(0, '127.0.0.1');
+  await once(server, 'listening');
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), 'close');
+  return String(port);
+}
+
+/** Runs scripts as a terminal does: each starts in the directory in which the last one ended. */
+class Terminal {
+  private readonly rootDirectory = createTemporaryDirectory();
+  private readonly servers = new Map<string, ChildProcess>();
+  directory = this.rootDirectory;
+  /** Without the variables through which `npm test` would point npm at the checkout. */
+  readonly env = Object.fromEntries(
+    Object.entries(process.env).filter(([name]) => !name.startsWith('npm_')),
+  );
+
+  async runScript(script: string): Promise<void> {
+    const options = { cwd: this.directory, env: this.env };
+    const { stdout } = await promisify(execFile)(
+      'sh',
+      ['-ec', `${script}\necho; pwd`],
+      options,
+    ).catch((error: Error & { stdout: string }) =>
+      Promise.reject(new Error(error.message + error.stdout)),
+    );
+    this.directory = stdout.trim().split('\n').at(-1)!;
+  }
+
+  async startServer(script: string): Promise<void> {
+    const options = { cwd: this.directory, env: this.env, detached: true };
+    const server = spawn('sh', ['-c', `exec ${script}`], options);
+    this.servers.set(script, server);
+    await waitForLine(server, /^ready$|Local.*http/);
+  }
+
+  /** Signals the server's process group, as Ctrl-C does. */
+  async stopServer(script: string): Promise<void> {
+    const server = this.servers.get(script)!;
+    this.servers.delete(script);
+    if (server.exitCode !== null || server.signalCode !== null) return;
+    process.kill(-server.pid!, 'SIGINT');
+    await once(server, 'exit');
+  }
+
+  async close(): Promise<void> {
+    for (const script of this.servers.keys()) await this.stopServer(script);
+    removeDirectory(this.rootDirectory);
+  }
+}
+
+const test = base.extend<{ terminal: Terminal }>({
+  /** Does the work of the tutorial's `setup` block. */
+  terminal: async ({ cluster }, provide) => {
+    const terminal = new Terminal();
+    await cluster.runSql('CREATE DATABASE tutorial');
+    const databaseUrl = new URL(cluster.databaseUrl);
+    databaseUrl.pathname = 'tutorial';
+    Object.assign(terminal.env, {
+      PATH: `${dirname(MUSTER_PROGRAM)}:${process.env.PATH}`,
+      SDK_DIRECTORY: join(REPOSITORY_ROOT, 'sdks/web'),
+      MUSTER_WEB: join(terminal.directory, 'muster-web-0.1.0.tgz'),
+      DATABASE_URL: databaseUrl.href,
+      NODE_PORT: await findFreePort(),
+      PAGE_PORT: await findFreePort(),
+    });
+    await terminal.runScript('npm pack "$SDK_DIRECTORY"');
+    await provide(terminal);
+    await terminal.close();
+  },
+});
+
+test('the tutorial leads to a synced offline list', async ({ terminal, tablet }) => {
+  test.slow();
+  const text = readFileSync(join(REPOSITORY_ROOT, 'docs/tutorial.md'), 'utf8');
+  const serverScripts: string[] = [];
+  for (const [, label, code = ''] of text.matchAll(/^```\w+ ?(\S*)\n([^]*?)^```/gm)) {
+    if (label === 'server') {
+      serverScripts.push(code);
+      await terminal.startServer(code);
+    } else if (!label) {
+      await terminal.runScript(code);
+    } else if (label !== 'setup') {
+      writeFileSync(join(terminal.directory, label), code);
+    }
+  }
+  const [nodeScript = '', pageScript = ''] = serverScripts;
+  const page = await tablet.openTab(`http://127.0.0.1:${terminal.env.PAGE_PORT}`);
+  const tasks = page.getByRole('listitem');
+  await expect(tasks).toHaveText(['Check the boiler', 'Order filters']);
+
+  await terminal.stopServer(nodeScript);
+  await expect(page.getByRole('heading')).toHaveText('Tasks (stale)');
+  await page.getByRole('checkbox').first().click();
+  for (const title of ['Added offline', 'x'.repeat(41)]) {
+    await page.getByRole('textbox').fill(title);
+    await page.getByRole('button').click();
+    await expect(page.getByText(title)).toBeVisible();
+    await expect(page.getByRole('textbox')).toBeEmpty();
+  }
+
+  // From here on the page is the production build, on the same origin and so the same store.
+  await page.goto('about:blank');
+  await terminal.stopServer(pageScript);
+  await terminal.runScript('npm run build');
+  await terminal.startServer(pageScript.replace('npm run dev', 'npm run preview'));
+  await page.goto(`http://127.0.0.1:${terminal.env.PAGE_PORT}`);
+  await expect(tasks).toHaveText(['Added offline (pending)', 'Order filters', /x \(pending\)/]);
+
+  await terminal.startServer(nodeScript);
+  await expect(tasks).toHaveText(['Added offline', 'Order filters']);
+  await expect(page.getByText('Rejected:')).toContainText('tasks_title_check');
+});
