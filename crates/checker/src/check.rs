@@ -6,12 +6,13 @@ use std::sync::{Arc, Mutex};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::connection::Connection;
 use crate::device::{DeviceRecord, Observation, read_device};
 use crate::digests::{ViewResults, check_digests};
 use crate::error::{CheckError, Result};
-use crate::interface::{CheckInput, CheckReport, Promise};
+use crate::interface::{CheckInput, CheckReport, Part, Promise};
 use crate::log::{Event, Record, find_logs, read_log};
 use crate::replay::{Replay, copy_database};
 use crate::results::check_results;
@@ -50,7 +51,7 @@ pub async fn check(input: &CheckInput) -> Result<CheckReport> {
     for (index, shard) in (0..).zip(shards.iter()) {
         let Some(shard) = shard else { continue };
         let devices = devices.extract_if(.., |device| device.start.shard == index).collect();
-        check_shard(shard, devices, &mut report).await?;
+        check_shard(shard, devices, input.part, &mut report).await?;
     }
     Ok(report)
 }
@@ -82,13 +83,16 @@ fn load_device(shards: &[Option<Arc<Shard>>], path: PathBuf) -> Result<Option<De
 async fn check_shard(
     shard: &Arc<Shard>,
     devices: Vec<DeviceRecord>,
+    part: Part,
     report: &mut CheckReport,
 ) -> Result<()> {
-    let batches = list_batches(shard, &devices, report);
+    // Every part finds what needs no database, and the first one reports it.
+    let mut common_report = CheckReport::default();
+    let batches = list_batches(shard, &devices, &mut common_report);
     let mut views = BTreeMap::<usize, ViewResults>::new();
     let mut sampled = Vec::new();
     for device in devices {
-        report.merge(device.report);
+        common_report.merge(device.report);
         let (with_rows, without_rows): (Vec<_>, _) =
             device.observations.into_iter().partition(|o| o.result.rows.is_some());
         sampled.push(with_rows);
@@ -110,6 +114,17 @@ async fn check_shard(
         }
     }
 
+    if part.index == 0 {
+        report.merge(common_report);
+    }
+    // A view's id depends on the order in which the logs were read, but its text does not.
+    views.retain(|_, results| {
+        xxh3_64(results.view.to_string().as_bytes()) as usize % part.count == part.index
+    });
+    let weigh_batch = |batch: &Batch| batch.writes.len();
+    let sampled = split_evenly(sampled, part.count, Vec::len).swap_remove(part.index);
+    let batches = split_evenly(batches, part.count, weigh_batch).swap_remove(part.index);
+
     let mut tasks = JoinSet::new();
     let views = Arc::new(Mutex::new(views.into_values()));
     for _ in 0..get_worker_count_max() {
@@ -125,7 +140,6 @@ async fn check_shard(
         });
     }
 
-    let weigh_batch = |batch: &Batch| batch.writes.len();
     let item_count =
         sampled.iter().map(Vec::len).chain(batches.iter().map(weigh_batch)).sum::<usize>();
     let count_max = (1 + item_count / ITEM_COUNT_PER_WORKER_MIN).min(get_worker_count_max());

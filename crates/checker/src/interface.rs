@@ -17,6 +17,21 @@ pub struct CheckInput {
     /// Indexed by [`crate::log::Start::shard`]. `None` is a shard that another machine checks: the
     /// logs of its devices are skipped.
     pub shards: Vec<Option<ShardInput>>,
+    pub part: Part,
+}
+
+/// One of `count` disjoint shares of the work, each with its own replay databases. The merged
+/// reports of all parts of the same input equal the report of the whole.
+///
+/// Invariant: `index < count`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

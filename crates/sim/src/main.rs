@@ -56,6 +56,8 @@ enum Command {
     Dispatcher(roles::DispatcherArguments),
     /// Role: checks the merged logs of a run and writes its report.
     Check(roles::CheckArguments),
+    /// Role: saves the transactions that one shard has committed, for `check-shard`.
+    History(roles::HistoryArguments),
     /// Role: checks the logs of one shard's devices, for `report`.
     CheckShard(roles::CheckShardArguments),
     /// Role: writes the report of a run from its metrics and the results of `check-shard`.
@@ -127,6 +129,7 @@ async fn run_to_completion(command: Command) -> Result<()> {
         Command::Devices(arguments) => roles::run_device_host(arguments).await,
         Command::Dispatcher(arguments) => roles::run_dispatcher(arguments).await,
         Command::Check(arguments) => roles::run_check(arguments).await,
+        Command::History(arguments) => roles::run_history(arguments).await,
         Command::CheckShard(arguments) => roles::run_check_shard(arguments).await,
         Command::Report(arguments) => roles::run_report(&arguments),
         Command::Database(_)

@@ -131,7 +131,12 @@ impl Run {
         };
         muster_checker::save_history(&shard.database_url, &shard.history_path).await.unwrap();
         let (app_directory, log_directories) = (path.to_owned(), vec![path.to_owned()]);
-        let input = CheckInput { app_directory, log_directories, shards: vec![Some(shard)] };
+        let input = CheckInput {
+            app_directory,
+            log_directories,
+            shards: vec![Some(shard)],
+            part: muster_checker::Part::WHOLE,
+        };
         muster_checker::check(&input).await.unwrap()
     }
 

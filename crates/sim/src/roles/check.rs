@@ -1,5 +1,5 @@
-//! The `check` role, which runs the checker on the merged logs and writes the report, and its two
-//! halves for large runs: `check-shard` and `report`.
+//! The `check` role, which runs the checker on the merged logs and writes the report, and its three
+//! steps for large runs: `history`, `check-shard` and `report`.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
-use muster_checker::{CheckInput, CheckReport, ShardInput};
+use muster_checker::{CheckInput, CheckReport, Part, ShardInput};
 use muster_cluster::{ClusterOptions, Member, MemberOptions, PortReservation, TemporaryDirectory};
 use tokio::task::spawn_blocking;
 
@@ -34,6 +34,17 @@ pub struct CheckArguments {
 }
 
 #[derive(Debug, clap::Args)]
+pub struct HistoryArguments {
+    #[command(flatten)]
+    databases: DatabaseUrls,
+    #[arg(long)]
+    shard: usize,
+    /// Receives `history-SHARD.jsonl`.
+    #[arg(long)]
+    output_directory: PathBuf,
+}
+
+#[derive(Debug, clap::Args)]
 pub struct CheckShardArguments {
     #[command(flatten)]
     workload: WorkloadArguments,
@@ -41,7 +52,13 @@ pub struct CheckShardArguments {
     databases: DatabaseUrls,
     #[arg(long)]
     shard: usize,
-    /// Holds the logs of the shard's devices, at any depth, and receives `check-SHARD.json`.
+    /// This machine's share of the shard's check, below `--part-count`.
+    #[arg(long, default_value_t = 0)]
+    part: usize,
+    #[arg(long, default_value_t = 1)]
+    part_count: usize,
+    /// Holds `history-SHARD.jsonl`, and the logs of all the shard's devices at any depth. Receives
+    /// `check-SHARD-PART-of-COUNT.json`.
     #[arg(long)]
     output_directory: PathBuf,
     /// Holds `data`, a copy of the directory that `muster-sim seed` printed. The checker changes it.
@@ -53,7 +70,10 @@ pub struct CheckShardArguments {
 pub struct ReportArguments {
     #[command(flatten)]
     workload: WorkloadArguments,
-    /// Holds the `check-SHARD.json` of each shard, and the metrics of all roles at any depth.
+    /// As given to `check-shard`.
+    #[arg(long, default_value_t = 1)]
+    part_count: usize,
+    /// Holds the results of `check-shard`, and the metrics of all roles at any depth.
     #[arg(long)]
     output_directory: PathBuf,
     /// Receives the report as JSON.
@@ -67,9 +87,19 @@ pub async fn run_check(arguments: CheckArguments) -> Result<()> {
     write_report(&workload, &arguments.output_directory, Ok(check), arguments.report.as_deref())
 }
 
+pub async fn run_history(arguments: HistoryArguments) -> Result<()> {
+    let url =
+        arguments.databases.urls.get(arguments.shard).context("--shard has no --database-url")?;
+    let path = get_history_path(&arguments.output_directory, arguments.shard);
+    Ok(muster_checker::save_history(url, &path).await?)
+}
+
 pub async fn run_check_shard(arguments: CheckShardArguments) -> Result<()> {
-    let CheckShardArguments { workload, databases, shard, output_directory, data_directory } =
-        arguments;
+    let part = Part { index: arguments.part, count: arguments.part_count };
+    ensure!(part.index < part.count, "--part must be below --part-count");
+    let CheckShardArguments {
+        workload, databases, shard, output_directory, data_directory, ..
+    } = arguments;
     let app_directory = workload.find_app_directory(&workload.load_workload()?)?;
     let database_url = databases.urls.get(shard).context("--shard has no --database-url")?.clone();
     let port = PortReservation::reserve()?;
@@ -81,12 +111,11 @@ pub async fn run_check_shard(arguments: CheckShardArguments) -> Result<()> {
     };
     let replay = spawn_blocking(move || Member::start(options)).await??;
     let history_path = get_history_path(&output_directory, shard);
-    muster_checker::save_history(&database_url, &history_path).await?;
     let mut shards = vec![None; databases.urls.len()];
     let replay_database_url = replay.get_url().to_owned();
     shards[shard] = Some(ShardInput { database_url, replay_database_url, history_path });
-    let path = get_check_path(&output_directory, shard);
-    let input = CheckInput { app_directory, log_directories: vec![output_directory], shards };
+    let path = get_check_path(&output_directory, shard, part);
+    let input = CheckInput { app_directory, log_directories: vec![output_directory], shards, part };
     let check = muster_checker::check(&input).await?;
     std::fs::write(&path, serde_json::to_vec(&check)?)
         .with_context(|| format!("cannot write {}", path.display()))?;
@@ -97,13 +126,15 @@ pub async fn run_check_shard(arguments: CheckShardArguments) -> Result<()> {
 
 pub fn run_report(arguments: &ReportArguments) -> Result<()> {
     let workload = arguments.workload.load_workload()?;
-    let mut shards = 0..workload.server.shards as usize;
-    let check = shards.try_fold(CheckReport::default(), |mut merged, shard| {
-        let path = get_check_path(&arguments.output_directory, shard);
+    let count = arguments.part_count;
+    let mut parts = (0..workload.server.shards as usize)
+        .flat_map(|shard| (0..count).map(move |index| (shard, Part { index, count })));
+    let check = parts.try_fold(CheckReport::default(), |mut merged, (shard, part)| {
+        let path = get_check_path(&arguments.output_directory, shard, part);
         let json =
             std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let check: CheckReport = serde_json::from_slice(&json)?;
-        ensure!(check.results_checked > 0, "no result of shard {shard} was checked");
+        ensure!(check.results_checked > 0, "{} has no checked result", path.display());
         merged.merge(check);
         Ok(merged)
     });
@@ -114,8 +145,8 @@ fn get_history_path(output_directory: &Path, shard: usize) -> PathBuf {
     output_directory.join(format!("history-{shard}.jsonl"))
 }
 
-fn get_check_path(output_directory: &Path, shard: usize) -> PathBuf {
-    output_directory.join(format!("check-{shard}.json"))
+fn get_check_path(output_directory: &Path, shard: usize, part: Part) -> PathBuf {
+    output_directory.join(format!("check-{shard}-{}-of-{}.json", part.index, part.count))
 }
 
 /// The replay database is disposable.
@@ -172,5 +203,11 @@ async fn check_promises(arguments: &CheckArguments, workload: &Workload) -> Resu
     });
     let (shards, _replay_databases): (_, Vec<_>) = try_join_all(shards).await?.into_iter().unzip();
     let log_directories = vec![arguments.output_directory.clone()];
-    Ok(muster_checker::check(&CheckInput { app_directory, log_directories, shards }).await?)
+    Ok(muster_checker::check(&CheckInput {
+        app_directory,
+        log_directories,
+        shards,
+        part: Part::WHOLE,
+    })
+    .await?)
 }
