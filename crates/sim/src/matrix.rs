@@ -42,7 +42,7 @@ pub async fn run_matrix(arguments: MatrixArguments) -> Result<()> {
     println!("| Workload | Result | {} |", COLUMNS.map(|column| column.0).join(" | "));
     println!("|---|---|{}", "---:|".repeat(COLUMNS.len()));
     let runs = stream::iter(&arguments.workloads).map(|workload| run_one(&arguments, workload));
-    let mut runs = runs.buffered(arguments.jobs.get());
+    let mut runs = runs.buffer_unordered(arguments.jobs.get());
     let mut failure_count = 0;
     while let Some(run) = runs.next().await {
         let (name, has_passed, report) = run?;
