@@ -87,7 +87,15 @@ impl Injection<'_> {
         // Every node has its own slot, so the stream leader is the busiest one.
         let chosen = match self.fault.target {
             Target::StreamLeader => running.iter().max_by_key(|candidate| candidate.1),
-            _ => running.choose(&mut self.random),
+            _ => {
+                // A fault on a node that serves no device would test nothing.
+                let idle_count = running.iter().map(|candidate| candidate.1).min().unwrap_or(0);
+                running
+                    .choose_weighted(&mut self.random, |candidate| {
+                        (candidate.1 - idle_count).pow(2) + 1
+                    })
+                    .ok()
+            }
         };
         let node = chosen.context("no node is running")?.0;
         self.record(&node.name)?;
