@@ -19,6 +19,11 @@ use crate::session::lock;
 /// The sessions that may wait for a turn, per session that may be opening.
 const WAITING_FACTOR: usize = 4;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The retry times of refused sessions are this far apart. A refusal costs a TLS handshake, so with
+/// a constant delay thousands of waiting devices take the CPU that hydration needs.
+const RETRY_SPACING: Duration = Duration::from_millis(4);
+const RETRY_DELAY_MIN: Duration = Duration::from_secs(1);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(15);
 /// The fetches that may be queued, per session that may be opening, before new sessions wait.
 const PENDING_FETCH_FACTOR: usize = 8;
 const STRANGER_FREE_SIZE: usize = 32 << 10;
@@ -30,6 +35,8 @@ pub(crate) struct Admission {
     opening: Arc<Semaphore>,
     waiting: Semaphore,
     pending_fetch_count_max: usize,
+    /// The retry time of the latest refused session, before jitter.
+    last_retry_at: Mutex<Instant>,
     /// One permit per byte of the pushes that are not answered yet.
     pub push_memory: Arc<Semaphore>,
     /// The one push that runs while the change stream lags.
@@ -48,6 +55,7 @@ impl Admission {
             opening: Semaphore::new(limits.opening_count_max).into(),
             waiting: Semaphore::new(limits.opening_count_max * WAITING_FACTOR),
             pending_fetch_count_max: limits.opening_count_max * PENDING_FETCH_FACTOR,
+            last_retry_at: Instant::now().into(),
             push_memory: Semaphore::new(limits.push_memory_mb << 20).into(),
             throttled_push: Semaphore::new(1).into(),
             stranger_memory: Semaphore::new((limits.push_memory_mb << 20) / 2).into(),
@@ -67,7 +75,10 @@ impl Admission {
         &self,
         engine: &EngineHandle,
     ) -> Result<OwnedSemaphorePermit, WireError> {
-        let refuse = || create_error(ErrorCode::Overloaded, "too many devices are connecting");
+        let refuse = || {
+            let delay = reserve_retry_delay(&mut lock(&self.last_retry_at), Instant::now());
+            create_delayed_error(ErrorCode::Overloaded, "too many devices are connecting", delay)
+        };
         let _waiting = self.waiting.try_acquire().map_err(|_| refuse())?;
         let wait_for_turn = async {
             let permit = self.opening.clone().acquire_owned().await.ok()?;
@@ -105,6 +116,12 @@ impl Admission {
             rate.limiter.retain_recent();
         }
     }
+}
+
+fn reserve_retry_delay(last_retry_at: &mut Instant, now: Instant) -> Duration {
+    let delay = (last_retry_at.saturating_duration_since(now) + RETRY_SPACING).min(RETRY_DELAY_MAX);
+    *last_retry_at = now + delay;
+    delay.max(RETRY_DELAY_MIN)
 }
 
 /// Counts what a connection sends before its token is verified against a budget of the whole node.
@@ -192,5 +209,21 @@ impl SubjectRate {
             )),
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retry_delay_grows_with_the_refused_sessions_and_recovers() {
+        let now = Instant::now();
+        let mut last_retry_at = now;
+        let delays =
+            Vec::from_iter((0..10_000).map(|_| reserve_retry_delay(&mut last_retry_at, now)));
+        let expected = [RETRY_DELAY_MIN, Duration::from_secs(10), RETRY_DELAY_MAX];
+        assert_eq!([delays[0], delays[2_499], delays[9_999]], expected);
+        assert_eq!(reserve_retry_delay(&mut last_retry_at, now + RETRY_DELAY_MAX), RETRY_DELAY_MIN);
     }
 }
