@@ -22,6 +22,8 @@ pub struct Statistics {
     /// unreleased one if that is more.
     pub stream_lag: Duration,
     pub queued_mutation_count: usize,
+    /// How often a push has had to wait for its turn because the stream lagged.
+    pub throttled_push_count: u64,
 }
 
 /// One node's connections to a shard. Clones share them.
@@ -55,8 +57,8 @@ impl Database {
         let (stream, events) =
             ChangeStream::start(connector.clone(), &options, primary_sender, catalog_sender);
         let fetcher = Fetcher::new(connector.clone(), primary.clone(), &options);
-        let get_lag = Box::new(stream.create_lag_reader());
-        let pusher = Pusher::start(connector.clone(), primary.clone(), get_lag, &options);
+        let pusher =
+            Pusher::start(connector.clone(), primary.clone(), stream.get_handle(), &options);
         let inner = Inner { connector, primary, catalogs, stream, fetcher, pusher };
         Ok((Self { inner: Arc::new(inner) }, events))
     }
@@ -98,8 +100,9 @@ impl Database {
 
     pub fn get_statistics(&self) -> Statistics {
         Statistics {
-            stream_lag: self.inner.stream.get_lag(),
+            stream_lag: self.inner.stream.get_handle().get_release_lag(),
             queued_mutation_count: self.inner.pusher.get_queued_mutation_count(),
+            throttled_push_count: self.inner.pusher.get_throttled_push_count(),
         }
     }
 

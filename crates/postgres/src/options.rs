@@ -16,9 +16,15 @@ pub struct Options {
     /// The mutations that share a savepoint. When one fails, those before it run again, so 1 is
     /// better if many are rejected at random (journal/push-throughput.md).
     pub push_savepoint_interval: usize,
-    /// Long backlogs stay in the queue while the change stream lags by more than this, because
+    /// Long backlogs run one transaction at a time while the change stream lags this much, because
     /// writes that outrun it only make every device's lists older.
     pub push_stream_lag_max: Duration,
+    /// A push releases its locks and its connection before its commit is flushed, which raises
+    /// throughput when commits are slow (journal/push-throughput.md). Devices still see and retire
+    /// only what the standbys have flushed. It is off because the database's other users can then
+    /// read a write that a crash undoes until the device pushes it again. Turn it on if pushes
+    /// mostly wait in `SyncRep` or `WALWrite` and nothing acts irreversibly on such a read.
+    pub has_pipelined_commits: bool,
     /// A push that would make the queue longer than this is answered with `Retry`.
     pub queued_mutation_count_max: usize,
     /// The memory that one transaction's decoded rows may take. Beyond it, the transaction's
@@ -47,6 +53,7 @@ impl Options {
             push_transaction_size_max: 512,
             push_savepoint_interval: 8,
             push_stream_lag_max: Duration::from_millis(500),
+            has_pipelined_commits: false,
             queued_mutation_count_max: 500_000,
             transaction_bytes_max: 256 << 20,
             abandoned_slot_timeout: Duration::from_secs(120),

@@ -39,8 +39,6 @@ pub(crate) struct Admission {
     last_retry_at: Mutex<Instant>,
     /// One permit per byte of the pushes that are not answered yet.
     pub push_memory: Arc<Semaphore>,
-    /// The one push that runs while the change stream lags.
-    pub throttled_push: Arc<Semaphore>,
     stranger_memory: Arc<Semaphore>,
     /// The subjects whose views took too much memory, with the error that they get until a time.
     suspensions: Mutex<HashMap<Arc<str>, (Instant, WireError)>>,
@@ -57,7 +55,6 @@ impl Admission {
             pending_fetch_count_max: limits.opening_count_max * PENDING_FETCH_FACTOR,
             last_retry_at: Instant::now().into(),
             push_memory: Semaphore::new(limits.push_memory_mb << 20).into(),
-            throttled_push: Semaphore::new(1).into(),
             stranger_memory: Semaphore::new((limits.push_memory_mb << 20) / 2).into(),
             suspensions: Mutex::default(),
             subscription_rate: SubjectRate::new(

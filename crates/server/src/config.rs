@@ -108,10 +108,12 @@ pub struct Limits {
     pub set_build_count: usize,
     /// The memory of the pushes that are not answered yet.
     pub push_memory_mb: usize,
-    /// Long backlogs run one push at a time above this lag; short ones, above four times as much.
+    /// Above this lag, long backlogs run one transaction at a time.
     pub stream_lag_ms_max: u64,
     pub fetch_connection_count: usize,
     pub push_connection_count: usize,
+    /// See `muster_postgres::Options::has_pipelined_commits`.
+    pub pipelined_commits: bool,
     /// The limits of one token subject on one node. A rate allows a burst of 20 seconds' worth.
     pub subject_connection_count_max: usize,
     /// A subject whose views take more is suspended while the node is above `view_memory_mb`.
@@ -140,6 +142,7 @@ impl Default for Limits {
             stream_lag_ms_max: 500,
             fetch_connection_count: 8,
             push_connection_count: 8,
+            pipelined_commits: false,
             subject_connection_count_max: 32,
             subject_view_memory_mb: 256,
             subject_set_count_max: 32,

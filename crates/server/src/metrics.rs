@@ -70,7 +70,7 @@ impl Metrics {
             throttled_pushes: register(
                 r,
                 "throttled_pushes",
-                "Pushes that arrived while the stream lagged",
+                "Pushes that took turns while the stream lagged",
             ),
             mutations: register(r, "mutations", "Mutations in committed pushes"),
             push_seconds: register_durations(

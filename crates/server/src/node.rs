@@ -107,6 +107,7 @@ impl Node {
         options.fetch_connection_count = config.limits.fetch_connection_count;
         options.scan_connection_count = config.limits.set_build_count;
         options.push_stream_lag_max = Duration::from_millis(config.limits.stream_lag_ms_max);
+        options.has_pipelined_commits = config.limits.pipelined_commits;
         options.push_connection_count = config.limits.push_connection_count;
         #[cfg(feature = "test-faults")]
         {

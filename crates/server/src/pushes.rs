@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures_util::future::{Either, ready};
 use futures_util::{FutureExt, StreamExt};
@@ -22,14 +21,10 @@ const PUSH_MUTATION_COUNT_MAX: usize = 1000;
 const PUSH_COUNT_MAX: usize = 64;
 /// What a mutation occupies beside its encoded parameters.
 const MUTATION_OVERHEAD_SIZE: usize = 256;
-const SHORT_BACKLOG_COUNT_MAX: usize = 100;
-const SHORT_BACKLOG_LAG_FACTOR: u32 = 4;
-const THROTTLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A push, with its share of the connection's and of the node's memory.
 pub(crate) struct QueuedPush {
     push: Push,
-    deadline: Instant,
     own_permit: OwnedSemaphorePermit,
     node_permit: OwnedSemaphorePermit,
 }
@@ -44,16 +39,13 @@ pub(crate) struct PushQueue {
 
 impl PushQueue {
     /// The future answers the queued pushes. It completes only after the queue is dropped.
-    #[expect(clippy::async_yields_async, reason = "submissions are serial, replies concurrent")]
     pub fn new<'a>(node: &'a Node, session: &'a Session) -> (Self, impl Future<Output = ()> + 'a) {
         let (sender, mut receiver) = mpsc::channel::<QueueEntry>(PUSH_COUNT_MAX);
         let answer_pushes =
             futures_util::stream::poll_fn(move |context| receiver.poll_recv(context))
-                .then(move |entry| async move {
-                    match entry {
-                        Ok(queued) => Either::Left(submit_push(node, session, *queued).await),
-                        Err(error) => Either::Right(ready(PushReply::Retry(error))),
-                    }
+                .map(move |entry| match entry {
+                    Ok(queued) => Either::Left(submit_push(node, session, *queued)),
+                    Err(error) => Either::Right(ready(PushReply::Retry(error))),
                 })
                 .buffered(PUSH_COUNT_MAX)
                 .for_each(move |reply| {
@@ -65,6 +57,11 @@ impl PushQueue {
                         PushReply::Retry(error) => ("retry", Some(error.message.clone())),
                     };
                     node.metrics.pushes.get_or_create(&[("outcome", outcome)]).inc();
+                    let throttled_count = node.database.get_statistics().throttled_push_count;
+                    node.metrics
+                        .throttled_pushes
+                        .inner()
+                        .fetch_max(throttled_count, Ordering::Relaxed);
                     *lock(&session.push_error) = error;
                     session.send_message(ServerMessage::PushReply(reply));
                     ready(())
@@ -91,8 +88,7 @@ impl PushQueue {
         let entry = reserve_memory(node, size).and_then(|node_permit| {
             node.admission.mutation_rate.consume(&session.token.load().subject, mutation_count)?;
             session.queued_mutation_count.fetch_add(mutation_count, Ordering::Relaxed);
-            let deadline = Instant::now() + THROTTLE_TIMEOUT;
-            Ok(QueuedPush { push, deadline, own_permit, node_permit }.into())
+            Ok(QueuedPush { push, own_permit, node_permit }.into())
         });
         let _ = self.sender.send(entry).await;
         Ok(())
@@ -116,21 +112,20 @@ fn check_push(push: &Push) -> Result<(), WireError> {
     Ok(())
 }
 
-/// Returns once the push is in the database's queue or refused, with the future of its reply.
-async fn submit_push<'a>(
+/// Puts the push in the database's queue or refuses it, and returns the future of its reply.
+fn submit_push<'a>(
     node: &'a Node,
     session: &'a Session,
     queued: QueuedPush,
 ) -> impl Future<Output = PushReply> + 'a {
-    let QueuedPush { push, deadline, own_permit, mut node_permit } = queued;
+    let QueuedPush { push, own_permit, mut node_permit } = queued;
     let mutation_count = push.mutations.len();
-    let submitted = wait_for_stream(node, session, deadline).await.and_then(|throttle_permit| {
-        let (request, unbound_error) = bind_push(node, session, push, &mut node_permit)?;
-        // The database keeps the push when the connection ends, so the permits must stay too.
-        let permits = (node_permit, throttle_permit);
-        let outcome = tokio::spawn(node.database.push(request).inspect(move |_| drop(permits)));
-        Ok((outcome, unbound_error))
-    });
+    let submitted =
+        bind_push(node, session, push, &mut node_permit).map(|(request, unbound_error)| {
+            // The database keeps the push when the connection ends, so the permit must stay too.
+            let outcome = node.database.push(request).inspect(move |_| drop(node_permit));
+            (tokio::spawn(outcome), unbound_error)
+        });
     let started_at = Instant::now();
     async move {
         let (outcome, unbound_error) = submitted?;
@@ -159,39 +154,6 @@ async fn submit_push<'a>(
         drop(own_permit);
         session.queued_mutation_count.fetch_sub(mutation_count, Ordering::Relaxed);
         result.unwrap_or_else(PushReply::Retry)
-    })
-}
-
-/// Writes that outrun the change stream would only make every device's lists older. While it lags,
-/// pushes run one at a time, with the returned permit, so that other writers cannot starve them.
-async fn wait_for_stream(
-    node: &Node,
-    session: &Session,
-    deadline: Instant,
-) -> Result<Option<OwnedSemaphorePermit>, WireError> {
-    let mut lag_max = Duration::from_millis(node.config.limits.stream_lag_ms_max);
-    if session.queued_mutation_count.load(Ordering::Relaxed) <= SHORT_BACKLOG_COUNT_MAX {
-        lag_max *= SHORT_BACKLOG_LAG_FACTOR;
-    }
-    let is_lagging = || node.database.get_statistics().stream_lag > lag_max;
-    if !is_lagging() {
-        return Ok(None);
-    }
-    node.metrics.throttled_pushes.inc();
-    let wait_until_caught_up = async {
-        while is_lagging() {
-            tokio::time::sleep(Duration::from_millis(rand::random_range(25..100))).await;
-        }
-    };
-    let wait = async {
-        tokio::select! {
-            permit = node.admission.throttled_push.clone().acquire_owned() => permit.ok(),
-            () = wait_until_caught_up => None,
-        }
-    };
-    Box::pin(tokio::time::timeout_at(deadline, wait)).await.map_err(|_| {
-        let message = format!("the change stream lags by more than {lag_max:?}");
-        create_error(ErrorCode::Overloaded, message)
     })
 }
 

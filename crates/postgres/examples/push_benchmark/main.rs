@@ -53,6 +53,9 @@ struct Arguments {
     /// The stream lag above which long backlogs wait.
     #[arg(long, default_value_t = 500)]
     lag_ms_max: u64,
+    /// Do not wait for each commit's flush.
+    #[arg(long)]
+    pipelined_commits: bool,
     /// Request barriers continuously, as a node does in a storm.
     #[arg(long)]
     barriers: bool,
@@ -102,6 +105,7 @@ async fn main() -> Result<()> {
             push_connection_count: arguments.connections,
             push_transaction_size_max: arguments.transaction_size,
             push_savepoint_interval: arguments.savepoint_interval,
+            has_pipelined_commits: arguments.pipelined_commits,
             push_stream_lag_max: Duration::from_millis(arguments.lag_ms_max),
             ..Options::new(&cluster.get_url())
         };

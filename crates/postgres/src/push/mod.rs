@@ -19,17 +19,16 @@ use self::queue::{Job, Queue};
 use crate::Options;
 use crate::connection::Connector;
 use crate::pool::{Pool, Primary, Session};
+use crate::stream::StreamHandle;
 
 /// The deadline of a push transaction. The database enforces it and commits without waiting for
 /// the node, so a paused node holds no lock.
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The lock timeout is below PostgreSQL's default `deadlock_timeout`, so that in a deadlock the
 /// push, which is retried, gives way to the application's own transaction.
-const SETTINGS: &str = "SET synchronous_commit = on; SET lock_timeout = '500ms'";
+const SETTINGS: &str = "SET lock_timeout = '500ms'";
 
 const THROTTLE_INTERVAL: Duration = Duration::from_millis(25);
-
-type LagReader = Box<dyn Fn() -> Duration + Send + Sync>;
 
 /// Consecutive mutations of one write stream, any number of them.
 #[derive(Clone, Debug)]
@@ -73,7 +72,7 @@ pub(crate) struct Pusher {
 struct Shared {
     options: Options,
     pool: Pool,
-    get_stream_lag: LagReader,
+    stream: StreamHandle,
     queue: Mutex<Queue>,
     work_available: Notify,
 }
@@ -82,14 +81,16 @@ impl Pusher {
     pub fn start(
         connector: Arc<Connector>,
         primary: watch::Receiver<Primary>,
-        get_stream_lag: LagReader,
+        stream: StreamHandle,
         options: &Options,
     ) -> Self {
         let worker_count = options.push_connection_count.max(1);
+        let commit_mode = if options.has_pipelined_commits { "off" } else { "on" };
+        let settings = format!("{SETTINGS}; SET synchronous_commit = {commit_mode}");
         let shared = Arc::new(Shared {
             options: options.clone(),
-            pool: Pool::new(connector, primary, worker_count, STATEMENT_TIMEOUT, SETTINGS),
-            get_stream_lag,
+            pool: Pool::new(connector, primary, worker_count, STATEMENT_TIMEOUT, &settings),
+            stream,
             queue: Mutex::new(Queue::new(options.push_transaction_size_max)),
             work_available: Notify::new(),
         });
@@ -118,6 +119,10 @@ impl Pusher {
         async move { outcome.await.unwrap_or(PushOutcome::Retry(refusal)) }
     }
 
+    pub fn get_throttled_push_count(&self) -> u64 {
+        self.shared.queue.lock().unwrap().throttled_job_count
+    }
+
     pub fn get_queued_mutation_count(&self) -> usize {
         self.shared.queue.lock().unwrap().get_mutation_count()
     }
@@ -125,7 +130,13 @@ impl Pusher {
 
 async fn run_worker(shared: Arc<Shared>) {
     loop {
-        let is_throttled = (shared.get_stream_lag)() > shared.options.push_stream_lag_max;
+        // A push that waits for its commit already keeps pace with the disks and the standbys.
+        // Counting their latency too would slow long backlogs for as long as one is slow.
+        let lag = match shared.options.has_pipelined_commits {
+            true => shared.stream.get_release_lag(),
+            false => shared.stream.get_decoding_lag(),
+        };
+        let is_throttled = lag >= shared.options.push_stream_lag_max;
         let Some(group) = shared.queue.lock().unwrap().take_group(is_throttled) else {
             tokio::select! {
                 () = shared.work_available.notified() => {}
@@ -138,6 +149,9 @@ async fn run_worker(shared: Arc<Shared>) {
         let batch = Batch::new(&group, &shared.options);
         let result =
             shared.pool.run(async move |session: &mut Session| batch.apply(session).await).await;
+        if shared.options.has_pipelined_commits {
+            shared.stream.request_flush();
+        }
         shared.queue.lock().unwrap().finish_group(group, result);
     }
 }

@@ -57,6 +57,7 @@ impl Job {
 pub(super) struct Group {
     pub jobs: Vec<Job>,
     pub lock_keys: BTreeSet<LockKey>,
+    is_long: bool,
 }
 
 /// Invariant: each device in `jobs_by_device` is in exactly one of `ready_devices`, a list of
@@ -68,6 +69,10 @@ pub(super) struct Queue {
     ready_devices: BinaryHeap<Reverse<(bool, u64, DeviceKey)>>,
     /// Has an entry for each key of a running group.
     waiters_by_lock: HashMap<LockKey, Vec<DeviceKey>>,
+    /// The running groups of devices with long backlogs.
+    long_group_count: usize,
+    /// The jobs of such groups that started while throttled.
+    pub throttled_job_count: u64,
     arrival_count: u64,
     mutation_count: usize,
 }
@@ -79,6 +84,8 @@ impl Queue {
             jobs_by_device: HashMap::default(),
             ready_devices: BinaryHeap::new(),
             waiters_by_lock: HashMap::default(),
+            long_group_count: 0,
+            throttled_job_count: 0,
             arrival_count: 0,
             mutation_count: 0,
         }
@@ -114,11 +121,11 @@ impl Queue {
 
     /// Takes the first jobs that need no key of a running group, as many as fit in a transaction.
     /// A short backlog never shares one with a long backlog, which would delay it. While
-    /// `is_throttled`, only short backlogs run.
+    /// `is_throttled`, long backlogs run one group at a time, so that other writers cannot starve them.
     pub fn take_group(&mut self, is_throttled: bool) -> Option<Group> {
-        let (mut group, mut size, mut is_group_long) = (Group::default(), 0, false);
+        let (mut group, mut size) = (Group::default(), 0);
         while let Some(Reverse((is_long, _, device))) = self.ready_devices.peek().cloned()
-            && !(is_long && is_throttled)
+            && !(is_long && is_throttled && self.long_group_count > 0)
         {
             let jobs = self.jobs_by_device.get_mut(&device)?;
             let job = jobs.front()?;
@@ -126,7 +133,7 @@ impl Queue {
                 if job.is_isolated { self.group_size_max } else { job.range.len().max(1) };
             let list_keys = || job.locks.list_keys(job.range.clone());
             if size > 0
-                && (is_long != is_group_long
+                && (is_long != group.is_long
                     || size + job_size > self.group_size_max
                     || group.lock_keys.len() + list_keys().count() > KEY_COUNT_MAX)
             {
@@ -136,17 +143,22 @@ impl Queue {
             if let Some(key) = list_keys().find(|key| self.waiters_by_lock.contains_key(key)) {
                 self.waiters_by_lock.entry(key).or_default().push(device);
             } else {
-                (size, is_group_long) = (size + job_size, is_long);
+                (size, group.is_long) = (size + job_size, is_long);
                 group.lock_keys.extend(list_keys());
                 group.jobs.extend(jobs.pop_front());
             }
         }
         self.waiters_by_lock.extend(group.lock_keys.iter().map(|&key| (key, Vec::new())));
+        self.long_group_count += usize::from(group.is_long);
+        if group.is_long && is_throttled {
+            self.throttled_job_count += group.jobs.len() as u64;
+        }
         (size > 0).then_some(group)
     }
 
     /// Records the result of a group's transaction, and answers the jobs that it ends.
     pub fn finish_group(&mut self, group: Group, result: Result<Vec<PushOutcome>, Error>) {
+        self.long_group_count -= usize::from(group.is_long);
         for key in group.lock_keys {
             for device in self.waiters_by_lock.remove(&key).unwrap_or_default() {
                 self.schedule_device(device);
@@ -254,13 +266,16 @@ mod tests {
     }
 
     #[test]
-    fn throttle_holds_only_long_backlogs() {
+    fn throttle_lets_one_long_backlog_run_at_a_time() {
         let mut queue = Queue::new(50);
-        add_push(&mut queue, 1, 1, 40);
-        add_push(&mut queue, 2, 2, 1);
-        assert_eq!(list_jobs(&queue.take_group(true).unwrap()), [(2, 0..1)]);
+        (1..=3).for_each(|device| add_push(&mut queue, device, device.into(), 40));
+        let first = queue.take_group(true).unwrap();
+        add_push(&mut queue, 4, 4, 1);
+        assert_eq!(list_jobs(&queue.take_group(true).unwrap()), [(4, 0..1)]);
         assert!(queue.take_group(true).is_none());
-        assert_eq!(list_jobs(&queue.take_group(false).unwrap()), [(1, 0..40)]);
+        commit_group(&mut queue, first);
+        assert_eq!(list_jobs(&queue.take_group(true).unwrap()), [(2, 0..40)]);
+        assert_eq!(list_jobs(&queue.take_group(false).unwrap()), [(3, 0..40)]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Buf;
 
@@ -39,34 +39,36 @@ impl Barrier {
     }
 }
 
-/// Measures how long this node's barriers take from their commit to their release.
+/// Measures how long this node's barriers take to get from one stage to another. A barrier is
+/// identified by its `sent_time`.
 #[derive(Default)]
 pub(super) struct LagMeter {
-    /// When the unreleased barriers were sent, oldest first; a sample of them if there are many.
-    sent_times: VecDeque<Duration>,
+    /// The barriers between the stages, oldest first, each with the time that it left the first.
+    pending: VecDeque<(Duration, Instant)>,
+    last_arrived: Duration,
     last_lag: Duration,
 }
 
 impl LagMeter {
-    const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
-    const SAMPLE_COUNT_MAX: usize = 10_000;
+    const PENDING_COUNT_MAX: usize = 10_000;
 
-    fn handle_send(&mut self, now: Duration) {
-        if self.sent_times.len() < Self::SAMPLE_COUNT_MAX
-            && self.sent_times.back().is_none_or(|&time| now >= time + Self::SAMPLE_INTERVAL)
-        {
-            self.sent_times.push_back(now);
+    /// The stream can carry a barrier before its commit returns, so this may follow the arrival.
+    fn handle_departure(&mut self, barrier: Barrier) {
+        if barrier.sent_time > self.last_arrived && self.pending.len() < Self::PENDING_COUNT_MAX {
+            self.pending.push_back((barrier.sent_time, Instant::now()));
         }
     }
 
-    pub fn handle_release(&mut self, barrier: Barrier, now: Duration) {
-        self.last_lag = now.saturating_sub(barrier.sent_time);
-        self.sent_times.drain(..self.sent_times.partition_point(|&time| time <= barrier.sent_time));
+    pub fn handle_arrival(&mut self, barrier: Barrier) {
+        self.last_arrived = self.last_arrived.max(barrier.sent_time);
+        let count = self.pending.partition_point(|&(sent_time, _)| sent_time <= barrier.sent_time);
+        let newest = self.pending.drain(..count).next_back();
+        self.last_lag = newest.map_or(Duration::ZERO, |(_, time)| time.elapsed());
     }
 
-    pub fn get_lag(&self, now: Duration) -> Duration {
-        self.last_lag
-            .max(self.sent_times.front().map_or(Duration::ZERO, |&time| now.saturating_sub(time)))
+    /// The time that the last barrier took, or the age of the oldest pending one if that is more.
+    pub fn get_lag(&self) -> Duration {
+        self.last_lag.max(self.pending.front().map_or(Duration::ZERO, |(_, time)| time.elapsed()))
     }
 }
 
@@ -84,12 +86,13 @@ pub(super) async fn write_barriers(
     loop {
         rate_limiter.until_ready().await;
         let (number, sent_time) = (*numbers.borrow_and_update(), context.start_time.elapsed());
-        let message = Barrier { node_id: context.node_id, number, sent_time }.encode();
-        context.lag_meter.lock().unwrap().handle_send(sent_time);
-        let commit = async { session.get_client().execute(&statement, &[&message]).await };
+        let barrier = Barrier { node_id: context.node_id, number, sent_time };
+        context.release_lag.lock().unwrap().handle_departure(barrier);
+        let commit = async { session.get_client().execute(&statement, &[&barrier.encode()]).await };
         run_with_timeout("committing a barrier", CONTROL_TIMEOUT, commit).await?;
+        context.decoding_lag.lock().unwrap().handle_departure(barrier);
         while tokio::time::timeout(LAGGING_INTERVAL, numbers.changed()).await.is_err()
-            && context.get_lag() < LAGGING_INTERVAL
+            && context.release_lag.lock().unwrap().get_lag() < LAGGING_INTERVAL
             && context.start_time.elapsed() < sent_time + HEARTBEAT_INTERVAL
         {}
     }

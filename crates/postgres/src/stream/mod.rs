@@ -51,12 +51,35 @@ struct Context {
     primary: watch::Sender<Primary>,
     catalogs: watch::Sender<Vec<Arc<Catalog>>>,
     progress: Mutex<Progress>,
-    lag_meter: Mutex<LagMeter>,
+    /// From the start of a barrier's commit to its release.
+    release_lag: Mutex<LagMeter>,
+    /// From the end of a barrier's commit until the reader has it. This excludes the disks and the
+    /// standbys, but not a slow engine, which stops the reader.
+    decoding_lag: Mutex<LagMeter>,
 }
 
 impl Context {
-    fn get_lag(&self) -> Duration {
-        self.lag_meter.lock().unwrap().get_lag(self.start_time.elapsed())
+    /// Commits a barrier soon, whether or not a new number was requested.
+    fn request_heartbeat(&self) {
+        self.barrier_number.send_modify(|_| {});
+    }
+}
+
+/// What pushes need from the stream.
+pub(crate) struct StreamHandle(Arc<Context>);
+
+impl StreamHandle {
+    pub fn get_release_lag(&self) -> Duration {
+        self.0.release_lag.lock().unwrap().get_lag()
+    }
+
+    pub fn get_decoding_lag(&self) -> Duration {
+        self.0.decoding_lag.lock().unwrap().get_lag()
+    }
+
+    /// Makes the server flush the WAL that it has, without waiting for that.
+    pub fn request_flush(&self) {
+        self.0.request_heartbeat();
     }
 }
 
@@ -82,7 +105,8 @@ impl ChangeStream {
             primary,
             catalogs,
             progress: Mutex::new(Progress::new()),
-            lag_meter: Mutex::default(),
+            release_lag: Mutex::default(),
+            decoding_lag: Mutex::default(),
         });
         let (sender, events) = mpsc::channel(EVENT_COUNT_MAX);
         let stop = CancellationToken::new();
@@ -98,14 +122,8 @@ impl ChangeStream {
         });
     }
 
-    pub fn get_lag(&self) -> Duration {
-        self.context.get_lag()
-    }
-
-    /// Returns a function that reads the current lag.
-    pub fn create_lag_reader(&self) -> impl Fn() -> Duration + Send + Sync + use<> {
-        let context = self.context.clone();
-        move || context.get_lag()
+    pub fn get_handle(&self) -> StreamHandle {
+        StreamHandle(self.context.clone())
     }
 
     pub async fn close(&self) {

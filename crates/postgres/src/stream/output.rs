@@ -119,8 +119,7 @@ impl Output {
         self.position = position;
         self.release_count += 1;
         if let Some(barrier) = barrier {
-            let now = self.context.start_time.elapsed();
-            self.context.lag_meter.lock().unwrap().handle_release(barrier, now);
+            self.context.release_lag.lock().unwrap().handle_arrival(barrier);
         }
         let mut progress = self.context.progress.lock().unwrap();
         progress.last_commit = Some(commit);

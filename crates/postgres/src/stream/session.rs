@@ -21,7 +21,7 @@ use crate::settings::{SlotKind, check_settings};
 
 /// The bounds of the queue between the reader and the gate.
 const QUEUE_LENGTH_MAX: usize = 8192;
-const QUEUE_BYTES_MAX: usize = 64 << 20;
+const QUEUE_BYTES_MAX: usize = 16 << 20;
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// After this many sessions in a row in which the server refused to stream, the slot's position
 /// is taken to be undecodable and the node starts from a new one.
@@ -105,7 +105,7 @@ impl Follower {
             error = wait_for_failure(&mut tasks) => return Err(error),
         };
         // A new slot starts after the barriers so far.
-        context.barrier_number.send_modify(|_| {});
+        context.request_heartbeat();
 
         let (sender, queue) = mpsc::channel(QUEUE_LENGTH_MAX);
         let reader = Reader { context: context.clone(), replication, control, sender };
@@ -243,8 +243,10 @@ impl Reader {
                     }
                     let acknowledged_lsn = context.progress.lock().unwrap().acknowledged_lsn;
                     self.replication.0.update_applied_lsn(Lsn(acknowledged_lsn));
-                    // Another node's barrier is not worth a poll of the gate.
-                    if changes.is_empty() && barrier.is_none() {
+                    if let Some(barrier) = barrier {
+                        context.decoding_lag.lock().unwrap().handle_arrival(barrier);
+                    } else if changes.is_empty() {
+                        // Another node's barrier is not worth a poll of the gate.
                         continue;
                     }
                     let end_lsn = end_lsn.0;

@@ -89,6 +89,20 @@ async fn one_standby_down_stalls_nothing_and_two_stall_the_stream() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pipelined_commit_is_released_only_when_a_standby_has_it() {
+    let mut fixture = ClusterFixture::start(Failover::Manual).await;
+    let options = Options::new(&fixture.cluster.get_url());
+    let mut node = Node::start(Options { has_pipelined_commits: true, ..options }).await;
+    fixture.cluster.pause(1).unwrap();
+    fixture.cluster.pause(2).unwrap();
+    let add = create_mutation(&fixture.catalog, "add_item", &[("id", 1), ("quantity", 0)]);
+    push_until_decided(&node.database, create_push(1, 1, vec![add])).await;
+    node.wait_for_interruption().await;
+    fixture.cluster.resume(1).unwrap();
+    assert_eq!(node.receive_summaries().await, ["write_streams, items +1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn cleared_standby_names_release_nothing() {
     let fixture = ClusterFixture::start(Failover::Manual).await;
     let mut node = fixture.start_node().await;
