@@ -187,6 +187,8 @@ pub struct SyncStatus {
     pub last_mutation_id: MutationId,
     /// Every mutation up to this one has its verdict.
     pub watermark: MutationId,
+    /// A large set is being stored, indexed or searched, or its space is being freed.
+    pub has_background_work: bool,
     /// The bytes of the frames sent since the store was opened.
     pub sent_byte_count: u64,
     pub received_byte_count: u64,

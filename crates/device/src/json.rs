@@ -230,6 +230,7 @@ pub fn format_status(status: &SyncStatus) -> Json {
         "rejection_count": status.rejection_count,
         "last_mutation_id": status.last_mutation_id,
         "watermark": status.watermark,
+        "has_background_work": status.has_background_work,
         "sent_byte_count": status.sent_byte_count,
         "received_byte_count": status.received_byte_count,
     })

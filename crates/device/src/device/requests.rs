@@ -116,6 +116,7 @@ impl Device {
             rejection_count: self.queue.count_rejections()?,
             last_mutation_id,
             watermark: self.verdicts.verified_id,
+            has_background_work: self.has_set_work,
             sent_byte_count: self.sent_byte_count,
             received_byte_count: self.received_byte_count,
         })

@@ -1,0 +1,228 @@
+//! Measures one Wicklow tablet against a running cluster; `docs/large-sets.md` has the commands.
+//!
+//! Usage: `measure_share download|reopen|bulk-insert STORE URL TOKEN`, in that order. Each phase is
+//! a process of its own, so that it has its own peak memory.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use muster_client::{Client, Options, QueryStatus, Subscription};
+use rand::Rng;
+use serde_json::{Value as Json, json};
+
+const SETS: [&str; 4] =
+    ["region_sites", "region_assets", "parts_catalogue", "region_service_history"];
+const HOME_SCREEN: &str = "my_open_jobs_by_priority";
+const SAMPLE_COUNT: usize = 500;
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [phase, store, url, token] = &arguments[..] else {
+        bail!("expected PHASE STORE URL TOKEN")
+    };
+    let mut options = Options::new(store, vec![url.clone()], Some(token.clone()));
+    options.is_online = phase == "download";
+    match phase.as_str() {
+        "download" => measure_download(options).await?,
+        "reopen" => measure_reopening(options).await?,
+        "bulk-insert" => measure_bulk_insert(options).await?,
+        _ => bail!("unknown phase {phase}"),
+    }
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default());
+    Ok(())
+}
+
+/// Wicklow's 26 lists and its 4 large sets, with arguments for the time of the seeded data.
+fn list_queries() -> [Vec<(String, Json)>; 2] {
+    let values = json!({
+        "week_start": "2027-01-04T00:00:00Z", "week_end": "2027-01-11T00:00:00Z",
+        "day_start": "2027-01-06T00:00:00Z", "day_end": "2027-01-07T00:00:00Z",
+        "counted_before": "2026-10-01T00:00:00Z", "history_start": "2000-01-01",
+        "asset_id": 1, "site_id": 1, "name_start": "", "skills": [],
+    });
+    let plans = muster_catalog::fixtures::compile_wicklow().queries;
+    let queries = plans.iter().filter(|plan| plan.parent.is_none()).map(|plan| {
+        let names = plan.parameters.iter().filter(|p| !p.is_claim).map(|p| &*p.name);
+        (plan.name.to_string(), names.map(|name| (name, values[name].clone())).collect())
+    });
+    let (sets, lists) = queries.partition(|(name, _)| SETS.contains(&name.as_str()));
+    [lists, sets]
+}
+
+async fn subscribe_to_all(
+    client: &Client,
+    queries: Vec<(String, Json)>,
+) -> Result<Vec<Subscription>> {
+    let mut subscriptions = Vec::new();
+    for (name, arguments) in queries {
+        subscriptions.push(client.subscribe(&name, arguments).await?);
+    }
+    Ok(subscriptions)
+}
+
+async fn wait_until_current(subscriptions: &mut [Subscription]) -> Result<()> {
+    for subscription in subscriptions {
+        subscription.wait_until(|result| result.status == QueryStatus::Current).await?;
+    }
+    Ok(())
+}
+
+/// Returns the time until the note is saved and shown.
+async fn create_note(client: &Client, jobs: &Subscription) -> Result<Duration> {
+    let jobs = jobs.get_result();
+    let job = jobs.format_row(jobs.rows.first().context("the technician has no open job")?);
+    let arguments = json!({
+        "note_id": format!("00000000-0000-4000-8000-{:012x}", rand::random::<u64>() >> 16),
+        "job_id": job["id"], "body": "Replaced the valve", "photo_keys": [],
+        "is_customer_visible": false, "occurred_at": "2027-01-06T12:00:00Z",
+    });
+    let start = Instant::now();
+    client.mutate("create_note", arguments).await?;
+    Ok(start.elapsed())
+}
+
+fn print_percentiles(label: &str, mut samples: Vec<Duration>) {
+    samples.sort();
+    let [p50, p99, max] = [50, 99, 100].map(|percent| samples[(samples.len() - 1) * percent / 100]);
+    println!("{label}: p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?} ({} samples)", samples.len());
+}
+
+async fn measure_download(options: Options) -> Result<()> {
+    ensure!(!options.store_path.exists(), "the store must be new");
+    let ([lists, sets], start) = (list_queries(), Instant::now());
+    let client = Client::open(options).await?;
+    let (mut lists, mut sets) =
+        (subscribe_to_all(&client, lists).await?, subscribe_to_all(&client, sets).await?);
+    wait_until_current(&mut lists).await?;
+    println!("lists current: {:.2?}", start.elapsed());
+
+    let (jobs, mut write_times) = (client.subscribe(HOME_SCREEN, json!({})).await?, Vec::new());
+    while tokio::time::timeout(Duration::from_millis(50), wait_until_current(&mut sets))
+        .await
+        .is_err()
+    {
+        write_times.push(create_note(&client, &jobs).await?);
+    }
+    let (row_count, elapsed) =
+        (sets.iter().map(|set| set.get_result().row_count).sum::<u64>(), start.elapsed());
+    let (rate, megabytes) = (
+        row_count as f64 / elapsed.as_secs_f64(),
+        client.get_status().await?.received_byte_count >> 20,
+    );
+    println!("sets current: {elapsed:.2?}, {row_count} rows, {rate:.0} rows/s, {megabytes} MiB");
+    print_percentiles("write during the download", write_times);
+
+    let mut write_times = vec![create_note(&client, &jobs).await?];
+    while client.get_status().await?.has_background_work {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        write_times.push(create_note(&client, &jobs).await?);
+    }
+    println!("indexes complete: {:.2?}", start.elapsed());
+    print_percentiles("write during indexing", write_times);
+
+    let count_bytes = async || {
+        let status = client.get_status().await?;
+        anyhow::Ok(status.sent_byte_count + status.received_byte_count)
+    };
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    client.set_online(false).await?;
+    let byte_count = count_bytes().await?;
+    client.set_online(true).await?;
+    wait_until_current(&mut lists).await?;
+    wait_until_current(&mut sets).await?;
+    println!("reconnect without changes: {} bytes", count_bytes().await? - byte_count);
+
+    client.set_online(false).await?;
+    for _ in 0..500 {
+        create_note(&client, &jobs).await?;
+    }
+    client.close().await;
+    Ok(())
+}
+
+async fn measure_reopening(options: Options) -> Result<()> {
+    let ([lists, sets], start) = (list_queries(), Instant::now());
+    let client = Client::open(options).await?;
+    let jobs = client.subscribe(HOME_SCREEN, json!({})).await?;
+    println!("open to first list: {:.2?}", start.elapsed());
+    let (_lists, sets) =
+        (subscribe_to_all(&client, lists).await?, subscribe_to_all(&client, sets).await?);
+    println!("open to all 30 queries: {:.2?}", start.elapsed());
+    println!("pending writes: {}", client.get_status().await?.pending_write_count);
+    let mut write_times = Vec::new();
+    for _ in 0..200 {
+        write_times.push(create_note(&client, &jobs).await?);
+    }
+    print_percentiles("write to screen, with its fsync", write_times);
+
+    let (mut random, mut page_times, mut key_times) = (rand::rng(), Vec::new(), Vec::new());
+    let mut searches: [(&str, &str, Vec<Json>); 5] = [
+        ("asset by serial number", "assets_by_serial_number", Vec::new()),
+        ("history of an asset", "stored_asset_history", Vec::new()),
+        ("parts by a word", "parts_by_text", Vec::new()),
+        ("parts by SKU", "parts_by_text", Vec::new()),
+        ("parts by a whole name", "parts_by_text", Vec::new()),
+    ];
+    for _ in 0..SAMPLE_COUNT {
+        let mut rows = Vec::new();
+        for set in &sets[1..3] {
+            let (offset, start) =
+                (random.random_range(0..set.get_result().row_count), Instant::now());
+            let page = client.get_page(set, offset, 50).await?;
+            page_times.push(start.elapsed());
+            let (row, start) = (page.result.format_row(&page.rows[0]), Instant::now());
+            ensure!(client.get_row(set, &[row["id"].clone()]).await?.rows.len() == 1);
+            key_times.push(start.elapsed());
+            rows.push(row);
+        }
+        let (asset, name, sku) = (&rows[0], rows[1]["name"].as_str(), rows[1]["sku"].as_str());
+        let word = name.and_then(|name| name.split([' ', ',']).next());
+        searches[0].2.push(json!({"serial_number": asset["serial_number"]}));
+        searches[1].2.push(json!({"asset_id": asset["id"], "history_start": "2000-01-01"}));
+        for (search, text) in searches[2..].iter_mut().zip([word, sku, name]) {
+            search.2.push(json!({"pattern": format!("%{}%", text.unwrap_or_default())}));
+        }
+    }
+    print_percentiles("page of 50 rows", page_times);
+    print_percentiles("row by key", key_times);
+    for (label, query, all_arguments) in searches {
+        let mut times = Vec::new();
+        for arguments in all_arguments {
+            let start = Instant::now();
+            let mut subscription = client.subscribe(query, arguments).await?;
+            subscription.wait_until(|result| result.status != QueryStatus::Loading).await?;
+            times.push(start.elapsed());
+        }
+        print_percentiles(label, times);
+    }
+    Ok(())
+}
+
+/// Inserts as many rows as the sets have, of the same sizes, in key order and in one transaction.
+async fn measure_bulk_insert(options: Options) -> Result<()> {
+    let path = options.store_path.with_extension("bulk");
+    let (client, [_, sets]) = (Client::open(options).await?, list_queries());
+    let mut samples = Vec::new();
+    for set in subscribe_to_all(&client, sets).await? {
+        let page = client.get_page(&set, 0, 10_000).await?;
+        let entries: Vec<_> =
+            page.rows.iter().map(|row| muster_plan::encode_row(row.get_values())).collect();
+        samples.push((entries, page.result.row_count as usize));
+    }
+    let (start, mut connection) = (Instant::now(), rusqlite::Connection::open(&path)?);
+    let transaction = connection.transaction()?;
+    transaction.execute("CREATE TABLE entries (id INTEGER PRIMARY KEY, entry BLOB)", [])?;
+    let mut statement = transaction.prepare("INSERT INTO entries VALUES (NULL, ?)")?;
+    let mut row_count = 0;
+    for entry in samples.iter().flat_map(|(entries, count)| entries.iter().cycle().take(*count)) {
+        row_count += statement.execute([entry])?;
+    }
+    drop(statement);
+    transaction.commit()?;
+    let (rate, megabytes) =
+        (row_count as f64 / start.elapsed().as_secs_f64(), path.metadata()?.len() >> 20);
+    println!("bulk insert: {:.2?}, {rate:.0} rows/s, {megabytes} MiB", start.elapsed());
+    Ok(std::fs::remove_file(path)?)
+}
