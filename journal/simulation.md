@@ -60,3 +60,9 @@ and prints its seeds. The exemption has not had an independent review.
 | Code | New seeds | Violations | Known exceptions |
 |---|---|---|---|
 | After the first fix | 30,000 | 10, the rows above | not yet counted apart |
+| With the epoch in `Hello` | 15,000 | 0 | 2 |
+| With the overlay's rule for restored values | about 5,000, stopped early | 1, the flaw in the repetition | 1 |
+| With every fix above | 100,000 | 0 | 13 |
+
+The last run took 23 minutes on 12 threads at the lowest priority, at load averages of 90 to 500. It reached all
+40 branches; the rarest was a reconciliation, in 2,312 histories.

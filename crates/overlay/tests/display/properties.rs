@@ -99,3 +99,11 @@ fn mutations_without_dependency_images_mispredict_joins() {
         Invariant::Prediction,
     );
 }
+
+#[test]
+fn invariants_hold_in_rare_histories_of_nested_subqueries_and_unknown_rows() {
+    for seed in [12_195, 14_332, 20_860, 36_921, 38_312, 51_216, 57_017] {
+        let outcome = History::new(seed, Faults::default()).run();
+        assert!(outcome.is_ok(), "seed {seed}: {outcome:?}");
+    }
+}
