@@ -173,8 +173,11 @@ pub async fn sample_database_usage<F: Future<Output = Result<(f64, u64)>>>(
     measure: impl Fn() -> F,
 ) -> Result<()> {
     let series = rand::random();
+    let mut cpu_s = 0.0_f64;
     loop {
-        let (cpu_s, time_us) = measure().await?;
+        let (measured_cpu_s, time_us) = measure().await?;
+        // The reading drops to 0 if an operator kills the server.
+        cpu_s = cpu_s.max(measured_cpu_s);
         let role = Role::Database;
         let usage = Usage { role, series, time_us, cpu_s, rss_bytes: 0, device_count: 0 };
         metrics.append(&Metric::Usage(usage))?;
