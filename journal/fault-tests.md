@@ -25,10 +25,22 @@ None of the three faults is needed: they only made a write land between a device
 first checkpoint. `smoke.toml`, at 8 online writes per device per hour, almost never does that, which
 is why the matrix writes 450 times as often.
 
+### The first sync ran on into the storm (P4, a bug in the simulator)
+
+`storm_faults.toml` failed in a release build: 48 of 1,000 devices unsettled and 362 P4 violations, all
+of them results that were right for their position but behind at the deadline. P1 to P3 held. The
+machine's load average was above 400, and the devices used 15 to 22 cores throughout the window.
+
+A profile of the same workload at 200 devices had FTS5 at the top: the devices were still building the
+search indexes of their large sets. The SDK does that after a set is `current`, and the simulator took
+`current` for the end of the first sync. So 1,000 tablets' one-time indexing competed with the storm
+for one machine. The first sync now also waits for `SyncStatus::has_background_work`. The workload,
+its seed and its deadline are unchanged.
+
 ## Tests that passed without testing anything
 
 - **`database_primary_partition` caused no failover**, because it froze the wrong process (see
-  `simulator.md`). With the right one, lists settle in 23 to 27 s instead of after the whole 35 s.
+  `simulator.md`). With the right one, lists settle in 20 to 27 s instead of after the whole 35 s.
 - **Node faults missed the storm.** With two regions on three nodes, a random node was often idle
   (`node_partition`: maximum freshness 160 ms during a 4 s partition), and the busiest node held the
   devices that never went offline. `node` now prefers nodes with connections, and in the `node_*`

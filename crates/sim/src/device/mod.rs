@@ -19,6 +19,7 @@ use rand::Rng;
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 use session::Session;
+use tokio::time::timeout;
 use user::User;
 
 use crate::child::Progress;
@@ -35,6 +36,7 @@ use crate::workload::{Action, Target, Workload};
 const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3_600);
 /// The `unique_integer` values that one process can generate for one device.
 const UNIQUE_INTEGERS_PER_START: i64 = 5_000;
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// An idle device reports its results at most this often.
 const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -85,8 +87,7 @@ pub async fn run_device(context: &DeviceContext, index: usize) -> Result<()> {
     let is_first_start = context.config.restart_count == 0;
     if is_first_start && !plan.is_new {
         device.set_link(LinkState::Unlimited).await?;
-        let outage = context.schedule.wait_for_phase(|schedule| schedule.outage_us);
-        device.session.wait_until(Session::is_idle, outage).await?;
+        device.wait_for_first_sync().await?;
     }
     Progress::Synced { device: plan.index }.print();
 
@@ -178,6 +179,17 @@ impl<'a> Device<'a> {
         Ok(self.session.client.set_online(is_online).await?)
     }
 
+    /// The indexes of large sets are built after the sets are current, and belong to the first sync.
+    async fn wait_for_first_sync(&mut self) -> Result<()> {
+        let outage = self.context.schedule.wait_for_phase(|schedule| schedule.outage_us).shared();
+        self.session.wait_until(Session::is_idle, outage.clone()).await?;
+        while outage.peek().is_none() && self.session.client.get_status().await?.has_background_work
+        {
+            let _ = self.session.wait_for(timeout(STATUS_INTERVAL, outage.clone())).await?;
+        }
+        Ok(())
+    }
+
     async fn write_backlog(&mut self) -> Result<()> {
         let mut write_count = 0;
         // Arrivals follow the schedule, so a backlog that is late is cut short.
@@ -229,7 +241,7 @@ impl<'a> Device<'a> {
                 let results = self.session.summarize_results();
                 Progress::Idle { device: self.plan.index, results }.print();
                 reported_event_count = Some(self.session.get_event_count());
-                let interval = tokio::time::timeout(IDLE_REPORT_INTERVAL, finish.clone());
+                let interval = timeout(IDLE_REPORT_INTERVAL, finish.clone());
                 let _ = self.session.wait_for(interval).await?;
             }
             let has_changed = |session: &Session| {

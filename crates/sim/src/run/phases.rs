@@ -21,7 +21,7 @@ use crate::workload::{Views, Workload};
 
 const PRINT_INTERVAL: Duration = Duration::from_secs(5);
 /// The first sync fails if no device finishes it for this long.
-const SYNC_STALL_TIMEOUT: Duration = Duration::from_secs(600);
+const SYNC_STALL_TIMEOUT: Duration = Duration::from_secs(1_800);
 /// Lets every process learn the start of the window before it comes.
 const START_DELAY: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
