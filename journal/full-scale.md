@@ -1,0 +1,50 @@
+# The storm at full scale
+
+300 million rows and 40,000 devices on virtual machines with at most 8 cores and 24 GB of free disk
+each. Their network is a user-space tunnel with a round trip of about 3 ms, and their speed differs:
+under the same load, one primary was 15% busy and another 70%. `docs/performance.md` has the results.
+
+## Fitting the roles on small machines
+
+| Problem | Options | Choice |
+|---|---|---|
+| A shard is 14 GB, so its seed, primary, standbys and replay copy do not fit on one machine | Base backups from the primary; copies of the seed | `member` runs one server on a copy of the seed, in place. Each machine keeps the seed compressed (5 GB), so a reset takes 25 s and no network |
+| One replay database took 383 s for 115,000 writes, and a shard has 300,000 | More copies on one machine (no disk); exported snapshots (lock waits) | `check-shard --part`, on the device hosts, which are idle by then: about 6 minutes for 1.2 million writes in 20 parts |
+| Each process downloads each large set of its devices once. Devices were dealt to hosts one by one, so every process had several regions | Fewer processes; consecutive devices | Whole processes of 250 consecutive devices are dealt to the hosts |
+| One dispatcher made about 1,100 transactions/s across the network: 12 minutes for the outage | More connections; one per shard | One per shard, on the primary. All draw the same devices, and each keeps its own, so the skew is unchanged. 2 to 4.5 minutes |
+| Fixed phase times must allow for the slowest machine, and the first sync took 3 to 7 minutes | | `--schedule-from-input` |
+
+Shards share nothing during a storm, so the node, cold, primary and overload cases each ran on one
+shard with a quarter of the fleet, all four at once. That costs as much as one full run.
+
+## What the runs found
+
+- **The node chose P-384.** A profile had P-384 at its top although the device offers X25519 first and
+  the certificate is P-256. rustls ranks P-384 above both whatever their order, and asks for it with a
+  HelloRetryRequest. The test client offered only X25519, so the tests could not see it. It was 30% of
+  the samples of a node under a herd, and a round trip on a device's first connection.
+- **Refusals starved hydration.** With 5,000 new devices per node, a refused device came back after
+  1 to 2 s, and each refusal is a TLS handshake: 1,000 per second, with 300 views hydrated per second.
+  The P-384 fix alone gave 2,200 refusals and 350 to 800 views per second. Retry times that are spaced
+  4 ms apart gave 350 refusals and 850 to 1,100 views per second. These are single runs on different machines.
+- **Hydration bounds every case that loses views.** A node with three cores hydrates 1,300 to 2,100 views per
+  second, at 25 per device. The survivor of two nodes needed 45 s for its peer's devices, and two empty nodes 75 s for
+  the shard. Views kept warm on a second node were not built.
+- **A lost slot costs minutes.** After a promotion on PostgreSQL 15, each node refetched all its 110,000
+  views before it admitted devices (75 s), and then scanned its 16 sets again. No write was lost, but 150 s
+  after the kill the large sets of 7,808 of 10,000 devices were still stale, which violates P4.
+- **A full device is the tail.** A changed row rewrites its compressed page, so a region's changes made a
+  device write about 1 GB in 30 s. Light devices, which only verify the deltas, do not show this.
+- **A standby with two cores bounded the tenth.** With the whole fleet's arrival rate on one shard, commits
+  waited for it in two thirds of the samples, while the primary was half idle.
+
+## Wrong guesses and mistakes
+
+- The first rehearsal ended 6 s after the last device was idle, and so did the second. The second
+  then had 16 P4 violations; all that the report lists are large sets of full devices that were still
+  being applied, 18 s after the last write. The script had not given them P4's 30 s. Later runs wait at least 35 s.
+- I restarted the nodes of the first full run for the P-384 fix, expecting the first sync to finish
+  sooner. It was already 60% done and accelerating, and cheaper handshakes mostly bought more refusals.
+- Eight `tar` processes that extract into one tree race to create its directories, and one lost a file.
+- One replay server found its reserved port taken. These machines' ephemeral ports begin at 16384,
+  inside the range from which `PortReservation` draws. That part was run again.
