@@ -48,6 +48,9 @@ At the storm's own rate (333 devices/s, lognormal backlogs, 3 nodes) both versio
 
 In the two slow runs of the new version, pushes spent over 70% of their time in `WALWrite` and `SyncRep`. The worst led to the change of throttle below.
 
+The whole system on `peer_push.toml` (node on 4 cores, both servers on 4, load average 150 to 430, no violations) settled 14,483, 16,465 and 25,921 mutations/s, so it met
+the target in one run of three. The pushes spent about 60% of their time waiting for the disk and the standby, which the 100 device stores and the other jobs share.
+
 ## What did not work
 
 - **Set-based statements** were measured by hand and not built. Each batch ran under every variant in rotating order and was rolled back, counting the backend's CPU
