@@ -45,6 +45,8 @@ fn a_set_follows_inserts_updates_and_deletes_and_opens_offline() {
     );
     for sql in [
         "UPDATE parts SET list_price = list_price + 1 WHERE id % 7 = 0",
+        "UPDATE parts SET name = 'Few' WHERE id % 400 = 1; DELETE FROM parts WHERE id % 400 = 2",
+        "UPDATE parts SET unit = 'metre' WHERE id % 200 = 1",
         "DELETE FROM parts WHERE id BETWEEN 500 AND 1500 OR id > 2990",
         "INSERT INTO parts (id, sku, name, manufacturer, unit, list_price, supplier_cost, description)
          SELECT n, 'NEW-' || n, 'New', 'Maker', 'each', 1, 1, repeat(md5(n::text), 10)
@@ -53,6 +55,8 @@ fn a_set_follows_inserts_updates_and_deletes_and_opens_offline() {
         cluster.run_sql(sql);
         cluster.wait_until_settled(&mut device);
     }
+    device
+        .wait_until("unused pages are deleted", |_, status| status["has_background_work"] == false);
     let rows = device.get_result(PARTS)["rows"].clone();
     device.restart(false);
     assert!(device.get_result(PARTS)["rows"] == rows);

@@ -140,6 +140,7 @@ impl Lookup {
         match (expr, search) {
             (Expr::And(parts), _) => Self::All(convert(parts)),
             (Expr::Or(parts), _) => Self::Any(convert(parts)),
+            (_, Some((_, Value::Null))) => Self::Any(Vec::new()),
             (_, Some((IndexedField::Equality(index), value))) => {
                 Self::Equal(index, encode_row(&[value]))
             }
@@ -155,6 +156,15 @@ impl Lookup {
                 )
             }
             _ => Self::All(Vec::new()),
+        }
+    }
+
+    /// Whether no entry matches, as after a comparison with NULL.
+    pub fn is_impossible(&self) -> bool {
+        match self {
+            Self::Equal(..) | Self::Contains(..) => false,
+            Self::All(parts) => parts.iter().any(Self::is_impossible),
+            Self::Any(parts) => parts.iter().all(Self::is_impossible),
         }
     }
 

@@ -44,7 +44,8 @@ impl Scan {
         let query =
             DerivedQuery::new(binding.plan.clone(), binding.parameters.to_vec(), &format.plan)?;
         let lookup = Lookup::new(&binding.plan, &binding.parameters, &format.plan);
-        let mut unread_indexes: Vec<usize> = (0..pages.len()).rev().collect();
+        let mut unread_indexes: Vec<usize> =
+            (0..if lookup.is_impossible() { 0 } else { pages.len() }).rev().collect();
         if let Some(index) = index
             && let Some(search) = index.create_query(&lookup)
         {

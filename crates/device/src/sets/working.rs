@@ -6,18 +6,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use muster_protocol::{
-    Digest, EntryChange, append_entry, apply_patch, compress_items, decode_changes,
+    Digest, EntryChange, append_entry, append_item, apply_patch, compress_items, decode_changes,
     is_chunk_boundary,
 };
 
 use super::reconciliation::Reconciliation;
 use super::{Page, Pages, SetError, SetFormat, compute_digest, sum_digests};
-use crate::store::{ConfirmedStore, SetId};
+use crate::store::{ConfirmedStore, PageData, PageEdit, SetId};
 
 /// Changes wait in memory up to this size, so that a page that several of them touch is written once.
 const BUFFER_SIZE_MAX: usize = 8 << 20;
 /// The memory of a buffered change beyond its own bytes.
 const CHANGE_OVERHEAD_SIZE: usize = 200;
+/// A changed page shares the compressed entries of its predecessor until its edits exceed this.
+const EDITS_SIZE_MAX: usize = 8 << 10;
 /// A page that has grown beyond this is split where a node would split it.
 const PAGE_SIZE_MAX: usize = 128 << 10;
 
@@ -103,7 +105,7 @@ impl WorkingSet {
         Ok(())
     }
 
-    /// Rewrites the first page that has buffered changes.
+    /// Replaces the first page that has buffered changes.
     pub fn flush_page(&mut self, store: &mut ConfirmedStore) -> Result<(), SetError> {
         let Some((first_key, _)) = self.buffer.first_key_value() else { return Ok(()) };
         // The last page also takes the keys after it.
@@ -114,6 +116,8 @@ impl WorkingSet {
             Some(page) => (store.read_page(page)?, page.checksum),
             None => (Vec::new(), 0),
         };
+        let (data_id, mut edits) =
+            page.as_ref().map(|page| store.load_edits(page.id)).transpose()?.unwrap_or_default();
         let is_in_page = |key: &Vec<u8>| {
             index == last_index || page.as_ref().is_some_and(|page| *key <= page.last_key)
         };
@@ -132,14 +136,24 @@ impl WorkingSet {
             checksum = checksum
                 .wrapping_sub(self.format.hash_entries(old.as_slice())?)
                 .wrapping_add(self.format.hash_entries(new.as_slice())?);
+            let edit: PageEdit = (position, old.is_some(), new.clone());
+            append_item(&edit, &mut edits);
             entries.splice(position..position + usize::from(old.is_some()), new);
         }
-        let pages = match self.split_entries(&entries)?[..] {
-            [_] => vec![self.write_page(store, &entries, None, Some(checksum))?],
-            ref parts => parts
+        let pages = if page.is_some() && !entries.is_empty() && edits.len() <= EDITS_SIZE_MAX {
+            vec![self.write_page(
+                store,
+                &entries,
+                Some(PageData::Edited { data_id, edits }),
+                Some(checksum),
+            )?]
+        } else {
+            let parts = self.split_entries(&entries)?;
+            let checksum = (parts.len() == 1).then_some(checksum);
+            parts
                 .iter()
-                .map(|part| self.write_page(store, part, None, None))
-                .collect::<Result<_, _>>()?,
+                .map(|part| self.write_page(store, part, None, checksum))
+                .collect::<Result<_, _>>()?
         };
         self.replace_pages(store, index..index + usize::from(page.is_some()), pages)?;
         if self.buffer.is_empty() {
@@ -163,12 +177,12 @@ impl WorkingSet {
         Ok(parts)
     }
 
-    /// `entries` is not empty. `compressed` and `checksum` are computed unless the caller has them.
+    /// `entries` is not empty. `data` and `checksum` are computed unless the caller has them.
     pub(super) fn write_page(
         &self,
         store: &mut ConfirmedStore,
         entries: &[Bytes],
-        compressed: Option<Bytes>,
+        data: Option<PageData>,
         checksum: Option<u64>,
     ) -> Result<Arc<Page>, SetError> {
         let page = Page {
@@ -179,12 +193,12 @@ impl WorkingSet {
             checksum: checksum.map_or_else(|| self.format.hash_entries(entries), Ok)?,
             ..Page::default()
         };
-        let compressed = compressed.unwrap_or_else(|| {
+        let data = data.unwrap_or_else(|| {
             let mut items = Vec::with_capacity(entries.iter().map(|entry| entry.len() + 3).sum());
             entries.iter().for_each(|entry| append_entry(entry, &mut items));
-            compress_items(&items)
+            PageData::Compressed(compress_items(&items))
         });
-        Ok(Arc::new(store.insert_page(self.id, page, &compressed)?))
+        Ok(Arc::new(store.insert_page(self.id, page, &data)?))
     }
 
     /// `pages` are from [`Self::write_page`].

@@ -33,6 +33,7 @@ const FORMAT: Format = Format {
             PRIMARY KEY (query_id, key)) WITHOUT ROWID;
     ",
         super::sets::MIGRATION,
+        super::sets::EDITS_MIGRATION,
     ],
 };
 

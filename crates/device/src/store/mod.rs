@@ -10,7 +10,7 @@ use std::time::Duration;
 pub(crate) use confirmed::*;
 pub(crate) use queue::*;
 use rusqlite::{Connection, OpenFlags, TransactionBehavior};
-pub(crate) use sets::SetId;
+pub(crate) use sets::{PageData, PageEdit, SetId};
 
 use crate::Error;
 

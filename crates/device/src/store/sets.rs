@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use foldhash::HashSet;
 use muster_plan::DefinitionId;
-use muster_protocol::{Digest, decode_chunk};
+use muster_protocol::{Digest, decode_chunk, decode_items};
 use rusqlite::{Connection, OptionalExtension};
 
 use super::confirmed::{delete_unused_checkpoints, insert_query, write_checkpoint};
@@ -42,6 +42,24 @@ pub(super) const MIGRATION: &str = "
     CREATE VIRTUAL TABLE page_index USING fts5(
         tokens, content = '', contentless_delete = 1, detail = none, tokenize = 'ascii');
 ";
+
+pub(super) const EDITS_MIGRATION: &str = "
+    CREATE TABLE page_edits (id INTEGER PRIMARY KEY, data_id INTEGER NOT NULL, edits BLOB NOT NULL);
+    CREATE INDEX page_edits_by_data ON page_edits (data_id);
+";
+
+/// An index into a page's entries, whether the entry there is removed, and the one to insert.
+pub(crate) type PageEdit = (usize, bool, Option<Bytes>);
+
+/// How a page's entries are stored.
+pub(crate) enum PageData {
+    Compressed(Bytes),
+    /// The compressed entries of an earlier page, and encoded [`PageEdit`]s to apply in order.
+    Edited {
+        data_id: PageId,
+        edits: Vec<u8>,
+    },
+}
 
 /// A row of the `sets` table.
 pub(crate) type SetId = i64;
@@ -162,7 +180,7 @@ impl ConfirmedStore {
         &mut self,
         set_id: SetId,
         mut page: Page,
-        compressed: &[u8],
+        data: &PageData,
     ) -> Result<Page, Error> {
         let values = (
             &page.first_key,
@@ -173,7 +191,14 @@ impl ConfirmedStore {
         );
         self.execute_in_batch("INSERT INTO pages VALUES (NULL, ?, ?, ?, ?, ?, 0)", values)?;
         page.id = self.connection.last_insert_rowid();
-        self.execute_in_batch("INSERT INTO page_data VALUES (?, ?)", (page.id, compressed))?;
+        match data {
+            PageData::Compressed(entries) => self
+                .execute_in_batch("INSERT INTO page_data VALUES (?, ?)", (page.id, &entries[..]))?,
+            PageData::Edited { data_id, edits } => self.execute_in_batch(
+                "INSERT INTO page_edits VALUES (?, ?, ?)",
+                (page.id, data_id, edits),
+            )?,
+        };
         self.execute_in_batch("INSERT INTO set_pages VALUES (?, ?, 0, 1)", (set_id, page.id))?;
         Ok(page)
     }
@@ -200,14 +225,25 @@ impl ConfirmedStore {
             .map(drop)
     }
 
+    /// The id of the page's compressed entries, and its encoded edits.
+    pub fn load_edits(&self, page_id: PageId) -> Result<(PageId, Vec<u8>), Error> {
+        let mut statement =
+            self.connection.prepare_cached("SELECT data_id, edits FROM page_edits WHERE id = ?")?;
+        Ok(statement
+            .query_row([page_id], |row| row.try_into())
+            .optional()?
+            .unwrap_or((page_id, Vec::new())))
+    }
+
     /// The entries, verified against the page's digest.
     pub fn read_page(&self, page: &Page) -> Result<Vec<Bytes>, SetError> {
+        let (data_id, edits) = self.load_edits(page.id)?;
         let mut statement =
             self.connection.prepare_cached("SELECT entries FROM page_data WHERE id = ?")?;
         let decode = |row: &rusqlite::Row| {
-            Ok(row.get_ref(0)?.as_blob().ok().and_then(|blob| decode_chunk(blob).ok()))
+            Ok(row.get_ref(0)?.as_blob().ok().and_then(|blob| decode_entries(blob, &edits)))
         };
-        let entries = statement.query_row([page.id], decode).optional()?.flatten();
+        let entries = statement.query_row([data_id], decode).optional()?.flatten();
         let is_intact = |entries: &Vec<Bytes>| {
             entries.len() as u64 == page.row_count && compute_digest(entries) == page.digest
         };
@@ -287,10 +323,16 @@ impl ConfirmedStore {
             .query_map([], |row| row.try_into())?
             .collect::<Result<_, _>>()?;
         for &(id, is_indexed) in &pages {
-            let tables = ["unused_pages", "pages", "page_data", "page_index"];
+            let (data_id, _) = self.load_edits(id)?;
+            let tables = ["unused_pages", "pages", "page_edits", "page_index"];
             for table in &tables[..3 + usize::from(is_indexed)] {
                 self.execute_in_batch(&format!("DELETE FROM {table} WHERE rowid = ?"), [id])?;
             }
+            self.execute_in_batch(
+                "DELETE FROM page_data WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pages WHERE id = ?1)
+                 AND NOT EXISTS (SELECT 1 FROM page_edits WHERE data_id = ?1)",
+                [data_id],
+            )?;
         }
         if pages.is_empty() {
             // Rewritten pages reuse the free space that is kept.
@@ -302,4 +344,13 @@ impl ConfirmedStore {
         }
         Ok(self.has_unused_space)
     }
+}
+
+fn decode_entries(compressed: &[u8], edits: &[u8]) -> Option<Vec<Bytes>> {
+    let mut entries = decode_chunk(compressed).ok()?;
+    for (index, is_removed, entry) in decode_items::<PageEdit>(edits).ok()? {
+        let end = index.checked_add(is_removed.into()).filter(|&end| end <= entries.len())?;
+        entries.splice(index..end, entry);
+    }
+    Some(entries)
 }
