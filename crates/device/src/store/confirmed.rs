@@ -111,7 +111,10 @@ impl ConfirmedStore {
     }
 
     fn prepare(&mut self, decided_id: MutationId) -> Result<u64, Error> {
-        self.connection.pragma_update(None, "auto_vacuum", "INCREMENTAL")?;
+        // Setting `auto_vacuum` again would write and flush at every opening.
+        if !self.connection.pragma_query_value(None, "auto_vacuum", |row| row.get::<_, bool>(0))? {
+            self.connection.pragma_update(None, "auto_vacuum", "INCREMENTAL")?;
+        }
         prepare_file(&mut self.connection, &FORMAT)?;
         let sql = "INSERT INTO owner SELECT ? WHERE NOT EXISTS (SELECT 1 FROM owner)";
         self.connection.execute(sql, [self.device_id.0])?;
