@@ -4,6 +4,7 @@ mod app;
 mod command;
 mod demo;
 mod install;
+mod mobile;
 mod test;
 mod web;
 
@@ -15,6 +16,10 @@ use clap::Parser;
 #[command(name = "cargo xtask", bin_name = "cargo xtask")]
 enum Task {
     App(app::Arguments),
+    /// Time the Kotlin SDK on the JVM, beside the Rust SDK.
+    BenchmarkKotlin(mobile::BenchmarkArguments),
+    /// Run `cargo check` of the device core for Android and iOS.
+    CheckMobile,
     /// Time the web SDK in Chromium, beside the native device.
     BenchmarkWeb,
     Demo(demo::Arguments),
@@ -27,6 +32,8 @@ enum Task {
 fn main() -> ExitCode {
     let result = match Task::parse() {
         Task::App(arguments) => app::run(&arguments),
+        Task::BenchmarkKotlin(arguments) => mobile::run_benchmark(&arguments),
+        Task::CheckMobile => mobile::check_targets(),
         Task::BenchmarkWeb => web::run_benchmark(),
         Task::Demo(arguments) => demo::run(&arguments),
         Task::CheckInstall(arguments) => install::run(&arguments),

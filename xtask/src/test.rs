@@ -26,6 +26,7 @@ const STEPS: &[Step] = &[
     Step { name: "rust", run: run_rust_tests },
     Step { name: "web-lint", run: crate::web::run_lints },
     Step { name: "web", run: crate::web::run_browser_tests },
+    Step { name: "kotlin", run: crate::mobile::run_kotlin_tests },
 ];
 
 /// A failed step does not stop the later ones.

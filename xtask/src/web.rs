@@ -112,16 +112,21 @@ fn has_wasm_target() -> bool {
 
 /// Returns the directory of a Rust toolchain from conda-forge that has the wasm target.
 fn install_wasm_rust() -> anyhow::Result<PathBuf> {
-    let directory = install_tool(&format!("rust-wasm-{RUST_VERSION}"), |directory| {
-        let manager = ["micromamba", "mamba", "conda"].into_iter().find_map(find_program);
-        let mut command = Command::new(manager.with_context(|| {
-            format!("run `rustup target add {WASM_TARGET}`, or install micromamba")
-        })?);
-        command.args(["create", "--yes", "--channel", "conda-forge", "--prefix"]).arg(directory);
-        command.arg(format!("rust={RUST_VERSION}"));
-        run_command(command.arg(format!("rust-std-{WASM_TARGET}={RUST_VERSION}")))
-    })?;
+    let packages =
+        [format!("rust={RUST_VERSION}"), format!("rust-std-{WASM_TARGET}={RUST_VERSION}")];
+    let directory = install_conda_packages(&format!("rust-wasm-{RUST_VERSION}"), &packages)
+        .with_context(|| format!("cannot install Rust; try `rustup target add {WASM_TARGET}`"))?;
     Ok(directory.join("bin"))
+}
+
+/// Returns the prefix `name` of the tools cache. `arguments` name packages of conda-forge.
+pub fn install_conda_packages(name: &str, arguments: &[String]) -> anyhow::Result<PathBuf> {
+    install_tool(name, |directory| {
+        let manager = ["micromamba", "mamba", "conda"].into_iter().find_map(find_program);
+        let mut command = Command::new(manager.context("micromamba is not on PATH")?);
+        command.args(["create", "--yes", "--channel", "conda-forge", "--prefix"]).arg(directory);
+        run_command(command.args(arguments))
+    })
 }
 
 fn install_wasm_bindgen() -> anyhow::Result<PathBuf> {

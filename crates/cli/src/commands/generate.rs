@@ -14,7 +14,7 @@ pub struct Arguments {
     app_directory: PathBuf,
     #[command(flatten)]
     database: DatabaseArguments,
-    /// A file to write. Its extension gives the language: .rs or .ts. Repeat it for several.
+    /// A file to write. Its extension gives the language: .rs, .ts or .kt. Repeat it for several.
     #[arg(long = "output", value_name = "FILE", required = true)]
     output_paths: Vec<PathBuf>,
 }
@@ -24,9 +24,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let catalog = compile_application(&client, &arguments.app_directory).await?;
     for path in &arguments.output_paths {
         let language = match path.extension().and_then(|extension| extension.to_str()) {
+            Some("kt") => Language::Kotlin,
             Some("rs") => Language::Rust,
             Some("ts") => Language::TypeScript,
-            _ => bail!("--output {} must end in .rs or .ts", path.display()),
+            _ => bail!("--output {} must end in .rs, .ts or .kt", path.display()),
         };
         std::fs::write(path, generate_code(&catalog, language)?)
             .with_context(|| format!("cannot write {}", path.display()))?;

@@ -15,14 +15,14 @@ const PEER_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../example
 const SMALL_PEER: &str = "--set rows=100000 --set devices=200";
 const NEWEST_NOTES: &str = "my_newest_notes";
 
-struct DevelopmentCluster {
+pub struct DevelopmentCluster {
     process: SupervisedProcess,
     directory: TemporaryDirectory,
 }
 
 impl DevelopmentCluster {
     /// `options` are separated by spaces.
-    fn start(app_directory: &str, options: &str) -> Self {
+    pub fn start(app_directory: &str, options: &str) -> Self {
         let directory = TemporaryDirectory::create().unwrap();
         let data_directory = directory.get_path().join("data");
         let common = ["dev", app_directory, "--port=0", "--data-directory"];
@@ -41,7 +41,7 @@ impl DevelopmentCluster {
         cluster
     }
 
-    fn get_path(&self, name: &str) -> PathBuf {
+    pub fn get_path(&self, name: &str) -> PathBuf {
         self.directory.get_path().join(name)
     }
 
@@ -53,12 +53,12 @@ impl DevelopmentCluster {
         .unwrap();
     }
 
-    fn read_description(&self) -> Json {
+    pub fn read_description(&self) -> Json {
         serde_json::from_slice(&fs::read(self.get_path("data/cluster.json")).unwrap()).unwrap()
     }
 
     /// Runs `sql` on a shard's primary. Returns `None` on failure.
-    fn run_sql(&self, shard_index: usize, sql: &str) -> Option<String> {
+    pub fn run_sql(&self, shard_index: usize, sql: &str) -> Option<String> {
         let url = self.read_description()["database_urls"][shard_index].as_str()?.to_owned();
         let psql = Installation::find().unwrap().get_directory().join("psql");
         let output = Command::new(psql).args(["-XAt", "-c", sql, &url]).output().unwrap();

@@ -16,5 +16,7 @@ mod node_limits;
 mod node_operations;
 mod node_overload;
 mod node_upgrades;
+mod sdk_benchmark;
+mod sdk_scenarios;
 mod shards;
 mod stored_formats;

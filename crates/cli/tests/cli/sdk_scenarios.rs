@@ -1,0 +1,110 @@
+//! The scenarios that every SDK must pass, through the Rust SDK.
+
+use std::collections::HashMap;
+
+use muster_client::{Client, Options, QueryResult, QueryStatus, Row};
+
+use crate::dev::DevelopmentCluster;
+use crate::harness::{Json, TIMEOUT, run_muster};
+
+const APPLICATION: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdks/web/tests/application");
+const SCENARIOS: &str = include_str!("../../../../sdks/scenarios/scenarios.json");
+
+pub fn start_cluster() -> DevelopmentCluster {
+    DevelopmentCluster::start(APPLICATION, "--nodes=2")
+}
+
+pub fn create_options(cluster: &DevelopmentCluster, owner_id: u64) -> Options {
+    let output = run_muster(&[
+        "token",
+        &format!("--data-directory={}", cluster.get_path("data").display()),
+        &format!("--subject={owner_id}"),
+        &format!("--claim=owner_id={owner_id}"),
+    ]);
+    let token = String::from_utf8(output.stdout).unwrap().trim().to_owned();
+    let url = cluster.read_description()["nodes"][0]["url"].as_str().unwrap().to_owned();
+    Options::new(cluster.get_path(&format!("store-{owner_id}")), vec![url], Some(token))
+}
+
+#[tokio::test]
+async fn shared_scenarios_pass() {
+    let cluster = start_cluster();
+    for scenario in serde_json::from_str::<Vec<Json>>(SCENARIOS).unwrap() {
+        eprintln!("{}", scenario["name"]);
+        tokio::time::timeout(TIMEOUT, run_scenario(&cluster, &scenario)).await.unwrap();
+    }
+}
+
+async fn run_scenario(cluster: &DevelopmentCluster, scenario: &Json) {
+    let options = create_options(cluster, scenario["owner_id"].as_u64().unwrap());
+    let (mut client, mut events) = Client::open_with_events(options.clone()).await.unwrap();
+    let mut subscriptions = HashMap::new();
+    for step in scenario["steps"].as_array().unwrap() {
+        eprintln!("  {step}");
+        let get_text = |name: &str| step[name].as_str().unwrap();
+        match get_text("op") {
+            "run_sql" => drop(cluster.run_sql(0, get_text("sql")).unwrap()),
+            "subscribe" => {
+                let subscription = client.subscribe(get_text("query"), serde_json::json!({})).await;
+                subscriptions.insert(get_text("query"), subscription.unwrap());
+            }
+            "set_online" => client.set_online(step["online"] == true).await.unwrap(),
+            "mutate" => {
+                let result = client.mutate(get_text("mutation"), step["args"].clone()).await;
+                assert_eq!(result.err().map(|error| error.get_code()), step["error"].as_str());
+            }
+            "restart_offline" => {
+                client.close().await;
+                let options = Options { is_online: false, ..options.clone() };
+                (client, events) = Client::open_with_events(options).await.unwrap();
+            }
+            "expect_rows" => {
+                let is_expected = |result: &QueryResult| {
+                    let rows =
+                        Json::from_iter(result.rows.iter().map(|row| format_row(result, row)));
+                    format_status(&result.status) == step["status"] && rows == step["rows"]
+                };
+                let subscription = subscriptions.get_mut(get_text("query")).unwrap();
+                subscription.wait_until(is_expected).await.unwrap();
+            }
+            "expect_pending" => {
+                while step["count"] != client.get_status().await.unwrap().pending_write_count {
+                    events.receive_event().await.unwrap();
+                }
+            }
+            "expect_rejections" => {
+                while step["rejections"] != list_rejections(&client).await {
+                    events.receive_event().await.unwrap();
+                }
+            }
+            "acknowledge_rejections" => {
+                for report in client.get_rejections().await.unwrap() {
+                    client.acknowledge_rejection(report.mutation_id).await.unwrap();
+                }
+            }
+            "expect_sql" => assert_eq!(cluster.run_sql(0, get_text("sql")).unwrap(), step["value"]),
+            _ => panic!("unknown step {step}"),
+        }
+    }
+    client.close().await;
+}
+
+async fn list_rejections(client: &Client) -> Json {
+    let reports = client.get_rejections().await.unwrap();
+    reports.iter().map(|report| format!("{}:{}", report.name, report.code)).collect()
+}
+
+fn format_status(status: &QueryStatus) -> &'static str {
+    match status {
+        QueryStatus::Loading => "loading",
+        QueryStatus::Stale { .. } => "stale",
+        QueryStatus::Current => "current",
+        QueryStatus::Error { .. } => "error",
+    }
+}
+
+fn format_row(result: &QueryResult, row: &Row) -> String {
+    let format_value = |value: &Json| value.as_str().map_or_else(|| value.to_string(), Into::into);
+    let values = Vec::from_iter(result.format_row(row).values().map(format_value));
+    values.join("|") + if row.has_pending_writes() { "*" } else { "" }
+}

@@ -1,0 +1,107 @@
+package muster
+
+import kotlinx.coroutines.Dispatchers
+import kotlinx.coroutines.NonCancellable
+import kotlinx.coroutines.flow.Flow
+import kotlinx.coroutines.flow.distinctUntilChanged
+import kotlinx.coroutines.flow.flow
+import kotlinx.coroutines.flow.map
+import kotlinx.coroutines.withContext
+import uniffi.muster_mobile.Activity
+import uniffi.muster_mobile.CoreClient
+import uniffi.muster_mobile.CoreException
+import uniffi.muster_mobile.CoreResult
+import uniffi.muster_mobile.CoreValue
+import uniffi.muster_mobile.openClient
+
+typealias ConnectionStatus = uniffi.muster_mobile.ConnectionStatus
+typealias Download = uniffi.muster_mobile.Download
+typealias QueryStatus = uniffi.muster_mobile.QueryStatus
+typealias Rejection = uniffi.muster_mobile.Rejection
+typealias SyncStatus = uniffi.muster_mobile.SyncStatus
+
+/** `code` is stable, such as `store_in_use` or `invalid_arguments`. */
+class MusterException(val code: String, message: String) : Exception(message)
+
+open class Query<R>(val name: String, val arguments: Map<String, CoreValue>, val createRow: (Row) -> R)
+
+open class Mutation(val name: String, val arguments: Map<String, CoreValue>)
+
+/** `rowCount` exceeds the size of `rows` for a page or a large set. Pages with equal `revision` fit together. */
+data class QueryResult<R>(
+    val status: QueryStatus,
+    val rows: List<R>,
+    val isComplete: Boolean,
+    val rowCount: Long,
+    val revision: ULong?,
+)
+
+/** One open store. After [close], calls and flows fail with the code `closed`. */
+class Client private constructor(private val core: CoreClient) {
+    companion object {
+        /** Does not wait for the network. `catalog` comes from `muster generate`. */
+        suspend fun open(
+            storePath: String,
+            urls: List<String>,
+            token: String?,
+            catalog: String? = null,
+            isOnline: Boolean = true,
+        ) = Client(callCore { openClient(storePath, urls, token, catalog, isOnline) })
+    }
+
+    /** Subscribed while it is collected. It starts with the stored result, and a slow collector gets the newest. */
+    fun <R> subscribe(query: Query<R>): Flow<QueryResult<R>> = flow {
+        callCore { core.subscribe(query.name, query.arguments) }.use { subscription ->
+            while (true) {
+                // A large result must not be converted on the collector's thread, which may draw the screen.
+                emit(withContext(Dispatchers.Default) { convertResult(query, callCore { subscription.waitForChange() }) })
+            }
+        }
+    }
+
+    /** Returns the write's id once it is durable on the device. A cancelled call may still save it. */
+    suspend fun mutate(mutation: Mutation): ULong = callCore { core.mutate(mutation.name, mutation.arguments) }
+
+    suspend fun <R> getPage(query: Query<R>, offset: Long, limit: Int): QueryResult<R> {
+        require(offset >= 0 && limit >= 0) { "offset $offset and limit $limit must not be negative" }
+        return convertResult(query, callCore { core.getPage(query.name, query.arguments, offset.toULong(), limit.toULong()) })
+    }
+
+    private val activity: Flow<Activity> = flow {
+        var eventCount: ULong? = null
+        while (true) {
+            val activity = callCore { core.waitForActivity(eventCount) }
+            eventCount = activity.eventCount
+            emit(activity)
+        }
+    }
+
+    val status: Flow<SyncStatus> = activity.map { callCore { core.getStatus() } }.distinctUntilChanged()
+
+    /** The rejections that are not acknowledged, oldest first. */
+    val rejections: Flow<List<Rejection>> = activity.map { callCore { core.getRejections() } }.distinctUntilChanged()
+
+    /** The unfinished downloads of large sets, and the one that progressed last. */
+    val downloads: Flow<List<Download>> = activity.map { it.downloads }.distinctUntilChanged()
+
+    suspend fun acknowledgeRejection(mutationId: ULong) = callCore { core.acknowledgeRejection(mutationId) }
+
+    suspend fun setOnline(isOnline: Boolean) = callCore { core.setOnline(isOnline) }
+
+    suspend fun setToken(token: String) = callCore { core.setToken(token) }
+
+    /** Returns when the store can be opened again. */
+    suspend fun close() = withContext(NonCancellable) { core.closeStore() }
+}
+
+private inline fun <T> callCore(call: () -> T): T =
+    try {
+        call()
+    } catch (error: CoreException.Failed) {
+        throw MusterException(error.code, error.reason)
+    }
+
+private fun <R> convertResult(query: Query<R>, result: CoreResult): QueryResult<R> {
+    val rows = result.rows.map { query.createRow(Row(it.key.toHexString(), it.isPending, result.columns, it.values)) }
+    return QueryResult(result.status, rows, result.isComplete, result.rowCount.toLong(), result.revision)
+}

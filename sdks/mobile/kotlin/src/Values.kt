@@ -1,0 +1,73 @@
+package muster
+
+import java.math.BigDecimal
+import java.time.Instant
+import java.util.UUID
+import uniffi.muster_mobile.CoreValue
+
+/** A column's value. SQL NULL is `Known(null)`. */
+sealed interface Cell<out T> {
+    data class Known<T>(val value: T) : Cell<T>
+
+    /** A pending write set it to something that only the database can compute. */
+    data object Unknown : Cell<Nothing>
+
+    fun getOrNull(): T? = (this as? Known)?.value
+}
+
+/** A value of a PostgreSQL enumerated type. */
+interface Labeled {
+    val label: String
+}
+
+/** Converts the values of one SQL type. */
+class Codec<T>(val encode: (T) -> CoreValue, val decode: (CoreValue) -> T) {
+    fun allowNull(): Codec<T?> =
+        Codec({ if (it == null) CoreValue.SqlNull else encode(it) }, { if (it is CoreValue.SqlNull) null else decode(it) })
+
+    fun toListCodec(): Codec<List<T>> =
+        Codec({ CoreValue.Elements(it.map(encode)) }, { (it as CoreValue.Elements).values.map(decode) })
+}
+
+object Codecs {
+    val boolean = Codec<Boolean>({ CoreValue.Logical(it) }, { (it as CoreValue.Logical).value })
+    val long = Codec<Long>({ CoreValue.Integer(it) }, { (it as CoreValue.Integer).value })
+    val int = Codec<Int>({ long.encode(it.toLong()) }, { Math.toIntExact(long.decode(it)) })
+    val double = Codec<Double>({ CoreValue.Real(it) }, { (it as CoreValue.Real).value })
+    val json = Codec<String>({ CoreValue.Document(it) }, { (it as CoreValue.Document).json })
+    val text = createTextCodec<String>({ it }, { it })
+    val decimal = createTextCodec<BigDecimal>(BigDecimal::toPlainString) { BigDecimal(it) }
+    val uuid = createTextCodec<UUID>(UUID::toString, UUID::fromString)
+    val bytes = createTextCodec<ByteArray>({ "\\x" + it.toHexString() }, { it.drop(2).hexToByteArray() })
+    val instant = createTextCodec(::formatInstant, ::parseInstant)
+
+    fun <T : Labeled> createEnumCodec(entries: List<T>): Codec<T> =
+        createTextCodec({ it.label }) { label ->
+            requireNotNull(entries.find { it.label == label }) { "the generated enum has no label $label" }
+        }
+
+    private fun <T> createTextCodec(format: (T) -> String, parse: (String) -> T) =
+        Codec<T>({ CoreValue.Text(format(it)) }, { parse((it as CoreValue.Text).value) })
+}
+
+private fun formatInstant(instant: Instant) = when (instant) {
+    Instant.MAX -> "infinity"
+    Instant.MIN -> "-infinity"
+    else -> instant.toString()
+}
+
+private fun parseInstant(text: String): Instant = when (text) {
+    "infinity" -> Instant.MAX
+    "-infinity" -> Instant.MIN
+    else -> Instant.parse(text)
+}
+
+/** Rows with equal contents are equal. `key` identifies a row from one result to the next. */
+data class Row(val key: String, val isPending: Boolean, val columns: List<String>, val values: List<CoreValue>) {
+    fun <T> getCell(column: String, codec: Codec<T>): Cell<T> {
+        val index = columns.indexOf(column)
+        require(index >= 0) { "column $column is not one of $columns" }
+        val value = values[index]
+        return if (value is CoreValue.Unknown) Cell.Unknown else Cell.Known(codec.decode(value))
+    }
+}

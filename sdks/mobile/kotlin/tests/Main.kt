@@ -1,0 +1,96 @@
+package muster.tests
+
+import com.google.gson.JsonParser
+import java.io.File
+import java.math.BigDecimal
+import java.time.Instant
+import java.util.UUID
+import kotlinx.coroutines.*
+import kotlinx.coroutines.flow.*
+import muster.*
+import muster.generated.Mutations
+import muster.generated.Queries
+import uniffi.muster_mobile.QueryStatus.Current
+
+/** The arguments are `muster`, `psql`, the cluster's directory, and the scenario file or `--benchmark`. */
+fun main(arguments: Array<String>) = runBlocking {
+    val cluster = Cluster(arguments[0], arguments[1], arguments[2])
+    if (arguments[3] == "--benchmark") return@runBlocking runBenchmark(cluster)
+    for (scenario in JsonParser.parseString(File(arguments[3]).readText()).asJsonArray.map { it.asJsonObject }) {
+        runTest(scenario["name"].asString) { runScenario(cluster, scenario) }
+    }
+    runTest("values keep their precision, and unknown is not null") { testValues(cluster) }
+    runTest("a large set reports its download and is read in pages") { testLargeSet(cluster) }
+    runTest("acknowledging updates a collector of the rejections") { testAcknowledgement(cluster) }
+    runTest("errors have codes") { testErrors(cluster) }
+}
+
+private suspend fun runTest(name: String, test: suspend () -> Unit) {
+    print("test $name ... ")
+    withTimeout(120_000) { test() }
+    println("ok")
+}
+
+private suspend fun testValues(cluster: Cluster) = coroutineScope {
+    val client = cluster.openClient(1)
+    val id = 9_007_199_254_740_993L
+    val results = client.subscribe(Queries.ItemValues(id)).stateIn(this)
+    results.first { it.status == Current }
+    client.setOnline(false)
+    client.mutate(Mutations.CreateItem(id = id, title = "precise"))
+    val created = results.first { it.rows.isNotEmpty() }.rows.single()
+    assertEquals(Cell.Unknown, created.serialNumber)
+    assertEquals(Cell.Known(null), created.amount)
+
+    val amount = BigDecimal("12345678901234567890.123456789012345678900")
+    val seenAt = Instant.parse("2030-01-31T13:45:00.123456Z")
+    val (ratio, photo, relatedIds) = Triple(Double.NEGATIVE_INFINITY, byteArrayOf(0, 15, -1), listOf(Long.MIN_VALUE, null))
+    client.mutate(Mutations.SetValues(id = id, amount = amount, seenAt = seenAt, ratio = ratio, photo = photo, relatedIds = relatedIds))
+    val pending = results.first { it.rows.single().amount.getOrNull() != null }.rows.single()
+    client.setOnline(true)
+    val confirmed = results.first { !it.rows.single().source_row.isPending }.rows.single()
+    for (row in listOf(pending, confirmed)) {
+        val cells = listOf(row.id, row.amount, row.seenAt, row.ratio, row.relatedIds)
+        assertEquals(listOf(id, amount, seenAt, ratio, relatedIds), cells.map { it.getOrNull() })
+        assertEquals(photo.toList(), row.photo.getOrNull()?.toList())
+    }
+    assertEquals(Cell.Known(cluster.runSql("SELECT serial_number FROM items WHERE id = $id").toLong()), confirmed.serialNumber)
+    assertEquals("$amount|t", cluster.runSql("SELECT amount, seen_at = '$seenAt' FROM items WHERE id = $id"))
+    val uuid = "ffffffff-0000-4000-8000-00000000000a"
+    assertEquals(UUID.fromString(uuid), Codecs.uuid.decode(Codecs.text.encode(uuid)))
+    coroutineContext.cancelChildren()
+    client.close()
+}
+
+private suspend fun testLargeSet(cluster: Cluster) = coroutineScope {
+    cluster.insertReadings(2, 30_000)
+    val client = cluster.openClient(2)
+    val results = client.subscribe(Queries.AllReadings()).stateIn(this)
+    client.downloads.first { list -> list.any { it.query == "all_readings" && it.storedRowCount > 0UL } }
+    assertEquals(false, results.first { it.status == Current && it.rowCount == 30_000L }.isComplete)
+    assertEquals(listOf(29_999L, 30_000L), client.getPage(Queries.AllReadings(), 29_998, 5).rows.map { it.id.getOrNull() })
+    coroutineContext.cancelChildren()
+    client.close()
+}
+
+private suspend fun testAcknowledgement(cluster: Cluster) = coroutineScope {
+    val client = cluster.openClient(3)
+    val rejections = client.rejections.stateIn(this)
+    val mutationId = client.mutate(Mutations.IncrementCounter(id = -1))
+    assertEquals(mutationId, rejections.first { it.isNotEmpty() }.single().mutationId)
+    client.waitUntilSettled()
+    client.setOnline(false)
+    client.status.first { it.connection == ConnectionStatus.OFFLINE }
+    client.acknowledgeRejection(mutationId)
+    rejections.first { it.isEmpty() }
+    coroutineContext.cancelChildren()
+    client.close()
+}
+
+private suspend fun testErrors(cluster: Cluster) {
+    val client = cluster.openClient(4, isOnline = false)
+    assertEquals("store_in_use", getErrorCode { cluster.openClient(4) })
+    assertEquals("unknown_query", getErrorCode { client.subscribe(Query("missing", mapOf()) { it }).first() })
+    client.close()
+    assertEquals("closed", getErrorCode { client.setOnline(true) })
+}

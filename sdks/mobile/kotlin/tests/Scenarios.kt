@@ -1,0 +1,67 @@
+package muster.tests
+
+import com.google.gson.JsonElement
+import com.google.gson.JsonObject
+import kotlinx.coroutines.cancelChildren
+import kotlinx.coroutines.coroutineScope
+import kotlinx.coroutines.flow.StateFlow
+import kotlinx.coroutines.flow.first
+import kotlinx.coroutines.flow.stateIn
+import kotlinx.coroutines.job
+import muster.*
+import uniffi.muster_mobile.CoreValue
+
+/** Runs one scenario of `sdks/scenarios`. */
+suspend fun runScenario(cluster: Cluster, scenario: JsonObject) = coroutineScope {
+    val ownerId = scenario["owner_id"].asInt
+    var client = cluster.openClient(ownerId)
+    val results = mutableMapOf<String, StateFlow<QueryResult<String>>>()
+    suspend fun closeClient() {
+        coroutineContext.cancelChildren()
+        coroutineContext.job.children.forEach { it.join() }
+        client.close()
+    }
+    for (step in scenario["steps"].asJsonArray.map { it.asJsonObject }) {
+        fun getText(name: String) = step[name].asString
+        fun getList(name: String) = step[name].asJsonArray.map { it.asString }
+        when (getText("op")) {
+            "run_sql" -> cluster.runSql(getText("sql"))
+            "subscribe" ->
+                results[getText("query")] = client.subscribe(Query(getText("query"), mapOf(), ::formatRow)).stateIn(this)
+            "set_online" -> client.setOnline(step["online"].asBoolean)
+            "mutate" -> {
+                val arguments = step["args"].asJsonObject.entrySet().associate { it.key to encodeArgument(it.value) }
+                assertEquals(step["error"]?.asString, getErrorCode { client.mutate(Mutation(getText("mutation"), arguments)) })
+            }
+            "restart_offline" -> {
+                closeClient()
+                client = cluster.openClient(ownerId, isOnline = false)
+            }
+            "expect_rows" -> results.getValue(getText("query")).first {
+                it.status::class.java.simpleName.lowercase() == getText("status") && it.rows == getList("rows")
+            }
+            "expect_pending" -> client.status.first { it.pendingWriteCount.toInt() == step["count"].asInt }
+            "expect_rejections" ->
+                client.rejections.first { list -> list.map { "${it.mutation}:${it.code}" } == getList("rejections") }
+            "acknowledge_rejections" -> client.rejections.first().forEach { client.acknowledgeRejection(it.mutationId) }
+            "expect_sql" -> assertEquals(getText("value"), cluster.runSql(getText("sql")))
+            else -> error("unknown step $step")
+        }
+    }
+    closeClient()
+}
+
+suspend fun getErrorCode(call: suspend () -> Unit): String? =
+    try {
+        call()
+        null
+    } catch (error: MusterException) {
+        error.code
+    }
+
+private fun encodeArgument(value: JsonElement) =
+    if (value.asJsonPrimitive.isNumber) Codecs.long.encode(value.asLong) else Codecs.text.encode(value.asString)
+
+private fun formatRow(row: Row) = row.values.joinToString("|", postfix = if (row.isPending) "*" else "") {
+    if (it is CoreValue.Integer) it.value.toString() else Codecs.text.decode(it)
+}

@@ -1,0 +1,150 @@
+//! `muster_client` behind UniFFI. It only adapts types; `kotlin/` wraps the generated bindings.
+
+mod records;
+mod values;
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock, Weak};
+
+use muster_client::{Catalog, Client, Error, Event, Events, Options, Subscription};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Mutex, watch};
+
+use crate::records::{Activity, CoreError, CoreResult, Download, Rejection, SyncStatus};
+use crate::values::{CoreValue, encode_arguments};
+
+uniffi::setup_scaffolding!();
+
+/// Runs the drivers. The other futures only wait on channels, so any thread may poll them.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    runtime.expect("cannot start the tokio runtime")
+});
+
+#[derive(uniffi::Object)]
+pub struct CoreClient {
+    client: Client,
+    activity: watch::Receiver<Activity>,
+    /// Weak, so that the receivers fail when the store closes.
+    publisher: Weak<watch::Sender<Activity>>,
+}
+
+#[uniffi::export]
+pub async fn open_client(
+    store_path: String,
+    urls: Vec<String>,
+    token: Option<String>,
+    catalog_json: Option<String>,
+    is_online: bool,
+) -> Result<Arc<CoreClient>, CoreError> {
+    let mut options = Options::new(store_path, urls, token);
+    options.is_online = is_online;
+    let catalog = catalog_json.map(|json| Catalog::from_json(json.as_bytes())).transpose();
+    options.catalog = catalog.map_err(|error| Error::InvalidOption(format!("catalog: {error}")))?;
+    let opening = RUNTIME.spawn(Client::open_with_events(options));
+    let (client, events) = opening.await.map_err(|error| Error::Store(error.to_string()))??;
+    let (sender, activity) = watch::channel(Activity::default());
+    let sender = Arc::new(sender);
+    let publisher = Arc::downgrade(&sender);
+    RUNTIME.spawn(publish_activity(events, sender));
+    Ok(Arc::new(CoreClient { client, activity, publisher }))
+}
+
+/// Conflates the events, so that a slow collector cannot fill their queue.
+async fn publish_activity(mut events: Events, sender: Arc<watch::Sender<Activity>>) {
+    while let Ok(event) = events.receive_event().await {
+        sender.send_modify(|activity| {
+            activity.event_count += 1;
+            if let Event::Download { name, arguments, progress, .. } = event {
+                let download = Download::new(&name, &arguments, progress);
+                activity.downloads.retain(|other| other.is_running_beside(&download));
+                activity.downloads.push(download);
+            }
+        });
+    }
+}
+
+#[uniffi::export]
+impl CoreClient {
+    pub async fn subscribe(
+        &self,
+        name: String,
+        arguments: HashMap<String, CoreValue>,
+    ) -> Result<Arc<CoreSubscription>, CoreError> {
+        let subscription =
+            self.client.subscribe(&name, encode_arguments(&name, arguments)?).await?;
+        Ok(Arc::new(CoreSubscription(Mutex::new(subscription))))
+    }
+
+    pub async fn mutate(
+        &self,
+        name: String,
+        arguments: HashMap<String, CoreValue>,
+    ) -> Result<u64, CoreError> {
+        Ok(self.client.mutate(&name, encode_arguments(&name, arguments)?).await?)
+    }
+
+    pub async fn get_page(
+        &self,
+        name: String,
+        arguments: HashMap<String, CoreValue>,
+        offset: u64,
+        limit: u64,
+    ) -> Result<CoreResult, CoreError> {
+        let subscription =
+            self.client.subscribe(&name, encode_arguments(&name, arguments)?).await?;
+        let page = self.client.get_page(&subscription, offset, limit).await?;
+        Ok(CoreResult::new(&page.result, &page.rows))
+    }
+
+    pub async fn get_status(&self) -> Result<SyncStatus, CoreError> {
+        Ok(self.client.get_status().await?.into())
+    }
+
+    pub async fn get_rejections(&self) -> Result<Vec<Rejection>, CoreError> {
+        Ok(self.client.get_rejections().await?.into_iter().map(Rejection::from).collect())
+    }
+
+    pub async fn acknowledge_rejection(&self, mutation_id: u64) -> Result<(), CoreError> {
+        self.client.acknowledge_rejection(mutation_id).await?;
+        // The device has no event for it, but the list of rejections has changed.
+        if let Some(publisher) = self.publisher.upgrade() {
+            publisher.send_modify(|activity| activity.event_count += 1);
+        }
+        Ok(())
+    }
+
+    pub async fn set_online(&self, is_online: bool) -> Result<(), CoreError> {
+        Ok(self.client.set_online(is_online).await?)
+    }
+
+    pub async fn set_token(&self, token: String) -> Result<(), CoreError> {
+        Ok(self.client.set_token(&token).await?)
+    }
+
+    /// Returns as soon as the number of events differs from `event_count`.
+    pub async fn wait_for_activity(&self, event_count: Option<u64>) -> Result<Activity, CoreError> {
+        let mut receiver = self.activity.clone();
+        let activity =
+            receiver.wait_for(|activity| Some(activity.event_count) != event_count).await;
+        Ok(activity.map_err(|_| Error::Closed)?.clone())
+    }
+
+    /// Returns when the store can be opened again.
+    pub async fn close_store(&self) {
+        self.client.close().await;
+    }
+}
+
+/// Destroying it unsubscribes.
+#[derive(uniffi::Object)]
+pub struct CoreSubscription(Mutex<Subscription>);
+
+#[uniffi::export]
+impl CoreSubscription {
+    /// The newest result that was not returned yet; the first call returns at once.
+    pub async fn wait_for_change(&self) -> Result<CoreResult, CoreError> {
+        let result = self.0.lock().await.wait_for_change().await?.result;
+        Ok(CoreResult::new(&result, &result.rows))
+    }
+}

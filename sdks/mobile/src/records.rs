@@ -1,0 +1,163 @@
+//! Results, statuses and errors as they cross the foreign function interface.
+
+use std::sync::Arc;
+
+use muster_client as client;
+
+use crate::values::CoreValue;
+
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+pub enum CoreError {
+    #[error("{code}: {reason}")]
+    Failed { code: String, reason: String },
+}
+
+impl From<client::Error> for CoreError {
+    fn from(error: client::Error) -> Self {
+        Self::Failed { code: error.get_code().into(), reason: error.to_string() }
+    }
+}
+
+#[derive(uniffi::Enum)]
+pub enum QueryStatus {
+    /// Never confirmed, which is not the same as empty.
+    Loading,
+    Stale {
+        confirmed_at_ms: u64,
+    },
+    Current,
+    Failed {
+        reason: String,
+    },
+}
+
+#[derive(uniffi::Record)]
+pub struct CoreRow {
+    key: Vec<u8>,
+    is_pending: bool,
+    values: Vec<CoreValue>,
+}
+
+#[derive(uniffi::Record)]
+pub struct CoreResult {
+    status: QueryStatus,
+    is_complete: bool,
+    row_count: u64,
+    revision: Option<u64>,
+    columns: Vec<String>,
+    rows: Vec<CoreRow>,
+}
+
+impl CoreResult {
+    pub(crate) fn new(result: &client::QueryResult, rows: &[Arc<client::Row>]) -> Self {
+        let convert_row = |row: &Arc<client::Row>| CoreRow {
+            key: row.get_key().to_vec(),
+            is_pending: row.has_pending_writes(),
+            values: (row.get_values().iter().zip(result.columns.iter()))
+                .map(|(value, (_, value_type))| CoreValue::new(value, value_type))
+                .collect(),
+        };
+        Self {
+            status: match result.status.clone() {
+                client::QueryStatus::Loading => QueryStatus::Loading,
+                client::QueryStatus::Stale { confirmed_at_ms } => {
+                    QueryStatus::Stale { confirmed_at_ms }
+                }
+                client::QueryStatus::Current => QueryStatus::Current,
+                client::QueryStatus::Error { message } => QueryStatus::Failed { reason: message },
+            },
+            is_complete: result.is_complete,
+            row_count: result.row_count,
+            revision: result.large_set.map(|set| set.revision),
+            columns: result.columns.iter().map(|(name, _)| name.to_string()).collect(),
+            rows: rows.iter().map(convert_row).collect(),
+        }
+    }
+}
+
+#[derive(uniffi::Enum)]
+pub enum ConnectionStatus {
+    Offline,
+    Connecting,
+    Connected,
+    TokenRequired,
+}
+
+#[derive(uniffi::Record)]
+pub struct SyncStatus {
+    connection: ConnectionStatus,
+    last_error: Option<String>,
+    pending_write_count: u64,
+}
+
+impl From<client::SyncStatus> for SyncStatus {
+    fn from(status: client::SyncStatus) -> Self {
+        Self {
+            connection: match status.connection {
+                client::ConnectionStatus::Offline => ConnectionStatus::Offline,
+                client::ConnectionStatus::Connecting => ConnectionStatus::Connecting,
+                client::ConnectionStatus::Connected => ConnectionStatus::Connected,
+                client::ConnectionStatus::TokenRequired => ConnectionStatus::TokenRequired,
+            },
+            last_error: status.last_error,
+            pending_write_count: status.pending_write_count,
+        }
+    }
+}
+
+#[derive(uniffi::Record)]
+pub struct Rejection {
+    mutation_id: u64,
+    mutation: String,
+    arguments_json: String,
+    code: String,
+    reason: String,
+}
+
+impl From<client::RejectionReport> for Rejection {
+    fn from(report: client::RejectionReport) -> Self {
+        Self {
+            mutation_id: report.mutation_id,
+            mutation: report.name.to_string(),
+            arguments_json: serde_json::Value::Object(report.arguments).to_string(),
+            code: report.code,
+            reason: report.reason,
+        }
+    }
+}
+
+#[derive(Clone, uniffi::Record)]
+pub struct Download {
+    query: String,
+    arguments_json: String,
+    stored_row_count: u64,
+    row_count: u64,
+}
+
+impl Download {
+    pub(crate) fn new(
+        query: &str,
+        arguments: &client::JsonObject,
+        progress: client::DownloadProgress,
+    ) -> Self {
+        Self {
+            query: query.into(),
+            arguments_json: serde_json::Value::Object(arguments.clone()).to_string(),
+            stored_row_count: progress.stored_row_count,
+            row_count: progress.row_count,
+        }
+    }
+
+    /// Whether this is an unfinished download of another query than `other`.
+    pub(crate) fn is_running_beside(&self, other: &Self) -> bool {
+        self.stored_row_count < self.row_count
+            && (&self.query, &self.arguments_json) != (&other.query, &other.arguments_json)
+    }
+}
+
+#[derive(Clone, Default, uniffi::Record)]
+pub struct Activity {
+    pub(crate) event_count: u64,
+    /// The unfinished downloads, and the one that progressed last.
+    pub(crate) downloads: Vec<Download>,
+}
