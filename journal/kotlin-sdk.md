@@ -25,3 +25,10 @@ figures include the JVM's warm-up.
 | --- | --- | --- | --- | --- | --- | --- |
 | Whole results | 70 to 28 | Kotlin | 11.5 ms | 3.23 ms | 44 ms | 1.95 s |
 | | | Rust | 4.6 ms | 1.12 ms | 48 ms | 1.89 s |
+| Differences | 41 to 27 | Kotlin | 9.2 ms | 3.28 ms | 52 ms | 1.92 s |
+| | | Rust | 2.0 ms | 1.66 ms | 67 ms | 2.15 s |
+
+Each line is one run. The reconnect and the download show no gap. The guess for the write was that every change converted
+all rows, so a subscription now sends only the difference. **The guess was wrong at 50 rows**: the time did not change.
+The change stays because unchanged rows keep their identity and only changed rows are converted; it was not timed on long
+lists. The gaps of about 2 ms per write and 7 ms per open remain, and were not profiled.

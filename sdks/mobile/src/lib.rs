@@ -10,7 +10,9 @@ use muster_client::{Catalog, Client, Error, Event, Events, Options, Subscription
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Mutex, watch};
 
-use crate::records::{Activity, CoreError, CoreResult, Download, Rejection, SyncStatus};
+use crate::records::{
+    Activity, CoreChange, CoreError, CoreResult, Download, Rejection, SyncStatus,
+};
 use crate::values::{CoreValue, encode_arguments};
 
 uniffi::setup_scaffolding!();
@@ -143,8 +145,7 @@ pub struct CoreSubscription(Mutex<Subscription>);
 #[uniffi::export]
 impl CoreSubscription {
     /// The newest result that was not returned yet; the first call returns at once.
-    pub async fn wait_for_change(&self) -> Result<CoreResult, CoreError> {
-        let result = self.0.lock().await.wait_for_change().await?.result;
-        Ok(CoreResult::new(&result, &result.rows))
+    pub async fn wait_for_change(&self) -> Result<CoreChange, CoreError> {
+        Ok(self.0.lock().await.wait_for_change().await?.into())
     }
 }

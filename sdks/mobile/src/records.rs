@@ -75,6 +75,34 @@ impl CoreResult {
     }
 }
 
+/// The difference from the previous result of a subscription. Both lists of indexes are ascending.
+#[derive(uniffi::Record)]
+pub struct CoreChange {
+    /// Its rows are only the inserted ones.
+    result: CoreResult,
+    /// Indexes into the previous rows.
+    removed_indexes: Vec<i32>,
+    /// Indexes into the new rows.
+    inserted_indexes: Vec<i32>,
+}
+
+impl From<client::ResultChange> for CoreChange {
+    fn from(change: client::ResultChange) -> Self {
+        let client::Diff { mut removed, mut added, changed } = change.compute_diff();
+        removed.extend(changed.iter().map(|(previous_index, _)| previous_index));
+        added.extend(changed.iter().map(|(_, index)| index));
+        removed.sort_unstable();
+        added.sort_unstable();
+        let rows = Vec::from_iter(added.iter().map(|index| change.result.rows[*index].clone()));
+        let convert = |indexes: Vec<usize>| indexes.into_iter().map(|index| index as i32).collect();
+        Self {
+            result: CoreResult::new(&change.result, &rows),
+            removed_indexes: convert(removed),
+            inserted_indexes: convert(added),
+        }
+    }
+}
+
 #[derive(uniffi::Enum)]
 pub enum ConnectionStatus {
     Offline,

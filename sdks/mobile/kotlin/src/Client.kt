@@ -8,6 +8,7 @@ import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.flow.map
 import kotlinx.coroutines.withContext
 import uniffi.muster_mobile.Activity
+import uniffi.muster_mobile.CoreChange
 import uniffi.muster_mobile.CoreClient
 import uniffi.muster_mobile.CoreException
 import uniffi.muster_mobile.CoreResult
@@ -52,9 +53,12 @@ class Client private constructor(private val core: CoreClient) {
     /** Subscribed while it is collected. It starts with the stored result, and a slow collector gets the newest. */
     fun <R> subscribe(query: Query<R>): Flow<QueryResult<R>> = flow {
         callCore { core.subscribe(query.name, query.arguments) }.use { subscription ->
+            var rows = emptyList<R>()
             while (true) {
                 // A large result must not be converted on the collector's thread, which may draw the screen.
-                emit(withContext(Dispatchers.Default) { convertResult(query, callCore { subscription.waitForChange() }) })
+                val result = withContext(Dispatchers.Default) { applyChange(query, rows, callCore { subscription.waitForChange() }) }
+                rows = result.rows
+                emit(result)
             }
         }
     }
@@ -100,6 +104,20 @@ private inline fun <T> callCore(call: () -> T): T =
     } catch (error: CoreException.Failed) {
         throw MusterException(error.code, error.reason)
     }
+
+/** A row that neither changed nor moved stays the same object. */
+private fun <R> applyChange(query: Query<R>, previousRows: List<R>, change: CoreChange): QueryResult<R> {
+    val result = convertResult(query, change.result)
+    val removedIndexes = change.removedIndexes.toSet()
+    val keptRows = previousRows.filterIndexed { index, _ -> index !in removedIndexes }.iterator()
+    val rows = ArrayList<R>()
+    for ((index, row) in change.insertedIndexes.zip(result.rows)) {
+        while (rows.size < index) rows.add(keptRows.next())
+        rows.add(row)
+    }
+    keptRows.forEach(rows::add)
+    return result.copy(rows = rows)
+}
 
 private fun <R> convertResult(query: Query<R>, result: CoreResult): QueryResult<R> {
     val rows = result.rows.map { query.createRow(Row(it.key.toHexString(), it.isPending, result.columns, it.values)) }

@@ -22,6 +22,7 @@ fun main(arguments: Array<String>) = runBlocking {
     runTest("values keep their precision, and unknown is not null") { testValues(cluster) }
     runTest("a large set reports its download and is read in pages") { testLargeSet(cluster) }
     runTest("acknowledging updates a collector of the rejections") { testAcknowledgement(cluster) }
+    runTest("changes rebuild the list and keep unchanged rows") { testChanges(cluster) }
     runTest("errors have codes") { testErrors(cluster) }
 }
 
@@ -83,6 +84,28 @@ private suspend fun testAcknowledgement(cluster: Cluster) = coroutineScope {
     client.status.first { it.connection == ConnectionStatus.OFFLINE }
     client.acknowledgeRejection(mutationId)
     rejections.first { it.isEmpty() }
+    coroutineContext.cancelChildren()
+    client.close()
+}
+
+private suspend fun testChanges(cluster: Cluster) = coroutineScope {
+    cluster.runSql("INSERT INTO items (id, owner_id, title) SELECT n, 5, 'a' FROM generate_series(501, 540) AS n")
+    val client = cluster.openClient(5)
+    val results = client.subscribe(Queries.Items()).stateIn(this)
+    val firstRow = results.first { it.status == Current }.rows.first()
+    client.mutate(Mutations.IncrementCounter(id = 520))
+    check(firstRow === results.first { it.rows.last().id.getOrNull() == 520L }.rows.first())
+    client.waitUntilSettled()
+    val random = kotlin.random.Random(1)
+    repeat(20) {
+        val (modulus, offset) = random.nextInt(2, 9) to random.nextInt(9)
+        cluster.runSql(
+            "UPDATE items SET counter = id * $offset % 11, owner_id = CASE WHEN (id + $offset) % 7 = 0 THEN 0 ELSE 5 END " +
+                "WHERE id BETWEEN 501 AND 540 AND id % $modulus = 1",
+        )
+        val expected = cluster.runSql("SELECT id, counter FROM items WHERE owner_id = 5 ORDER BY counter, id").lines()
+        results.first { result -> result.rows.map { "${it.id.getOrNull()}|${it.counter.getOrNull()}" } == expected }
+    }
     coroutineContext.cancelChildren()
     client.close()
 }
