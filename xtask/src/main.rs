@@ -5,6 +5,7 @@ mod command;
 mod demo;
 mod install;
 mod mobile;
+mod promises;
 mod test;
 mod web;
 
@@ -24,6 +25,7 @@ enum Task {
     BenchmarkWeb,
     Demo(demo::Arguments),
     CheckInstall(install::Arguments),
+    CheckPromises(promises::Arguments),
     /// Build the web SDK and write its tarball to target/.
     PackWeb,
     Test(test::Arguments),
@@ -37,6 +39,7 @@ fn main() -> ExitCode {
         Task::BenchmarkWeb => web::run_benchmark(),
         Task::Demo(arguments) => demo::run(&arguments),
         Task::CheckInstall(arguments) => install::run(&arguments),
+        Task::CheckPromises(arguments) => promises::run(&arguments),
         Task::PackWeb => web::pack_sdk(),
         Task::Test(arguments) => test::run(&arguments),
     };

@@ -24,6 +24,7 @@ const STEPS: &[Step] = &[
     Step { name: "format", run: check_format },
     Step { name: "clippy", run: run_clippy },
     Step { name: "rust", run: run_rust_tests },
+    Step { name: "promises", run: crate::promises::run_quick_check },
     Step { name: "web-lint", run: crate::web::run_lints },
     Step { name: "web", run: crate::web::run_browser_tests },
     Step { name: "kotlin", run: crate::mobile::run_kotlin_tests },

@@ -1,0 +1,91 @@
+//! Whether pending writes are visible (P3), and whether a device's lists agree with each other.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use super::Shown;
+use super::writes::{Write, get_row_key};
+use crate::queries::*;
+use crate::record::get_text;
+
+fn is_removal(write: &Write, query: &str) -> bool {
+    match write.mutation.as_str() {
+        "close_job" => query.starts_with("my_open_job") || query == INCOMPLETE_JOBS,
+        "claim_job" => query == CLAIMABLE_JOBS,
+        "delete_note" | "stop_timer" => true,
+        _ => false,
+    }
+}
+
+/// Describes a write in `pending` whose row is missing from a list that must gain it, or is still
+/// in a list that must lose it.
+pub fn find_invisible_write(query: &str, shown: &Shown, pending: &[Write]) -> Option<String> {
+    let keys: HashSet<_> = shown.rows.iter().map(get_row_key).collect();
+    let last_writes: HashMap<_, _> = pending.iter().map(|write| (write.get_key(), write)).collect();
+    pending.iter().enumerate().find_map(|(index, write)| {
+        let last_write = last_writes[write.get_key()];
+        let is_shown = keys.contains(write.get_key());
+        let later_count =
+            pending[index..].iter().filter(|later| later.mutation == write.mutation).count();
+        // The workload's clock advances, so a new row sorts first; 20 is the lowest LIMIT here.
+        let is_insertion = match (write.mutation.as_str(), query) {
+            ("start_timer", RUNNING_TIMER) => true,
+            ("create_note", RECENT_NOTES)
+            | ("log_part", "my_recent_part_usage")
+            | ("create_follow_up_job", "my_follow_up_jobs") => later_count <= 20,
+            _ => false,
+        };
+        let is_wrong =
+            if is_removal(last_write, query) { is_shown } else { is_insertion && !is_shown };
+        is_wrong.then(|| {
+            format!("write {}, {} of {}, is not visible", write.id, write.mutation, write.get_key())
+        })
+    })
+}
+
+/// Describes a row that left a list without LIMIT although `previous` showed a write to it that is
+/// still pending. `writes` has those sent before `shown`.
+pub fn find_vanished_row(
+    query: &str,
+    previous: &Shown,
+    shown: &Shown,
+    writes: &[Write],
+) -> Option<String> {
+    let keys: HashSet<_> = shown.rows.iter().map(get_row_key).collect();
+    let pending = writes.get(shown.watermark..).unwrap_or_default();
+    let retired = writes.get(previous.watermark..shown.watermark).unwrap_or_default();
+    previous.rows.iter().filter(|row| !keys.contains(&get_row_key(row))).find_map(|row| {
+        let key = get_row_key(row);
+        let write = pending
+            .iter()
+            .find(|write| write.get_key() == key && write.saved_index < shown.index)?;
+        let is_related =
+            |other: &Write| [key.as_str(), get_text(row, "job_id")].contains(&other.get_key());
+        let is_removed = pending.iter().any(|other| is_related(other) && is_removal(other, query));
+        let is_rolled_back = retired.iter().any(|other| is_related(other) && other.is_rejected);
+        (!is_removed && !is_rolled_back).then(|| {
+            format!("row {key} vanished with write {}, {}, pending", write.id, write.mutation)
+        })
+    })
+}
+
+/// Describes a difference between the open jobs and their counts or tasks, if all have one status.
+pub fn find_disagreement(results: &HashMap<&str, Shown>) -> Option<String> {
+    let jobs = results.get(JOB_DETAILS).filter(|jobs| jobs.status != "loading")?;
+    let get_peer = |query| results.get(query).filter(|peer| peer.status == jobs.status);
+    let mut expected = BTreeMap::new();
+    for job in &jobs.rows {
+        *expected.entry(get_text(job, "status")).or_insert(0.0) += 1.0;
+    }
+    let counts: BTreeMap<_, _> = (get_peer(JOB_COUNTS)?.rows.iter())
+        .map(|row| (get_text(row, "status"), row["job_count"].as_f64().unwrap_or_default()))
+        .collect();
+    if counts != expected {
+        return Some(format!("the counts are {counts:?}, and the list has {expected:?}"));
+    }
+    let job_ids: HashSet<_> = jobs.rows.iter().map(|job| get_text(job, "id")).collect();
+    let orphan = get_peer(JOB_TASKS)?
+        .rows
+        .iter()
+        .find(|task| !job_ids.contains(get_text(task, "job_id")))?;
+    Some(format!("task {} is shown without job {}", orphan["id"], orphan["job_id"]))
+}

@@ -1,0 +1,262 @@
+//! A device's saved writes, what `mutations.sql` says that each assigns, and their fate (P1).
+
+use serde_json::{Value, json};
+
+use super::{Promise, Report};
+use crate::record::{Change, Entry, Row, get_text, normalize_value};
+
+pub enum Assignment {
+    Set(Value),
+    Add(f64),
+    /// Depends on the row or on a trigger.
+    Unspecified,
+}
+
+pub struct Effect {
+    pub key: String,
+    pub assignments: Vec<(&'static str, Assignment)>,
+}
+
+pub struct Write {
+    /// The device's `mutation_id`; they count from 1.
+    pub id: usize,
+    /// The log index of the request.
+    pub sent_index: usize,
+    /// The log index of the reply that shows that the write is saved.
+    pub saved_index: usize,
+    pub mutation: String,
+    pub arguments: Value,
+    /// The first one is the mutation's main row.
+    pub effects: Vec<Effect>,
+    pub is_rejected: bool,
+    pub commit_index: Option<usize>,
+}
+
+impl Write {
+    pub fn get_key(&self) -> &str {
+        &self.effects[0].key
+    }
+
+    pub fn is_job_write(&self) -> bool {
+        self.mutation.ends_with("_job")
+    }
+}
+
+pub fn get_row_key(row: &Row) -> String {
+    match (row.get("id"), row.get("part_id").and_then(Value::as_f64)) {
+        (Some(Value::String(id)), _) => id.clone(),
+        (None, Some(part_id)) => format!("stock of part {part_id}"),
+        _ => String::new(),
+    }
+}
+
+fn list_effects(mutation: &str, arguments: &Value, technician_id: i64) -> Vec<Effect> {
+    use Assignment::{Add, Unspecified};
+    let set = |column, value: Value| (column, Assignment::Set(normalize_value(&value)));
+    let copy = |column| set(column, arguments[column].clone());
+    let stamp = |column| set(column, arguments["occurred_at"].clone());
+    let own = |column| set(column, json!(technician_id));
+    let clear = |column| set(column, Value::Null);
+    let effect = |parameter: &str, assignments| Effect {
+        key: arguments[parameter].as_str().unwrap_or_default().to_owned(),
+        assignments,
+    };
+    let job = |status: &str, mut assignments: Vec<_>| {
+        assignments.extend([set("status", json!(status)), ("updated_at", Unspecified)]);
+        effect("job_id", assignments)
+    };
+    match mutation {
+        "claim_job" => vec![job("assigned", vec![own("technician_id")])],
+        "start_job" => {
+            vec![job("in_progress", vec![clear("hold_reason"), ("started_at", Unspecified)])]
+        }
+        "hold_job" => vec![job("on_hold", vec![copy("hold_reason"), clear("scheduled_start")])],
+        "close_job" => {
+            vec![job("closed", vec![copy("outcome"), copy("resolution"), stamp("closed_at")])]
+        }
+        "create_follow_up_job" => vec![
+            job(
+                "assigned",
+                vec![own("technician_id"), copy("title"), copy("priority"), copy("due_at")],
+            ),
+            effect("task_id", vec![copy("job_id"), set("label", arguments["task_label"].clone())]),
+        ],
+        "complete_task" => {
+            vec![effect(
+                "task_id",
+                vec![stamp("completed_at"), own("completed_by_id"), copy("reading")],
+            )]
+        }
+        "create_note" => vec![effect(
+            "note_id",
+            vec![copy("job_id"), copy("body"), stamp("created_at"), set("revision", json!(1))],
+        )],
+        "edit_note" => vec![effect(
+            "note_id",
+            vec![copy("body"), copy("photo_keys"), stamp("edited_at"), ("revision", Add(1.0))],
+        )],
+        "delete_note" => vec![effect("note_id", vec![])],
+        "log_part" => vec![
+            effect(
+                "usage_id",
+                vec![copy("job_id"), copy("part_id"), copy("quantity"), stamp("used_at")],
+            ),
+            Effect {
+                key: format!("stock of part {}", arguments["part_id"]),
+                assignments: vec![(
+                    "quantity_on_hand",
+                    Add(-normalize_value(&arguments["quantity"]).as_f64().unwrap_or_default()),
+                )],
+            },
+        ],
+        "start_timer" => vec![effect("time_entry_id", vec![copy("job_id"), stamp("started_at")])],
+        _ => vec![effect("time_entry_id", vec![stamp("ended_at")])],
+    }
+}
+
+/// Returns the saved writes in device order. A write without a reply is saved if the restarted
+/// device counts it.
+pub fn collect_writes(entries: &[Entry], technician_id: i64, report: &mut Report) -> Vec<Write> {
+    let mut writes: Vec<Write> = Vec::new();
+    let mut unanswered = None;
+    for (index, entry) in entries.iter().enumerate() {
+        match entry {
+            Entry::Sent { request, .. } if request["op"] == "mutate" => {
+                unanswered = Some((index, request))
+            }
+            Entry::Received { line, .. } if line["event"] == "rejection" => {
+                let write = writes.iter_mut().find(|write| line["mutation_id"] == write.id);
+                // After SIGKILL, the rejection of a write without a reply precedes the status.
+                if let Some(write) = write {
+                    check_rejection(write, line, index, report);
+                }
+            }
+            Entry::Received { line, .. } if line["ok"] == true => {
+                let last_id =
+                    line["mutation_id"].as_u64().or(line["status"]["last_mutation_id"].as_u64());
+                let Some(last_id) = last_id.map(|id| id as usize) else { continue };
+                if let Some((sent_index, request)) = unanswered.take()
+                    && last_id == writes.len() + 1
+                {
+                    let mutation = request["mutation"].as_str().unwrap_or_default().to_owned();
+                    let mut write = Write {
+                        id: last_id,
+                        sent_index,
+                        saved_index: index,
+                        effects: list_effects(&mutation, &request["args"], technician_id),
+                        mutation,
+                        arguments: request["args"].clone(),
+                        is_rejected: false,
+                        commit_index: None,
+                    };
+                    for entry in &entries[sent_index..index] {
+                        if let Entry::Received { line, .. } = entry
+                            && line["event"] == "rejection"
+                            && line["mutation_id"] == last_id
+                        {
+                            check_rejection(&mut write, line, index, report);
+                        }
+                    }
+                    writes.push(write);
+                } else if last_id != writes.len() || line.get("mutation_id").is_some() {
+                    let text =
+                        format!("the last write is {last_id}, after {} saved ones", writes.len());
+                    report.add_violation(Promise::Durable, index, text);
+                }
+            }
+            _ => {}
+        }
+    }
+    writes
+}
+
+fn check_rejection(write: &mut Write, line: &Value, index: usize, report: &mut Report) {
+    write.is_rejected = true;
+    let mut arguments = write.arguments.as_object().into_iter().flatten();
+    let has_arguments = arguments
+        .all(|(name, value)| normalize_value(&line["args"][name]) == normalize_value(value));
+    if !has_arguments || line["mutation"] != *write.mutation {
+        report.add_violation(
+            Promise::Rejection,
+            index,
+            format!("{line} is not {}", write.arguments),
+        );
+    }
+}
+
+/// Returns the mutation whose main row `change` is, and the technician who made it.
+fn identify_mutation(change: &Change) -> Option<(&'static str, i64, &Row)> {
+    let row = change.new.as_ref().or(change.old.as_ref()).filter(|_| !change.is_dispatcher)?;
+    let (mutation, column) = match (change.table.as_str(), &change.old, &change.new) {
+        ("jobs", None, _) => ("create_follow_up_job", "created_by_id"),
+        ("jobs", ..) => match get_text(row, "status") {
+            "assigned" => ("claim_job", "technician_id"),
+            "in_progress" => ("start_job", "technician_id"),
+            "on_hold" => ("hold_job", "technician_id"),
+            _ => ("close_job", "technician_id"),
+        },
+        ("job_tasks", Some(_), _) => ("complete_task", "completed_by_id"),
+        ("notes", None, _) => ("create_note", "author_id"),
+        ("notes", _, None) => ("delete_note", "author_id"),
+        ("notes", ..) => ("edit_note", "author_id"),
+        ("part_usage", ..) => ("log_part", "technician_id"),
+        ("time_entries", None, _) => ("start_timer", "technician_id"),
+        ("time_entries", ..) => ("stop_timer", "technician_id"),
+        _ => return None,
+    };
+    Some((mutation, row.get(column)?.as_i64()?, row))
+}
+
+/// Requires the technician's committed changes to be the writes that were not rejected, one to one
+/// and in order, and sets their `commit_index`.
+pub fn match_commits(
+    writes: &mut [Write],
+    changes: &[Change],
+    technician_id: i64,
+    report: &mut Report,
+) {
+    let mut commits = changes.iter().filter_map(|change| {
+        let (mutation, author_id, row) = identify_mutation(change)?;
+        (author_id == technician_id).then_some((mutation, row, change.commit_index))
+    });
+    for write in writes.iter_mut().filter(|write| !write.is_rejected) {
+        let commit = commits.next();
+        write.commit_index = commit.and_then(|(mutation, row, commit_index)| {
+            let has_values =
+                write.effects[0].assignments.iter().all(|(column, assignment)| match assignment {
+                    Assignment::Set(value) => {
+                        row.get(*column).map(normalize_value).as_ref() == Some(value)
+                    }
+                    _ => true,
+                });
+            (mutation == write.mutation && get_row_key(row) == write.get_key() && has_values)
+                .then_some(commit_index)
+        });
+        if write.commit_index.is_none() {
+            let Write { id, mutation, arguments, .. } = &write;
+            let text = format!("write {id}, {mutation} {arguments}: the next commit is {commit:?}");
+            return report.add_violation(Promise::ExactlyOnce, write.sent_index, text);
+        }
+        report.add_count("writes_applied", 1);
+    }
+    if let Some(commit) = commits.next() {
+        report.add_violation(
+            Promise::ExactlyOnce,
+            0,
+            format!("no accepted write explains {commit:?}"),
+        );
+    }
+    for write in writes.iter().filter(|write| write.is_rejected) {
+        report.add_count("writes_rejected", 1);
+        // Notes and parts are accepted on any job that exists, and the workload deletes no job.
+        let is_job_missing = writes.iter().any(|other| {
+            other.is_rejected
+                && other.mutation == "create_follow_up_job"
+                && other.arguments["job_id"] == write.arguments["job_id"]
+        });
+        if ["create_note", "log_part"].contains(&write.mutation.as_str()) && !is_job_missing {
+            let text = format!("write {}, {}, had no conflict", write.id, write.mutation);
+            report.add_violation(Promise::Rejection, write.sent_index, text);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+-- Records every row change of the tables that the workload writes, in the writer's transaction.
+CREATE EXTENSION pg_walinspect;
+CREATE SCHEMA promise_check;
+CREATE TABLE promise_check.history (
+    id            bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    xid           bigint NOT NULL,
+    "table"       text NOT NULL,
+    is_dispatcher boolean NOT NULL,
+    old           jsonb,
+    new           jsonb
+);
+
+CREATE FUNCTION promise_check.record_change() RETURNS trigger
+LANGUAGE plpgsql SET timezone = 'UTC' AS $$
+BEGIN
+    INSERT INTO promise_check.history (xid, "table", is_dispatcher, old, new)
+    VALUES (pg_current_xact_id()::text::bigint, TG_TABLE_NAME,
+            current_setting('application_name') = 'dispatcher', to_jsonb(OLD), to_jsonb(NEW));
+    RETURN NULL;
+END;
+$$;
+
+DO $$
+DECLARE
+    name text;
+BEGIN
+    FOREACH name IN ARRAY '{jobs,job_tasks,notes,part_usage,time_entries,depot_stock}'::text[] LOOP
+        EXECUTE format('CREATE TRIGGER record_change AFTER INSERT OR UPDATE OR DELETE ON %I
+                        FOR EACH ROW EXECUTE FUNCTION promise_check.record_change()', name);
+    END LOOP;
+END;
+$$;

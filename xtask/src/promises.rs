@@ -1,0 +1,23 @@
+use muster_cluster::{FailoverTools, install_postgres};
+
+use crate::command::{create_cargo_command, run_command};
+
+/// Check the documented promises from outside, under load and faults (docs/promise-check.md).
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Options of the check, such as `--seed 2`.
+    #[arg(allow_hyphen_values = true)]
+    options: Vec<String>,
+}
+
+pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
+    install_postgres()?;
+    FailoverTools::install_with_system_packages()?;
+    run_command(&mut create_cargo_command("build --package muster-cli"))?;
+    let command = "run --package muster-promise-check -- --muster target/debug/muster";
+    run_command(create_cargo_command(command).args(&arguments.options))
+}
+
+pub fn run_quick_check() -> anyhow::Result<()> {
+    run(&Arguments { options: vec!["--quick".into(), "--devices=6".into()] })
+}
