@@ -29,6 +29,8 @@ The owner-death tests hit that window by chance, so another test drops the respo
   `row_count`, for the result.
 - **The freeze test froze nothing.** `Page.setWebLifecycleState` did not hand the store over under Playwright.
   The test now dispatches the event.
+- **The tutorial's test failed on 2 cores.** It then shared a process with a test that had run Vite, which sets
+  `NODE_ENV=production`, so `npm install` omitted Vite itself. The test no longer passes that variable on.
 
 ## The gap to the native device
 

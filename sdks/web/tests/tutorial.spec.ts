@@ -31,9 +31,9 @@ class Terminal {
   private readonly rootDirectory = createTemporaryDirectory();
   private readonly servers = new Map<string, ChildProcess>();
   directory = this.rootDirectory;
-  /** Without the variables through which `npm test` would point npm at the checkout. */
+  /** `npm test` sets `npm_*`, and an earlier Vite build in this process sets `NODE_ENV`. */
   readonly env = Object.fromEntries(
-    Object.entries(process.env).filter(([name]) => !name.startsWith('npm_')),
+    Object.entries(process.env).filter(([name]) => !/^npm_|^NODE_ENV$/.test(name)),
   );
 
   async runScript(script: string): Promise<void> {
