@@ -25,17 +25,27 @@ None of the three faults is needed: they only made a write land between a device
 first checkpoint. `smoke.toml`, at 8 online writes per device per hour, almost never does that, which
 is why the matrix writes 450 times as often.
 
-### The first sync ran on into the storm (P4, a bug in the simulator)
+### `storm_faults.toml` misses its deadline with 1,000 full devices (not resolved)
 
-`storm_faults.toml` failed in a release build: 48 of 1,000 devices unsettled and 362 P4 violations, all
-of them results that were right for their position but behind at the deadline. P1 to P3 held. The
-machine's load average was above 400, and the devices used 15 to 22 cores throughout the window.
+| Run (release build, one shared 32-core machine) | Load average | Unsettled | Violations | Device CPU |
+|---|---:|---:|---|---:|
+| As the file has it | 440 | 48 | 362 of P4 | 1,289 s |
+| The same, after the change to the first sync below | 460 | 237 | 1,948 of P4, 154 of P1 | 846 s |
+| 10 full and 990 light devices, 20 per process | not recorded | 0 | 0 | 116 s |
 
-A profile of the same workload at 200 devices had FTS5 at the top: the devices were still building the
-search indexes of their large sets. The SDK does that after a set is `current`, and the simulator took
-`current` for the end of the first sync. So 1,000 tablets' one-time indexing competed with the storm
-for one machine. The first sync now also waits for `SyncStatus::has_background_work`. The workload,
-its seed and its deadline are unchanged.
+No result was wrong for its position (no P2 or P3). The ten P1 examples in the report are all
+rejections on devices that had no verdict at all by the deadline.
+
+A profile at 200 devices had FTS5 at the top. The first explanation was that devices index their
+large sets after the sets are `current`, while the simulator took `current` for the end of the first
+sync. That was true, and the first sync now waits for `SyncStatus::has_background_work`. It was not
+the cause: the next run was worse, with less CPU, which points to the disk.
+
+From the code, each changed row of a large set rewrote its 64 kB page and tokenised the whole page
+again, also when no indexed field had changed. Every closed job does that on the 500 devices of its
+region. The third run supports this, since the same faults pass when few devices store large sets, but
+it also has fewer processes and no fsync on most stores. The workload as written has not passed, and
+needs a run with the devices on a machine of their own.
 
 ## Tests that passed without testing anything
 
