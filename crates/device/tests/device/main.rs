@@ -5,5 +5,6 @@ mod connections;
 mod histories;
 mod requests;
 mod script;
+mod sets;
 mod storage;
 mod writes;
