@@ -33,6 +33,10 @@ shard with a quarter of the fleet, all four at once. That costs as much as one f
 - **A lost slot costs minutes.** After a promotion on PostgreSQL 15, each node refetched all its 110,000
   views before it admitted devices (75 s), and then scanned its 16 sets again. No write was lost, but 150 s
   after the kill the large sets of 7,808 of 10,000 devices were still stale, which violates P4.
+- **With failover slots it costs 50 s.** On PostgreSQL 18 the stream resumed 6 s after the kill, but the
+  last lists settled after 52 s. The nodes had closed sessions meanwhile, and one node's views then grew from 134,000
+  to 160,000, so devices probably came back on the node that lacked their views. Keeping sessions, or
+  their affinity, through a short loss of the stream was not tried.
 - **A full device is the tail.** A changed row rewrites its compressed page, so a region's changes made a
   device write about 1 GB in 30 s. Light devices, which only verify the deltas, do not show this.
 - **A standby with two cores bounded the tenth.** With the whole fleet's arrival rate on one shard, commits
@@ -45,6 +49,9 @@ shard with a quarter of the fleet, all four at once. That costs as much as one f
   being applied, 18 s after the last write. The script had not given them P4's 30 s. Later runs wait at least 35 s.
 - I restarted the nodes of the first full run for the P-384 fix, expecting the first sync to finish
   sooner. It was already 60% done and accelerating, and cheaper handshakes mostly bought more refusals.
+- A second full run, with batched pushes, lost the machine of one primary before its window. So there
+  is one full-scale result, and its lists p99 of 1.6 s against 0.9 s on one and two shards may be due to
+  the older build, the slower machines or the size.
 - Eight `tar` processes that extract into one tree race to create its directories, and one lost a file.
 - One replay server found its reserved port taken. These machines' ephemeral ports begin at 16384,
   inside the range from which `PortReservation` draws. That part was run again.
