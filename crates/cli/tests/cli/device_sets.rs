@@ -206,6 +206,30 @@ fn derived_queries_equal_their_sql_and_open_offline() {
     cluster.run_sql("UPDATE parts SET name = 'Gasket' WHERE id IN (7, 7000)");
     cluster.wait_until_settled(&mut device);
     assert_eq!(read_ids(device.get_result(SEARCH)), [7, 7000]);
+
+    let wait_for_index = |device: &mut DeviceProcess| {
+        cluster.wait_until_settled(device);
+        device.wait_until("the index is complete", |_, status| {
+            status["has_background_work"] == false
+        });
+    };
+    // The first change keeps the pages' documents, and the second needs new ones.
+    for sql in [
+        "UPDATE parts SET list_price = 0 WHERE id % 100 = 0",
+        "UPDATE parts SET name = 'Gasket' WHERE id = 3000",
+    ] {
+        wait_for_index(&mut device);
+        cluster.run_sql(sql);
+        wait_for_index(&mut device);
+        let expected = device.get_result(SEARCH)["rows"].clone();
+        device.restart(false);
+        device.wait_until("the search has finished", |device, _| {
+            device.get_result(SEARCH)["status"] == "stale"
+        });
+        assert_eq!(device.get_result(SEARCH)["rows"], expected);
+        device.set_online(true);
+    }
+    assert_eq!(read_ids(device.get_result(SEARCH)), [7, 3000, 7000]);
 }
 
 #[test]

@@ -168,7 +168,9 @@ impl Device {
                 return self.confirm_set(id, *digest, *position, sequences);
             }
             (_, Some(set)) => {
-                return set.flush_page(&mut self.confirmed).map(|()| Outcome::Unfinished);
+                return set
+                    .flush_page(&mut self.confirmed, self.indexes.get(&set.format.plan.id))
+                    .map(|()| Outcome::Unfinished);
             }
         }
         Ok(Outcome::Finished)

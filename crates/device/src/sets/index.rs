@@ -57,6 +57,12 @@ impl IndexDefinition {
         Self { id, fields }
     }
 
+    pub fn has_equal_fields(&self, left: &[u8], right: &[u8]) -> bool {
+        self.fields.iter().all(|&(IndexedField::Equality(index) | IndexedField::Text(index))| {
+            get_field(left, index) == get_field(right, index)
+        })
+    }
+
     /// The distinct tokens of a page, separated by spaces.
     pub fn create_document(&self, entries: &[Bytes]) -> String {
         let mut hashes = Vec::new();

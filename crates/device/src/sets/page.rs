@@ -1,7 +1,7 @@
 //! Pages, and the keys that order their entries.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use bytes::Bytes;
 use muster_overlay::Row;
@@ -29,6 +29,8 @@ pub(crate) struct Page {
     pub checksum: u64,
     /// The [`super::IndexDefinition`] whose tokens of this page are stored; 0 for none.
     pub index_id: AtomicU64,
+    /// The FTS5 row with those tokens; 0 for none.
+    pub document_id: AtomicI64,
 }
 
 pub(crate) fn compute_digest(entries: &[Bytes]) -> Digest {

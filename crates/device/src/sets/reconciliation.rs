@@ -11,7 +11,7 @@ use muster_protocol::{
 
 use super::{SetError, WorkingSet, compute_digest};
 use crate::DownloadProgress;
-use crate::store::{ConfirmedStore, PageData};
+use crate::store::ConfirmedStore;
 
 /// With sketches these are 13 kB, or half a second of a 200 kbit/s link that pushes share.
 const UNANSWERED_COUNT_MAX: usize = 128;
@@ -294,11 +294,7 @@ impl WorkingSet {
             after = store.read_page(page)?;
             after.drain(..self.format.count_through(&after, end));
         }
-        let parts = [
-            (&before[..], None),
-            (entries, compressed.map(PageData::Compressed)),
-            (&after[..], None),
-        ];
+        let parts = [(&before[..], None), (entries, compressed), (&after[..], None)];
         let parts = parts.into_iter().filter(|(entries, _)| !entries.is_empty());
         let pages = parts
             .map(|(entries, data)| self.write_page(store, entries, data, None))

@@ -49,10 +49,10 @@ impl Scan {
         if let Some(index) = index
             && let Some(search) = index.create_query(&lookup)
         {
-            let candidate_ids = store.search_pages(&search)?;
+            let candidate_ids = store.search_documents(&search)?;
             unread_indexes.retain(|&i| {
                 pages[i].index_id.load(Ordering::Relaxed) != index.id
-                    || candidate_ids.contains(&pages[i].id)
+                    || candidate_ids.contains(&pages[i].document_id.load(Ordering::Relaxed))
             });
         }
         let previous = previous.filter(|previous| previous.format.plan.id == format.plan.id);

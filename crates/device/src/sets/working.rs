@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use muster_protocol::{
@@ -11,7 +12,7 @@ use muster_protocol::{
 };
 
 use super::reconciliation::Reconciliation;
-use super::{Page, Pages, SetError, SetFormat, compute_digest, sum_digests};
+use super::{IndexDefinition, Page, Pages, SetError, SetFormat, compute_digest, sum_digests};
 use crate::store::{ConfirmedStore, PageData, PageEdit, SetId};
 
 /// Changes wait in memory up to this size, so that a page that several of them touch is written once.
@@ -106,7 +107,11 @@ impl WorkingSet {
     }
 
     /// Replaces the first page that has buffered changes.
-    pub fn flush_page(&mut self, store: &mut ConfirmedStore) -> Result<(), SetError> {
+    pub fn flush_page(
+        &mut self,
+        store: &mut ConfirmedStore,
+        definition: Option<&IndexDefinition>,
+    ) -> Result<(), SetError> {
         let Some((first_key, _)) = self.buffer.first_key_value() else { return Ok(()) };
         // The last page also takes the keys after it.
         let last_index = self.pages.len().saturating_sub(1);
@@ -118,6 +123,10 @@ impl WorkingSet {
         };
         let (data_id, mut edits) =
             page.as_ref().map(|page| store.load_edits(page.id)).transpose()?.unwrap_or_default();
+        // `Some` while the page's tokens stay the same.
+        let mut definition = definition.filter(|definition| {
+            page.as_ref().is_some_and(|page| page.index_id.load(Ordering::Relaxed) == definition.id)
+        });
         let is_in_page = |key: &Vec<u8>| {
             index == last_index || page.as_ref().is_some_and(|page| *key <= page.last_key)
         };
@@ -136,17 +145,29 @@ impl WorkingSet {
             checksum = checksum
                 .wrapping_sub(self.format.hash_entries(old.as_slice())?)
                 .wrapping_add(self.format.hash_entries(new.as_slice())?);
+            definition = definition.filter(|definition| {
+                old.as_ref()
+                    .zip(new.as_ref())
+                    .is_some_and(|(old, new)| definition.has_equal_fields(old, new))
+            });
             let edit: PageEdit = (position, old.is_some(), new.clone());
             append_item(&edit, &mut edits);
             entries.splice(position..position + usize::from(old.is_some()), new);
         }
-        let pages = if page.is_some() && !entries.is_empty() && edits.len() <= EDITS_SIZE_MAX {
-            vec![self.write_page(
-                store,
-                &entries,
-                Some(PageData::Edited { data_id, edits }),
-                Some(checksum),
-            )?]
+        let pages = if let Some(previous) = &page
+            && !entries.is_empty()
+            && edits.len() <= EDITS_SIZE_MAX
+        {
+            let mut edited = self.describe_page(&entries, Some(checksum))?;
+            if let Some(definition) = definition {
+                edited.index_id = definition.id.into();
+                edited.document_id = previous.document_id.load(Ordering::Relaxed).into();
+            }
+            vec![Arc::new(store.insert_page(
+                self.id,
+                edited,
+                &PageData::Edited { data_id, edits },
+            )?)]
         } else {
             let parts = self.split_entries(&entries)?;
             let checksum = (parts.len() == 1).then_some(checksum);
@@ -177,28 +198,33 @@ impl WorkingSet {
         Ok(parts)
     }
 
-    /// `entries` is not empty. `data` and `checksum` are computed unless the caller has them.
-    pub(super) fn write_page(
-        &self,
-        store: &mut ConfirmedStore,
-        entries: &[Bytes],
-        data: Option<PageData>,
-        checksum: Option<u64>,
-    ) -> Result<Arc<Page>, SetError> {
-        let page = Page {
+    /// `entries` is not empty. `checksum` is computed unless the caller has it.
+    fn describe_page(&self, entries: &[Bytes], checksum: Option<u64>) -> Result<Page, SetError> {
+        Ok(Page {
             first_key: self.format.get_key(&entries[0])?,
             last_key: self.format.get_key(&entries[entries.len() - 1])?,
             digest: compute_digest(entries),
             row_count: entries.len() as u64,
             checksum: checksum.map_or_else(|| self.format.hash_entries(entries), Ok)?,
             ..Page::default()
-        };
-        let data = data.unwrap_or_else(|| {
+        })
+    }
+
+    /// `compressed` is computed unless the caller has it.
+    pub(super) fn write_page(
+        &self,
+        store: &mut ConfirmedStore,
+        entries: &[Bytes],
+        compressed: Option<Bytes>,
+        checksum: Option<u64>,
+    ) -> Result<Arc<Page>, SetError> {
+        let compressed = compressed.unwrap_or_else(|| {
             let mut items = Vec::with_capacity(entries.iter().map(|entry| entry.len() + 3).sum());
             entries.iter().for_each(|entry| append_entry(entry, &mut items));
-            PageData::Compressed(compress_items(&items))
+            compress_items(&items)
         });
-        Ok(Arc::new(store.insert_page(self.id, page, &data)?))
+        let page = self.describe_page(entries, checksum)?;
+        Ok(Arc::new(store.insert_page(self.id, page, &PageData::Compressed(compressed))?))
     }
 
     /// `pages` are from [`Self::write_page`].

@@ -34,6 +34,7 @@ const FORMAT: Format = Format {
     ",
         super::sets::MIGRATION,
         super::sets::EDITS_MIGRATION,
+        super::sets::DOCUMENTS_MIGRATION,
     ],
 };
 

@@ -48,6 +48,12 @@ pub(super) const EDITS_MIGRATION: &str = "
     CREATE INDEX page_edits_by_data ON page_edits (data_id);
 ";
 
+pub(super) const DOCUMENTS_MIGRATION: &str = "
+    ALTER TABLE pages ADD document_id INTEGER NOT NULL DEFAULT 0;
+    UPDATE pages SET document_id = id WHERE index_id <> 0;
+    CREATE INDEX pages_by_document ON pages (document_id);
+";
+
 /// An index into a page's entries, whether the entry there is removed, and the one to insert.
 pub(crate) type PageEdit = (usize, bool, Option<Bytes>);
 
@@ -116,7 +122,7 @@ impl ConfirmedStore {
             return Ok(None);
         };
         let mut statement = self.connection.prepare_cached(
-            "SELECT id, first_key, last_key, digest, row_count, checksum, index_id, is_shown, is_working
+            "SELECT id, first_key, last_key, digest, row_count, checksum, index_id, is_shown, is_working, document_id
              FROM set_pages JOIN pages ON id = page_id WHERE set_id = ?",
         )?;
         let (mut rows, mut shown_pages, mut working_pages) =
@@ -129,6 +135,7 @@ impl ConfirmedStore {
                 digest: Digest(row.get(3)?),
                 row_count: row.get(4)?,
                 checksum: row.get(5).map(i64::cast_unsigned)?,
+                document_id: row.get::<_, i64>(9)?.into(),
                 index_id: row.get(6).map(i64::cast_unsigned)?.into(),
             });
             shown_pages.extend(row.get::<_, bool>(7)?.then(|| page.clone()));
@@ -188,8 +195,10 @@ impl ConfirmedStore {
             page.digest.0,
             page.row_count,
             page.checksum.cast_signed(),
+            page.index_id.load(Ordering::Relaxed).cast_signed(),
+            page.document_id.load(Ordering::Relaxed),
         );
-        self.execute_in_batch("INSERT INTO pages VALUES (NULL, ?, ?, ?, ?, ?, 0)", values)?;
+        self.execute_in_batch("INSERT INTO pages VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)", values)?;
         page.id = self.connection.last_insert_rowid();
         match data {
             PageData::Compressed(entries) => self
@@ -286,26 +295,35 @@ impl ConfirmedStore {
         Ok(id)
     }
 
+    /// A document never changes, because several pages may share it.
     pub fn save_page_tokens(
         &mut self,
         page: &Page,
         index_id: u64,
         document: &str,
     ) -> Result<(), Error> {
-        self.execute_in_batch(
-            "REPLACE INTO page_index (rowid, tokens) VALUES (?, ?)",
-            (page.id, document),
-        )?;
-        self.execute_in_batch(
-            "UPDATE pages SET index_id = ? WHERE id = ?",
-            (index_id.cast_signed(), page.id),
-        )?;
+        self.execute_in_batch("INSERT INTO page_index (tokens) VALUES (?)", [document])?;
+        let document_id = self.connection.last_insert_rowid();
+        let sql = "UPDATE pages SET index_id = ?, document_id = ? WHERE id = ?";
+        self.execute_in_batch(sql, (index_id.cast_signed(), document_id, page.id))?;
         page.index_id.store(index_id, Ordering::Relaxed);
+        self.delete_document_if_unused(page.document_id.swap(document_id, Ordering::Relaxed))
+    }
+
+    fn delete_document_if_unused(&self, id: i64) -> Result<(), Error> {
+        if id != 0
+            && !self
+                .connection
+                .prepare_cached("SELECT 1 FROM pages WHERE document_id = ?")?
+                .exists([id])?
+        {
+            self.execute_in_batch("DELETE FROM page_index WHERE rowid = ?", [id])?;
+        }
         Ok(())
     }
 
-    /// The pages of any set whose tokens match an FTS5 query.
-    pub fn search_pages(&self, query: &str) -> Result<HashSet<PageId>, Error> {
+    /// The documents of any set whose tokens match an FTS5 query.
+    pub fn search_documents(&self, query: &str) -> Result<HashSet<i64>, Error> {
         let mut statement = self.connection.prepare_cached("SELECT rowid FROM page_index(?)")?;
         Ok(statement.query_map([query], |row| row.get(0))?.collect::<Result<_, _>>()?)
     }
@@ -316,18 +334,18 @@ impl ConfirmedStore {
         if !self.has_unused_space {
             return Ok(false);
         }
-        let sql = "SELECT id, index_id <> 0 FROM unused_pages JOIN pages USING (id) LIMIT 4";
-        let pages: Vec<(PageId, bool)> = self
+        let sql = "SELECT id, document_id FROM unused_pages JOIN pages USING (id) LIMIT 4";
+        let pages: Vec<(PageId, i64)> = self
             .connection
             .prepare_cached(sql)?
             .query_map([], |row| row.try_into())?
             .collect::<Result<_, _>>()?;
-        for &(id, is_indexed) in &pages {
+        for &(id, document_id) in &pages {
             let (data_id, _) = self.load_edits(id)?;
-            let tables = ["unused_pages", "pages", "page_edits", "page_index"];
-            for table in &tables[..3 + usize::from(is_indexed)] {
+            for table in ["unused_pages", "pages", "page_edits"] {
                 self.execute_in_batch(&format!("DELETE FROM {table} WHERE rowid = ?"), [id])?;
             }
+            self.delete_document_if_unused(document_id)?;
             self.execute_in_batch(
                 "DELETE FROM page_data WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pages WHERE id = ?1)
                  AND NOT EXISTS (SELECT 1 FROM page_edits WHERE data_id = ?1)",
