@@ -17,8 +17,30 @@ no pending write affects to equal one commit exactly, and replays only assignmen
 
 ## A mistake in the check
 
-The first run reported 76 membership violations, all for notes with a pending `create_note`. The device showed `revision = 1`, the
+The first quick run reported 76 membership violations in the two lists of notes, and seed 1 reported 749 violations.
+Both cases that were examined had a pending `create_note`. The device showed `revision = 1`, the
 column's default, and the check accepted only committed values. When a note is created and edited in one push, revision 1 is never
-committed. The device was right. The check now requires `revision = 1` for a new note, and the same record passes.
+committed. The device was right. The check now requires `revision = 1` for a new note, and the same two records pass.
 
 ## Results
+
+Development builds, PostgreSQL 15, 24 devices, on a shared machine. Seed 1 ran on a slightly earlier engine, seeds 2 to 4 on 2b6b596,
+and seeds 5 to 7 on 9cc8b29. Each has four database faults, two of them failovers. No run has a violation, and each settled within
+0.9 s of the last write; the load continues until the cluster is healthy, so that is not a recovery time.
+
+| Seed | Node and link faults | Device kills | Writes applied | Writes rejected | Results checked |
+|---|---:|---:|---:|---:|---:|
+| 1 | 26 | 175 | 6,552 | 781 | 46,262 |
+| 2 | 24 | 199 | 6,855 | 807 | 47,402 |
+| 3 | 23 | 185 | 6,075 | 882 | 42,723 |
+| 4 | 26 | 190 | 6,890 | 856 | 47,098 |
+| 5 | 24 | 200 | 7,048 | 872 | 50,123 |
+| 6 | 26 | 180 | 7,590 | 886 | 51,410 |
+| 7 | 25 | 182 | 6,936 | 790 | 47,645 |
+
+## Whether it can fail
+
+200 random result lines of a real record were altered: a row dropped, repeated or swapped, a value changed, or the list emptied. 188 were
+reported at their own line. Five of the other 12 repeated a row, so a check for repeated keys was added, and all seven records were
+checked again. Five of the remaining seven are gaps that the docs list. Two, a dropped job and an emptied task list, were not examined; they may equal another
+committed state. The check has not been run against an engine with a deliberate bug.

@@ -6,12 +6,12 @@ mod tests;
 mod visibility;
 mod writes;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde_json::Value;
 
 use self::membership::{CommittedValues, Overlay, collect_values};
-use self::writes::{Write, collect_writes, match_commits};
+use self::writes::{Write, collect_writes, get_row_key, match_commits};
 use crate::record::{DeviceOracle, Entry, Oracle, Row, Timeline, normalize_rows};
 
 /// `docs/promise-check.md` defines each.
@@ -218,6 +218,11 @@ impl<'a> DeviceChecker<'a> {
         };
         self.report.add_count("results", 1);
         let mut violations = Vec::new();
+        let mut keys = HashSet::new();
+        let mut row_keys = shown.rows.iter().map(get_row_key).filter(|key| !key.is_empty());
+        if let Some(key) = row_keys.find(|key| !keys.insert(key.clone())) {
+            violations.push((Promise::Membership, format!("row {key} is shown twice")));
+        }
         if shown.status == "loading" {
             if shown.is_complete || self.confirmed.contains_key(query) {
                 violations.push((

@@ -142,6 +142,13 @@ fn ghost_row_wrong_value_or_emptied_list_fails() {
 }
 
 #[test]
+fn repeated_pending_row_fails() {
+    let jobs = &[("a", "in_progress"), ("a", "in_progress"), ("b", "in_progress")];
+    let violations = insert_entry(PENDING_INDEX, create_result("current", 0, jobs));
+    assert_eq!(violations, [Promise::Membership]);
+}
+
+#[test]
 fn earlier_state_fails() {
     assert_eq!(insert_entry(5, create_result("current", 0, SEEDED)), [Promise::Monotonic]);
 }
