@@ -1,4 +1,26 @@
 //! What the Rust output of `muster generate` is written in.
+//!
+//! ```
+//! # mod app { include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/generated/notes.rs")); }
+//! async fn complete(client: &muster_client::Client, task_id: String) {
+//!     let mutation = app::mutations::CompleteTask { task_id, reading: None, occurred_at: None };
+//!     client.run_mutation(&mutation).await.unwrap();
+//! }
+//! ```
+//!
+//! An argument of the wrong type does not compile:
+//!
+//! ```compile_fail,E0308
+//! # mod app { include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/generated/notes.rs")); }
+//! app::mutations::CompleteTask { task_id: 7, reading: None, occurred_at: None };
+//! ```
+//!
+//! Nor does a wrong name:
+//!
+//! ```compile_fail,E0422
+//! # mod app { include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/generated/notes.rs")); }
+//! app::queries::MyRecentNote {};
+//! ```
 
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};

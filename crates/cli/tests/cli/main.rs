@@ -8,6 +8,7 @@ mod device_restores;
 mod device_sets;
 mod device_tokens;
 mod device_writes;
+mod generate;
 mod harness;
 mod node_access;
 mod node_benchmark;
