@@ -73,3 +73,10 @@ needs a run with the devices on a machine of their own.
 - No disk fills up, and no power is cut: SIGKILL leaves unsynced writes in the page cache.
 - The checker cannot follow a second failover to a server that was rebuilt, or a restore of the whole
   database, so each workload has at most one failover per shard.
+
+## A link cut that did not cut
+
+F12 failed once because the device did not push again. The test's proxy only signalled its connections
+to close, and the test then released the held messages. By the code, a connection that was in the
+middle of a poll could still deliver them, so the reply was not lost. `drop_connections` now returns
+after that poll has ended. The test and its assertions are unchanged.

@@ -130,8 +130,13 @@ impl Listener {
         }
     }
 
+    /// No connection that was open forwards anything after this returns.
     pub fn drop_connections(&self) {
         self.drop_signal.notify_waiters();
+        // The runtime has one worker, so a poll that began before the signal ends before this task.
+        let (sender, receiver) = std::sync::mpsc::channel();
+        self.runtime.as_ref().unwrap().spawn(async move { sender.send(()) });
+        receiver.recv().unwrap();
     }
 }
 
