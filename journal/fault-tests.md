@@ -38,7 +38,7 @@ rejections on devices that had no verdict at all by the deadline.
 
 A profile at 200 devices had FTS5 at the top. The first explanation was that devices index their
 large sets after the sets are `current`, while the simulator took `current` for the end of the first
-sync. That was true, and the first sync now waits for `SyncStatus::has_background_work`. It was not
+sync. That was true, and the first sync was made to wait for `SyncStatus::has_background_work`. It was not
 the cause: the next run was worse, with less CPU, which points to the disk.
 
 From the code, each changed row of a large set rewrote its 64 kB page and tokenised the whole page
@@ -65,6 +65,18 @@ needs a run with the devices on a machine of their own.
   so nearly all finished together. It took 425 s in a debug build on a saturated machine.
 - `disconnects` once had a median settle time of 4 s, which looked like backoff growing after every
   reset. Two more runs gave 0.6 s and 0.5 s. The machine was shared, so the likely cause is its load.
+
+## Review of changes to the tests
+
+A reader who wrote none of them compared each change with the test that it replaced.
+
+| Change | As strict? |
+|---|---|
+| The first sync waits for indexing, and may stall for 1,800 s instead of 600 s | No: no fault could interrupt indexing any more, and the wait had not been the cause. Both are taken back for workloads with faults. |
+| The promise check expects `revision = 1` on a pending note | Yes. It is the column's default, and one value is now required where any committed one was accepted. |
+| Node faults prefer busy nodes, and every device reconnects in the `node_*` workloads | Yes. The `stream_leader_*` workloads still hit the devices that stayed online. |
+| `small.toml` has large sets | Yes. The rows of those queries were never logged, so no comparison is lost. |
+| Beyond 32 pending writes, unchanged results are checked at every 16th write | No: a write that was shown up to 15 writes late passed. Taken back, with a test. |
 
 ## Not covered
 

@@ -21,11 +21,6 @@ use crate::shard::{Shard, View, merge_parameters};
 /// A commit takes its timestamp before it is in the WAL, and the clocks of hosts differ.
 const COMMIT_TIME_TOLERANCE_US: u64 = 1_000_000;
 
-/// Beyond this many pending writes, the results that a write leaves unchanged are checked after
-/// every `UNCHANGED_CHECK_INTERVAL`th write. One that stays wrong is still found.
-const SHORT_BACKLOG_LENGTH: usize = 32;
-const UNCHANGED_CHECK_INTERVAL: usize = 16;
-
 /// One query's result at one moment.
 #[derive(Clone)]
 pub(crate) struct Snapshot {
@@ -397,9 +392,6 @@ impl Reader<'_> {
         }
         if let Some((previous, previous_id)) = previous {
             let get_membership = |r: &Snapshot| (r.view.get_version(r.state), r.watermark);
-            let pending_count = observation.pending.len();
-            let is_skipped = pending_count > SHORT_BACKLOG_LENGTH
-                && !pending_count.is_multiple_of(UNCHANGED_CHECK_INTERVAL);
             let has_same_rows = previous.digest == result.digest;
             match (get_membership(&previous) == get_membership(&result), previous_id == last_id) {
                 (true, true) if has_same_rows && !is_logged => return,
@@ -409,7 +401,6 @@ impl Reader<'_> {
                     let problem = "its rows changed with neither a new membership nor a new write";
                     self.add_violation(promise, format!("{}: {problem}", observation.describe()));
                 }
-                (true, false) if !is_logged && is_skipped => return,
                 (true, false) => observation.rows_before_write = previous.rows,
                 (false, true) => observation.rows_before_checkpoint = previous.rows,
                 _ => {}

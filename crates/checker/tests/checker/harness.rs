@@ -29,6 +29,7 @@ pub struct Run {
     directory: TempDir,
     writer: LogWriter,
     result: ShownResult,
+    write_count: u64,
 }
 
 fn create_id_object(id: i64) -> JsonObject {
@@ -65,7 +66,7 @@ impl Run {
             digest: None,
             delta: None,
         };
-        let mut run = Self { lsn: 0, is_sampled: true, database, directory, writer, result };
+        let mut run = Self { lsn: 0, is_sampled: true, database, directory, writer, result, write_count: 0 };
         let (query, arguments) = ("my_items".into(), JsonObject::new());
         run.log(Event::Subscribe { subscription: 0, query, arguments, columns: Vec::new() });
         run.run_sql("SELECT");
@@ -83,14 +84,16 @@ impl Run {
         self.lsn = lsn.trim().parse().unwrap();
     }
 
-    /// Saves the device's only write, which takes one of the item `id`.
-    pub fn save_write(&self, id: i64) {
+    /// Saves a write that takes one of the item `id`.
+    pub fn save_write(&mut self, id: i64) {
+        self.write_count += 1;
         let (arguments, claims) = (create_id_object(id), create_id_object(7));
         self.log(Event::WriteAttempt { mutation: "take_item".into(), arguments, claims });
-        self.log(Event::WriteSaved { local_id: 1, stream_id: STREAM_ID.into(), sequence: 1 });
+        let sequence = self.write_count;
+        self.log(Event::WriteSaved { local_id: sequence, stream_id: STREAM_ID.into(), sequence });
     }
 
-    /// Commits the write's verdict together with `effect_sql`.
+    /// Commits the first write's verdict together with `effect_sql`.
     pub fn decide_write(&mut self, effect_sql: &str, is_rejected: bool) {
         self.run_sql(&format!(
             "INSERT INTO muster.write_streams VALUES ('7', '{STREAM_ID}', 1);

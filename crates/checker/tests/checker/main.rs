@@ -86,6 +86,18 @@ async fn checkpoint_without_its_notification_violates_p2() {
 }
 
 #[tokio::test]
+async fn write_that_is_shown_one_write_late_in_a_long_backlog_is_a_violation() {
+    let mut run = start_with_pending_write().await;
+    for write_count in 2..=40 {
+        run.save_write(1);
+        if write_count != 37 {
+            run.show_rows(&[(1, 5 - write_count), (2, 5)]);
+        }
+    }
+    run.assert_violation(Promise::P3, "left unchanged").await;
+}
+
+#[tokio::test]
 async fn digests_of_a_large_set_are_checked_at_their_positions() {
     let mut run = Run::start().await;
     run.is_sampled = false;

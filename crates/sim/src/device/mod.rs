@@ -179,11 +179,14 @@ impl<'a> Device<'a> {
         Ok(self.session.client.set_online(is_online).await?)
     }
 
-    /// The indexes of large sets are built after the sets are current, and belong to the first sync.
+    /// The indexes of large sets are built after the sets are current. A measurement waits for
+    /// them, and a workload with faults does not, so that its faults can interrupt that work.
     async fn wait_for_first_sync(&mut self) -> Result<()> {
         let outage = self.context.schedule.wait_for_phase(|schedule| schedule.outage_us).shared();
         self.session.wait_until(Session::is_idle, outage.clone()).await?;
-        while outage.peek().is_none() && self.session.client.get_status().await?.has_background_work
+        while self.workload.faults.is_empty()
+            && outage.peek().is_none()
+            && self.session.client.get_status().await?.has_background_work
         {
             let _ = self.session.wait_for(timeout(STATUS_INTERVAL, outage.clone())).await?;
         }

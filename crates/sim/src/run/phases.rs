@@ -21,7 +21,9 @@ use crate::workload::{Views, Workload};
 
 const PRINT_INTERVAL: Duration = Duration::from_secs(5);
 /// The first sync fails if no device finishes it for this long.
-const SYNC_STALL_TIMEOUT: Duration = Duration::from_secs(1_800);
+const SYNC_STALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// The same for a workload without faults, whose first sync includes indexing.
+const INDEXING_STALL_TIMEOUT: Duration = Duration::from_secs(1_800);
 /// Lets every process learn the start of the window before it comes.
 const START_DELAY: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -147,7 +149,9 @@ impl Phases<'_> {
 
     async fn wait_for_sync_stall(&self) {
         let mut state = self.state.subscribe();
-        while tokio::time::timeout(SYNC_STALL_TIMEOUT, state.changed()).await.is_ok() {}
+        let has_faults = !self.workload.faults.is_empty();
+        let timeout = if has_faults { SYNC_STALL_TIMEOUT } else { INDEXING_STALL_TIMEOUT };
+        while tokio::time::timeout(timeout, state.changed()).await.is_ok() {}
     }
 
     async fn wait_for_convergence(&self, mut probe: ConvergenceProbe<'_>) -> Result<()> {
