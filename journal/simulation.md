@@ -36,17 +36,14 @@ are not in the workspace's configuration; `docs/simulation.md` has them.
 | 2 of 30,000 | P3 | A task is moved to a job that the device does not have, the job is deleted, and the device restarts | The incremental overlay missed the task, so it vanished only at the restart. See `overlay.md` |
 | 7 of 30,000 | P1 | After a restore a write is decided a second time, now as rejected, and the device never sees the lower sequence | The node sent only rejections above the device's sequence. `Hello` now has the last stored epoch, and the first checkpoint of another epoch repeats every rejection |
 | 1 of about 5,000 | P1 | The same after that fix, when the rejection commits between `Hello` and the first checkpoint | The fix skipped the repetition if the device had no rejections when the session first saw the epoch. It now holds until a checkpoint is sent |
-| See below | P1 | The same, but a reported rejection becomes an acceptance | Not fixed |
+| 13 of 100,000 | P1 | The same, but a reported rejection becomes an acceptance | A push was valid in every epoch. It now names one; see `epoch-fence.md` |
 
 The device misses the lower sequence in three ways: a late push of an old connection arrives first; the
 device is itself restored from a backup; or its node still sends checkpoints of the lost history while the
 same connection's pushes already run in the new one. Resending only on a surviving connection would have
 fixed just the third.
 
-The open case needs a fence: a push may run only if its device has seen the database's current epoch.
-That costs every device a round trip before its backlog after each failover, so it was not built. The
-checker exempts exactly this case (accepted, with the right arguments, from a push sent before the report)
-and prints its seeds. The exemption has not had an independent review.
+The last case was first left open, and the checker exempted it. The exemption went with the fix.
 
 ## Mistakes in the simulation
 

@@ -77,6 +77,12 @@ impl PushWindow {
         self.committed_id = self.committed_id.min(server_id);
     }
 
+    /// The push is sent again without a backoff, because nothing is wrong with the node.
+    pub fn record_other_epoch(&mut self, now: Duration) {
+        self.unanswered_sizes.pop_front();
+        self.retry_at.get_or_insert(now);
+    }
+
     pub fn record_failure(&mut self, retry_after: Duration, random: &mut Random, now: Duration) {
         self.unanswered_sizes.pop_front();
         let retry_at = self.retry_at.unwrap_or_else(|| {

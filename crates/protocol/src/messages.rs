@@ -80,6 +80,9 @@ pub struct StreamCursor {
 /// Consecutive mutations of one stream. Sequences start at 1.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Push {
+    /// The push runs only in this epoch. In a later one, a restore may have lost a rejection that
+    /// the device reported after it sent the push.
+    pub epoch: u64,
     pub stream_id: StreamId,
     /// The mutation before this stream's first one. The server must have reached it.
     pub previous: Option<StreamCursor>,
@@ -133,6 +136,8 @@ pub enum PushReply {
     Behind(StreamCursor),
     /// Nothing was decided. The device pushes again after `retry_after_ms`.
     Retry(WireError),
+    /// The database is in this epoch and not in the push's. The device pushes again with it.
+    OtherEpoch(u64),
 }
 
 /// One atomic step. The first checkpoint of a connection includes every commit made before its

@@ -55,6 +55,7 @@ impl PushQueue {
                             ("behind", Some(format!("the stream is only at {}", cursor.sequence)))
                         }
                         PushReply::Retry(error) => ("retry", Some(error.message.clone())),
+                        PushReply::OtherEpoch(_) => ("other_epoch", None),
                     };
                     node.metrics.pushes.get_or_create(&[("outcome", outcome)]).inc();
                     let throttled_count = node.database.get_statistics().throttled_push_count;
@@ -138,6 +139,7 @@ fn submit_push<'a>(
                 Ok(PushReply::Committed(cursor))
             }
             PushOutcome::Behind(cursor) => Ok(PushReply::Behind(cursor)),
+            PushOutcome::OtherEpoch(epoch) => Ok(PushReply::OtherEpoch(epoch)),
             PushOutcome::Retry(reason) => {
                 let error = create_error(ErrorCode::Unavailable, reason);
                 // Only a new connection takes a device back from another shard.
@@ -211,6 +213,7 @@ fn bind_push(
         subject: token.subject.clone(),
         device_id: session.device_id,
         contention_key: token.hash_claim(node.config.routing.contention_claim.as_deref()),
+        epoch: Some(push.epoch),
         stream_id: push.stream_id,
         previous: push.previous,
         first_sequence: push.first_sequence,

@@ -38,6 +38,7 @@ define_branches! {
     PushBehind,
     PushWaitsForPreviousStream,
     PushRetried,
+    PushFromOtherEpoch,
     CommittedPushLost,
     Tombstone,
     Rejection,

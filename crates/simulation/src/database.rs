@@ -42,8 +42,6 @@ pub(crate) struct Decision {
     pub device: usize,
     pub cursor: StreamCursor,
     pub verdict: Verdict,
-    /// When the device sent the push.
-    pub sent_at: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq)]

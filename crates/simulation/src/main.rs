@@ -50,11 +50,6 @@ fn main() -> ExitCode {
                         .lock()
                         .expect("no thread panics with the lock")
                         .merge(&outcome.coverage);
-                    if outcome.has_applied_rejected_write {
-                        println!(
-                            "known exception in seed {seed}: a late push applied a rejected write"
-                        );
-                    }
                     if let Some(violation) = outcome.violation {
                         violation_count.fetch_add(1, Ordering::Relaxed);
                         println!("seed {seed}: {violation}");

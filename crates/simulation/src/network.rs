@@ -91,8 +91,7 @@ impl World {
 
     pub fn send_to_node(&mut self, index: usize, frame: Vec<u8>) {
         self.record_frame(&frame);
-        let sent_at = self.now;
-        self.transmit_to_node(index, move |world| world.receive_frame(index, &frame, sent_at));
+        self.transmit_to_node(index, move |world| world.receive_frame(index, &frame));
     }
 
     pub fn send_to_device(&mut self, index: usize, message: ServerMessage) {

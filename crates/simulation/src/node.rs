@@ -161,7 +161,7 @@ impl World {
         Ok(())
     }
 
-    pub fn receive_frame(&mut self, index: usize, frame: &[u8], sent_at: Duration) -> Step {
+    pub fn receive_frame(&mut self, index: usize, frame: &[u8]) -> Step {
         let (node, session) = (self.connections[index].node, index as u64);
         if !self.connections[index].is_open_on_node {
             return Ok(());
@@ -198,7 +198,7 @@ impl World {
                     engine.handle_summary(session, id, short_hashes)
                 }
                 ClientMessage::AcknowledgeCheckpoint => engine.handle_acknowledgement(session),
-                ClientMessage::Push(push) => self.queue_push(index, push, sent_at),
+                ClientMessage::Push(push) => self.queue_push(index, push),
                 _ => {}
             }
         }

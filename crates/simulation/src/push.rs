@@ -1,7 +1,6 @@
 //! The push transaction: a compare-and-set of the stream's sequence, the effects and the rejections.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use muster_plan::{Value, decode_row};
 use muster_protocol::{
@@ -35,12 +34,12 @@ pub(crate) fn get_sequence(tables: &Database, device_id: [u8; 16], stream_id: St
 
 impl World {
     /// One connection's pushes run in order, even after the connection or its node is gone.
-    pub fn queue_push(&mut self, connection: usize, push: Push, sent_at: Duration) {
+    pub fn queue_push(&mut self, connection: usize, push: Push) {
         if self.draw_fault(self.profile.error_probability) {
             // An attempt whose outcome the node did not learn can still commit much later.
             let duplicate = push.clone();
             self.schedule(move |world| {
-                world.run_push(connection, &duplicate, sent_at);
+                world.run_push(connection, &duplicate);
                 Ok(())
             });
         }
@@ -48,8 +47,8 @@ impl World {
         self.connections[connection].last_push_at = time;
         self.schedule_at(time, move |world| {
             let is_failed = world.draw_fault(world.profile.error_probability);
-            let outcome = (!is_failed || world.draw_fault(0.5))
-                .then(|| world.run_push(connection, &push, sent_at));
+            let outcome =
+                (!is_failed || world.draw_fault(0.5)).then(|| world.run_push(connection, &push));
             let reply = match outcome.filter(|_| !is_failed) {
                 Some((reply, commit)) => {
                     commit.iter().for_each(|commit| commit.work.is_acknowledged.set(true));
@@ -65,12 +64,11 @@ impl World {
         });
     }
 
-    fn run_push(
-        &mut self,
-        connection: usize,
-        push: &Push,
-        sent_at: Duration,
-    ) -> (PushReply, Option<Rc<Commit>>) {
+    fn run_push(&mut self, connection: usize, push: &Push) -> (PushReply, Option<Rc<Commit>>) {
+        if push.epoch != self.primary.get_epoch() {
+            self.coverage.record(Branch::PushFromOtherEpoch);
+            return (PushReply::OtherEpoch(self.primary.get_epoch()), None);
+        }
         let (device, user_id) =
             (self.connections[connection].device, self.connections[connection].user_id);
         let (device_id, stream_id) = (self.devices[device].device_id, push.stream_id);
@@ -117,7 +115,7 @@ impl World {
                     Verdict::Rejected
                 });
 
-            work.decisions.push(Decision { device, cursor, verdict, sent_at });
+            work.decisions.push(Decision { device, cursor, verdict });
         }
         if work.decisions.is_empty() {
             return (PushReply::Committed(cursor), None);

@@ -38,8 +38,7 @@ pub struct Options {
 pub struct Outcome {
     pub violation: Option<Violation>,
     pub coverage: Coverage,
-    /// The history reached the known exception to P1 that `docs/simulation.md` describes.
-    pub has_applied_rejected_write: bool,
+
     /// A hash of every frame and its time. Equal seeds give equal fingerprints.
     pub fingerprint: u64,
 }
@@ -60,7 +59,7 @@ pub(crate) struct World {
     pub connections: Vec<Connection>,
     pub oracle: Oracle,
     pub coverage: Coverage,
-    pub has_applied_rejected_write: bool,
+
     pub directory: TempDir,
     /// By time, then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
@@ -85,12 +84,7 @@ pub fn run_history(seed: u64, options: Options) -> Outcome {
         detail: format!("at {:?}: {}", world.now, violation.detail),
         ..violation
     });
-    Outcome {
-        violation,
-        coverage: world.coverage,
-        has_applied_rejected_write: world.has_applied_rejected_write,
-        fingerprint: world.fingerprint,
-    }
+    Outcome { violation, coverage: world.coverage, fingerprint: world.fingerprint }
 }
 
 impl World {
@@ -114,7 +108,7 @@ impl World {
             connections: Vec::new(),
             oracle: Oracle::default(),
             coverage: Coverage::default(),
-            has_applied_rejected_write: false,
+
             directory: TempDir::with_prefix_in("muster-simulation-", parent)
                 .expect("the temporary directory is writable"),
             events: BTreeMap::new(),

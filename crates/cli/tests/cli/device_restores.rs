@@ -1,5 +1,7 @@
 //! A database or a tablet that is restored from a backup.
 
+use muster_protocol::{PushReply, encode_client_frame};
+
 use crate::harness::*;
 
 fn restore_database(cluster: &mut Cluster) {
@@ -52,6 +54,34 @@ fn h13_a_replay_skips_a_rejected_write_and_applies_later_ones() {
     assert_eq!(device.get_numbers(OPEN_JOBS), [1, 2, 3]);
     assert_eq!(device.get_history(NOTES, start, read_numbers), [[1, 2, 3]]);
     assert_eq!(device.get_rejections().len(), 1);
+}
+
+#[test]
+fn h13_a_push_that_arrives_after_the_restore_does_not_apply_a_rejected_write() {
+    let mut cluster = Cluster::start(1);
+    let mut device = cluster.start_device(1, &[OPEN_JOBS]);
+    cluster.database.get_process().save_disk().unwrap();
+    device.set_online(false);
+    device.close_job(1);
+    cluster.reassign_job(1, 2);
+    cluster.nodes[0].proxy.take_traffic();
+    device.set_online(true);
+    cluster.wait_until_settled(&mut device);
+    assert_eq!(device.get_rejections().len(), 1);
+    device.set_online(false);
+    let mut first_flight = cluster.nodes[0].proxy.take_traffic().from_device;
+    first_flight.truncate(2);
+    assert!(is_push(&first_flight[1]));
+
+    restore_database(&mut cluster);
+    cluster.nodes[0].restart_empty();
+    let mut late_connection = RawConnection::connect(cluster.nodes[0].config.listen);
+    late_connection.send_frame(encode_client_frame(&first_flight).into());
+    let reply = late_connection.receive_push_reply();
+    device.set_online(true);
+    cluster.wait_until_settled(&mut device);
+    assert_eq!(device.get_numbers(OPEN_JOBS), [1, 2, 3]);
+    assert_eq!(reply, PushReply::OtherEpoch(cluster.nodes[0].get_epoch()));
 }
 
 #[test]

@@ -27,7 +27,8 @@ fn measure_connection_cost() {
             (1..=12u64).map(|index| (number * 12 + index).wrapping_mul(0x9e37_79b9_7f4a_7c15));
         create_pushed_note(number, 1, &words.map(|word| format!("{word:x}")).collect::<String>())
     };
-    let push = create_push(2, (0..BACKLOG_COUNT).map(create_note).collect());
+    let push =
+        create_push(cluster.nodes[0].get_epoch(), 2, (0..BACKLOG_COUNT).map(create_note).collect());
     let (mut sockets, mut heartbeat_at) = (Vec::new(), Instant::now());
     for number in 0..CONNECTION_COUNT {
         let hello =

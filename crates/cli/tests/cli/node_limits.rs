@@ -42,14 +42,14 @@ fn malformed_or_oversized_frame_gets_an_error_and_affects_no_other_device() {
         (after_hello(ClientMessage::AcknowledgeCheckpoint), malformed, "acknowledged more"),
         (after_hello(ClientMessage::Subscribe(vec![subscription; 2])), malformed, "id 7 is in use"),
         (
-            after_hello(create_push(1, vec![PushedMutation::Tombstone; 1 << 20])),
+            after_hello(create_push(0, 1, vec![PushedMutation::Tombstone; 1 << 20])),
             malformed,
             "65536 items",
         ),
-        (after_hello(create_push(0, Vec::new())), malformed, "sequence"),
-        (after_hello(create_push(u64::MAX, Vec::new())), malformed, "sequence"),
+        (after_hello(create_push(0, 0, Vec::new())), malformed, "sequence"),
+        (after_hello(create_push(0, u64::MAX, Vec::new())), malformed, "sequence"),
         (
-            after_hello(create_push(1, vec![PushedMutation::Tombstone; 1001])),
+            after_hello(create_push(0, 1, vec![PushedMutation::Tombstone; 1001])),
             limit,
             "1001 mutations",
         ),

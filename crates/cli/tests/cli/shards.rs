@@ -104,7 +104,7 @@ fn stream_that_is_pushed_to_two_shards_at_once_applies_each_mutation_once() {
         for (shard, depot_id) in shards.iter().zip([3, 4]) {
             let hello =
                 create_hello(&shards[0].create_token(1, json!({"depot_id": depot_id})), Vec::new());
-            let address = shard.nodes[0].config.listen;
+            let (address, epoch) = (shard.nodes[0].config.listen, shard.nodes[0].get_epoch());
             // Each attempt takes the device over, and pushes one more mutation than is decided.
             scope.spawn(move || {
                 let mut last_sequence = 1;
@@ -112,7 +112,8 @@ fn stream_that_is_pushed_to_two_shards_at_once_applies_each_mutation_once() {
                     let notes: Vec<PushedMutation> =
                         (1..=last_sequence).map(|n| create_pushed_note(n, 1, "A")).collect();
                     let mut connection = RawConnection::connect(address);
-                    let messages = [ClientMessage::Hello(hello.clone()), create_push(1, notes)];
+                    let messages =
+                        [ClientMessage::Hello(hello.clone()), create_push(epoch, 1, notes)];
                     connection.send_frame(muster_protocol::encode_client_frame(&messages).into());
                     last_sequence += connection.receive(|message| match message {
                         muster_protocol::ServerMessage::PushReply(reply) => {

@@ -35,6 +35,15 @@ impl Device {
             let (actual, expected) = (checkpoint.sequences.len(), stream_range.len());
             return Err(format!("a checkpoint has {actual} sequences, expected {expected}"));
         }
+        let epoch = checkpoint.position.epoch;
+        session.checkpoint_epoch = Some(epoch);
+        session.is_push_epoch_ahead &= epoch != self.push_epoch;
+        if !session.is_push_epoch_ahead {
+            self.push_epoch = epoch;
+        } else if !checkpoint.rejections.is_empty() {
+            // The newer epoch may have lost these rejections, and may be running their mutations.
+            return Err("the node's checkpoints are of another epoch than its pushes".into());
+        }
         let watermark = self.streams.get_watermark(stream_range.clone(), &checkpoint.sequences);
         if watermark < self.verdicts.verified_id {
             return self.start_replay(watermark).map_err(|error| error.to_string());

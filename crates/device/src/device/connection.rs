@@ -66,7 +66,10 @@ pub(super) struct Session {
     sent_at: Duration,
     has_sent_hello: bool,
     is_welcomed: bool,
-    has_checkpoint: bool,
+    /// The epoch of the last checkpoint.
+    pub checkpoint_epoch: Option<u64>,
+    /// A reply has set the push epoch, and no checkpoint has had that epoch yet.
+    pub is_push_epoch_ahead: bool,
     /// The streams that the checkpoints report. No other stream is pushed.
     pub stream_range: Range<usize>,
     pub push_window: PushWindow,
@@ -159,7 +162,6 @@ impl Device {
             }
             ServerMessage::Catalog(json) => self.receive_catalog(&json)?,
             ServerMessage::Checkpoint(checkpoint) => {
-                session.has_checkpoint = true;
                 session.outbox.push_back(ClientMessage::AcknowledgeCheckpoint);
                 self.verify_catalog();
                 self.receive_checkpoint(checkpoint)?;
@@ -315,7 +317,8 @@ impl Device {
 
     fn is_stable(&self) -> bool {
         self.session.as_ref().is_some_and(|session| {
-            session.has_checkpoint && session.opened_at + STABLE_DURATION <= self.now.monotonic
+            session.checkpoint_epoch.is_some()
+                && session.opened_at + STABLE_DURATION <= self.now.monotonic
         })
     }
 

@@ -58,6 +58,9 @@ pub struct Device {
     queue: Queue,
     streams: Streams,
     verdicts: Verdicts,
+    /// The epoch that pushes name. Invariant: no rejection of an earlier epoch is reported after it
+    /// is set, so a push that can still run never has a mutation whose rejection was lost.
+    push_epoch: u64,
     confirmed: ConfirmedStore,
     /// Counts the applied checkpoints of every opening.
     ordinal: u64,
@@ -136,6 +139,7 @@ impl Device {
             streams: Streams::new(state.streams, state.last_id, StreamId(random.generate_bytes())),
             random,
             verdicts: state.verdicts,
+            push_epoch: confirmed.load_last_epoch().unwrap_or_default(),
             confirmed,
             ordinal: ordinal.max(state.ordinal),
             overlay: Overlay::new(config.faults.get_overlay_options()),

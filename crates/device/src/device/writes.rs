@@ -90,6 +90,7 @@ impl Device {
             let StreamCursor { stream_id, sequence } = self.streams.get_cursor(first_id);
             let previous = self.streams.get_previous_cursor(first_id);
             messages.push(ClientMessage::Push(Push {
+                epoch: self.push_epoch,
                 stream_id,
                 previous,
                 first_sequence: sequence,
@@ -119,6 +120,11 @@ impl Device {
                     self.streams.get_id_at(cursor).unwrap_or(0).max(self.verdicts.verified_id),
                 );
                 0
+            }
+            PushReply::OtherEpoch(epoch) => {
+                self.push_epoch = epoch;
+                session.is_push_epoch_ahead = session.checkpoint_epoch != Some(epoch);
+                return window.record_other_epoch(self.now.monotonic);
             }
             PushReply::Retry(error) => {
                 self.last_error = Some(error.message);

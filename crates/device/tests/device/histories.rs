@@ -49,7 +49,8 @@ impl History {
     }
 
     fn run_push(&mut self, is_rejected: bool) {
-        let Some(Push { stream_id, previous, first_sequence, mutations }) = self.pushes.pop_front()
+        let Some(Push { stream_id, previous, first_sequence, mutations, .. }) =
+            self.pushes.pop_front()
         else {
             return;
         };

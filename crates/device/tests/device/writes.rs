@@ -61,6 +61,33 @@ fn a_refused_push_is_repeated_from_the_first_uncommitted_write_and_is_no_rejecti
 }
 
 #[test]
+fn a_push_of_another_epoch_is_repeated_at_once_with_the_epoch_of_the_reply() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.reopen(&["stock"]);
+    script.take_part(1);
+    assert_eq!(filter_pushes(script.connect())[0].epoch, u64::MAX);
+    script.receive(ServerMessage::PushReply(PushReply::OtherEpoch(7)));
+    let pushes = script.take_pushes();
+    assert_eq!((get_ranges(&pushes), pushes[0].epoch), (vec![(1, 1)], 7));
+}
+
+#[test]
+fn a_rejection_of_an_earlier_epoch_than_the_pushes_is_not_reported() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.take_part(1);
+    script.receive(ServerMessage::PushReply(PushReply::OtherEpoch(7)));
+    let mut checkpoint = script.create_checkpoint(&[1]);
+    checkpoint.rejections.push(script.create_rejection(0, 1));
+    script.receive(ServerMessage::Checkpoint(checkpoint.clone()));
+    assert_eq!((script.get_reports().len(), script.get_url()), (0, Some("ws://b")));
+
+    script.connect();
+    checkpoint.position.epoch = 7;
+    script.receive(ServerMessage::Checkpoint(checkpoint));
+    assert_eq!(script.get_reports().len(), 1);
+}
+
+#[test]
 fn more_streams_than_one_connection_reports_are_pushed_by_the_next_one() {
     let mut script = Script::open();
     for _ in 0..260 {

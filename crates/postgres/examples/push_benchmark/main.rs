@@ -206,7 +206,9 @@ async fn push_backlog(
     for retry_count in 0..100 {
         match database.push(request.clone()).await {
             PushOutcome::Committed(_) => return Ok((arrival_time.elapsed(), retry_count)),
-            PushOutcome::Behind(cursor) => bail!("the stream is behind: {cursor:?}"),
+            outcome @ (PushOutcome::Behind(_) | PushOutcome::OtherEpoch(_)) => {
+                bail!("the push was refused: {outcome:?}")
+            }
             PushOutcome::Retry(_) => tokio::time::sleep(Duration::from_millis(100)).await,
         }
     }
@@ -241,6 +243,7 @@ async fn create_requests(
                 .unsigned_abs(),
             stream_id: StreamId(id),
             previous: None,
+            epoch: None,
             first_sequence: 1,
             mutations: Vec::new(),
         });

@@ -38,6 +38,8 @@ pub struct PushRequest {
     /// Pushes with equal keys never run at the same time, on any node. Nor do those that update the
     /// same row, so this is for rows that triggers update.
     pub contention_key: u64,
+    /// The only epoch in which the push may run. A device's push always has one.
+    pub epoch: Option<u64>,
     pub stream_id: StreamId,
     pub previous: Option<StreamCursor>,
     pub first_sequence: u64,
@@ -62,6 +64,8 @@ pub enum PushOutcome {
     Behind(StreamCursor),
     /// A prefix of the push may be decided. Pushing it again is safe.
     Retry(String),
+    /// The database is in this epoch and not in the request's.
+    OtherEpoch(u64),
 }
 
 pub(crate) struct Pusher {
@@ -72,6 +76,7 @@ pub(crate) struct Pusher {
 struct Shared {
     options: Options,
     pool: Pool,
+    primary: watch::Receiver<Primary>,
     stream: StreamHandle,
     queue: Mutex<Queue>,
     work_available: Notify,
@@ -89,6 +94,7 @@ impl Pusher {
         let settings = format!("{SETTINGS}; SET synchronous_commit = {commit_mode}");
         let shared = Arc::new(Shared {
             options: options.clone(),
+            primary: primary.clone(),
             pool: Pool::new(connector, primary, worker_count, STATEMENT_TIMEOUT, &settings),
             stream,
             queue: Mutex::new(Queue::new(options.push_transaction_size_max)),
@@ -105,18 +111,24 @@ impl Pusher {
         let mut queue = self.shared.queue.lock().unwrap();
         let count_max = self.shared.options.queued_mutation_count_max;
         let end_sequence = request.first_sequence.checked_add(request.mutations.len() as u64);
+        let epoch = self.shared.primary.borrow().epoch;
         let refusal = if request.first_sequence == 0
             || end_sequence.is_none_or(|sequence| sequence > i64::MAX as u64)
         {
-            format!("first_sequence {} is out of range", request.first_sequence)
+            PushOutcome::Retry(format!("first_sequence {} is out of range", request.first_sequence))
+        } else if request.epoch.is_some_and(|expected| expected != epoch) {
+            // This only saves the wait in the queue. The check that counts is in `run_worker`.
+            PushOutcome::OtherEpoch(epoch)
         } else if queue.get_mutation_count() >= count_max {
-            format!("the push queue is full: it holds {count_max} mutations or more")
+            PushOutcome::Retry(format!(
+                "the push queue is full: it holds {count_max} mutations or more"
+            ))
         } else {
             queue.add_job(job);
             self.shared.work_available.notify_one();
-            "the database handle is closed".to_owned()
+            PushOutcome::Retry("the database handle is closed".to_owned())
         };
-        async move { outcome.await.unwrap_or(PushOutcome::Retry(refusal)) }
+        async move { outcome.await.unwrap_or(refusal) }
     }
 
     pub fn get_throttled_push_count(&self) -> u64 {
@@ -147,8 +159,15 @@ async fn run_worker(shared: Arc<Shared>) {
         // Another worker may find work too.
         shared.work_available.notify_one();
         let batch = Batch::new(&group, &shared.options);
-        let result =
-            shared.pool.run(async move |session: &mut Session| batch.apply(session).await).await;
+        let (epoch, job_count) = (group.epoch, group.jobs.len());
+        let apply_batch = async move |session: &mut Session| {
+            // A session's epoch never changes, so the transaction runs in the one that is checked.
+            match epoch.is_none_or(|expected| expected == session.epoch) {
+                true => batch.apply(session).await,
+                false => Ok(vec![PushOutcome::OtherEpoch(session.epoch); job_count]),
+            }
+        };
+        let result = shared.pool.run(apply_batch).await;
         if shared.options.has_pipelined_commits {
             shared.stream.request_flush();
         }

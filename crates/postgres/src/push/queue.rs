@@ -57,6 +57,8 @@ impl Job {
 pub(super) struct Group {
     pub jobs: Vec<Job>,
     pub lock_keys: BTreeSet<LockKey>,
+    /// The epoch of every job's request.
+    pub epoch: Option<u64>,
     is_long: bool,
 }
 
@@ -134,6 +136,7 @@ impl Queue {
             let list_keys = || job.locks.list_keys(job.range.clone());
             if size > 0
                 && (is_long != group.is_long
+                    || job.request.epoch != group.epoch
                     || size + job_size > self.group_size_max
                     || group.lock_keys.len() + list_keys().count() > KEY_COUNT_MAX)
             {
@@ -143,7 +146,7 @@ impl Queue {
             if let Some(key) = list_keys().find(|key| self.waiters_by_lock.contains_key(key)) {
                 self.waiters_by_lock.entry(key).or_default().push(device);
             } else {
-                (size, group.is_long) = (size + job_size, is_long);
+                (size, group.is_long, group.epoch) = (size + job_size, is_long, job.request.epoch);
                 group.lock_keys.extend(list_keys());
                 group.jobs.extend(jobs.pop_front());
             }
@@ -226,6 +229,7 @@ mod tests {
             subject: "subject".into(),
             device_id: DeviceId([device; 16]),
             contention_key,
+            epoch: None,
             stream_id: StreamId::default(),
             previous: None,
             first_sequence: 1,

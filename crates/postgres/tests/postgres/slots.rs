@@ -45,6 +45,24 @@ async fn push_on_a_half_open_connection_is_retried_when_the_stream_reconnects() 
     assert!(matches!(outcome.await, PushOutcome::Retry(reason) if reason.contains("reconnected")));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn push_that_is_queued_while_the_epoch_changes_does_not_run() {
+    let fixture = Fixture::start().await;
+    let proxy = Proxy::start(&fixture.server).await;
+    let node = Node::start(Options::new(&proxy.url)).await;
+    proxy.freeze_next_push();
+    let [_unanswered, queued] = [1, 2].map(|sequence| {
+        let request = create_push(1, sequence, vec![Mutation::Tombstone]);
+        node.database.push(muster_postgres::PushRequest { epoch: Some(node.epoch), ..request })
+    });
+    fixture.wait_for_sql("EXISTS (SELECT FROM muster.write_streams)").await;
+    // A new epoch without a restart, which would also end the frozen push and fail the queued one.
+    fixture.run_sql("DELETE FROM muster.epochs");
+    fixture.run_sql("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
+    assert!(matches!(queued.await, PushOutcome::OtherEpoch(epoch) if epoch != node.epoch));
+    assert_eq!(fixture.run_sql("SELECT sequence FROM muster.write_streams"), "1");
+}
+
 /// The copy has the same system identifier and timeline and a valid slot, and its WAL grows past
 /// the node's position before the node can connect.
 #[tokio::test(flavor = "multi_thread")]

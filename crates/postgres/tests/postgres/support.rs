@@ -212,6 +212,7 @@ pub fn create_push(number: u8, first_sequence: u64, mutations: Vec<Mutation>) ->
         subject: format!("subject's {number}").into(),
         device_id: DeviceId([number; 16]),
         contention_key: number.into(),
+        epoch: None,
         stream_id: StreamId([number; 16]),
         previous: None,
         first_sequence,

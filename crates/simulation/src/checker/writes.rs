@@ -84,12 +84,7 @@ impl World {
                         state.observed.reported_cursors.contains(&write.cursor)
                     }
                 };
-                // A restore lost the rejection, and a push sent before its report ran the write again.
-                let is_late_push = !is_consistent
-                    && matches!(&decision.verdict, Verdict::Accepted(parameters) if *parameters == write.parameters)
-                    && write.reported_at.is_some_and(|time| decision.sent_at < time);
-                self.has_applied_rejected_write |= is_late_push;
-                ensure(is_consistent || is_late_push, Promise::P1, || {
+                ensure(is_consistent, Promise::P1, || {
                     format!(
                         "write {} of device {device} is {:?}, and its rejection was reported at {:?}",
                         index + 1,

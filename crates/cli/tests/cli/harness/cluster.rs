@@ -37,6 +37,7 @@ pub struct Node {
     pub proxy: MessageProxy,
     pub config: Config,
     pub config_path: PathBuf,
+    psql: Psql,
     _ports: [PortReservation; 2],
 }
 
@@ -140,8 +141,14 @@ impl Deployment {
             name,
             ..ProcessOptions::default()
         });
-        let mut node =
-            Node { process: process.unwrap(), proxy, config, config_path, _ports: ports };
+        let mut node = Node {
+            process: process.unwrap(),
+            proxy,
+            config,
+            config_path,
+            psql: self.psql.clone(),
+            _ports: ports,
+        };
         node.wait_until_ready();
         self.nodes.push(node);
     }
@@ -289,6 +296,11 @@ impl Drop for Deployment {
 impl Node {
     pub fn get_url(&self) -> String {
         self.config.public_url.clone().unwrap()
+    }
+
+    /// The epoch of the server that was the primary when the node was added.
+    pub fn get_epoch(&self) -> u64 {
+        self.psql.run_sql("SELECT muster.get_epoch()").unwrap().trim().parse().unwrap()
     }
 
     /// Kills the process if it is running, and starts it with an empty disk.

@@ -18,6 +18,7 @@ pub const RAW_STREAM_ID: StreamId = StreamId([2; 16]);
 pub struct RawConnection {
     socket: WebSocket<TcpStream>,
     messages: VecDeque<ServerMessage>,
+    epoch: u64,
 }
 
 impl RawConnection {
@@ -25,12 +26,12 @@ impl RawConnection {
         let stream = TcpStream::connect(address).unwrap();
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         let (socket, _) = tungstenite::client(format!("ws://{address}"), stream).unwrap();
-        Self { socket, messages: VecDeque::new() }
+        Self { socket, messages: VecDeque::new(), epoch: 0 }
     }
 
     /// Connects to the node itself, not to its proxy, and sends `hello`.
     pub fn open(node: &Node, hello: Hello) -> Self {
-        let mut connection = Self::connect(node.config.listen);
+        let mut connection = Self { epoch: node.get_epoch(), ..Self::connect(node.config.listen) };
         connection.send_message(ClientMessage::Hello(hello));
         connection
     }
@@ -97,10 +98,15 @@ impl RawConnection {
         })
     }
 
-    /// Pushes to `RAW_STREAM_ID` and returns the reply.
+    /// Pushes to `RAW_STREAM_ID` in the epoch of the connection, and returns the reply.
     #[track_caller]
     pub fn push(&mut self, first_sequence: u64, mutations: Vec<PushedMutation>) -> PushReply {
-        self.send_message(create_push(first_sequence, mutations));
+        self.send_message(create_push(self.epoch, first_sequence, mutations));
+        self.receive_push_reply()
+    }
+
+    #[track_caller]
+    pub fn receive_push_reply(&mut self) -> PushReply {
         self.receive(|message| match message {
             ServerMessage::PushReply(reply) => Some(reply.clone()),
             _ => None,
@@ -133,8 +139,13 @@ pub fn create_subscription(id: SubscriptionId, query: &str, arguments: &[Value])
     }
 }
 
-pub fn create_push(first_sequence: u64, mutations: Vec<PushedMutation>) -> ClientMessage {
+pub fn create_push(
+    epoch: u64,
+    first_sequence: u64,
+    mutations: Vec<PushedMutation>,
+) -> ClientMessage {
     ClientMessage::Push(Push {
+        epoch,
         stream_id: RAW_STREAM_ID,
         previous: None,
         first_sequence,
