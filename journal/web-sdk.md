@@ -31,6 +31,11 @@ The owner-death tests hit that window by chance, so another test drops the respo
   The test now dispatches the event.
 - **The tutorial's test failed on 2 cores.** It then shared a process with a test that had run Vite, which sets
   `NODE_ENV=production`, so `npm install` omitted Vite itself. The test no longer passes that variable on.
+- **A crash signed the technician out.** The SIGKILL test failed on idle machines and passed on busy ones. The suspects were the
+  service worker's cache and the device's store, and both were wrong: the failure's DOM was the sign-in screen, served offline. The
+  application kept its session in `localStorage`, which Chromium writes about 5 s later. A bare page lost its value when it was killed after 0, 2 and
+  4 s, and kept it after 6 s; only a slow machine took that long from sign-in to kill. The same delay could undo a sign-out, and show one
+  technician's jobs to the next. The state is now in IndexedDB with strict durability. The unchanged test went from 0 passes of 2 to 6 of 6.
 
 ## The gap to the native device
 

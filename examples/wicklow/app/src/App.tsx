@@ -61,7 +61,10 @@ export function App({ session }: { session: Session }) {
               <strong>{profile?.display_name}</strong>
               <small>{profile?.depot_name}</small>
             </div>
-            <button aria-label="Sign out" onClick={signOut}>
+            <button
+              aria-label="Sign out"
+              onClick={() => void signOut().catch((error: Error) => showError(error.message))}
+            >
               <LogOut />
             </button>
           </div>

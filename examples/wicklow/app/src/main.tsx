@@ -11,9 +11,9 @@ import { SignInScreen, StartFailure } from './screens/SignInScreen.tsx';
 import { loadSession, openClient } from './session.ts';
 
 async function createScreen() {
-  const session = loadSession();
-  if (!session) return <SignInScreen />;
   try {
+    const session = await loadSession();
+    if (!session) return <SignInScreen />;
     return (
       <MusterProvider client={await openClient(session)}>
         <App session={session} />

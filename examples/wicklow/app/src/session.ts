@@ -4,6 +4,7 @@ import { Client } from '@muster/web';
 
 import { catalog, queries } from './generated.ts';
 import { callOffice } from './office.ts';
+import { loadValue, saveValue } from './storage.ts';
 
 export interface Session {
   technicianId: string;
@@ -13,13 +14,13 @@ export interface Session {
   historyStart: string;
 }
 
-const SESSION_KEY = 'wicklow-session';
-const OFFLINE_KEY = 'wicklow-offline';
+const SESSION_KEY = 'session';
+const OFFLINE_KEY = 'offline';
 const TOKEN_CHECK_INTERVAL_MS = 5000;
 const HISTORY_YEAR_COUNT = 4;
 
-export function loadSession(): Session | null {
-  return JSON.parse(localStorage.getItem(SESSION_KEY) ?? 'null') as Session | null;
+export function loadSession(): Promise<Session | undefined> {
+  return loadValue(SESSION_KEY);
 }
 
 export async function signIn(technicianId: string): Promise<Session> {
@@ -27,24 +28,24 @@ export async function signIn(technicianId: string): Promise<Session> {
   const start = new Date(Date.UTC(now.getUTCFullYear() - HISTORY_YEAR_COUNT, now.getUTCMonth()));
   const historyStart = start.toISOString().slice(0, 10);
   const session = { technicianId, historyStart, ...(await callOffice('signIn', { technicianId })) };
-  localStorage.setItem(SESSION_KEY, JSON.stringify(session));
+  await saveValue(SESSION_KEY, session);
   return session;
 }
 
 /** The store stays, with any unsent work, for this technician's next sign-in. */
-export function signOut(): void {
-  localStorage.removeItem(SESSION_KEY);
+export async function signOut(): Promise<void> {
+  await saveValue(SESSION_KEY, undefined);
   location.assign('/');
 }
 
 export async function setOfflineSwitch(client: Client, isOffline: boolean): Promise<void> {
-  localStorage.setItem(OFFLINE_KEY, String(isOffline));
+  await saveValue(OFFLINE_KEY, isOffline);
   await client.setOnline(!isOffline);
 }
 
 export async function openClient(session: Session): Promise<Client> {
   const { technicianId, token, urls } = session;
-  const isOnline = localStorage.getItem(OFFLINE_KEY) !== 'true';
+  const isOnline = !(await loadValue<boolean>(OFFLINE_KEY));
   const name = `technician-${technicianId}`;
   const client = await Client.open({ name, urls, token, catalog, isOnline });
   setInterval(() => {

@@ -1,8 +1,9 @@
 import type { Mutation } from '@muster/web';
 import { useClient } from '@muster/web/react';
-import { createContext, useContext } from 'react';
+import { createContext, useContext, useEffect, useState } from 'react';
 
 import type { Session } from './session.ts';
+import { loadValue, saveValue } from './storage.ts';
 
 export const AppContext = createContext<{ session: Session; showError: (message: string) => void }>(
   undefined as never,
@@ -11,14 +12,17 @@ export const AppContext = createContext<{ session: Session; showError: (message:
 const SUBJECT_COUNT_MAX = 2000;
 
 function getSubjectKey(session: Session, mutationId: number): string {
-  return `wicklow-subject-${session.technicianId}-${mutationId % SUBJECT_COUNT_MAX}`;
+  return `subject-${session.technicianId}-${mutationId % SUBJECT_COUNT_MAX}`;
 }
 
 /** What a write was about. A rejected write's job has often left the tablet. */
-export function loadSubject(session: Session, mutationId: number): string | undefined {
-  const json = localStorage.getItem(getSubjectKey(session, mutationId)) ?? '[]';
-  const [storedId, subject] = JSON.parse(json) as [number?, string?];
-  return storedId === mutationId ? subject : undefined;
+export function useSubject(mutationId: number): string {
+  const { session } = useContext(AppContext);
+  const [stored, setStored] = useState<[mutationId: number, subject: string]>();
+  useEffect(() => {
+    loadValue<typeof stored>(getSubjectKey(session, mutationId)).then(setStored, console.error);
+  }, [session, mutationId]);
+  return stored?.[0] === mutationId ? stored[1] : '';
 }
 
 /** Returns a function that saves a write about `subject`, and resolves to whether it did. */
@@ -32,7 +36,7 @@ export function useWrite(subject: string) {
     const id = await client.mutate(mutation, values).catch((error: Error) => {
       showError(`Not saved: ${error.message}`);
     });
-    if (id) localStorage.setItem(getSubjectKey(session, id), JSON.stringify([id, subject]));
+    if (id) saveValue(getSubjectKey(session, id), [id, subject]).catch(console.error);
     return Boolean(id);
   };
 }

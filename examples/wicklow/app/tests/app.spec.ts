@@ -67,6 +67,22 @@ test('offline work survives a reload, SIGKILL and a reassignment', async ({
   ).toEqual([{ job_id: notedId }, { job_id: revokedId }]);
 });
 
+test('the offline switch and a sign-out survive SIGKILL', async ({ tablet, office }) => {
+  const first = await signIn(tablet, office, 7);
+  await first.getByRole('switch', { name: 'Work offline' }).click();
+  await expect(first.getByLabel('Sync')).toContainText('Working offline');
+  await tablet.killBrowser();
+
+  const second = await tablet.openTab(office.url);
+  await expect(second.getByLabel('Sync')).toContainText('Working offline');
+  await second.getByRole('button', { name: 'Sign out' }).click();
+  await expect(second.getByRole('button', { name: 'Sign in' })).toBeVisible();
+  await tablet.killBrowser();
+
+  const third = await tablet.openTab(office.url);
+  await expect(third.getByRole('button', { name: 'Sign in' })).toBeVisible();
+});
+
 test('h8_rejected_close_does_not_return_the_job', async ({ tablet, desktop, office, recorder }) => {
   const RESOLUTION = 'Cleared the blockage and tested for an hour';
   const page = await signIn(tablet, office, 2);

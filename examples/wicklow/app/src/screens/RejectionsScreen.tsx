@@ -5,7 +5,7 @@ import { useContext } from 'react';
 import { Form } from '../components/forms.tsx';
 import { formatDateTime, formatLabel } from '../format.ts';
 import { mutations } from '../generated.ts';
-import { AppContext, createNoteArguments, loadSubject, useWrite } from '../writes.ts';
+import { AppContext, createNoteArguments, useSubject, useWrite } from '../writes.ts';
 
 /** The arguments that a technician types. */
 const TYPED_ARGUMENTS = ['body', 'resolution', 'hold_reason', 'title', 'reading', 'quantity'];
@@ -31,8 +31,8 @@ function RejectedWrite({ rejection }: { rejection: Rejection }) {
   const { mutationId, mutation, code, reason } = rejection;
   const values = rejection.arguments as Record<string, string | null>;
   const client = useClient();
-  const { session, showError } = useContext(AppContext);
-  const subject = loadSubject(session, mutationId) ?? '';
+  const { showError } = useContext(AppContext);
+  const subject = useSubject(mutationId);
   const write = useWrite(subject);
   const text = TYPED_ARGUMENTS.flatMap((name) => values[name] ?? []).join('\n');
   const jobId = values.parent_job_id ?? values.job_id;

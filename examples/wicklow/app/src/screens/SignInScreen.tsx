@@ -47,7 +47,7 @@ export function StartFailure({ message }: { message: string }) {
         <button className="primary" onClick={() => location.reload()}>
           Try again
         </button>
-        <button onClick={signOut}>Sign out</button>
+        <button onClick={() => void signOut()}>Sign out</button>
       </div>
     </main>
   );
