@@ -106,6 +106,13 @@ impl Scope for RowScope<'_> {
 }
 
 impl Expr {
+    /// Whether it reads a column outside its subqueries.
+    pub fn has_column(&self) -> bool {
+        let mut has_column = false;
+        self.visit(&mut |expr| has_column |= matches!(expr, Expr::Column(_)));
+        has_column
+    }
+
     /// Calls `visitor` on this expression and then on every expression inside it.
     pub fn visit(&self, visitor: &mut impl FnMut(&Expr)) {
         visitor(self);

@@ -65,6 +65,9 @@ pub struct Source {
     /// WHERE and of the inner joins' ON; a left join's, the rest of its ON; a subquery's, the rest
     /// of its WHERE. An inner join has none.
     pub residual: Vec<Expr>,
+    /// The plan equals its SQL only while these columns are NOT NULL: `NOT IN` or `count` reads them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub non_null_columns: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -59,12 +59,6 @@ impl Expr {
             }
         }
     }
-
-    fn has_column(&self) -> bool {
-        let mut has_column = false;
-        self.visit(&mut |expr| has_column |= matches!(expr, Expr::Column(_)));
-        has_column
-    }
 }
 
 impl SortKey {

@@ -203,22 +203,28 @@ fn extract_tls_parameters(url: &str) -> Result<(String, TlsConfig), Error> {
     }
     let mut tls = TlsConfig { mode: SslMode::Prefer, ..TlsConfig::default() };
     let Some((base, query)) = url.split_once('?') else { return Ok((url.to_owned(), tls)) };
-    let mut other_parameters = Vec::new();
+    let (mut other_parameters, mut mode, mut has_system_roots) = (Vec::new(), None, false);
     for parameter in query.split('&') {
         let (name, value) = parameter.split_once('=').unwrap_or((parameter, ""));
         let value = percent_encoding::percent_decode_str(value).decode_utf8_lossy();
         match name {
-            "sslmode" => tls.mode = parse_ssl_mode(&value)?,
-            "sslrootcert" => tls.ca_pem_path = (value != "system").then(|| (*value).into()),
+            "sslmode" => mode = Some(parse_ssl_mode(&value)?),
+            "sslrootcert" if value == "system" => has_system_roots = true,
+            "sslrootcert" => tls.ca_pem_path = Some((*value).into()),
             "sslcert" => tls.client_cert_pem_path = Some((*value).into()),
             "sslkey" => tls.client_key_pem_path = Some((*value).into()),
             _ => other_parameters.push(parameter),
         }
     }
-    // libpq verifies the certificate under `require` whenever it has a root certificate.
-    if tls.mode == SslMode::Require && tls.ca_pem_path.is_some() {
-        tls.mode = SslMode::VerifyCa;
-    }
+    // These are libpq's rules. A public authority signs anyone's certificate, so the name must match.
+    tls.mode = match mode {
+        None | Some(SslMode::VerifyFull) if has_system_roots => SslMode::VerifyFull,
+        Some(_) if has_system_roots => {
+            return Err(Error::InvalidUrl("sslrootcert=system needs sslmode=verify-full".into()));
+        }
+        Some(SslMode::Require) if tls.ca_pem_path.is_some() => SslMode::VerifyCa,
+        mode => mode.unwrap_or(tls.mode),
+    };
     Ok((format!("{base}?{}", other_parameters.join("&")), tls))
 }
 
@@ -248,6 +254,8 @@ mod tests {
         let endpoints: Vec<_> = connector.endpoints.iter().map(Endpoint::to_string).collect();
         assert_eq!(endpoints, ["a:1", "b:5432"]);
         assert_eq!(connector.tls, TlsConfig::verify_full(Some("/ca.pem".into())));
+        let connector = Connector::parse("postgres://u@a/db?sslrootcert=system").unwrap();
+        assert_eq!(connector.tls, TlsConfig::verify_full(None));
     }
 
     #[test]
@@ -257,6 +265,7 @@ mod tests {
             ("postgres://a/db", "no user"),
             ("postgres://u@/db", "no host"),
             ("postgres://u@a/db?sslmode=always", "sslmode"),
+            ("postgres://u@a/db?sslmode=require&sslrootcert=system", "verify-full"),
             ("postgres://u@a/db?colour=red", "colour"),
         ] {
             let message = Connector::parse(url).err().unwrap().to_string();

@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
-use muster_plan::{
-    Column, ColumnRef, SqlNames, Table, Type, Value, quote_identifier, quote_literal,
-};
+use muster_plan::{Column, ColumnRef, SqlNames, Table, Type, Value, quote_identifier};
 use muster_views::{FetchError, FetchRequest, FetchResult, Snapshot};
 use tokio::sync::{mpsc, watch};
 use tokio_postgres::error::SqlState;
@@ -16,6 +14,7 @@ use crate::Options;
 use crate::connection::Connector;
 use crate::error::Error;
 use crate::pool::{Pool, Primary, Session};
+use crate::schema::create_problem_sql;
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
 /// A fetch that waits for DDL gives its connection back to the other tables' fetches.
@@ -197,14 +196,11 @@ fn create_statement(request: &FetchRequest) -> (String, Vec<Vec<Option<String>>>
          FROM (SELECT {inputs} FROM unnest({array_parameters}) \
                WITH ORDINALITY AS u ({array_names}, number) OFFSET 0) AS s, \
               LATERAL ({lookup} OFFSET 0) AS r \
-         UNION ALL SELECT 0, pg_current_snapshot()::text, \
-             (SELECT coalesce(problem, '') FROM muster.tables \
-              WHERE schema_name = {schema_name} AND table_name = {table_name}), {nulls}",
+         UNION ALL SELECT 0, pg_current_snapshot()::text, {problem}, {nulls}",
         inputs = inputs.join(", "),
         array_parameters = join(1..=arrays.len(), |number| format!("${number}::text[]")),
         array_names = join(0..arrays.len(), |index| format!("a{index}")),
-        schema_name = quote_literal(&table.name.schema),
-        table_name = quote_literal(&table.name.name),
+        problem = create_problem_sql(source),
         nulls = join(&table.columns, |_| "NULL".to_owned()),
     );
     (sql, arrays)

@@ -19,6 +19,7 @@ const STATEMENT_COUNT_MAX: usize = 1024;
 /// pushes wait for the standbys: such a wait has no timeout, and the gate does it for barriers.
 const SESSION_SETTINGS: &str = "
     SET default_transaction_isolation = 'read committed';
+    SET search_path = pg_catalog, pg_temp;
     SET standard_conforming_strings = on;
     SET array_nulls = on;
     SET idle_session_timeout = 0;
@@ -30,6 +31,10 @@ const SESSION_SETTINGS: &str = "
     SET jit = off;
     SET max_parallel_workers_per_gather = 0;
     SET plan_cache_mode = force_generic_plan;";
+/// The setting exists from PostgreSQL 17 on. It also ends a walsender in a long transaction.
+pub(crate) const DISABLE_TRANSACTION_TIMEOUT_SQL: &str = "
+    SELECT pg_catalog.set_config('transaction_timeout', '0', false)
+    WHERE pg_catalog.current_setting('transaction_timeout', true) IS NOT NULL";
 
 /// The server that the change stream follows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,8 +57,9 @@ impl Session {
     pub async fn new(connection: Connection, settings: &str) -> Result<Self, Error> {
         let client = &connection.client;
         let row = run_with_timeout("reading the epoch", CONTROL_TIMEOUT, async {
-            let (_, row, _) = tokio::try_join!(
+            let (_, _, row, _) = tokio::try_join!(
                 biased;
+                client.batch_execute(DISABLE_TRANSACTION_TIMEOUT_SQL),
                 client.batch_execute(SESSION_SETTINGS),
                 client.query_typed_one("SELECT muster.get_epoch()", &[]),
                 client.batch_execute(settings),

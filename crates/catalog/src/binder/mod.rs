@@ -9,6 +9,8 @@ mod expression;
 mod from;
 mod subquery;
 
+use std::collections::BTreeSet;
+
 use muster_plan::{ColumnRef, Expr, Type, Value};
 
 pub(crate) use collation::{CollationUse, Derivation};
@@ -16,6 +18,7 @@ pub(crate) use from::check_table_is_streamed;
 use subquery::Polarity;
 
 use crate::diagnostic::{Problem, Result};
+use crate::expr_tree::collect_columns;
 use crate::schema::{ColumnDefault, ColumnSchema, Schema, TableSchema};
 use crate::syntax::{Node, NodeKind, SelectItem};
 
@@ -75,6 +78,8 @@ pub(crate) struct Binder<'a> {
     /// The outermost query level is first.
     namespaces: Vec<Namespace>,
     bound_node_count: usize,
+    /// The columns whose NOT NULL constraints the bound expressions rely on.
+    pub non_null_columns: BTreeSet<ColumnRef>,
     /// How many calls outside subqueries were left to the server and could be aggregates.
     /// A SELECT with an aggregate has a row even if its WHERE matches none.
     pub possible_aggregate_count: usize,
@@ -114,6 +119,7 @@ impl<'a> Binder<'a> {
             parameter_types,
             namespaces: Vec::new(),
             bound_node_count: 0,
+            non_null_columns: BTreeSet::new(),
             possible_aggregate_count: 0,
         }
     }
@@ -150,6 +156,17 @@ impl<'a> Binder<'a> {
             }
             _ => true,
         }
+    }
+
+    /// Whether `expr` cannot be NULL. If so, the plan records the constraints that guarantee it.
+    pub fn rely_on_not_null(&mut self, expr: &Expr) -> bool {
+        let is_guaranteed = !self.is_nullable(expr);
+        for column in collect_columns(expr) {
+            if is_guaranteed && !self.get_column(column).is_nullable {
+                self.non_null_columns.insert(column);
+            }
+        }
+        is_guaranteed
     }
 
     /// Binds a select list. Each output has its name, unless it is an expression without an alias.

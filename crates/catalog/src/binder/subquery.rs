@@ -48,10 +48,12 @@ impl Binder<'_> {
         }
         for (operand, output) in operands.into_iter().zip(outputs) {
             let is_excluded = Expr::Not(Box::new(Expr::IsNull(Box::new(output.expr.clone()))));
-            let is_nullable = self.is_nullable(&operand.expr)
-                || (self.is_nullable(&output.expr) && !block.conjuncts.contains(&is_excluded));
+            let is_exact = polarity == Polarity::Positive
+                || (self.rely_on_not_null(&operand.expr)
+                    && (block.conjuncts.contains(&is_excluded)
+                        || self.rely_on_not_null(&output.expr)));
             block.conjuncts.push(self.compare(CompareOperator::Equal, operand, output)?);
-            if is_nullable && polarity != Polarity::Positive {
+            if !is_exact {
                 let message = "NOT IN (SELECT ...), or IN used as a value, over operands that may \
                                be NULL is not supported";
                 return Err(Problem::unsupported(line, message, "use NOT EXISTS or EXISTS"));

@@ -9,7 +9,7 @@ use muster_plan::{
 };
 
 use self::output::OutputPlan;
-use self::sources::SourceTree;
+use self::sources::{BoundSource, SourceTree};
 use crate::access::check_query_access;
 use crate::binder::{Binder, Mode};
 use crate::definition::ParsedDefinition;
@@ -112,11 +112,11 @@ fn renumber_sources(binder: &Binder, mut tree: SourceTree, output: &mut OutputPl
             *pair = (tables[*parent].add_column(pair.0), tables[index].add_column(pair.1));
         }
     }
-    let sources = tree.sources.into_iter().zip(tables).map(|(source, table)| Source {
-        table: table.build(),
-        link: source.link,
-        filter: source.filter,
-        residual: source.residual,
+    let sources = tree.sources.into_iter().zip(tables).map(|(source, mut table)| {
+        let columns = binder.non_null_columns.iter().filter(|own| own.source == source.relation);
+        let non_null_columns = columns.map(|own| table.add_column(own.column)).collect();
+        let BoundSource { link, filter, residual, .. } = source;
+        Source { table: table.build(), link, filter, residual, non_null_columns }
     });
     sources.collect()
 }
@@ -130,7 +130,8 @@ fn create_derived_source(parent: &QueryPlan, mut tree: SourceTree) -> Source {
     });
     let name = QualifiedName::new("", &parent.name);
     let table = Table { name, columns: columns.collect(), key: parent.key_fields.clone() };
-    Source { table, link: None, filter: tree.sources.remove(0).filter, residual: Vec::new() }
+    let filter = tree.sources.remove(0).filter;
+    Source { table, link: None, filter, residual: Vec::new(), non_null_columns: Vec::new() }
 }
 
 fn create_result_table(name: &str, output: &OutputPlan) -> TableSchema {

@@ -249,7 +249,7 @@ impl OutputBuilder<'_, '_> {
         let mut conditions = Vec::new();
         if let Some(argument) = argument {
             let expr = self.binder.bind(argument)?.expr;
-            if self.binder.is_nullable(&expr) {
+            if !self.binder.rely_on_not_null(&expr) {
                 conditions.push(Expr::Not(Box::new(Expr::IsNull(Box::new(expr)))));
             }
         }

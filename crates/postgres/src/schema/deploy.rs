@@ -12,7 +12,6 @@ use super::{
     BEGIN_SQL, PUBLICATION_SQL, begin_schema_change, create_migration_sql, migrate, read_version,
 };
 use crate::error::Error;
-use crate::fetch::join;
 use crate::push::create_push_sql;
 
 /// A waiting `ALTER TABLE` blocks the table's other users, so a deployment waits only briefly for
@@ -65,19 +64,10 @@ pub async fn create_deployment_sql(client: &Client, catalog: &Catalog) -> Result
 }
 
 fn create_catalog_sql(catalog: &Catalog) -> String {
-    let mut tables = BTreeMap::<_, BTreeSet<_>>::new();
-    for table in list_query_tables(catalog) {
-        let names = table.columns.iter().map(|column| &*column.name);
-        tables.entry(&table.name).or_default().extend(names);
-    }
     let mut sql = format!("{LOCK_TIMEOUT_SQL};\n\n{PUBLICATION_SQL}");
-    for (table, columns) in tables {
-        sql += &format!(
-            "CALL muster.publish_table({}, {}, ARRAY[{}]);\n",
-            quote_literal(&table.schema),
-            quote_literal(&table.name),
-            join(columns, quote_literal)
-        );
+    for table in BTreeSet::from_iter(list_query_tables(catalog).map(|table| &table.name)) {
+        let (schema, name) = (quote_literal(&table.schema), quote_literal(&table.name));
+        sql += &format!("CALL muster.publish_table({schema}, {name});\n");
     }
     format!(
         "{sql}\n{}\nINSERT INTO muster.catalogs (id, deployment, deployed_at, content)\n\

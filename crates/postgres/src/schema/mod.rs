@@ -1,9 +1,11 @@
 //! The `muster` schema: its migrations, the deployed catalogs, privileges and removal.
 
 mod deploy;
+mod requirements;
 
 pub use deploy::{create_deployment_sql, deploy_catalog, load_catalogs};
 use muster_plan::quote_identifier;
+pub(crate) use requirements::create_problem_sql;
 use tokio_postgres::{Client, GenericClient, Transaction};
 
 use crate::error::Error;
@@ -23,6 +25,8 @@ SELECT pg_advisory_xact_lock(x'6d7573746572'::bigint);
 ";
 const PUBLICATION_SQL: &str = include_str!("publication.sql");
 pub(crate) const PUBLICATION: &str = "muster";
+/// The logical message of `muster.record_table_states`: a table's schema, a zero byte and its name.
+pub(crate) const INVALIDATION_PREFIX: &str = "muster_invalidation_1";
 
 /// Creates or upgrades the `muster` schema. Concurrent calls are safe, and a call that finds the
 /// schema up to date needs no privilege beyond reading it.

@@ -17,13 +17,12 @@ BEGIN
     CREATE EVENT TRIGGER muster_ddl ON ddl_command_end
     WHEN TAG IN ('CREATE TABLE', 'ALTER TABLE', 'DROP TABLE', 'ALTER TYPE', 'DROP TYPE',
                  'DROP DOMAIN', 'ALTER SCHEMA', 'DROP SCHEMA', 'ALTER PUBLICATION',
-                 'DROP PUBLICATION', 'DROP OWNED')
+                 'DROP PUBLICATION', 'DROP OWNED', 'DROP INDEX')
     EXECUTE FUNCTION muster.handle_ddl();
     ALTER EVENT TRIGGER muster_ddl ENABLE ALWAYS;
 EXCEPTION WHEN duplicate_object OR insufficient_privilege THEN
     NULL;  -- Only a superuser can create it. Without it, nodes poll for DDL.
 END $$;
 
-CALL muster.publish_table('muster', 'tables', '{}');
-CALL muster.publish_table('muster', 'write_streams', '{}');
-CALL muster.publish_table('muster', 'rejections', '{}');
+CALL muster.publish_table('muster', 'write_streams');
+CALL muster.publish_table('muster', 'rejections');

@@ -80,6 +80,13 @@ impl Decoder {
         Ok(())
     }
 
+    /// `content` is that of a message with the prefix [`crate::schema::INVALIDATION_PREFIX`].
+    pub fn handle_invalidation(&mut self, content: &[u8]) {
+        if let Some((schema, name)) = String::from_utf8_lossy(content).split_once('\0') {
+            self.invalidate_table(QualifiedName::new(schema, name));
+        }
+    }
+
     /// Returns the transaction's changes, invalidations first, and the memory that they take.
     pub fn finish_transaction(&mut self) -> (Vec<Change>, usize) {
         let mut changes = std::mem::take(&mut self.changes);
@@ -89,13 +96,7 @@ impl Decoder {
     }
 
     fn add_change(&mut self, id: u32, change: Change, wire_bytes: usize) -> Result<(), Error> {
-        let Change::Row { relation, old, new } = &change else { return Ok(()) };
-        if &*relation.name.schema == "muster" && &*relation.name.name == "tables" {
-            if let Some([Value::Text(schema), Value::Text(name), ..]) = new.as_deref() {
-                self.invalidate_table(QualifiedName::new(schema, name));
-            }
-            return Ok(());
-        }
+        let Change::Row { old, new, .. } = &change else { return Ok(()) };
         let value_count: usize = old.iter().chain(new).map(Vec::len).sum();
         let size_bytes = size_of::<Change>() + value_count * size_of::<Value>() + wire_bytes;
         get_table(&mut self.tables, id)?.size_bytes += size_bytes;

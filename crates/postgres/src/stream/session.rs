@@ -15,8 +15,8 @@ use super::gate::{Gate, QueuedTransaction};
 use super::output::{Commit, DecodedTransaction, Output};
 use super::{Context, maintenance, slot};
 use crate::error::{Error, run_with_timeout};
-use crate::pool::{CONTROL_TIMEOUT, Primary, Session};
-use crate::schema::PUBLICATION;
+use crate::pool::{CONTROL_TIMEOUT, DISABLE_TRANSACTION_TIMEOUT_SQL, Primary, Session};
+use crate::schema::{INVALIDATION_PREFIX, PUBLICATION};
 use crate::settings::{SlotKind, check_settings};
 
 /// The bounds of the queue between the reader and the gate.
@@ -172,6 +172,8 @@ impl Follower {
             .with_binary(true)
             .with_options(REPLICATION_SETTINGS);
         let mut replication = Replication(ReplicationClient::connect_gated(config).await?);
+        let disable = replication.0.simple_query(DISABLE_TRANSACTION_TIMEOUT_SQL);
+        run_with_timeout("connecting for replication", CONTROL_TIMEOUT, disable).await?;
         let sql = format!("SELECT WHERE muster.get_epoch() = {}", primary.epoch);
         let query = replication.0.simple_query(&sql);
         if run_with_timeout("connecting for replication", CONTROL_TIMEOUT, query).await?.is_empty()
@@ -227,6 +229,11 @@ impl Reader {
                 {
                     barrier = Barrier::decode(&content)
                         .filter(|barrier| barrier.node_id == context.node_id);
+                }
+                ReplicationEvent::Message { transactional: true, prefix, content, .. }
+                    if prefix == INVALIDATION_PREFIX =>
+                {
+                    decoder.handle_invalidation(&content);
                 }
                 ReplicationEvent::Commit { lsn, end_lsn, commit_time_micros } => {
                     let commit = Commit { lsn: lsn.0, xid, time_microseconds: commit_time_micros };

@@ -1,6 +1,6 @@
 //! Changes that have no row events.
 
-use muster_views::{FetchError, StreamEvent};
+use muster_views::{FetchError, FetchRequest, SliceRequest, StreamEvent};
 
 use crate::support::*;
 
@@ -112,4 +112,78 @@ async fn partitions_are_reported_under_their_root() {
         panic!("expected an update");
     };
     assert_eq!(old[..2], [21, 5].map(muster_plan::Value::Int));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn change_that_ends_the_whole_publication_is_still_reported() {
+    let fixture = Fixture::start().await;
+    let mut node = fixture.start_node().await;
+    for sql in [
+        "CREATE TABLE other (id integer); ALTER PUBLICATION muster SET TABLE other",
+        "ALTER PUBLICATION muster SET (publish = 'insert')",
+        "DROP PUBLICATION muster",
+    ] {
+        fixture.run_sql(sql);
+        // PostgreSQL may refuse to stream without the publication, and the node then resets.
+        let is_reported = async {
+            loop {
+                match node.receive_event().await {
+                    StreamEvent::Reset(_) => return,
+                    StreamEvent::Transaction(own) if summarize(&own).contains("items !") => return,
+                    _ => {}
+                }
+            }
+        };
+        tokio::time::timeout(TIMEOUT, is_reported).await.expect(sql);
+        expect_fetch_error(&node, "publication").await;
+        deploy(&fixture.server.get_url(), QUERIES, MUTATIONS).await;
+        node.database.close().await;
+        node = fixture.start_node().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_fails_while_a_constraint_that_its_plan_relies_on_is_missing() {
+    let schema = format!(
+        "{SCHEMA} ALTER TABLE items ADD CONSTRAINT by_body UNIQUE (body, owner);
+        CREATE COLLATION loose (provider = icu, locale = 'und', deterministic = false)"
+    );
+    let queries = "-- name: items\n-- access: public\n
+        SELECT count(a.quantity) FROM items a JOIN items b ON b.body = a.body AND b.owner = 1";
+    let fixture = Fixture::start_with(&schema, queries, "").await;
+    let mut node = fixture.start_node().await;
+    for (change, source, expected, repair) in [
+        ("DROP CONSTRAINT items_pkey", 0, "id is no longer unique", "ADD PRIMARY KEY (id)"),
+        ("DROP CONSTRAINT by_body", 1, "body, owner is no longer", "ADD UNIQUE (body)"),
+        ("ALTER quantity DROP NOT NULL", 0, "quantity can now be", "ALTER quantity SET NOT NULL"),
+        ("ALTER body TYPE text COLLATE loose", 0, "nondeterministic", "ALTER body TYPE text"),
+    ] {
+        let slices = vec![SliceRequest { parameters: [].into(), lookup_values: Vec::new() }];
+        let request = FetchRequest {
+            source,
+            order: Vec::new(),
+            ..create_fetch(&fixture.catalog, "items", slices)
+        };
+        fixture.run_sql(&format!("ALTER TABLE items {change}"));
+        assert_eq!(node.receive_summaries().await, ["items !"], "{change}");
+        let result = node.database.fetch(request.clone()).await;
+        assert!(format!("{result:?}").contains(expected), "{change}: {result:?}");
+        fixture.run_sql(&format!("ALTER TABLE items {repair}"));
+        assert_eq!(node.receive_summaries().await, ["items !"], "{repair}");
+        node.database.fetch(request).await.unwrap();
+    }
+    fixture.run_sql("ALTER TABLE items ALTER owner DROP NOT NULL");
+    node.fetch_all("items").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn label_of_a_nested_enum_can_be_renamed_from_a_session_with_another_encoding() {
+    let schema = format!(
+        "{SCHEMA} CREATE TYPE mood AS ENUM ('sad', '\u{60b2}'); CREATE DOMAIN moods AS mood[];
+        ALTER TABLE items ADD m moods"
+    );
+    let fixture = Fixture::start_with(&schema, QUERIES, "").await;
+    let mut node = fixture.start_node().await;
+    fixture.run_sql("SET client_encoding = LATIN1; ALTER TYPE mood RENAME VALUE 'sad' TO 'glad'");
+    assert_eq!(node.receive_summaries().await, ["items !"]);
 }

@@ -64,6 +64,7 @@ async fn deployment_refuses_a_table_that_the_stream_cannot_cover() {
         ("ALTER TABLE items SET UNLOGGED", "logged"),
         ("CREATE TABLE child () INHERITS (items)", "inheritance"),
         ("ALTER TABLE items ENABLE ROW LEVEL SECURITY", "row-level security"),
+        ("CREATE PUBLICATION narrow FOR TABLE items (id, owner)", "another publication"),
         ("ALTER TABLE items RENAME TO other", "does not exist"),
     ] {
         server.run_sql(&format!("DROP TABLE IF EXISTS items CASCADE; {SCHEMA} {sql}"));
@@ -98,6 +99,30 @@ async fn unsafe_setting_is_refused_with_its_fix() {
             "{error}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn defaults_of_the_database_do_not_change_a_fetch() {
+    let schema = "CREATE TABLE items (id integer PRIMARY KEY, body varchar(9) COLLATE \"C\")";
+    let queries = "-- name: items\n-- access: public\nSELECT id FROM items WHERE length(body) = 1";
+    let fixture = Fixture::start_with(schema, queries, "").await;
+    fixture.run_sql(
+        "INSERT INTO items VALUES (1, 'a');
+        CREATE FUNCTION public.length(varchar) RETURNS integer LANGUAGE sql RETURN 0",
+    );
+    let client = fixture.connect().await;
+    if fixture.run_sql("SHOW server_version_num").parse::<u32>().unwrap() >= 170_000 {
+        fixture.run_sql("ALTER DATABASE postgres SET transaction_timeout = '5s'");
+    }
+    // The creation of the node's slot waits for this transaction for longer than that.
+    client.batch_execute("BEGIN; INSERT INTO items VALUES (2, 'bb')").await.unwrap();
+    let mut node = Node::open(Options::new(&fixture.server.get_url())).await;
+    let condition = "EXISTS (SELECT FROM pg_stat_activity
+        WHERE backend_type = 'walsender' AND backend_start < clock_timestamp() - interval '7s')";
+    fixture.wait_for_sql(condition).await;
+    client.batch_execute("COMMIT").await.unwrap();
+    node.receive_event().await;
+    assert_eq!(node.fetch_all("items").await.unwrap().slices[0].len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -61,13 +61,15 @@ $$;
 
 -- Changes without row events --------------------------------------------------------------------
 
--- The tables that queries read. This table is in the change stream: a node discards its views of
--- a table whenever that table's row changes.
+-- The tables that queries read. A node discards its views of a table whenever its row changes.
 CREATE TABLE muster.tables (
     schema_name text COLLATE "C" NOT NULL,
     table_name  text COLLATE "C" NOT NULL,
-    version     text NOT NULL DEFAULT '',  -- changes with the storage, the columns and their types
+    version     text NOT NULL DEFAULT '',  -- changes with the storage, the columns and the keys
     problem     text,                      -- why the change stream does not cover the table
+    unique_keys jsonb,                     -- the column names of each unique index
+    nullable_columns text[],
+    nondeterministic_columns text[],       -- their collation's equality is not bytewise
     previous_identity text,                -- the REPLICA IDENTITY clause that removal restores
     PRIMARY KEY (schema_name, table_name)
 );
@@ -87,7 +89,9 @@ SELECT * FROM members;
 
 CREATE VIEW muster.table_states AS
 SELECT t.schema_name, t.table_name,
-    encode(sha256(textsend(concat(storage.version, columns.version))), 'hex') AS version,
+    encode(sha256(convert_to(concat(storage.version, columns.version, keys.unique_keys), 'UTF8')),
+           'hex') AS version,
+    keys.unique_keys, columns.nullable_columns, columns.nondeterministic_columns,
     CASE
         WHEN root.oid IS NULL THEN 'it does not exist'
         WHEN NOT storage.is_logged THEN 'it or a partition is not an ordinary logged table'
@@ -116,14 +120,27 @@ LEFT JOIN (
 ) AS storage USING (schema_name, table_name)
 LEFT JOIN pg_class AS root ON root.oid = storage.root_id
 LEFT JOIN LATERAL (
-    SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod, attcollation,
-            (SELECT array_agg(enumlabel ORDER BY enumsortorder)
-             FROM pg_type AS column_type
-             JOIN pg_enum ON enumtypid IN (column_type.oid, typelem, typbasetype)
-             WHERE column_type.oid = atttypid)), ',' ORDER BY attnum) AS version,
+    SELECT string_agg(concat_ws(' ', attnum, attname, atttypid, atttypmod, attcollation, attnotnull,
+            -- An enum may be inside any number of domains and arrays. Lower OIDs are built in.
+            (WITH RECURSIVE types (id) AS (
+                 SELECT atttypid WHERE atttypid >= 16384
+                 UNION SELECT greatest(typelem, typbasetype) FROM types JOIN pg_type ON oid = id)
+             SELECT array_agg(enumlabel ORDER BY enumsortorder)
+             FROM types JOIN pg_enum ON enumtypid = id)), ',' ORDER BY attnum) AS version,
+        array_agg(attname::text) FILTER (WHERE NOT attnotnull) AS nullable_columns,
+        array_agg(attname::text) FILTER (WHERE NOT collisdeterministic) AS nondeterministic_columns,
         bool_or(attgenerated = 'v') AS has_virtual
-    FROM pg_attribute WHERE attrelid = root.oid AND attnum > 0 AND NOT attisdropped
+    FROM pg_attribute LEFT JOIN pg_collation ON pg_collation.oid = attcollation
+    WHERE attrelid = root.oid AND attnum > 0 AND NOT attisdropped
 ) AS columns ON true
+LEFT JOIN LATERAL (
+    SELECT jsonb_agg(DISTINCT (
+        SELECT jsonb_agg(attname ORDER BY attnum) FROM pg_attribute
+        WHERE attrelid = indrelid AND attnum = ANY (indkey[0 : indnkeyatts - 1]))) AS unique_keys
+    FROM pg_index
+    WHERE indrelid = root.oid AND indisunique AND indimmediate AND indisvalid
+      AND indpred IS NULL AND indexprs IS NULL
+) AS keys ON true
 LEFT JOIN LATERAL (
     SELECT r.oid FROM pg_publication AS p JOIN pg_publication_rel AS r ON r.prpubid = p.oid
     WHERE p.pubname = 'muster' AND r.prrelid = root.oid AND r.prqual IS NULL AND r.prattrs IS NULL
@@ -131,14 +148,47 @@ LEFT JOIN LATERAL (
 ) AS publication ON true;
 
 -- Runs in the transaction of each DDL statement where the event trigger exists, and once a second
--- from each node for the changes that no trigger sees.
+-- from each node for the changes that no trigger sees. It reports by a logical message, which the
+-- stream carries whatever has happened to the publication.
 CREATE FUNCTION muster.record_table_states() RETURNS void LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    content bytea;
 BEGIN
-    UPDATE muster.tables AS t SET version = s.version, problem = s.problem
-    FROM muster.table_states AS s
-    WHERE (t.schema_name, t.table_name) = (s.schema_name, s.table_name)
-      AND (t.version, t.problem) IS DISTINCT FROM (s.version, s.problem);
+    FOR content IN
+        UPDATE muster.tables AS t
+        SET version = s.version, problem = s.problem, unique_keys = s.unique_keys,
+            nullable_columns = s.nullable_columns,
+            nondeterministic_columns = s.nondeterministic_columns
+        FROM muster.table_states AS s
+        WHERE (t.schema_name, t.table_name) = (s.schema_name, s.table_name)
+          AND (t.version, t.problem) IS DISTINCT FROM (s.version, s.problem)
+        RETURNING convert_to(t.schema_name, 'UTF8') || decode('00', 'hex')
+                  || convert_to(t.table_name, 'UTF8')
+    LOOP
+        PERFORM pg_logical_emit_message(true, 'muster_invalidation_1', content);
+    END LOOP;
+END $$;
+
+-- Why a plan cannot read a table: '' if it can, and NULL if the table is not deployed. The plan
+-- reads `read_columns`, and was compiled when the others were NOT NULL or contained a unique key.
+CREATE FUNCTION muster.find_table_problem(
+    plan_schema text, plan_table text, read_columns text[], non_null_columns text[],
+    key_columns text[], join_columns text[])
+RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        SELECT coalesce(problem, (
+            SELECT format('%s is no longer unique', array_to_string(names, ', '))
+            FROM (VALUES (key_columns), (join_columns)) AS required (names)
+            WHERE NOT EXISTS (SELECT FROM jsonb_array_elements(unique_keys) AS unique_key
+                              WHERE unique_key <@ to_jsonb(names))
+            UNION ALL SELECT format('column %s can now be NULL', name)
+            FROM unnest(nullable_columns) AS name WHERE name = ANY (non_null_columns)
+            UNION ALL SELECT format('column %s now has a nondeterministic collation', name)
+            FROM unnest(nondeterministic_columns) AS name WHERE name = ANY (read_columns)
+            LIMIT 1) || ', which the query was not compiled for', '')
+        FROM muster.tables WHERE schema_name = plan_schema AND table_name = plan_table);
 END $$;
 
 -- The stream omits the truncation of a single partition.
@@ -183,8 +233,8 @@ END $$;
 -- Deployment ------------------------------------------------------------------------------------
 
 -- Adds a table to the publication with REPLICA IDENTITY FULL, and fails if the change stream still
--- would not carry the named columns of all its rows.
-CREATE PROCEDURE muster.publish_table(new_schema text, new_table text, column_names text[])
+-- would not carry all its rows.
+CREATE PROCEDURE muster.publish_table(new_schema text, new_table text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
     id regclass := to_regclass(format('%I.%I', new_schema, new_table));
@@ -208,16 +258,23 @@ BEGIN
             EXECUTE format('ALTER PUBLICATION muster DROP TABLE ONLY %s', id);
         END IF;
         EXECUTE format('ALTER PUBLICATION muster ADD TABLE ONLY %s', id);
+        -- PostgreSQL accepts an identity that another publication does not cover, and from then on
+        -- refuses every UPDATE and DELETE. EXPLAIN runs that check and nothing else.
+        BEGIN
+            EXECUTE format('EXPLAIN DELETE FROM %s', id);
+            EXECUTE format('EXPLAIN UPDATE %s SET %I = DEFAULT', id, (
+                SELECT min(attname::text) FROM pg_attribute
+                WHERE attrelid = id AND attnum > 0 AND NOT attisdropped));
+        EXCEPTION WHEN invalid_column_reference THEN
+            cause := 'it needs REPLICA IDENTITY FULL, and could then not be updated because another '
+                     'publication omits some of its columns; publish all of them there';
+        END;
     END IF;
     PERFORM muster.prepare_partitions();
     PERFORM muster.record_table_states();
 
-    SELECT coalesce(problem, (
-        SELECT 'a query reads its generated column ' || min(attname::text) || ', which needs PostgreSQL 18'
-        FROM pg_attribute
-        WHERE attrelid = id AND attname::text = ANY (column_names) AND attgenerated <> ''
-          AND current_setting('server_version_num')::integer < 180000))
-    INTO cause FROM muster.tables WHERE (schema_name, table_name) = (new_schema, new_table);
+    SELECT coalesce(problem, cause) INTO cause
+    FROM muster.tables WHERE (schema_name, table_name) = (new_schema, new_table);
     IF cause IS NOT NULL THEN
         RAISE 'table %.% cannot be replicated: %', new_schema, new_table, cause;
     END IF;
