@@ -66,7 +66,8 @@ impl Run {
             digest: None,
             delta: None,
         };
-        let mut run = Self { lsn: 0, is_sampled: true, database, directory, writer, result, write_count: 0 };
+        let mut run =
+            Self { lsn: 0, is_sampled: true, database, directory, writer, result, write_count: 0 };
         let (query, arguments) = ("my_items".into(), JsonObject::new());
         run.log(Event::Subscribe { subscription: 0, query, arguments, columns: Vec::new() });
         run.run_sql("SELECT");
