@@ -16,6 +16,14 @@ use crate::registry::Registry;
 use crate::version::Version;
 use crate::view::ViewId;
 
+const STREAMS_PLAN_ID: [u8; 8] = *b"streams\0";
+const REJECTIONS_PLAN_ID: [u8; 8] = *b"rejects\0";
+
+/// A session reads the entries of these views, so they must not become large sets at any size.
+pub(crate) fn is_verdict_plan(plan: &QueryPlan) -> bool {
+    matches!(plan.id.0, STREAMS_PLAN_ID | REJECTIONS_PLAN_ID)
+}
+
 pub(crate) struct VerdictPlans {
     pub streams: Arc<QueryPlan>,
     rejections: Arc<QueryPlan>,
@@ -25,8 +33,8 @@ impl VerdictPlans {
     pub fn new() -> Self {
         let text_columns = [("code", Type::Text(None)), ("reason", Type::Text(None))];
         Self {
-            streams: create_plan(*b"streams\0", "write_streams", 1, &[]),
-            rejections: create_plan(*b"rejects\0", "rejections", 2, &text_columns),
+            streams: create_plan(STREAMS_PLAN_ID, "write_streams", 1, &[]),
+            rejections: create_plan(REJECTIONS_PLAN_ID, "rejections", 2, &text_columns),
         }
     }
 }

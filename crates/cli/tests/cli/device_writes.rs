@@ -97,6 +97,23 @@ fn f7_500_writes_are_pipelined_and_do_not_flicker_while_membership_is_delayed() 
 }
 
 #[test]
+fn a_device_with_more_rejections_and_streams_than_a_list_holds_still_gets_verdicts() {
+    let cluster = Cluster::start(1);
+    let mut device = cluster.start_device(1, &[STOCK]);
+    device.log_part(1);
+    cluster.wait_until_settled(&mut device);
+    let old_streams = "SELECT subject, device_id, make_id(n), 1 FROM muster.write_streams, generate_series(1, 11000) AS n";
+    cluster.run_sql(&format!(
+        "INSERT INTO muster.rejections SELECT *, 'no_row', 'Old' FROM ({old_streams}) AS streams;
+         INSERT INTO muster.write_streams {old_streams}"
+    ));
+    device.restart(true);
+    device.log_part(2);
+    cluster.wait_until_settled(&mut device);
+    assert_eq!(cluster.get_stock(3), 998);
+}
+
+#[test]
 fn f8_writes_that_change_no_result_retire_as_accepted() {
     let mut cluster = Cluster::start(1);
     cluster.deploy_extra_mutations(JOB_MUTATIONS);
