@@ -40,9 +40,9 @@ shard with a quarter of the fleet, all four at once. That costs as much as one f
 - **A full device is the tail.** A changed row rewrites its compressed page, so a region's changes made a
   device write about 1 GB in 30 s. Light devices, which only verify the deltas, do not show this.
 - **Overload failed its check.** With 2.5 million writes on one shard, the primary's CPU allowed 15,000 to
-  22,000 per second. Full devices' sets were still behind at the deadline (8 P4). One P5 violation is open: a
-  device confirmed a large set, and 250 ms later a new list started at an earlier position. Whether the node
-  or the checker's rule is wrong was not determined. That check took about 25 minutes in five parts.
+  22,000 per second. Full devices' sets were still behind at the deadline (8 P4). In one P5 violation, a
+  device confirmed a large set, and 250 ms later a new list started at an earlier position. The cause was in the
+  device; see `simulation.md`. That check took about 25 minutes in five parts.
 - **A standby with two cores bounded the tenth.** With the whole fleet's arrival rate on one shard, commits
   waited for it in two thirds of the samples, while the primary was half idle.
 

@@ -45,6 +45,16 @@ fixed just the third.
 
 The last case was first left open, and the checker exempted it. The exemption went with the fix.
 
+## Large sets
+
+They were left out at first, and an overload run at scale then had one P5 violation between a set and a list. They now run
+with the shipped store and sender, on thresholds of a few rows.
+
+| Found by | Promise | History | Cause and fix |
+|---|---|---|---|
+| The overload run, then a scripted test | P5 | A checkpoint with a new list is held for a pending write. A set's confirmation at a later position is applied. The hold times out, and the list starts behind the set | A confirmation waited only for the verdicts of a held checkpoint. It now also waits for the hold's timeout, or for a later checkpoint: at most 1 s |
+| 272 of the first 1,500 histories with sets | P1, P4 | A device has more rejections or write streams than a list may hold. It stays connected and never gets a checkpoint again | The node reads both through ordinary views, which have the form of a large set. Above the threshold they failed as too large and were subscribed again as lists, for ever. They are now exempt. With the default limits this took 10,000 rejections, 2 MB of them, or 10,000 openings of a store with a write |
+
 ## Mistakes in the simulation
 
 - No snapshot saw a commit that a failover then lost: replication was always faster than a fetch. The

@@ -54,6 +54,12 @@ define_branches! {
     ConfirmedFileLost,
     ShownFromStore,
     PendingRowAdmitted,
+    SetManifest,
+    SetChunk,
+    SetChunkInPart,
+    SetDelta,
+    SetConfirmation,
+    SetShownWithPendingWrite,
 }
 
 #[derive(Clone, Debug, Default)]

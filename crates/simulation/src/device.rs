@@ -152,6 +152,8 @@ impl World {
                 (_, None) => {}
             }
         }
+        // Each step of work on a large set takes time, in which other inputs arrive.
+        let deadline = if deadline.is_zero() { self.now + self.draw_delay() } else { deadline };
         if self.devices[index].timer.is_none_or(|timer| deadline < timer) {
             self.devices[index].timer = Some(deadline);
             self.schedule_at(deadline, move |world| {

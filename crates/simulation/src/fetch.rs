@@ -2,7 +2,7 @@
 
 use muster_plan::{RowScope, Truth, Value, encode_sort_key, evaluate_conjuncts};
 use muster_reference::Database;
-use muster_views::{FetchError, FetchRequest, FetchResult};
+use muster_views::{Engine, FetchError, FetchRequest, FetchResult};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -52,7 +52,12 @@ fn select_slices(
 
 impl World {
     /// The snapshot is taken after one delay, and the result arrives after another.
-    pub fn start_fetch(&mut self, node: usize, request: FetchRequest) {
+    pub fn start_fetch(
+        &mut self,
+        node: usize,
+        request: FetchRequest,
+        handle_result: impl FnOnce(&mut Engine, Result<FetchResult, FetchError>) + 'static,
+    ) {
         let incarnation = self.nodes[node].incarnation;
         self.schedule(move |world| {
             let result = world.run_fetch(node, &request);
@@ -65,7 +70,7 @@ impl World {
                     result.as_ref().is_ok_and(|result| result.epoch != epoch),
                     Branch::FetchFromOtherEpoch,
                 );
-                world.drive_node(node, |engine| engine.handle_fetch_result(request.id, result))
+                world.drive_node(node, |engine| handle_result(engine, result))
             });
             Ok(())
         });

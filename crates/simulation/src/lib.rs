@@ -9,6 +9,7 @@ mod fetch;
 mod network;
 mod node;
 mod push;
+mod sets;
 mod stream;
 mod workload;
 mod world;

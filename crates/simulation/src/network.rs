@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use muster_device::ConnectionId;
 use muster_plan::QueryPlan;
-use muster_protocol::{Digest, ServerMessage, StreamState, SubscriptionId, encode_server_frame};
+use muster_protocol::{
+    Digest, ServerMessage, SetDataDecoder, StreamState, SubscriptionId, encode_server_frame,
+};
+use muster_sets::SetSender;
 
 use crate::world::{Step, World};
 
@@ -24,6 +27,10 @@ pub(crate) struct Connection {
     pub subscriptions: BTreeMap<SubscriptionId, (Arc<QueryPlan>, Option<Digest>)>,
     pub has_checkpoint: bool,
     pub last_push_at: Duration,
+    pub set_sender: Option<SetSender>,
+    pub last_set_input_at: Duration,
+    /// Reads the set data as it is sent.
+    pub set_decoder: SetDataDecoder,
     pub sent_to_device_at: Duration,
     /// What is sent in this direction is lost without notice.
     pub drops_to_node: bool,

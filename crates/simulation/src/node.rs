@@ -7,6 +7,7 @@ use muster_protocol::{
     ClientMessage, ErrorCode, ServerMessage, Subscription, WireError, decode_client_frame,
 };
 use muster_reference::application::{USER_COUNT, get_catalog};
+use muster_sets::SetStore;
 use muster_views::{Engine, EngineOptions, Output};
 use rand::Rng;
 
@@ -27,6 +28,8 @@ pub(crate) struct Node {
     /// Unique among all nodes; it changes at each crash.
     pub incarnation: u64,
     pub stream: Stream,
+    /// `None` while the node is down, and in a history without large sets.
+    pub set_store: Option<SetStore>,
     /// The memory budget is too small for the views of one device.
     pub is_overloaded: bool,
     timer: Option<Duration>,
@@ -56,12 +59,14 @@ impl World {
             fetch_count_max: choose(1, defaults.fetch_count_max),
             buffered_change_count_max: choose(3, defaults.buffered_change_count_max),
             unacknowledged_count_max: choose(1, defaults.unacknowledged_count_max),
+            large_sets: self.profile.large_sets,
             faults: self.options.engine_faults,
             ..defaults
         };
         self.trace(format_args!("node {index} starts with {options:?}"));
         (self.nodes[index].engine, self.nodes[index].is_overloaded) =
             (Some(Engine::new(options)), is_overloaded);
+        self.nodes[index].set_store = self.profile.large_sets.map(|_| self.open_set_store(index));
         self.schedule_stream_start(index, Duration::ZERO);
         Ok(())
     }
@@ -97,6 +102,7 @@ impl World {
         self.schedule_at(self.now + TICK_INTERVAL, move |world| world.tick_node(node));
         if self.nodes[node].engine.is_some() {
             self.request_barrier(node, 0);
+            self.maintain_sets(node)?;
         }
         for index in self.get_connections(node) {
             let connection = &self.connections[index];
@@ -149,9 +155,14 @@ impl World {
                 return self.crash_node(node);
             }
             match output {
-                Output::Fetch(request) => self.start_fetch(node, request),
+                Output::Fetch(request) => {
+                    let id = request.id;
+                    self.start_fetch(node, request, move |engine, result| {
+                        engine.handle_fetch_result(id, result)
+                    })
+                }
                 Output::Barrier(number) => self.request_barrier(node, number),
-                Output::Set(_) => unreachable!("no subscription is a large set"),
+                Output::Set(command) => self.run_set_command(node, command)?,
                 Output::Send(session, message) => {
                     self.check_message(session as usize, &message)?;
                     self.send_to_device(session as usize, message);
@@ -192,7 +203,18 @@ impl World {
                 }
                 ClientMessage::Subscribe(subscriptions) => self.subscribe(index, subscriptions),
                 ClientMessage::Unsubscribe(ids) => {
-                    ids.into_iter().for_each(|id| engine.unsubscribe(session, id))
+                    ids.iter().for_each(|&id| engine.unsubscribe(session, id));
+                    self.drive_set_sender(index, |sender| {
+                        ids.into_iter().for_each(|id| sender.remove_subscription(id))
+                    });
+                }
+                ClientMessage::Set(request) => {
+                    let now = self.now;
+                    self.drive_set_sender(index, move |sender| {
+                        sender
+                            .handle_request(request, now)
+                            .expect("the device's requests are valid")
+                    });
                 }
                 ClientMessage::Summary { id, short_hashes } => {
                     engine.handle_summary(session, id, short_hashes)
@@ -208,14 +230,16 @@ impl World {
     fn subscribe(&mut self, index: usize, subscriptions: Vec<Subscription>) {
         let connection = &mut self.connections[index];
         let Some(engine) = &mut self.nodes[connection.node].engine else { return };
-        for Subscription { id, definition, digest, .. } in subscriptions {
+        for Subscription { id, definition, digest, is_large_set, .. } in subscriptions {
             let plan = get_catalog()
                 .queries
                 .iter()
                 .find(|plan| plan.id == definition)
                 .expect("the device uses the catalog");
             connection.subscriptions.insert(id, (plan.clone(), digest));
-            engine.subscribe(
+            let subscribe = if is_large_set { Engine::subscribe_to_set } else { Engine::subscribe };
+            subscribe(
+                engine,
                 index as u64,
                 id,
                 plan.clone(),

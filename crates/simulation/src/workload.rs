@@ -5,6 +5,7 @@ use std::time::Duration;
 use muster_device::{JsonObject, Request};
 use muster_plan::Output;
 use muster_reference::application::{USER_COUNT, change_random_row, create_mutation, get_catalog};
+use muster_views::LargeSetOptions;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -54,6 +55,7 @@ pub(crate) struct Profile {
     pub device_count: usize,
     pub step_count: usize,
     pub scale: i64,
+    pub large_sets: Option<LargeSetOptions>,
     pub subscription_probability: f64,
     /// For each delay.
     pub slow_probability: f64,
@@ -78,6 +80,11 @@ impl Profile {
             device_count: rng.random_range(1..=3),
             step_count: rng.random_range(20..=100),
             scale: if rng.random_bool(0.1) { 12 } else { 1 },
+            large_sets: rng.random_bool(0.4).then(|| LargeSetOptions {
+                row_count: [1, 3, 7][rng.random_range(0..3)],
+                interval: Duration::from_millis([20, 300, 2000][rng.random_range(0..3)]),
+                ..LargeSetOptions::default()
+            }),
             subscription_probability: choose(rng, [0.15, 0.3, 0.6]),
             slow_probability: choose(rng, [0.0, 0.02, 0.1]),
             error_probability: choose(rng, [0.0, 0.02, 0.1]),

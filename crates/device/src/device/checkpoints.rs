@@ -89,6 +89,14 @@ impl Device {
         self.session.as_ref()?.held.as_ref()?.deadline
     }
 
+    /// Whether the hold's timeout may still start a query at an earlier position than `position`.
+    pub(super) fn is_earlier_checkpoint_held(&self, position: Position) -> bool {
+        self.session.as_ref().and_then(|session| session.held.as_ref()).is_some_and(|held| {
+            held.deadline.is_some()
+                && (held.position.epoch != position.epoch || held.position.lsn < position.lsn)
+        })
+    }
+
     pub(super) fn check_hold_timeout(&mut self) {
         if self.get_hold_deadline().is_some_and(|deadline| deadline <= self.now.monotonic)
             && let Some(held) = self.session.as_mut().and_then(|session| session.held.take())

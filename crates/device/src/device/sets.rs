@@ -216,7 +216,7 @@ impl Device {
             .filter(|range| range.len() == sequences.len())
             .ok_or(SetError::Mismatch)?;
         let watermark = self.streams.get_watermark(stream_range, sequences);
-        if watermark > self.verdicts.verified_id {
+        if watermark > self.verdicts.verified_id || self.is_earlier_checkpoint_held(position) {
             return Ok(Outcome::Blocked);
         }
         let query = self.queries.get_mut(&id).ok_or(SetError::Mismatch)?;

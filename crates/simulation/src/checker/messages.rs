@@ -1,6 +1,10 @@
 //! P5: every checkpoint is right, whether or not the device would have noticed.
 
-use muster_protocol::{Checkpoint, EntryChange, ErrorCode, MembershipChange, ServerMessage};
+use muster_protocol::{
+    Checkpoint, Digest, EntryChange, ErrorCode, MembershipChange, Position, ServerMessage,
+    SubscriptionId,
+};
+use muster_views::SetTarget;
 
 use super::ensure;
 use crate::push::get_sequence;
@@ -26,24 +30,57 @@ impl World {
         Ok(())
     }
 
-    fn check_checkpoint(&mut self, index: usize, checkpoint: &Checkpoint) -> Step {
-        let (connection, position) = (&self.connections[index], checkpoint.position);
-        let (device, user_id) = (connection.device, connection.user_id);
+    /// Also records the claim with which the device is sent `position`.
+    fn check_sequences(&mut self, index: usize, position: Position, sequences: &[u64]) -> Step {
+        let connection = &self.connections[index];
+        let device = &self.devices[connection.device];
+        if device.connection == Some(index) {
+            self.oracle.user_ids.insert((connection.device, position), connection.user_id);
+        }
         let log = self.get_log_until(position)?;
         let get_expected = |stream: &muster_protocol::StreamState| {
-            get_sequence(
-                &log[log.len() - 1].tables,
-                self.devices[device].device_id,
-                stream.stream_id,
-            )
+            get_sequence(&log[log.len() - 1].tables, device.device_id, stream.stream_id)
         };
         let expected: Vec<u64> = connection.streams.iter().flatten().map(get_expected).collect();
-        ensure(checkpoint.sequences == expected, Promise::P5, || {
+        ensure(sequences == expected, Promise::P5, || {
             format!(
-                "connection {index} has the sequences {:?} at {position:?}, expected {expected:?}",
-                checkpoint.sequences
+                "connection {index} has the sequences {sequences:?} at {position:?}, expected {expected:?}"
             )
-        })?;
+        })
+    }
+
+    /// Compares the digest that the subscription was last sent with a fresh run.
+    fn check_digest(&mut self, index: usize, id: SubscriptionId, position: Position) -> Step {
+        let (plan, digest) = self.connections[index].subscriptions[&id].clone();
+        let run = self.run_query(&plan, self.connections[index].user_id, position)?;
+        ensure(digest == Some(run.digest), Promise::P5, || {
+            format!(
+                "connection {index} has a wrong digest of {} at {position:?}; expected {:?}",
+                plan.name, run.members
+            )
+        })
+    }
+
+    pub fn check_set_target(
+        &mut self,
+        index: usize,
+        id: SubscriptionId,
+        target: &SetTarget,
+    ) -> Step {
+        self.check_sequences(index, target.position, &target.sequences)?;
+        self.record_digest(index, id, target.digest);
+        self.check_digest(index, id, target.position)
+    }
+
+    fn record_digest(&mut self, index: usize, id: SubscriptionId, digest: Digest) {
+        self.connections[index]
+            .subscriptions
+            .entry(id)
+            .and_modify(|(_, sent)| *sent = Some(digest));
+    }
+
+    fn check_checkpoint(&mut self, index: usize, checkpoint: &Checkpoint) -> Step {
+        self.check_sequences(index, checkpoint.position, &checkpoint.sequences)?;
         let is_first = !std::mem::replace(&mut self.connections[index].has_checkpoint, true);
         self.coverage
             .record_if(is_first && !checkpoint.unchanged.is_empty(), Branch::ResumedUnchanged);
@@ -57,15 +94,9 @@ impl World {
                     && rejection.sequence <= stream.decided_sequence
             });
         self.coverage.record_if(is_repeated, Branch::RejectionRepeatedInNewEpoch);
-        if self.devices[device].connection == Some(index) {
-            self.oracle.user_ids.insert((device, position), user_id);
-        }
 
         for update in &checkpoint.updates {
-            self.connections[index]
-                .subscriptions
-                .entry(update.id)
-                .and_modify(|(_, digest)| *digest = Some(update.digest));
+            self.record_digest(index, update.id, update.digest);
             self.coverage.record_if(!update.is_exhaustive, Branch::TruncatedWindow);
             self.coverage.record_if(
                 matches!(update.change, MembershipChange::Reconcile { .. }),
@@ -79,16 +110,8 @@ impl World {
                 );
             }
         }
-        for id in checkpoint.updates.iter().map(|update| &update.id).chain(&checkpoint.unchanged) {
-            let (plan, digest) = self.connections[index].subscriptions[id].clone();
-            let run = self.run_query(&plan, user_id, position)?;
-            ensure(digest == Some(run.digest), Promise::P5, || {
-                format!(
-                    "connection {index} has a wrong digest of {} at {position:?}; expected {:?}",
-                    plan.name, run.members
-                )
-            })?;
-        }
-        Ok(())
+        let mut ids =
+            checkpoint.updates.iter().map(|update| &update.id).chain(&checkpoint.unchanged);
+        ids.try_for_each(|&id| self.check_digest(index, id, checkpoint.position))
     }
 }

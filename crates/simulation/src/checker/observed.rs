@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use muster_device::{AppliedCheckpoint, Event, MutationId, Output, QueryResult, SavedWrite};
+use muster_device::{
+    AppliedCheckpoint, Event, MutationId, Output, QueryId, QueryResult, SavedWrite,
+};
 use muster_plan::{MutationPlan, Name, QueryPlan, Value, bind_parameters, parse_arguments};
 use muster_protocol::{Position, StreamCursor};
 use muster_reference::application::get_catalog;
@@ -39,17 +41,32 @@ pub(crate) struct Observed {
     /// The write with id `n` has index `n - 1`.
     pub writes: Vec<Write>,
     pub unacknowledged_ids: BTreeSet<MutationId>,
+    /// Not counting the confirmations of large sets.
     pub checkpoint_count: u64,
     pub(super) shown: BTreeMap<Name, Shown>,
     /// Every write that the application was told is rejected, before a restore too.
     pub(super) reported_cursors: Vec<StreamCursor>,
 
-    last_position: Option<Position>,
+    highest_position: Option<Position>,
 }
 
 impl Observed {
     pub fn iter_shown(&self) -> impl Iterator<Item = (&QueryPlan, &QueryResult)> {
         self.shown.values().filter(|shown| shown.is_live).map(|shown| (shown.plan, &*shown.result))
+    }
+
+    /// The queries that are large sets after `outputs`.
+    fn find_set_ids(&self, outputs: &[Output]) -> BTreeSet<QueryId> {
+        let changes = outputs.iter().flat_map(|output| match output {
+            Output::Event(Event::Notification(changes)) => &changes[..],
+            _ => &[],
+        });
+        let results = self
+            .iter_shown()
+            .map(|(_, result)| result)
+            .chain(changes.map(|change| &*change.result));
+        let latest = BTreeMap::from_iter(results.map(|result| (result.query_id, result.large_set)));
+        latest.into_iter().filter_map(|(id, set)| set.map(|_| id)).collect()
     }
 
     pub fn handle_restart(&mut self) {
@@ -66,7 +83,7 @@ impl Observed {
     }
 
     pub fn restore_writes(&mut self, writes: Vec<Write>) {
-        (self.writes, self.last_position) = (writes, None);
+        (self.writes, self.highest_position) = (writes, None);
         self.forget_memberships();
     }
 }
@@ -96,6 +113,7 @@ impl World {
 
     pub fn check_outputs(&mut self, device: usize, outputs: Vec<Output>) -> Step {
         let mut changed_names = BTreeSet::new();
+        let set_ids = self.devices[device].observed.find_set_ids(&outputs);
         for output in outputs {
             match output {
                 Output::Response(Err(error)) => {
@@ -109,7 +127,8 @@ impl World {
                     changed_names.extend(self.devices[device].observed.shown.keys().cloned());
                 }
                 Output::Event(Event::Checkpoint(checkpoint)) => {
-                    self.record_checkpoint(device, checkpoint, &mut changed_names)?
+                    let is_set = checkpoint.query_ids.iter().any(|id| set_ids.contains(id));
+                    self.record_checkpoint(device, checkpoint, is_set, &mut changed_names)?
                 }
                 Output::Event(Event::Notification(changes)) => {
                     for change in changes {
@@ -144,28 +163,32 @@ impl World {
         &mut self,
         device: usize,
         checkpoint: AppliedCheckpoint,
+        is_set: bool,
         names: &mut BTreeSet<Name>,
     ) -> Step {
         self.trace(format_args!("device {device} applies {checkpoint:?}"));
         let AppliedCheckpoint { position, watermark, query_ids } = checkpoint;
         let observed = &mut self.devices[device].observed;
-        observed.checkpoint_count += 1;
+        observed.checkpoint_count += u64::from(!is_set);
+        // A large set may be behind the other queries, but not behind itself.
+        let mut previous = observed.highest_position.filter(|_| !is_set);
         for (name, shown) in observed
             .shown
             .iter_mut()
             .filter(|(_, shown)| shown.is_live && query_ids.contains(&shown.result.query_id))
         {
+            previous = previous.or(shown.position);
             (shown.position, shown.watermark) = (Some(position), watermark);
             names.insert(name.clone());
         }
-        let previous = observed.last_position.replace(position);
-        ensure(
-            previous.is_none_or(|previous| {
-                (previous.epoch, previous.lsn) <= (position.epoch, position.lsn)
-            }),
-            Promise::P3,
-            || format!("device {device} moved from {previous:?} back to {position:?}"),
-        )
+        let is_reached =
+            |other: Position| (other.epoch, other.lsn) <= (position.epoch, position.lsn);
+        if observed.highest_position.is_none_or(is_reached) {
+            observed.highest_position = Some(position);
+        }
+        ensure(previous.is_none_or(is_reached), Promise::P3, || {
+            format!("device {device} moved from {previous:?} back to {position:?}")
+        })
     }
 
     fn record_result(&mut self, device: usize, result: Arc<QueryResult>) -> Step {
@@ -183,6 +206,11 @@ impl World {
         self.coverage.record_if(
             shown.position.is_some() && previous.as_ref().is_some_and(|previous| !previous.is_live),
             Branch::ShownFromStore,
+        );
+        self.coverage.record_if(
+            shown.result.large_set.is_some()
+                && shown.result.rows.iter().any(|row| row.has_pending_writes()),
+            Branch::SetShownWithPendingWrite,
         );
         self.check_result(device, &shown)?;
         previous.map_or(Ok(()), |previous| self.check_continuity(device, &previous, &shown))
