@@ -5,6 +5,7 @@ mod faults;
 mod nodes;
 mod phases;
 
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ use muster_cluster::{ClusterOptions, TemporaryDirectory};
 use muster_server::DevelopmentCredentials;
 use nodes::{Node, NodeOptions};
 use phases::{Phases, RunState, collect_progress};
+use tokio::process::Command;
 use tokio::sync::{mpsc, watch};
 
 use crate::child::ChildRole;
@@ -57,6 +59,13 @@ pub struct RunArguments {
     /// Pins the devices and the dispatcher to these CPUs.
     #[arg(long)]
     device_cpus: Option<String>,
+    /// The address of the nodes and databases, which device hosts on other machines must reach.
+    #[arg(long, default_value_t = Ipv4Addr::LOCALHOST)]
+    listen_address: Ipv4Addr,
+    /// Runs in place of `muster-sim devices`, with the same arguments, input and output. It can
+    /// spread the devices over other machines, and must bring their logs back before it exits.
+    #[arg(long)]
+    device_host_program: Option<PathBuf>,
     /// Switches on a deliberate bug, which the checker must catch. Repeat it for several.
     #[arg(long = "test-fault")]
     test_faults: Vec<TestFault>,
@@ -134,6 +143,7 @@ impl Run<'_> {
             let options = ClusterOptions {
                 directory: Some(self.data_directory.join(format!("shard-{shard}"))),
                 cpu_affinity: self.arguments.database_cpus.clone(),
+                listen_address: self.arguments.listen_address,
                 ..ClusterOptions::default()
             };
             Database::start(&self.workload, &self.app_directory, shard, options, metrics)
@@ -153,8 +163,10 @@ impl Run<'_> {
     async fn start_nodes(&self, database_urls: &[String]) -> Result<Vec<Node>> {
         let server = &self.workload.server;
         print_progress(&format!("starting {} nodes", server.shards * server.nodes));
-        DevelopmentCredentials::create(self.data_directory, &[])?;
+        let address = self.arguments.listen_address;
+        DevelopmentCredentials::create(self.data_directory, &[address.to_string()])?;
         let options = NodeOptions {
+            address,
             arguments: self.list_shared_arguments(),
             database_urls,
             cpu_list: self.arguments.node_cpus.clone(),
@@ -213,7 +225,10 @@ impl Run<'_> {
         let state = watch::Sender::new(RunState::default());
         let (sender, receiver) = mpsc::channel(1_024);
         let roles = self.list_role_arguments(&cluster.nodes).map(async |arguments| {
-            let mut command = ChildRole::create_command(self.arguments.device_cpus.as_deref());
+            let mut command = match &self.arguments.device_host_program {
+                Some(program) if arguments[0] == "devices" => Command::new(program),
+                _ => ChildRole::create_command(self.arguments.device_cpus.as_deref()),
+            };
             command.args(&arguments).envs([DatabaseUrls::to_variable(database_urls)]);
             let schedule = ScheduleReceiver(schedule.subscribe());
             let name = format!("muster-sim {}", arguments[0]);

@@ -20,6 +20,8 @@ const READY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// What all nodes have in common.
 pub struct NodeOptions<'a> {
+    /// The address of the nodes and of the databases.
+    pub address: Ipv4Addr,
     pub arguments: Vec<String>,
     pub database_urls: &'a [String],
     pub cpu_list: Option<String>,
@@ -43,6 +45,7 @@ pub struct Node {
 impl Node {
     pub async fn start(options: &NodeOptions<'_>, shard: u32, index: u32) -> Result<Self> {
         let name = format!("node-{shard}-{index}");
+        let address = options.address;
         let (port, admin_port) = (PortReservation::reserve()?, PortReservation::reserve()?);
         let listen_port = port.get_port();
         let link = Link::new(
@@ -59,8 +62,8 @@ impl Node {
             let mut add_proxy = async |target_port: u16| {
                 let port = PortReservation::reserve()?;
                 let proxy_port = port.get_port();
-                let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, proxy_port)).await?;
-                proxies.spawn(forward_connections(listener, link.clone(), target_port));
+                let listener = TcpListener::bind((address, proxy_port)).await?;
+                proxies.spawn(forward_connections(listener, link.clone(), address, target_port));
                 ports.push(port);
                 anyhow::Ok(proxy_port)
             };
@@ -69,17 +72,17 @@ impl Node {
             for &port in url.parse::<tokio_postgres::Config>()?.get_ports() {
                 let proxy_port = add_proxy(port).await?;
                 *url =
-                    url.replace(&format!("127.0.0.1:{port}"), &format!("127.0.0.1:{proxy_port}"));
+                    url.replace(&format!("{address}:{port}"), &format!("{address}:{proxy_port}"));
             }
         }
 
-        let url = format!("wss://127.0.0.1:{public_port}");
+        let url = format!("wss://{address}:{public_port}");
         let data_directory: PathBuf = options.data_directory.join(&name);
         std::fs::create_dir_all(&data_directory)?;
         let mut arguments = vec![
             "node".to_owned(),
             format!("--shard={shard}"),
-            format!("--listen=127.0.0.1:{listen_port}"),
+            format!("--listen={address}:{listen_port}"),
             format!("--public-url={url}"),
             format!("--admin-listen=127.0.0.1:{}", admin_port.get_port()),
             format!("--data-directory={}", data_directory.display()),
@@ -132,12 +135,12 @@ impl Node {
     }
 }
 
-async fn forward_connections(listener: TcpListener, link: Link, target_port: u16) {
+async fn forward_connections(listener: TcpListener, link: Link, address: Ipv4Addr, target_port: u16) {
     while let Ok((stream, _)) = listener.accept().await {
         let link = link.clone();
         tokio::spawn(async move {
             stream.set_nodelay(true)?;
-            link.attach(stream, "127.0.0.1", target_port).await
+            link.attach(stream, &address.to_string(), target_port).await
         });
     }
 }
