@@ -6,9 +6,10 @@ use muster_device::{Request, Response};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::dispatch::{Command, Dispatcher, Reply, Requester};
+use crate::timing::SharedTiming;
 use crate::{
-    DeviceId, Driver, Error, Event, JsonObject, MutationId, Options, QueryId, QueryResult,
-    RejectionReport, ResultChange, RowPage, SyncStatus,
+    ConnectionTiming, DeviceId, Driver, Error, Event, JsonObject, MutationId, Options, QueryId,
+    QueryResult, RejectionReport, ResultChange, RowPage, SyncStatus,
 };
 
 const UNANSWERED_REQUEST_COUNT_MAX: usize = 1024;
@@ -22,6 +23,7 @@ pub struct Client {
     /// Bounded by `permits`, plus one command per dropped subscription.
     commands: mpsc::UnboundedSender<Command>,
     permits: Arc<Semaphore>,
+    timing: SharedTiming,
 }
 
 impl Client {
@@ -43,13 +45,14 @@ impl Client {
         events: Option<mpsc::Sender<Event>>,
     ) -> Result<Client, Error> {
         let mut driver = Driver::open(options).await?;
-        let device_id = driver.get_device_id();
+        let (device_id, timing) = (driver.get_device_id(), driver.share_timing());
         let (commands, receiver) = mpsc::unbounded_channel();
         tokio::spawn(Dispatcher::new(driver, events).run(receiver));
         Ok(Self {
             device_id,
             commands,
             permits: Arc::new(Semaphore::new(UNANSWERED_REQUEST_COUNT_MAX)),
+            timing,
         })
     }
 
@@ -129,6 +132,11 @@ impl Client {
             Reply::Response(Response::Status(status)) => Ok(status),
             _ => unreachable!("responses are in the order of the requests"),
         }
+    }
+
+    /// The steps of the last attempt to connect, to find out why a reconnect was slow.
+    pub fn get_connection_timing(&self) -> ConnectionTiming {
+        self.timing.update(|timing| *timing)
     }
 
     /// `true` dials at once, without backoff. `false` drops the connection.

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 use muster_device::{Action, Config, Device, Output, Request, Time};
 use tokio::time::Instant;
 
+use crate::timing::SharedTiming;
 use crate::transport::{Connection, Transport, TransportEvent};
 use crate::{DeviceId, Error, Options};
 
@@ -55,6 +56,10 @@ impl Driver {
         self.get_device().get_device_id()
     }
 
+    pub(crate) fn share_timing(&self) -> SharedTiming {
+        self.transport.timing.clone()
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.get_device().poll_output()
     }
@@ -75,16 +80,20 @@ impl Driver {
     }
 
     pub async fn handle_input(&mut self, input: Input) {
+        if self.retry_dial(&input) {
+            return;
+        }
         let connection = self.connection.as_ref();
         let id = connection.map_or(0, |connection| connection.id);
         let read_at = connection.map(|connection| connection.get_read_time() - self.clock.start);
+        let frame_start = matches!(input.0, Some(TransportEvent::Frame(_))).then(Instant::now);
         self.run_device(move |device, now| match input.0 {
             Some(TransportEvent::Connected) => device.handle_connected(id, now),
             Some(TransportEvent::Frame(frame)) => device.handle_frame(id, &frame, now),
             Some(TransportEvent::Disconnected(reason)) => {
                 device.handle_disconnected(id, &reason, now)
             }
-            None => {
+            Some(TransportEvent::Unreachable(_)) | None => {
                 device.handle_partial_frame(
                     id,
                     Time { monotonic: read_at.unwrap_or_default(), ..now },
@@ -93,6 +102,27 @@ impl Driver {
             }
         })
         .await;
+        if let Some(start) = frame_start {
+            self.transport.timing.update(|timing| timing.frame_handling += start.elapsed());
+        }
+    }
+
+    /// Returns whether `input` only ended or began an attempt to connect. That needs no store, so
+    /// an offline device's frequent attempts wake no blocking thread.
+    fn retry_dial(&mut self, input: &Input) -> bool {
+        let (now, id) = (self.clock.get_time(), self.connection.as_ref().map(|c| c.id));
+        let device = self.get_device();
+        match (&input.0, id) {
+            (Some(TransportEvent::Unreachable(reason)), Some(id)) => {
+                device.handle_unreachable(id, reason, now)
+            }
+            (None, None) => {}
+            _ => return false,
+        }
+        let actions = Vec::from_iter(std::iter::from_fn(|| device.poll_action(now)));
+        let has_actions = !actions.is_empty();
+        self.perform_actions(actions);
+        has_actions
     }
 
     pub async fn handle_request(&mut self, request: Request) {
@@ -122,6 +152,10 @@ impl Driver {
         })
         .await;
         self.device = Some(device);
+        self.perform_actions(actions);
+    }
+
+    fn perform_actions(&mut self, actions: Vec<Action>) {
         for action in actions {
             match action {
                 Action::Dial { connection, url } => {

@@ -5,6 +5,7 @@ mod connector;
 mod dispatch;
 mod driver;
 mod options;
+mod timing;
 mod transport;
 pub mod typed;
 
@@ -21,3 +22,4 @@ pub use muster_device::{
 pub use muster_plan::{Catalog, Value};
 pub use muster_protocol::{DeviceId, Position, StreamId};
 pub use options::*;
+pub use timing::ConnectionTiming;

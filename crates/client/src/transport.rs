@@ -22,7 +22,8 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
-use crate::{ByteStream, Connector};
+use crate::timing::SharedTiming;
+use crate::{ByteStream, ConnectionTiming, Connector};
 
 const INCOMING_FRAME_COUNT_MAX: usize = 16;
 const OUTGOING_FRAME_COUNT_MAX: usize = 4096;
@@ -34,6 +35,8 @@ pub(crate) enum TransportEvent {
     Connected,
     Frame(Bytes),
     Disconnected(String),
+    /// The attempt failed without an answer from the node's host.
+    Unreachable(String),
 }
 
 #[derive(Clone)]
@@ -41,6 +44,7 @@ pub(crate) struct Transport {
     connector: Arc<dyn Connector>,
     /// Shared by the connections, so that they resume TLS sessions.
     tls: TlsConnector,
+    pub timing: SharedTiming,
 }
 
 /// Dropping it closes the socket.
@@ -72,7 +76,7 @@ impl Transport {
             .map_err(refuse)?
             .with_root_certificates(roots)
             .with_no_client_auth();
-        Ok(Self { connector, tls: Arc::new(config).into() })
+        Ok(Self { connector, tls: Arc::new(config).into(), timing: SharedTiming::default() })
     }
 
     pub fn dial_node(&self, id: ConnectionId, url: String) -> Connection {
@@ -80,42 +84,56 @@ impl Transport {
         let (outgoing, frames) = mpsc::channel(OUTGOING_FRAME_COUNT_MAX);
         let read_time = Arc::new(ReadTime { start: Instant::now(), elapsed_ms: AtomicU64::new(0) });
         let (transport, shared_read_time) = (self.clone(), read_time.clone());
+        let dialed_at = Some(Instant::now().into_std());
+        self.timing.update(|timing| *timing = ConnectionTiming { dialed_at, ..Default::default() });
         let task = tokio::spawn(async move {
-            let reason =
-                match transport.run_connection(&url, shared_read_time, frames, &events).await {
-                    Ok(()) => "the node closed the connection".to_owned(),
-                    Err(error) => error.to_string(),
-                };
+            let result = transport.run_connection(&url, shared_read_time, frames, &events).await;
+            let event =
+                result.unwrap_or_else(|error| TransportEvent::Disconnected(error.to_string()));
             // It fails only if the driver has dropped this connection.
-            let _ = events.send(TransportEvent::Disconnected(reason)).await;
+            let _ = events.send(event).await;
         });
         Connection { id, incoming, outgoing, read_time, task: task.abort_handle() }
     }
 
+    /// Records the first time that the connection reaches the step that `select` names.
+    fn record_step(&self, select: fn(&mut ConnectionTiming) -> &mut Option<std::time::Instant>) {
+        self.timing.update(|timing| _ = select(timing).get_or_insert(Instant::now().into_std()));
+    }
+
+    /// Returns the connection's last event.
     async fn run_connection(
         &self,
         url: &str,
         read_time: Arc<ReadTime>,
         mut frames: mpsc::Receiver<Vec<u8>>,
         events: &mpsc::Sender<TransportEvent>,
-    ) -> Result<(), BoxError> {
+    ) -> Result<TransportEvent, BoxError> {
         let request = url.into_client_request()?;
         let uri = request.uri();
         let has_tls = uri.scheme_str() == Some("wss");
         let host = uri.host().ok_or("the URL has no host")?.trim_matches(['[', ']']);
         let port = uri.port_u16().unwrap_or(if has_tls { 443 } else { 80 });
-        let inner = self.connector.connect(host, port).await?;
+        let inner = match self.connector.connect(host, port).await {
+            Err(error) if error.kind() != io::ErrorKind::ConnectionRefused => {
+                return Ok(TransportEvent::Unreachable(error.to_string()));
+            }
+            result => result?,
+        };
+        self.record_step(|timing| &mut timing.tcp_connected_at);
         let mut stream: Box<dyn ByteStream> = Box::new(TimedStream { inner, read_time });
         if has_tls {
             stream =
                 Box::new(self.tls.connect(ServerName::try_from(host.to_owned())?, stream).await?);
         }
+        self.record_step(|timing| &mut timing.tls_connected_at);
         let config = WebSocketConfig::default()
             .read_buffer_size(READ_BUFFER_SIZE)
             .max_message_size(Some(SERVER_FRAME_SIZE_MAX))
             .max_frame_size(Some(SERVER_FRAME_SIZE_MAX));
         let (socket, _) =
             tokio_tungstenite::client_async_with_config(request, stream, Some(config)).await?;
+        self.record_step(|timing| &mut timing.websocket_connected_at);
         events.send(TransportEvent::Connected).await?;
 
         let (mut sink, mut source) = socket.split();
@@ -129,12 +147,15 @@ impl Transport {
         let read_frames = async {
             while let Some(message) = source.next().await {
                 match message? {
-                    Message::Binary(frame) => events.send(TransportEvent::Frame(frame)).await?,
+                    Message::Binary(frame) => {
+                        self.record_step(|timing| &mut timing.first_frame_at);
+                        events.send(TransportEvent::Frame(frame)).await?
+                    }
                     Message::Close(_) => break,
                     _ => {}
                 }
             }
-            Ok(())
+            Ok(TransportEvent::Disconnected("the node closed the connection".to_owned()))
         };
         tokio::select! {
             result = read_frames => result,

@@ -7,6 +7,9 @@ use crate::random::Random;
 
 /// Low, because the time after an outage counts toward the settle time.
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
+/// The longest time between two rounds of attempts while no node's host can be reached. Such
+/// attempts cost the nodes nothing.
+const UNREACHABLE_INTERVAL_MAX: Duration = Duration::from_millis(250);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(60);
 const ADVERTISED_URL_COUNT_MAX: usize = 16;
 
@@ -23,6 +26,8 @@ struct Node {
     url: String,
     failure_count: u32,
     available_at: Duration,
+    /// Its last attempt in this round did not reach its host.
+    is_unreachable: bool,
 }
 
 impl Dialer {
@@ -69,8 +74,23 @@ impl Dialer {
     ) {
         if let Some(node) = self.nodes.iter_mut().find(|node| node.url == url) {
             node.failure_count = node.failure_count.saturating_add(1);
+            node.is_unreachable = false;
             let backoff = random.generate_backoff(node.failure_count, BACKOFF_MAX);
             node.available_at = now + backoff.max(retry_after.min(RETRY_AFTER_MAX));
+        }
+    }
+
+    /// When no node can be reached the link is down, which says nothing about the nodes. All then
+    /// wait for the same time, so that the device returns to the best node, which has its views.
+    pub fn record_unreachable(&mut self, url: &str, random: &mut Random, now: Duration) {
+        self.record_failure(url, Duration::ZERO, random, now);
+        self.nodes.iter_mut().for_each(|node| node.is_unreachable |= node.url == url);
+        if self.nodes.iter().all(|node| node.is_unreachable) {
+            let available_at = now + random.generate_backoff(u32::MAX, UNREACHABLE_INTERVAL_MAX);
+            for node in &mut self.nodes {
+                (node.failure_count, node.available_at) = (1, available_at);
+                node.is_unreachable = false;
+            }
         }
     }
 
@@ -80,7 +100,8 @@ impl Dialer {
 
     pub fn clear_failures(&mut self) {
         for node in &mut self.nodes {
-            (node.failure_count, node.available_at) = (0, Duration::ZERO);
+            (node.failure_count, node.available_at, node.is_unreachable) =
+                (0, Duration::ZERO, false);
         }
     }
 
@@ -112,4 +133,28 @@ fn is_secure(url: &str) -> bool {
 
 fn is_plaintext(url: &str) -> bool {
     url.starts_with("ws://")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn device_returns_to_its_best_node_soon_after_any_length_of_outage() {
+        let mut dialer =
+            Dialer::new(["ws://a", "ws://b", "ws://c"].map(Into::into).into()).unwrap();
+        dialer.prefer_urls(vec!["ws://b".into()]);
+        let (mut random, mut now) = (Random::new(&[1; 32]), Duration::ZERO);
+        for _ in 0..100 {
+            let mut urls = Vec::new();
+            while let Some(url) = dialer.select_url(now).map(str::to_owned) {
+                dialer.record_unreachable(&url, &mut random, now);
+                urls.push(url);
+            }
+            assert_eq!(urls, ["ws://b", "ws://a", "ws://c"]);
+            let deadline = dialer.get_deadline().unwrap();
+            assert!(deadline <= now + UNREACHABLE_INTERVAL_MAX);
+            now = deadline;
+        }
+    }
 }

@@ -79,7 +79,7 @@ impl Link {
     }
 
     pub fn set_state(&self, state: LinkState) {
-        let was_down = self.0.conditions.borrow().state == LinkState::Down;
+        let was_down = self.is_down();
         if was_down != (state == LinkState::Down) {
             (self.0.handle_event)(if was_down { LinkEvent::Up } else { LinkEvent::Down });
         }
@@ -87,6 +87,10 @@ impl Link {
             conditions.state = state;
             conditions.cut_count += u64::from(state == LinkState::Down);
         });
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.0.conditions.borrow().state == LinkState::Down
     }
 
     pub fn begin_partition(&self) {

@@ -6,6 +6,7 @@ mod fleet;
 mod link;
 mod matrix;
 mod metrics;
+mod plot;
 mod random;
 mod report;
 mod reservations;
@@ -37,6 +38,8 @@ enum Command {
     Run(run::RunArguments),
     /// Runs several workloads, and prints one line of results for each.
     RunAll(matrix::MatrixArguments),
+    /// Draws the distributions of one or more reports as an SVG image.
+    Plot(plot::PlotArguments),
     /// Role: builds the seeded database of one shard in the cache, and prints its directory.
     Seed(roles::SeedArguments),
     /// Role: runs one shard's PostgreSQL servers, with the catalog deployed, until SIGTERM.
@@ -123,6 +126,7 @@ async fn run_to_completion(command: Command) -> Result<()> {
     match command {
         Command::Run(arguments) => run::run_workload(arguments).await,
         Command::RunAll(arguments) => matrix::run_matrix(arguments).await,
+        Command::Plot(arguments) => plot::run_plot(&arguments),
         Command::Seed(arguments) => roles::run_seed(arguments).await,
         Command::Credentials(arguments) => roles::create_credentials(&arguments),
         Command::AssignShards(arguments) => roles::run_assign_shards(arguments).await,

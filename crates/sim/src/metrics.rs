@@ -14,7 +14,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,6 +31,16 @@ pub enum Metric {
         write_count: u64,
     },
     Settled(Settled),
+    /// A connection was lost while the link was up.
+    Disconnected {
+        device: u32,
+        time_us: u64,
+    },
+    /// A reconnect's WebSocket payload, and the compressed size of its writes and changed rows.
+    ReconnectSize {
+        frame_bytes: u64,
+        change_bytes: u64,
+    },
     /// A dispatcher is about to commit a change to a row of `device`'s lists.
     Commit {
         device: u32,
@@ -92,12 +102,56 @@ pub struct Settled {
     pub device: u32,
     /// The large sets have settled too.
     pub is_all: bool,
-    pub arrival_us: u64,
+    pub cause: Cause,
+    pub start_us: u64,
     pub time_us: u64,
-    /// WebSocket payload since the arrival, in both directions.
-    pub frame_bytes: u64,
-    /// TCP payload since the arrival, with the TLS and WebSocket handshakes.
+    /// Since `start_us`.
+    pub traffic: Traffic,
+    pub stages_us: Option<Stages>,
+}
+
+impl Settled {
+    pub fn get_duration_us(&self) -> u64 {
+        self.time_us.saturating_sub(self.start_us)
+    }
+}
+
+/// Why a device has to settle.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    LinkReturned,
+    ConnectionLost,
+}
+
+pub const STAGE_NAMES: [&str; 7] =
+    ["backoff", "tcp", "tls", "websocket", "hello", "sync", "device"];
+
+/// The duration of each of [`STAGE_NAMES`].
+pub type Stages = [u64; STAGE_NAMES.len()];
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Traffic {
+    /// WebSocket payload from the device.
+    pub sent_bytes: u64,
+    /// WebSocket payload to the device.
+    pub received_bytes: u64,
+    /// TCP payload in both directions, with the TLS and WebSocket handshakes.
     pub wire_bytes: u64,
+}
+
+impl Traffic {
+    pub fn subtract(self, earlier: Self) -> Self {
+        Self {
+            sent_bytes: self.sent_bytes - earlier.sent_bytes,
+            received_bytes: self.received_bytes - earlier.received_bytes,
+            wire_bytes: self.wire_bytes - earlier.wire_bytes,
+        }
+    }
+
+    pub fn get_frame_bytes(self) -> u64 {
+        self.sent_bytes + self.received_bytes
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -150,8 +150,8 @@ pub struct Network {
     pub disconnects_per_device_per_minute: f64,
     pub lost_reply_fraction: f64,
     pub half_open_per_device_per_minute: f64,
-    /// The application does not call `set_online`, so the SDK finds the returned link by retrying.
-    pub is_outage_silent: bool,
+    /// The application calls `set_online` when the link changes. Otherwise the SDK has to retry.
+    pub is_outage_reported: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -161,6 +161,8 @@ pub struct Check {
     pub sample_fraction: Option<f64>,
     /// The time that the devices have to converge after the writers stop.
     pub convergence_timeout_s: Option<f64>,
+    /// Full devices read all their rows before and after their reconnect, to size its changes.
+    pub measures_changes: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

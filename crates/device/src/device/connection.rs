@@ -151,6 +151,18 @@ impl Device {
         self.finish_input();
     }
 
+    /// The attempt failed without an answer from the node's host, as it does while the link is down.
+    /// It does not use the store. A driver that cannot tell calls [`Self::handle_disconnected`].
+    pub fn handle_unreachable(&mut self, connection: ConnectionId, reason: &str, now: Time) {
+        self.now = now;
+        let Some(url) = self.link.url.clone().filter(|_| self.link.id == connection) else {
+            return;
+        };
+        self.last_error = Some(format!("{url}: {reason}"));
+        self.close_link();
+        self.dialer.record_unreachable(&url, &mut self.random, now.monotonic);
+    }
+
     /// An error ends the connection.
     fn receive_message(&mut self, message: ServerMessage) -> Result<(), String> {
         let Some(session) = &mut self.session else { return Ok(()) };

@@ -1,7 +1,9 @@
 //! One simulated device, from its first sync to its final results.
 
+mod changes;
 mod results;
 mod session;
+mod settling;
 mod user;
 
 use std::path::{Path, PathBuf};
@@ -25,7 +27,7 @@ use user::User;
 use crate::child::Progress;
 use crate::fleet::DevicePlan;
 use crate::link::{Link, LinkState};
-use crate::metrics::{Metric, MetricsWriter};
+use crate::metrics::{Cause, Metric, MetricsWriter};
 use crate::random::{Random, create_random, sample_interval};
 use crate::reservations::Backlog;
 use crate::roles::TestFault;
@@ -79,6 +81,8 @@ struct Device<'a> {
     user: User<'a>,
     link: Link,
     clock_error_us: i64,
+    /// What the SDK was last told.
+    is_online: bool,
 }
 
 pub async fn run_device(context: &DeviceContext, index: usize) -> Result<()> {
@@ -170,13 +174,17 @@ impl<'a> Device<'a> {
             + i64::from(config.restart_count) * UNIQUE_INTEGERS_PER_START * state.unique_stride;
         let mut user = User::new(context, plan, state);
         user.subscribe_to_all(&mut session).await?;
-        Ok(Self { context, workload, plan, session, user, link, clock_error_us })
+        Ok(Self { context, workload, plan, session, user, link, clock_error_us, is_online: false })
     }
 
     async fn set_link(&mut self, state: LinkState) -> Result<()> {
         self.link.set_state(state);
-        let is_online = state != LinkState::Down || self.workload.network.is_outage_silent;
-        Ok(self.session.client.set_online(is_online).await?)
+        let is_online = state != LinkState::Down || !self.workload.network.is_outage_reported;
+        // Every call clears the SDK's backoff.
+        if std::mem::replace(&mut self.is_online, is_online) != is_online {
+            self.session.client.set_online(is_online).await?;
+        }
+        Ok(())
     }
 
     /// The indexes of large sets are built after the sets are current. A measurement waits for
@@ -204,6 +212,9 @@ impl<'a> Device<'a> {
             write_count += 1;
         }
         let device = self.plan.index;
+        if self.workload.check.measures_changes && self.plan.is_full && self.link.is_down() {
+            self.session.save_rows().await?;
+        }
         self.context.metrics.append(&Metric::Backlog { device, write_count })?;
         let reservations = self.user.reservations.clone();
         Progress::BacklogWritten(Backlog { device, write_count, reservations }).print();
@@ -215,7 +226,7 @@ impl<'a> Device<'a> {
         let arrival_us = add_seconds(start_us, self.plan.arrival_s.unwrap_or(0.0));
         if self.plan.arrival_s.is_some() {
             self.session.wait_for(sleep_until(arrival_us)).await?;
-            self.session.begin_arrival(arrival_us).await?;
+            self.session.begin_settling(Cause::LinkReturned, arrival_us).await?;
             self.set_link(LinkState::Limited).await?;
         }
         let online = &self.workload.online;

@@ -10,11 +10,13 @@ use muster_client::{
 };
 use muster_plan::JsonObject;
 
+use super::changes::{Snapshot, measure_compressed_size};
 use super::results::{TrackedQuery, to_logged_position};
+use super::settling::{Settling, measure_stages};
 use super::{DeviceContext, DevicePlan};
 use crate::child::{Progress, ResultSummary};
 use crate::link::Link;
-use crate::metrics::{Finished, Metric, Settled};
+use crate::metrics::{Cause, Finished, Metric, Settled, Stages, Traffic};
 
 /// Invariant: events are read only in this type's methods, and never during `subscribe`, so every
 /// event about a query follows that query's `Subscribe` in the log.
@@ -32,17 +34,12 @@ pub struct Session<'a> {
     is_connected: bool,
     /// The next notification is caused by a checkpoint.
     follows_checkpoint: bool,
-    arrival: Option<Arrival>,
+    settlings: Vec<Settling>,
+    /// With `check.measures_changes`: the rows before the reconnect.
+    saved_rows: Option<Snapshot>,
+    /// With `check.measures_changes`: the name and the arguments of each write.
+    written_arguments: Vec<u8>,
     event_count: u64,
-}
-
-/// A return of the link after which the device has not fully settled.
-struct Arrival {
-    time_us: u64,
-    last_pending_id: MutationId,
-    frame_bytes: u64,
-    wire_bytes: u64,
-    have_lists_settled: bool,
 }
 
 impl<'a> Session<'a> {
@@ -67,7 +64,9 @@ impl<'a> Session<'a> {
             watermark: status.watermark,
             is_connected: false,
             follows_checkpoint: false,
-            arrival: None,
+            settlings: Vec::new(),
+            saved_rows: None,
+            written_arguments: Vec::new(),
             event_count: 0,
         })
     }
@@ -114,6 +113,10 @@ impl<'a> Session<'a> {
             arguments: arguments.clone(),
             claims: self.plan.get_claims(),
         })?;
+        if self.context.config.workload.check.measures_changes {
+            let values = Vec::from_iter(arguments.values());
+            serde_json::to_writer(&mut self.written_arguments, &(name, values))?;
+        }
         match self.client.mutate(name, arguments.into()).await {
             Ok(id) => {
                 self.wait_until(|session| session.last_saved_id >= id, std::future::pending()).await
@@ -161,22 +164,48 @@ impl<'a> Session<'a> {
         self.watermark >= self.last_saved_id && self.queries.iter().all(TrackedQuery::is_current)
     }
 
-    /// Starts the settle time at `time_us`. The link must still be down.
-    pub async fn begin_arrival(&mut self, time_us: u64) -> Result<()> {
+    /// Starts a settle time at `start_us`. The device must have no connection.
+    pub async fn begin_settling(&mut self, cause: Cause, start_us: u64) -> Result<()> {
         self.queries.iter_mut().for_each(|query| query.confirmed_watermark = None);
-        self.arrival = Some(Arrival {
-            time_us,
-            last_pending_id: self.last_saved_id,
-            frame_bytes: self.count_frame_bytes().await?,
-            wire_bytes: self.link.get_byte_count(),
-            have_lists_settled: false,
+        let (last_pending_id, traffic) = (self.last_saved_id, self.count_traffic().await?);
+        let have_lists_settled = false;
+        self.settlings.push(Settling {
+            cause,
+            start_us,
+            last_pending_id,
+            traffic,
+            have_lists_settled,
         });
         Ok(())
     }
 
-    async fn count_frame_bytes(&mut self) -> Result<u64> {
+    /// Keeps the rows, to measure what has changed once the device has settled.
+    pub async fn save_rows(&mut self) -> Result<()> {
+        self.saved_rows = Some(Snapshot::read(&self.client, &self.queries).await?);
+        Ok(())
+    }
+
+    async fn count_traffic(&mut self) -> Result<Traffic> {
         let status = self.client.get_status().await?;
-        Ok(status.sent_byte_count + status.received_byte_count)
+        Ok(Traffic {
+            sent_bytes: status.sent_byte_count,
+            received_bytes: status.received_byte_count,
+            wire_bytes: self.link.get_byte_count(),
+        })
+    }
+
+    async fn handle_connection_status(&mut self, status: ConnectionStatus) -> Result<()> {
+        let is_connected = status == ConnectionStatus::Connected;
+        let is_lost = std::mem::replace(&mut self.is_connected, is_connected) && !is_connected;
+        // A device whose lists have not settled is already being timed, from an earlier start.
+        let is_timed = self.settlings.iter().any(|settling| !settling.have_lists_settled);
+        if is_lost && !is_timed && !self.link.is_down() && self.context.schedule.has_started() {
+            let time_us = get_time_us();
+            let device = self.plan.index;
+            self.context.metrics.append(&Metric::Disconnected { device, time_us })?;
+            self.begin_settling(Cause::ConnectionLost, time_us).await?;
+        }
+        Ok(())
     }
 
     fn find_query(&mut self, query_id: QueryId) -> Option<&mut TrackedQuery> {
@@ -203,7 +232,7 @@ impl<'a> Session<'a> {
             })?,
             Event::Replay { first_mutation_id, .. } => self.watermark = first_mutation_id - 1,
             Event::Download { .. } => {}
-            Event::Connection(status) => self.is_connected = status == ConnectionStatus::Connected,
+            Event::Connection(status) => self.handle_connection_status(status).await?,
         }
         self.link.set_expects_reply(self.is_connected && self.watermark < self.last_saved_id);
         Ok(())
@@ -248,33 +277,52 @@ impl<'a> Session<'a> {
         self.measure_settling(time_us).await
     }
 
-    /// Every connection since the arrival began after it, so each of their checkpoints includes
-    /// the commits from before the arrival. The checker verifies that.
+    /// Every connection since a start began after it, so each of their checkpoints includes the
+    /// commits from before the start. The checker verifies that for a link's return.
     async fn measure_settling(&mut self, time_us: u64) -> Result<()> {
-        let Some(mut arrival) = self.arrival.take() else { return Ok(()) };
-        for is_all in [false, true] {
-            let has_settled = (self.queries.iter().filter(|query| is_all || !query.is_large_set))
-                .all(|query| query.confirmed_watermark >= Some(arrival.last_pending_id));
-            if !has_settled || (!is_all && arrival.have_lists_settled) {
+        let timing = self.client.get_connection_timing();
+        for mut settling in std::mem::take(&mut self.settlings) {
+            let [have_lists_settled, have_all_settled] = [false, true].map(|is_all| {
+                (self.queries.iter().filter(|query| is_all || !query.is_large_set))
+                    .all(|query| query.confirmed_watermark >= Some(settling.last_pending_id))
+            });
+            if have_lists_settled && !std::mem::replace(&mut settling.have_lists_settled, true) {
+                let stages_us = measure_stages(&timing, settling.start_us, time_us);
+                self.record_settled(&settling, false, time_us, stages_us).await?;
+            }
+            if !have_all_settled {
+                self.settlings.push(settling);
                 continue;
             }
-            arrival.have_lists_settled = true;
-            let settled = Settled {
-                device: self.plan.index,
-                is_all,
-                arrival_us: arrival.time_us,
-                time_us,
-                frame_bytes: self.count_frame_bytes().await? - arrival.frame_bytes,
-                wire_bytes: self.link.get_byte_count() - arrival.wire_bytes,
-            };
-            self.context.metrics.append(&Metric::Settled(settled))?;
-            if is_all {
+            let traffic = self.record_settled(&settling, true, time_us, None).await?;
+            if settling.cause == Cause::LinkReturned {
                 Progress::Settled { device: self.plan.index }.print();
-                return Ok(());
+                self.measure_changes(traffic).await?;
             }
         }
-        self.arrival = Some(arrival);
         Ok(())
+    }
+
+    async fn record_settled(
+        &mut self,
+        &Settling { cause, start_us, traffic, .. }: &Settling,
+        is_all: bool,
+        time_us: u64,
+        stages_us: Option<Stages>,
+    ) -> Result<Traffic> {
+        let (device, traffic) = (self.plan.index, self.count_traffic().await?.subtract(traffic));
+        let settled = Settled { device, is_all, cause, start_us, time_us, traffic, stages_us };
+        self.context.metrics.append(&Metric::Settled(settled))?;
+        Ok(traffic)
+    }
+
+    async fn measure_changes(&mut self, traffic: Traffic) -> Result<()> {
+        let Some(saved_rows) = self.saved_rows.take() else { return Ok(()) };
+        let rows = saved_rows.encode_changes(&Snapshot::read(&self.client, &self.queries).await?);
+        let change_bytes =
+            measure_compressed_size(&rows)? + measure_compressed_size(&self.written_arguments)?;
+        let frame_bytes = traffic.get_frame_bytes();
+        self.context.metrics.append(&Metric::ReconnectSize { frame_bytes, change_bytes })
     }
 
     pub fn summarize_results(&self) -> Vec<ResultSummary> {

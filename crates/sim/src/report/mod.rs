@@ -1,16 +1,19 @@
 //! The report of a run, computed from the metrics of all roles and the checker's verdict.
 
+mod latency;
 mod summary;
 mod usage;
 
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
+pub use latency::{CURVE_PERCENTS, Percentiles};
+use latency::{Stage, measure_stages};
 use muster_checker::{CheckReport, Promise, Violation};
 use serde::Serialize;
 use usage::measure_usage;
 
-use crate::metrics::{Finished, HostMetric, Metric, Role, Settled};
+use crate::metrics::{Cause, Finished, HostMetric, Metric, Role, Settled};
 use crate::schedule::{get_deadline_us, get_stop_us};
 use crate::workload::Workload;
 
@@ -34,6 +37,13 @@ pub struct Report {
     all_settle_ms: Percentiles,
     full_lists_settle_ms: Percentiles,
     full_all_settle_ms: Percentiles,
+    /// From the loss of a connection, on a device whose lists had settled.
+    lists_recovery_ms: Percentiles,
+    all_recovery_ms: Percentiles,
+    /// From the start of the window until the last arrival or recovery of lists has ended.
+    last_lists_settled_s: f64,
+    last_all_settled_s: f64,
+    lists_stages_ms: Vec<Stage>,
     freshness_ms: Percentiles,
     results_shown: u64,
     results_checked: u64,
@@ -42,6 +52,8 @@ pub struct Report {
     bytes_per_reconnect: u64,
     /// The same with TLS, and with the TLS and WebSocket handshakes.
     wire_bytes_per_reconnect: u64,
+    /// With `check.measures_changes`: the full devices' payload over their compressed changes.
+    bytes_per_change_byte: Option<f64>,
     /// From the start of the window until the last device has settled and the writers have stopped.
     measured_s: f64,
     cpu_s: CpuSeconds,
@@ -69,15 +81,6 @@ struct Mutations {
     in_backlogs: u64,
     /// The backlog writes for which the dispatcher caused a conflict.
     conflicts: u64,
-}
-
-/// A value is `null` if there is no sample, or if it is that of a device that never settled.
-#[derive(Debug, PartialEq, Serialize)]
-struct Percentiles {
-    count: usize,
-    p50: Option<f64>,
-    p99: Option<f64>,
-    max: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -119,6 +122,11 @@ struct Collected<'a> {
     hosts: Vec<&'a HostMetric>,
     /// The first settling of each device's lists (`false`) and of all its queries (`true`).
     settled: HashMap<(u32, bool), &'a Settled>,
+    /// For each lost connection, by device and time: the end of its lists' and its full recovery.
+    recoveries: HashMap<(u32, u64), [Option<u64>; 2]>,
+    /// The sums of [`Metric::ReconnectSize`].
+    frame_bytes: u64,
+    change_bytes: u64,
     finished: HashMap<u32, &'a Finished>,
     /// The times at which each device showed a change to each key.
     changes: HashMap<(u32, u64), Vec<u64>>,
@@ -134,6 +142,18 @@ impl<'a> Collected<'a> {
     fn add_metric(&mut self, metric: &'a Metric) {
         match metric {
             Metric::Host(host) => self.hosts.push(host),
+            &Metric::Disconnected { device, time_us } => {
+                self.recoveries.entry((device, time_us)).or_default();
+            }
+            Metric::Settled(settled) if settled.cause == Cause::ConnectionLost => {
+                let ends_us =
+                    self.recoveries.entry((settled.device, settled.start_us)).or_default();
+                ends_us[usize::from(settled.is_all)] = Some(settled.time_us);
+            }
+            Metric::ReconnectSize { frame_bytes, change_bytes } => {
+                self.frame_bytes += frame_bytes;
+                self.change_bytes += change_bytes;
+            }
             Metric::Settled(settled) => {
                 let first = self.settled.entry((settled.device, settled.is_all)).or_insert(settled);
                 *first = std::cmp::min_by_key(*first, settled, |settled| settled.time_us);
@@ -174,10 +194,18 @@ impl<'a> Collected<'a> {
     ) -> Percentiles {
         Percentiles::new(devices.into_iter().map(
             |&device| match self.settled.get(&(device, is_all)) {
-                Some(settled) => settled.time_us.saturating_sub(settled.arrival_us) as f64 / 1e3,
+                Some(settled) => settled.get_duration_us() as f64 / 1e3,
                 None => f64::INFINITY,
             },
         ))
+    }
+
+    /// A recovery is infinite if it never ended, also because its device's process was killed.
+    fn measure_recovery(&self, is_all: bool) -> Percentiles {
+        Percentiles::new(self.recoveries.iter().map(|(&(_, start_us), ends_us)| {
+            let end_us = ends_us[usize::from(is_all)];
+            end_us.map_or(f64::INFINITY, |end_us| end_us.saturating_sub(start_us) as f64 / 1e3)
+        }))
     }
 
     /// A commit counts if its device was online throughout or had settled, and showed the change.
@@ -212,22 +240,6 @@ impl<'a> Collected<'a> {
     }
 }
 
-impl Percentiles {
-    fn new(samples: impl Iterator<Item = f64>) -> Self {
-        let mut samples = Vec::from_iter(samples);
-        samples.sort_by(f64::total_cmp);
-        let get_percentile = |percent: usize| {
-            samples.get((samples.len() * percent).div_ceil(100).checked_sub(1)?).copied().map(round)
-        };
-        Self {
-            count: samples.len(),
-            p50: get_percentile(50),
-            p99: get_percentile(99),
-            max: get_percentile(100),
-        }
-    }
-}
-
 fn round(value: f64) -> f64 {
     (value * 1e3).round() / 1e3
 }
@@ -253,7 +265,12 @@ impl Report {
             true => get_deadline_us(workload, start_us),
             false => list_settled(is_all).map(|settled| settled.time_us).max().unwrap_or(start_us),
         };
-        let end_us = find_last_us(true).max(get_stop_us(workload, start_us));
+        let find_recovered_us = |is_all: bool| {
+            let ends_us =
+                collected.recoveries.values().filter_map(|ends| ends[usize::from(is_all)]);
+            ends_us.fold(find_last_us(is_all), u64::max)
+        };
+        let end_us = find_recovered_us(true).max(get_stop_us(workload, start_us));
         let to_seconds = |time_us: u64| (time_us as f64 - start_us as f64) / 1e6;
         let [nodes, database, devices] = [Role::Node, Role::Database, Role::Devices]
             .map(|role| measure_usage(metrics, role, start_us, end_us));
@@ -278,15 +295,27 @@ impl Report {
             all_settle_ms: collected.measure_settling(&reconnecting, true),
             full_lists_settle_ms: collected.measure_settling(full(), false),
             full_all_settle_ms: collected.measure_settling(full(), true),
+            lists_recovery_ms: collected.measure_recovery(false),
+            all_recovery_ms: collected.measure_recovery(true),
+            last_lists_settled_s: round(to_seconds(find_recovered_us(false))),
+            last_all_settled_s: round(to_seconds(find_recovered_us(true))),
+            lists_stages_ms: measure_stages(
+                list_settled(false).copied().collect(),
+                &workload.network,
+            ),
             freshness_ms: collected
                 .measure_freshness(&reconnecting, workload.network.round_trip_ms / 2.0),
             results_shown: check.results_shown,
             results_checked: check.results_checked,
             violations: Violations { total: check.count_violations(), by_promise },
-            bytes_per_reconnect: list_settled(true).map(|s| s.frame_bytes).sum::<u64>()
+            bytes_per_reconnect: list_settled(true)
+                .map(|s| s.traffic.get_frame_bytes())
+                .sum::<u64>()
                 / settled_count,
-            wire_bytes_per_reconnect: list_settled(true).map(|s| s.wire_bytes).sum::<u64>()
+            wire_bytes_per_reconnect: list_settled(true).map(|s| s.traffic.wire_bytes).sum::<u64>()
                 / settled_count,
+            bytes_per_change_byte: (collected.change_bytes > 0)
+                .then(|| round(collected.frame_bytes as f64 / collected.change_bytes as f64)),
             measured_s: round(to_seconds(end_us)),
             cpu_s: CpuSeconds {
                 nodes: round(nodes.cpu_s),
@@ -361,13 +390,6 @@ fn is_rejection_count_plausible(
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn unsettled_device_is_infinite_in_the_percentiles() {
-        let samples = (1..100).map(f64::from).chain([f64::INFINITY]);
-        let json = serde_json::to_string(&Percentiles::new(samples)).unwrap();
-        assert_eq!(json, r#"{"count":100,"p50":50.0,"p99":99.0,"max":null}"#);
-    }
 
     #[test]
     fn rejecting_every_write_or_none_is_implausible() {

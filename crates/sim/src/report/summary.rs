@@ -61,6 +61,19 @@ impl Display for Report {
             write_line("Full: lists", self.full_lists_settle_ms.to_string())?;
             write_line("Full: all", self.full_all_settle_ms.to_string())?;
         }
+        if self.lists_recovery_ms.count > 0 {
+            write_line("Lists recovered", self.lists_recovery_ms.to_string())?;
+            write_line("All recovered", self.all_recovery_ms.to_string())?;
+        }
+        let (lists_s, all_s) = (self.last_lists_settled_s, self.last_all_settled_s);
+        write_line("Last settled", format!("lists at {lists_s:.1} s, all at {all_s:.1} s"))?;
+        for (label, is_slowest) in [("Stages, mean", false), ("Stages, slowest", true)] {
+            let stages = self.lists_stages_ms.iter().map(|stage| {
+                let time_ms = if is_slowest { stage.slowest_mean } else { stage.mean };
+                format!("{} {time_ms:.0} ms", stage.name)
+            });
+            write_line(label, Vec::from_iter(stages).join(", "))?;
+        }
         write_line("Freshness", self.freshness_ms.to_string())?;
         write_line(
             "Bytes",
@@ -69,6 +82,9 @@ impl Display for Report {
                 self.bytes_per_reconnect, self.wire_bytes_per_reconnect,
             ),
         )?;
+        if let Some(ratio) = self.bytes_per_change_byte {
+            write_line("Bytes", format!("{ratio:.2} times the compressed changes"))?;
+        }
         write_line(
             "CPU",
             format!(

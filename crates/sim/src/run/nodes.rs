@@ -135,7 +135,12 @@ impl Node {
     }
 }
 
-async fn forward_connections(listener: TcpListener, link: Link, address: Ipv4Addr, target_port: u16) {
+async fn forward_connections(
+    listener: TcpListener,
+    link: Link,
+    address: Ipv4Addr,
+    target_port: u16,
+) {
     while let Ok((stream, _)) = listener.accept().await {
         let link = link.clone();
         tokio::spawn(async move {

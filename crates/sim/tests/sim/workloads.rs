@@ -1,6 +1,6 @@
 //! The workloads that the repository ships.
 
-use crate::harness::{Outcome, run_workload};
+use crate::harness::{Outcome, create_command, run_workload};
 
 const SMALL_PEER: &str = "--set=dataset.devices=40 --set=dataset.rows=100000";
 
@@ -13,6 +13,27 @@ fn smoke_passes_with_every_result_checked() {
     assert_eq!(outcome.get_count("/results_checked"), outcome.get_count("/results_shown"));
     assert!(outcome.get_count("/reconnected_devices") >= 100);
     assert!(outcome.get_count("/mutations/rejected") > 0);
+}
+
+#[test]
+fn report_has_recoveries_stages_and_change_sizes_and_is_plotted() {
+    let outcome = run_workload("faults/stream_leader_kill", "--set=check.measures_changes=true");
+    outcome.assert_passed();
+    assert!(outcome.get_count("/lists_recovery_ms/count") > 0);
+    assert!(outcome.report["all_recovery_ms"]["max"].is_f64());
+    assert!(outcome.report["bytes_per_change_byte"].is_f64());
+    assert_eq!(outcome.report["lists_stages_ms"][1]["link_limit"], 80.0);
+
+    let directory = tempfile::tempdir().unwrap();
+    let [report, image] = ["report.json", "plot.svg"].map(|name| directory.path().join(name));
+    std::fs::write(&report, outcome.report.to_string()).unwrap();
+    let plot = |key| {
+        let mut command = create_command(&format!("plot --key {key} --output"));
+        command.args([&image, &report]).output().unwrap()
+    };
+    assert!(plot("lists_recovery_ms").status.success());
+    assert!(std::fs::read_to_string(&image).unwrap().contains("lists_recovery_ms"));
+    assert!(String::from_utf8_lossy(&plot("latency").stderr).contains("cannot read latency"));
 }
 
 fn run_peer(name: &str, options: &str) -> Outcome {
