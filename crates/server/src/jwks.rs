@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
-use jsonwebtoken::{AlgorithmFamily, DecodingKey};
+use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk, KeyOperations, PublicKeyUse};
+use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, DecodingKeyKind};
 use tokio::time::Instant;
 
 use crate::{AuthConfig, ServerError};
@@ -18,6 +18,8 @@ const DOCUMENT_SIZE_MAX: usize = 1 << 20;
 pub(crate) struct VerificationKey {
     pub jwk: Jwk,
     pub decoding_key: DecodingKey,
+    /// The algorithms that fit the key's type and curve, and its `alg` if it has one.
+    pub algorithms: Vec<Algorithm>,
 }
 
 pub(crate) struct KeySet {
@@ -29,10 +31,16 @@ pub(crate) struct KeySet {
 
 impl KeySet {
     pub async fn load(config: &AuthConfig) -> Result<Self, ServerError> {
+        let keys = read_keys(config).await.map_err(ServerError::Jwks)?;
+        if keys.is_empty() {
+            let problem = "the key set has no Ed25519, P-256, P-384 or RSA key (of 2,048 bits or \
+                           more) for signatures";
+            return Err(ServerError::Jwks(problem.into()));
+        }
         Ok(Self {
             config: config.clone(),
             last_reload: (Instant::now(), Ok(())).into(),
-            keys: ArcSwap::from_pointee(read_keys(config).await.map_err(ServerError::Jwks)?),
+            keys: ArcSwap::from_pointee(keys),
         })
     }
 
@@ -40,7 +48,8 @@ impl KeySet {
         self.keys.load()
     }
 
-    /// Returns after a reload that started after this call. A failure keeps the previous keys.
+    /// Returns after a reload that started after this call. A failure keeps the previous keys,
+    /// and a key set without a usable key withdraws all of them.
     pub async fn reload(&self) -> Result<(), String> {
         let requested_at = Instant::now();
         let mut last_reload = self.last_reload.lock().await;
@@ -83,21 +92,43 @@ async fn read_keys(config: &AuthConfig) -> Result<Vec<Arc<VerificationKey>>, Str
             causes.fold(format!("{source}: {error}"), |text, cause| format!("{text}: {cause}"))
         })?;
     // RFC 7517, section 5: keys that are not understood are ignored.
-    let keys: Vec<_> = document.keys.into_iter().filter_map(parse_key).collect();
-    if keys.is_empty() {
-        return Err(format!("{source} has no public key for signatures"));
-    }
-    Ok(keys)
+    Ok(document.keys.into_iter().filter_map(parse_key).collect())
 }
 
 fn parse_key(value: serde_json::Value) -> Option<Arc<VerificationKey>> {
     let jwk: Jwk = serde_json::from_value(value).ok()?;
     let decoding_key = DecodingKey::from_jwk(&jwk).ok()?;
     let common = &jwk.common;
-    let is_usable = decoding_key.family() != AlgorithmFamily::Hmac
+    let mut algorithms = list_algorithms(&jwk.algorithm, decoding_key.kind()).to_vec();
+    algorithms.retain(|&own| common.key_algorithm.is_none_or(|named| named == own.into()));
+    let is_usable = !algorithms.is_empty()
         && common.public_key_use.as_ref().is_none_or(|usage| *usage == PublicKeyUse::Signature)
         && common.key_operations.as_ref().is_none_or(|all| all.contains(&KeyOperations::Verify));
-    is_usable.then(|| Arc::new(VerificationKey { jwk, decoding_key }))
+    is_usable.then(|| Arc::new(VerificationKey { jwk, decoding_key, algorithms }))
+}
+
+/// `jsonwebtoken` checks neither a key's curve nor its size, and panics on a short Ed25519 key.
+fn list_algorithms(
+    parameters: &AlgorithmParameters,
+    key: &DecodingKeyKind,
+) -> &'static [Algorithm] {
+    use AlgorithmParameters::{EllipticCurve as Ecdsa, OctetKeyPair};
+    match (parameters, key) {
+        // RFC 7518, section 3.3, requires a modulus of 2,048 bits.
+        (_, DecodingKeyKind::RsaModulusExponent { n, .. })
+            if n.iter().skip_while(|&&byte| byte == 0).count() >= 256 =>
+        {
+            AlgorithmFamily::Rsa.algorithms()
+        }
+        (Ecdsa(own), _) if own.curve == EllipticCurve::P256 => &[Algorithm::ES256],
+        (Ecdsa(own), _) if own.curve == EllipticCurve::P384 => &[Algorithm::ES384],
+        (OctetKeyPair(own), DecodingKeyKind::SecretOrDer(bytes))
+            if own.curve == EllipticCurve::Ed25519 && bytes.len() == 32 =>
+        {
+            &[Algorithm::EdDSA]
+        }
+        _ => &[],
+    }
 }
 
 async fn fetch_document(url: &str) -> Result<Vec<u8>, Box<dyn std::error::Error + Send + Sync>> {
@@ -120,4 +151,31 @@ async fn fetch_document(url: &str) -> Result<Vec<u8>, Box<dyn std::error::Error 
         }
     }
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn key_is_used_only_with_the_algorithms_of_its_curve_and_size() {
+        let encode = |byte_count: usize| "_".repeat(byte_count.div_ceil(3) * 4 - 2) + "A";
+        let create_rsa = |n| json!({"kty": "RSA", "alg": "PS256", "n": n, "e": "AQAB"});
+        let create_ecdsa = |curve| json!({"kty": "EC", "crv": curve, "x": "AA", "y": "AA"});
+        for (jwk, expected) in [
+            (create_rsa(encode(257)), Some(vec![Algorithm::PS256])),
+            (create_rsa(encode(128)), None),
+            (create_ecdsa("P-384"), Some(vec![Algorithm::ES384])),
+            (create_ecdsa("P-521"), None),
+            (
+                json!({"kty": "OKP", "crv": "Ed25519", "x": encode(32)}),
+                Some(vec![Algorithm::EdDSA]),
+            ),
+            (json!({"kty": "OKP", "crv": "Ed25519", "x": encode(8)}), None),
+        ] {
+            assert_eq!(parse_key(jwk.clone()).map(|key| key.algorithms.clone()), expected, "{jwk}");
+        }
+    }
 }

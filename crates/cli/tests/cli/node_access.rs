@@ -62,6 +62,7 @@ fn invalid_token_is_refused_with_its_cause() {
         ),
         (create_other_token(&cluster.get_path("other")).0, invalid, "no key of the issuer"),
         (create(json!({"iss": "other"})), invalid, "iss claim"),
+        (create(json!({"iss": ["muster-development"]})), invalid, "iss claim"),
         (create(json!({"iss": null})), invalid, "iss claim"),
         (create(json!({"aud": ["other"]})), invalid, "aud claim"),
         (create(json!({"aud": null})), invalid, "aud claim"),
@@ -139,6 +140,9 @@ fn signing_keys_rotate_without_a_restart() {
         refreshed.push(2, vec![create_pushed_note(2, 1, "B")]),
         PushReply::Committed(_)
     ));
+
+    *document.lock().unwrap() = Some(Vec::new());
+    assert_contains(&refreshed.receive_close().message, "withdrawn");
 }
 
 #[test]
