@@ -76,6 +76,9 @@ impl Error {
     }
 }
 
+/// SQLite reports a damaged header, or a damaged name in the schema, with its generic error code.
+const DAMAGE_MESSAGES: [&str; 3] = ["unsupported file format", "no such ", "has no column"];
+
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         use rusqlite::Error as Sqlite;
@@ -93,6 +96,9 @@ impl From<rusqlite::Error> for Error {
                 | Sqlite::QueryReturnedNoRows,
                 _,
             ) => Self::from_corruption(error),
+            _ if DAMAGE_MESSAGES.iter().any(|text| error.to_string().contains(text)) => {
+                Self::from_corruption(error)
+            }
             _ => Self::Store(error.to_string()),
         }
     }

@@ -107,6 +107,10 @@ impl ConfirmedStore {
             Err(Error::StoreCorrupt(_) | Error::StoreVersion { .. }) => {
                 store.reset().map(|()| (store, 0))
             }
+            // A damaged header can do this. If the permissions do, the reset fails too.
+            Err(_) if store.connection.is_readonly(rusqlite::MAIN_DB)? => {
+                store.reset().map(|()| (store, 0))
+            }
             Err(error) => Err(error),
         }
     }

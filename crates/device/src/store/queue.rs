@@ -43,6 +43,8 @@ pub(crate) struct Queue {
     connection: Connection,
     /// Plans that are in the file.
     plans: HashMap<DefinitionId, Arc<MutationPlan>>,
+    /// It bounds only new mutations: a full queue must still store the verdicts that let it shrink.
+    size_max: u64,
 }
 
 /// Invariant: `verified_id <= decided_id`, with equality except in a replay.
@@ -79,8 +81,6 @@ impl Queue {
     ) -> Result<(Self, QueueState), Error> {
         let mut connection = open_connection(path)?;
         prepare_file(&mut connection, &FORMAT)?;
-        let page_size: u64 = connection.pragma_query_value(None, "page_size", |row| row.get(0))?;
-        connection.pragma_update(None, "max_page_count", (size_max / page_size).max(1))?;
         connection.execute(
             "INSERT INTO device SELECT ?, '{}', 0, 0 WHERE NOT EXISTS (SELECT 1 FROM device)",
             [new_device_id.0],
@@ -107,7 +107,7 @@ impl Queue {
             last_id,
             ordinal,
         };
-        Ok((Self { connection, plans: HashMap::default() }, state))
+        Ok((Self { connection, plans: HashMap::default(), size_max }, state))
     }
 
     pub fn save_claims(&mut self, claims: &JsonObject) -> Result<(), Error> {
@@ -148,6 +148,11 @@ impl Queue {
         transaction.prepare_cached("INSERT INTO mutations VALUES (?, 0, ?, ?, ?, ?, ?)")?.execute(
             (id, plan.id.0, images.get_decided_id(), ordinal, parameters, images.to_bytes()),
         )?;
+        let sql = "SELECT (page_count - freelist_count) * page_size
+                   FROM pragma_page_count, pragma_freelist_count, pragma_page_size";
+        if self.size_max < transaction.prepare_cached(sql)?.query_row([], |row| row.get(0))? {
+            return Err(Error::StoreFull);
+        }
         transaction.commit()?;
         self.plans.entry(plan.id).or_insert_with(|| plan.clone());
         Ok(())

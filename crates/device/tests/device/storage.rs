@@ -146,6 +146,46 @@ fn a_write_that_does_not_fit_fails_clearly_and_is_not_shown() {
 }
 
 #[test]
+fn a_full_queue_still_stores_its_verdicts() {
+    let mut script = Script::start(&[("stock", &[(1, 9000)])]);
+    script.config.storage.queue_size_max = 64 << 10;
+    script.reopen(&["stock"]);
+    while script.request(create_take_part(1)).is_ok() {}
+    let saved_count = script.get_status().pending_write_count;
+    script.connect();
+    let mut checkpoint = script.create_checkpoint(&[saved_count]);
+    checkpoint.rejections = (1..=saved_count).map(|own| script.create_rejection(0, own)).collect();
+    script.receive(ServerMessage::Checkpoint(checkpoint));
+    assert_eq!(script.get_reports().len() as u64, saved_count);
+}
+
+#[test]
+fn f30_no_damaged_byte_of_the_header_or_the_schema_keeps_a_store_from_syncing() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.close();
+    let path = get_confirmed_path(&script);
+    let bytes = std::fs::read(&path).unwrap();
+    let column_offset = bytes.windows(15).position(|text| text == b"confirmed_at_ms").unwrap();
+    for offset in (0..108).chain([column_offset]) {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 0x15;
+        std::fs::write(&path, damaged).unwrap();
+        eprintln!("offset {offset}");
+        script.reopen(&["stock"]);
+        for _ in 0..2 {
+            script.reconnect();
+            script.receive_checkpoint(
+                &[0],
+                vec![script.create_replacement("stock", &[(1, 6)])],
+                &[],
+            );
+        }
+        assert_eq!(script.get_rows("stock"), [(1, 6)]);
+        script.close();
+    }
+}
+
+#[test]
 fn a_path_that_is_no_store_is_refused_and_left_as_it_is() {
     let script = Script::open();
     let open_path = |store_path| {
