@@ -58,6 +58,12 @@ pub struct StreamState {
     pub last_sequence: u64,
 }
 
+impl StreamState {
+    pub fn has_backlog(&self) -> bool {
+        self.last_sequence > self.decided_sequence
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Subscription {
     pub id: SubscriptionId,

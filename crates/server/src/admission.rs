@@ -32,11 +32,11 @@ const SET_QUOTA_PERIOD: Duration = Duration::from_secs(600);
 const BURST_S: NonZeroU32 = NonZeroU32::new(20).unwrap();
 
 pub(crate) struct Admission {
-    opening: Arc<Semaphore>,
-    waiting: Semaphore,
+    /// Devices with a backlog have a queue of their own. After a node's restart they would otherwise
+    /// wait behind the devices that it just served, whose lists are only seconds old.
+    backlog_queue: SessionQueue,
+    other_queue: SessionQueue,
     pending_fetch_count_max: usize,
-    /// The retry time of the latest refused session, before jitter.
-    last_retry_at: Mutex<Instant>,
     /// One permit per byte of the pushes that are not answered yet.
     pub push_memory: Arc<Semaphore>,
     stranger_memory: Arc<Semaphore>,
@@ -47,13 +47,24 @@ pub(crate) struct Admission {
     pub message_rate: SubjectRate,
 }
 
+struct SessionQueue {
+    opening: Arc<Semaphore>,
+    waiting: Semaphore,
+    /// The retry time of the latest refused session, before jitter.
+    last_retry_at: Mutex<Instant>,
+}
+
 impl Admission {
     pub fn new(limits: &Limits) -> Self {
-        Self {
+        let create_queue = || SessionQueue {
             opening: Semaphore::new(limits.opening_count_max).into(),
             waiting: Semaphore::new(limits.opening_count_max * WAITING_FACTOR),
-            pending_fetch_count_max: limits.opening_count_max * PENDING_FETCH_FACTOR,
             last_retry_at: Instant::now().into(),
+        };
+        Self {
+            backlog_queue: create_queue(),
+            other_queue: create_queue(),
+            pending_fetch_count_max: limits.opening_count_max * PENDING_FETCH_FACTOR,
             push_memory: Semaphore::new(limits.push_memory_mb << 20).into(),
             stranger_memory: Semaphore::new((limits.push_memory_mb << 20) / 2).into(),
             suspensions: Mutex::default(),
@@ -71,15 +82,21 @@ impl Admission {
     pub async fn admit_session(
         &self,
         engine: &EngineHandle,
+        has_backlog: bool,
     ) -> Result<OwnedSemaphorePermit, WireError> {
+        let queue = if has_backlog { &self.backlog_queue } else { &self.other_queue };
+        let get_fetch_count = || {
+            let statistics = engine.get_statistics();
+            if has_backlog { statistics.urgent_fetch_count } else { statistics.pending_fetch_count }
+        };
         let refuse = || {
-            let delay = reserve_retry_delay(&mut lock(&self.last_retry_at), Instant::now());
+            let delay = reserve_retry_delay(&mut lock(&queue.last_retry_at), Instant::now());
             create_delayed_error(ErrorCode::Overloaded, "too many devices are connecting", delay)
         };
-        let _waiting = self.waiting.try_acquire().map_err(|_| refuse())?;
+        let _waiting = queue.waiting.try_acquire().map_err(|_| refuse())?;
         let wait_for_turn = async {
-            let permit = self.opening.clone().acquire_owned().await.ok()?;
-            while engine.get_statistics().pending_fetch_count > self.pending_fetch_count_max {
+            let permit = queue.opening.clone().acquire_owned().await.ok()?;
+            while get_fetch_count() > self.pending_fetch_count_max {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
             Some(permit)

@@ -95,9 +95,14 @@ pub struct RoutingConfig {
 pub struct Limits {
     pub connection_count_max: usize,
     /// Sessions that have not had their first checkpoint. Four times as many may wait for a turn.
+    /// Devices with a backlog and those without are counted apart.
     pub opening_count_max: usize,
     /// The memory of the views.
     pub view_memory_mb: usize,
+    /// Each device's second node keeps its views too, and a restarted node hydrates its own ahead of
+    /// their devices. Off, views take half the memory and a node's death costs a hydration per
+    /// device (journal/warm-views.md).
+    pub warm_views: bool,
     pub view_row_count_max: usize,
     /// A single-table query with more rows, or more than 2 MB, is a large set. With 0, none is.
     pub set_row_count: usize,
@@ -133,6 +138,7 @@ impl Default for Limits {
             connection_count_max: 100_000,
             opening_count_max: 512,
             view_memory_mb: 4096,
+            warm_views: true,
             view_row_count_max: 2_000_000,
             set_row_count: 10_000,
             set_disk_mb: 32_768,

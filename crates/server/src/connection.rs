@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use muster_protocol::{
-    ClientMessage, ErrorCode, Hello, ServerMessage, SetRequest, Subscription, WireError,
-    decode_client_frame, decode_hello_token,
+    ClientMessage, ErrorCode, Hello, ServerMessage, SetRequest, StreamState, Subscription,
+    WireError, decode_client_frame, decode_hello_token,
 };
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -107,11 +107,13 @@ impl Connection {
         node.admission.subscription_rate.consume(&token.subject, cost)?;
 
         let id = node.next_session_id.fetch_add(1, Ordering::Relaxed);
+        let has_backlog = streams.iter().any(StreamState::has_backlog);
         let (session, queues) = Session::new(id, device_id, token, shard_key, streams);
+        lock(&session.hint).second_url = urls.iter().find(|url| **url != node.url).cloned();
         node.sessions.insert(&session, node.config.limits.subject_connection_count_max)?;
         node.metrics.sessions.inc();
         let connection = Self { node: node.clone(), session: session.clone() };
-        let permit = node.admission.admit_session(&node.engine).await?;
+        let permit = node.admission.admit_session(&node.engine, has_backlog).await?;
         if let (Some(shards), Some(shard_key)) = (&node.shards, &session.shard_key) {
             let subject = session.token.load().subject.clone();
             shards.acquire_device(&subject, device_id, shard_key).await?;
@@ -218,6 +220,7 @@ impl Connection {
                 }
             }
         }
+        lock(&self.session.hint).written_at = None;
         self.node.record_usage(bound_subscriptions.iter().map(|bound| bound.plan.id));
         Ok(bound_subscriptions)
     }

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use muster_plan::{
-    Catalog, DefinitionId, MutationPlan, Name, QueryPlan, Value, bind_parameters, decode_row,
-    encode_row,
+    Catalog, DefinitionId, MutationPlan, Name, Parameter, QueryPlan, Value, bind_parameters,
+    decode_row, encode_row,
 };
 use muster_postgres::Mutation;
 use muster_protocol::{
     CatalogRequest, Digest, ErrorCode, PushedMutation, Subscription, SubscriptionId, WireError,
 };
+
+use muster_views::ViewName;
 
 use crate::auth::Token;
 use crate::error::create_error;
@@ -118,6 +120,13 @@ impl Definitions {
         Ok(BoundSubscription { id, plan: plan.clone(), parameters, digest, is_large_set })
     }
 
+    /// A view that a node has named, with its claims. `None` if its query is not deployed.
+    pub fn bind_view(&self, id: DefinitionId, parameters: &[u8], is_set: bool) -> Option<ViewName> {
+        let plan = self.queries.get(&id)?.clone();
+        let parameters = decode_parameters(&plan.parameters, parameters).ok()?.into();
+        Some(ViewName { plan, parameters, is_set })
+    }
+
     /// Fails only if a later attempt can succeed. What can never run becomes a rejection, so that
     /// it does not block the device's queue.
     pub fn bind_mutation(
@@ -141,7 +150,7 @@ impl Definitions {
             let reason = format!("the arguments exceed {MUTATION_PARAMETERS_SIZE_MAX} bytes");
             return reject("limit_exceeded", reason, None);
         }
-        let parameters = match decode_parameters(plan, encoded) {
+        let parameters = match decode_parameters(&plan.parameters, encoded) {
             Ok(parameters) => parameters,
             Err(reason) => return reject("invalid_arguments", reason, None),
         };
@@ -174,16 +183,16 @@ fn has_plausible_size(values: &[Value], encoded_size_max: usize) -> bool {
     values.iter().map(Value::estimate_size).sum::<usize>() <= 64 * encoded_size_max
 }
 
-fn decode_parameters(plan: &MutationPlan, encoded: &[u8]) -> Result<Vec<Value>, String> {
+fn decode_parameters(parameters: &[Parameter], encoded: &[u8]) -> Result<Vec<Value>, String> {
     let values = decode_row(encoded).map_err(|error| error.to_string())?;
-    if values.len() != plan.parameters.len() {
-        let expected_count = plan.parameters.len();
+    if values.len() != parameters.len() {
+        let expected_count = parameters.len();
         return Err(format!("expected {expected_count} parameters, got {}", values.len()));
     }
     if !has_plausible_size(&values, MUTATION_PARAMETERS_SIZE_MAX) {
         return Err("the arguments are too large when they are decoded".to_owned());
     }
-    for (parameter, value) in plan.parameters.iter().zip(&values) {
+    for (parameter, value) in parameters.iter().zip(&values) {
         let result = value.check_type(&parameter.value_type);
         result.map_err(|error| format!("parameter {}: {error}", parameter.name))?;
     }

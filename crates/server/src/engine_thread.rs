@@ -244,6 +244,10 @@ impl Driver {
     }
 
     fn admit_build(&mut self, set: &SetId) -> Result<(), String> {
+        // The node that wrote its hint has counted it.
+        if self.engine.is_set_prefetched(set) {
+            return Ok(());
+        }
         let subscribers = self.engine.list_set_subscribers(set).iter();
         let mut subjects = subscribers
             .filter_map(|id| self.sessions.get(id))

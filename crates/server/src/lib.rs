@@ -26,6 +26,7 @@ mod sets;
 mod shards;
 mod tls;
 mod transport;
+mod warm_views;
 
 pub use audit::{VerificationReport, ViewDifference};
 pub use config::*;

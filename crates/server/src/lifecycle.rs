@@ -18,6 +18,7 @@ use crate::registry::{Registry, register_node, unregister_node};
 use crate::requests::answer_requests;
 use crate::sets::{Sets, maintain_sets};
 use crate::tls::load_tls;
+use crate::warm_views::keep_views_warm;
 use crate::{Config, ServerError};
 
 const STREAM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -57,6 +58,9 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         tasks.spawn(supervise_memory(node.clone()));
         tasks.spawn(answer_requests(node.clone()));
         tasks.spawn(audit_periodically(node.clone()));
+        if node.config.limits.warm_views {
+            tasks.spawn(keep_views_warm(node.clone()));
+        }
         tracing::info!(%address, url = node.url, "listening");
         let refresh = async {
             let shards = node.shards.as_ref().map(|shards| shards.refresh_periodically());

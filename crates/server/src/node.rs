@@ -252,7 +252,7 @@ impl Node {
         lock(&self.used_definition_ids).extend(ids);
     }
 
-    fn get_affinity(&self, token: &Token) -> u64 {
+    pub fn get_affinity(&self, token: &Token) -> u64 {
         token.hash_claim(self.config.routing.affinity_claim.as_deref())
     }
 }

@@ -63,6 +63,10 @@ impl Router {
         self.redirected_at.retain(|_, redirected_at| redirected_at.elapsed() < REDIRECT_MEMORY);
     }
 
+    pub fn has_peer(&self, url: &str) -> bool {
+        self.peers.iter().any(|peer| peer.url == url)
+    }
+
     /// The nodes to try when this one cannot serve.
     pub fn get_other_urls(&self, affinity: u64) -> Vec<String> {
         let mut urls = rank_peers(&self.peers, affinity);

@@ -12,6 +12,7 @@ use muster_protocol::{DeviceId, Digest, Position, ServerMessage, StreamState, Su
 use crate::error::ViewError;
 use crate::maintainer::Maintainer;
 use crate::registry::Failure;
+use crate::scheduler::Priority;
 use crate::session::Session;
 use crate::verdicts::{VerdictPlans, Verdicts};
 use crate::{
@@ -40,6 +41,8 @@ pub struct Statistics {
     pub memory_bytes: usize,
     /// Slices that are queued or being fetched.
     pub pending_fetch_count: usize,
+    /// The queued slices that precede those of a device which connects without a backlog.
+    pub urgent_fetch_count: usize,
     /// `None` while the stream is interrupted.
     pub position: Option<Position>,
 }
@@ -153,7 +156,8 @@ impl Engine {
                 .push_back(Output::Send(session, ServerMessage::SubscriptionError { id, error }));
             return;
         }
-        let view = registry.subscribe(session, plan, parameters, is_stored_as_set);
+        let view =
+            registry.subscribe((session, state.get_priority()), plan, parameters, is_stored_as_set);
         let is_set = registry.get_view(view).is_some_and(|view| view.is_set());
         // A device cannot apply a set's delta to a list, or a list's to a set.
         let digest = digest.filter(|_| is_set == is_stored_as_set);
@@ -195,6 +199,7 @@ impl Engine {
 
     /// Turns the inputs so far into outputs. `now` is monotonic.
     pub fn advance(&mut self, now: Duration) {
+        self.maintainer.registry.now = now;
         self.maintainer.registry.flush();
         self.report_failures();
         while let Some(request) = self.maintainer.poll_fetch(now) {
@@ -237,6 +242,11 @@ impl Engine {
             session_count: self.sessions.len(),
             memory_bytes: self.maintainer.registry.get_memory_bytes(),
             pending_fetch_count: self.maintainer.get_pending_slice_count(),
+            urgent_fetch_count: self
+                .maintainer
+                .registry
+                .scheduler
+                .get_slice_count(Priority::Urgent),
             position: self.maintainer.position,
         }
     }

@@ -73,7 +73,7 @@ impl Maintainer {
 
     pub fn get_pending_slice_count(&self) -> usize {
         let batches = self.fetches_in_flight.values().flatten();
-        self.registry.scheduler.get_slice_count()
+        self.registry.scheduler.get_slice_count(Priority::Normal)
             + batches.map(|batch| batch.slices.len()).sum::<usize>()
     }
 
@@ -269,6 +269,10 @@ impl Maintainer {
         self.merges.push_back((self.barriers.request(), batch, snapshot));
     }
 
+    pub fn is_building_set(&self) -> bool {
+        !self.registry.requested_sets.is_empty() || !self.set_builds.is_empty()
+    }
+
     pub fn start_set_builds(&mut self) {
         self.set_builds.start_builds(&mut self.registry, &self.buffer);
     }
@@ -291,11 +295,15 @@ impl Maintainer {
             view.get_set().into_iter().for_each(|set| set.finish_build(&snapshot, build.digest));
             view.install_slice((0, &[]), &snapshot, &[], false, events).map(|()| true)
         });
-        let priority = Priority::Hydration;
+        let priority = Priority::Normal;
         let key =
             BatchKey { priority, route, is_anchor: true, row_count: None, isolated_view: None };
-        let slice =
-            QueuedSlice { view: id, link: Key::new(), lookup_values: Vec::new(), ticket: 0 };
+        let slice = QueuedSlice {
+            view: id,
+            link: Key::new(),
+            lookup_values: Vec::new(),
+            deadline: Duration::ZERO,
+        };
         self.merges.push_back((
             self.barriers.request(),
             Batch { key, slices: vec![slice] },

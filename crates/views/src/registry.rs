@@ -1,7 +1,8 @@
 //! The node's views: sharing, subscribers, eviction, and the slices that they ask for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use muster_plan::{DefinitionId, QueryPlan, Value, encode_row};
@@ -12,14 +13,17 @@ use smallvec::SmallVec;
 use crate::ViewName;
 use crate::error::ViewError;
 use crate::program::Program;
+use crate::retention::{IdleViews, Retention};
 use crate::router::Router;
 use crate::row::Key;
 use crate::scheduler::{BatchKey, FetchScheduler, Priority, QueuedSlice};
 use crate::version::Version;
-use crate::view::{SliceEvent, View, ViewId};
+use crate::view::{SliceEvent, SliceState, View, ViewId};
 use crate::{EngineOptions, LargeSetOptions, SessionId, SetCommand, SetId};
 
 pub(crate) struct Registry {
+    /// The time of the last [`crate::Engine::advance`].
+    pub now: Duration,
     pub router: Router,
     pub scheduler: FetchScheduler,
     /// Sessions with a view that became ready or changed.
@@ -35,10 +39,9 @@ pub(crate) struct Registry {
     programs: HashMap<DefinitionId, Arc<Program>>,
     views: SlotMap<ViewId, Registered>,
     ids: HashMap<ViewKey, ViewId>,
-    /// Views without subscribers, by the ticket of their last use.
-    idle_views: BTreeMap<u64, ViewId>,
+    idle_views: IdleViews,
     unflushed_views: Vec<ViewId>,
-    next_ticket: u64,
+
     memory_bytes: usize,
     memory_bytes_max: usize,
 }
@@ -60,7 +63,11 @@ struct Registered {
     /// One element per subscription.
     subscribers: SmallVec<[SessionId; 2]>,
     subscriber_count_peak: usize,
-    idle_ticket: u64,
+    /// Its key in `idle_views` while it has no subscriber.
+    expiry: Duration,
+    /// The priority and deadline of its fetches until it is ready.
+    hydration: Option<(Priority, Duration)>,
+    is_prefetched: bool,
     memory_bytes: usize,
     is_unflushed: bool,
     /// The subscribers have been woken since the view last became ready or was published.
@@ -70,6 +77,7 @@ struct Registered {
 impl Registry {
     pub fn new(options: &EngineOptions) -> Self {
         Self {
+            now: Duration::ZERO,
             router: Router::default(),
             scheduler: FetchScheduler::default(),
             woken_sessions: Vec::new(),
@@ -77,9 +85,9 @@ impl Registry {
             programs: HashMap::default(),
             views: SlotMap::with_key(),
             ids: HashMap::default(),
-            idle_views: BTreeMap::new(),
+            idle_views: IdleViews::new(),
             unflushed_views: Vec::new(),
-            next_ticket: 0,
+
             memory_bytes: 0,
             memory_bytes_max: options.memory_bytes_max,
             requested_sets: Vec::new(),
@@ -140,7 +148,62 @@ impl Registry {
     /// The view is a large set if the plan's form allows it, and `prefers_set` or the set exists.
     pub fn subscribe(
         &mut self,
-        session: SessionId,
+        (session, priority): (SessionId, Priority),
+        plan: &Arc<QueryPlan>,
+        parameters: Arc<[Value]>,
+        prefers_set: bool,
+    ) -> ViewId {
+        let id = self.find_or_create_view(plan, parameters, prefers_set);
+        let registered = &mut self.views[id];
+        if registered.subscribers.is_empty() {
+            self.idle_views.remove(&(registered.expiry, id));
+        }
+        registered.subscribers.push(session);
+        registered.subscriber_count_peak =
+            registered.subscriber_count_peak.max(registered.subscribers.len());
+        self.load_view(id, priority);
+        id
+    }
+
+    pub fn unsubscribe(&mut self, session: SessionId, id: ViewId, retention: Retention) {
+        let Some(registered) = self.views.get_mut(id) else { return };
+        if let Some(index) = registered.subscribers.iter().position(|other| *other == session) {
+            registered.subscribers.swap_remove(index);
+        }
+        self.retain_view(id, retention);
+    }
+
+    /// Hydrates a view that has no subscriber yet, unless that would evict a more useful one.
+    pub fn prefetch_view(&mut self, name: &ViewName) {
+        let has_room = self.memory_bytes < self.memory_bytes_max / 10 * 9
+            || self.idle_views.first().is_some_and(|(expiry, _)| *expiry <= self.now);
+        if has_room || self.is_loaded(name) {
+            let id = self.find_or_create_view(&name.plan, name.parameters.clone(), name.is_set);
+            self.views[id].is_prefetched = true;
+            self.retain_view(id, Retention::Prefetched);
+            self.load_view(id, Priority::Normal);
+        }
+    }
+
+    pub fn is_loaded(&self, name: &ViewName) -> bool {
+        self.find_view(name).is_some_and(|id| self.views[id].view.is_loaded())
+    }
+
+    pub fn is_prefetched(&self, id: ViewId) -> bool {
+        self.views.get(id).is_some_and(|registered| registered.is_prefetched)
+    }
+
+    fn retain_view(&mut self, id: ViewId, retention: Retention) {
+        let registered = &mut self.views[id];
+        self.idle_views.remove(&(registered.expiry, id));
+        registered.expiry = registered.expiry.max(retention.get_expiry(self.now));
+        if registered.subscribers.is_empty() {
+            self.idle_views.insert((registered.expiry, id));
+        }
+    }
+
+    fn find_or_create_view(
+        &mut self,
         plan: &Arc<QueryPlan>,
         parameters: Arc<[Value]>,
         prefers_set: bool,
@@ -154,38 +217,37 @@ impl Registry {
         let mut key = create_view_key(plan, &parameters, true);
         let is_set = program.large_sets.is_some() && (prefers_set || self.ids.contains_key(&key));
         key.2 = is_set;
-        let id = *self.ids.entry(key).or_insert_with(|| {
+        *self.ids.entry(key).or_insert_with(|| {
             self.views.insert(Registered {
                 view: View::new(program.clone(), parameters, is_set),
                 subscribers: SmallVec::new(),
                 subscriber_count_peak: 0,
-                idle_ticket: 0,
+                expiry: Duration::ZERO,
+                hydration: None,
+                is_prefetched: false,
                 memory_bytes: 0,
                 is_unflushed: false,
                 is_announced: false,
             })
-        });
-        let registered = &mut self.views[id];
-        self.idle_views.remove(&std::mem::take(&mut registered.idle_ticket));
-        registered.subscribers.push(session);
-        registered.subscriber_count_peak =
-            registered.subscriber_count_peak.max(registered.subscribers.len());
-        let mut events = Vec::new();
-        registered.view.load(&mut events);
-        self.handle_slice_events(id, events);
-        id
+        })
     }
 
-    pub fn unsubscribe(&mut self, session: SessionId, id: ViewId) {
-        let ticket = self.take_ticket();
-        let Some(registered) = self.views.get_mut(id) else { return };
-        if let Some(index) = registered.subscribers.iter().position(|other| *other == session) {
-            registered.subscribers.swap_remove(index);
+    /// Starts the view's hydration, or raises its priority.
+    fn load_view(&mut self, id: ViewId, priority: Priority) {
+        let Registered { view, hydration, .. } = &mut self.views[id];
+        if view.is_loaded() && hydration.is_none_or(|(current, _)| current <= priority) {
+            return;
         }
-        if registered.subscribers.is_empty() {
-            registered.idle_ticket = ticket;
-            self.idle_views.insert(ticket, id);
+        *hydration = Some((priority, priority.get_deadline(self.now)));
+        let (anchor, mut events) = (view.program.anchor, Vec::new());
+        if !view.is_set()
+            && matches!(view.get_slice_state(anchor, &[]), Some(SliceState::Requested))
+        {
+            // The earlier request is skipped when it reaches the front of its queue.
+            return self.queue_slice(id, anchor, Key::new(), Vec::new());
         }
+        view.load(&mut events);
+        self.handle_slice_events(id, events);
     }
 
     /// Keeps a version from which a disconnected device may resume.
@@ -304,7 +366,10 @@ impl Registry {
             self.memory_bytes += registered.memory_bytes;
             if !registered.view.is_ready() {
                 registered.is_announced = false;
-            } else if registered.view.has_changes()
+                continue;
+            }
+            registered.hydration = None;
+            if registered.view.has_changes()
                 && !std::mem::replace(&mut registered.is_announced, true)
             {
                 self.woken_sessions.extend_from_slice(&registered.subscribers);
@@ -324,37 +389,22 @@ impl Registry {
         let registered = self.views.remove(id)?;
         let view = &registered.view;
         self.ids.remove(&create_view_key(&view.program.plan, &view.parameters, view.is_set()));
-        self.idle_views.remove(&registered.idle_ticket);
+        self.idle_views.remove(&(registered.expiry, id));
         self.memory_bytes -= registered.memory_bytes;
         Some(registered)
     }
 
     fn handle_slice_events(&mut self, id: ViewId, events: Vec<SliceEvent>) {
-        if events.is_empty() {
-            return;
-        }
-        let ticket = self.take_ticket();
-        let Registered { view, subscribers, .. } = &self.views[id];
-        let is_shown = !subscribers.is_empty() && view.versions.get_latest().is_some();
         for event in events {
+            let view = &self.views[id].view;
             match event {
                 SliceEvent::Added { source, link, lookup_values } => {
                     self.router.add_slice(id, view, source, &link);
                     if view.is_set() {
                         self.requested_sets.push(id);
-                        continue;
+                    } else {
+                        self.queue_slice(id, source, link, lookup_values);
                     }
-                    let is_anchor = source == view.program.anchor;
-                    let key = BatchKey {
-                        priority: if is_shown { Priority::Update } else { Priority::Hydration },
-                        route: view.program.first_route + source,
-                        is_anchor,
-                        row_count: view.fetch_row_count.filter(|_| is_anchor),
-                        isolated_view: None,
-                    };
-                    // A lookup continues its view's hydration, so it precedes newer anchors.
-                    let ticket = if is_anchor { ticket } else { 0 };
-                    self.scheduler.push(key, QueuedSlice { view: id, link, lookup_values, ticket });
                 }
                 SliceEvent::Removed { source, link } => {
                     self.router.remove_slice(id, view, source, &link);
@@ -363,10 +413,21 @@ impl Registry {
         }
     }
 
-    /// Tickets start at 1.
-    fn take_ticket(&mut self) -> u64 {
-        self.next_ticket += 1;
-        self.next_ticket
+    fn queue_slice(&mut self, id: ViewId, source: usize, link: Key, lookup_values: Vec<Value>) {
+        let Registered { view, subscribers, hydration, .. } = &self.views[id];
+        let (priority, deadline) = hydration.unwrap_or_else(|| {
+            let priority = if subscribers.is_empty() { Priority::Normal } else { Priority::Update };
+            (priority, priority.get_deadline(self.now))
+        });
+        let is_anchor = source == view.program.anchor;
+        let key = BatchKey {
+            priority,
+            route: view.program.first_route + source,
+            is_anchor,
+            row_count: view.fetch_row_count.filter(|_| is_anchor),
+            isolated_view: None,
+        };
+        self.scheduler.push(key, QueuedSlice { view: id, link, lookup_values, deadline });
     }
 }
 

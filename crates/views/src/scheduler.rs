@@ -1,6 +1,7 @@
 //! Batches the slices that views request into a bounded number of fetches.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use muster_plan::Value;
@@ -30,15 +31,27 @@ pub(crate) struct BatchKey {
 pub(crate) enum Priority {
     /// A connected device shows the view, and its checkpoints wait.
     Update,
-    Hydration,
+    /// A hydration for a connected device, or for one that connects with a backlog.
+    Urgent,
+    Normal,
+}
+
+impl Priority {
+    /// Hydrations run in the order of their deadlines, so urgent ones cannot starve the others.
+    pub fn get_deadline(self, now: Duration) -> Duration {
+        match self {
+            Self::Update | Self::Urgent => now,
+            Self::Normal => now + Duration::from_secs(10),
+        }
+    }
 }
 
 pub(crate) struct QueuedSlice {
     pub view: ViewId,
     pub link: Key,
     pub lookup_values: Vec<Value>,
-    /// Queues are served in the order of their first slice's ticket.
-    pub ticket: u64,
+    /// Queues are served in the order of their first slice's deadline.
+    pub deadline: Duration,
 }
 
 #[derive(Default)]
@@ -57,8 +70,10 @@ impl FetchScheduler {
         self.queues.clear();
     }
 
-    pub fn get_slice_count(&self) -> usize {
-        self.queues.values().map(VecDeque::len).sum()
+    /// The queued slices of `priority` or a higher one.
+    pub fn get_slice_count(&self, priority: Priority) -> usize {
+        let queues = self.queues.iter().filter(|(key, _)| key.priority <= priority);
+        queues.map(|(_, queue)| queue.len()).sum()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -70,8 +85,9 @@ impl FetchScheduler {
     }
 
     pub fn pop_batch(&mut self) -> Option<(BatchKey, Vec<QueuedSlice>)> {
-        let (&key, queue) = (self.queues.iter_mut())
-            .min_by_key(|(key, queue)| (key.priority, queue.front().map(|slice| slice.ticket)))?;
+        let (&key, queue) = self.queues.iter_mut().min_by_key(|(key, queue)| {
+            (key.priority != Priority::Update, queue.front().map(|slice| slice.deadline))
+        })?;
         // A route's first fetch has one slice, because that slice may have a million rows.
         let rows_per_slice = self.rows_per_slice.get(&key.route).copied().or(key.row_count);
         let slice_count = rows_per_slice.map_or(1, |row_count| BATCH_ROW_COUNT / row_count);

@@ -10,6 +10,8 @@ use muster_protocol::{
 };
 
 use crate::registry::Registry;
+use crate::retention::Retention;
+use crate::scheduler::Priority;
 use crate::verdicts::Verdicts;
 use crate::version::Version;
 use crate::view::ViewId;
@@ -110,10 +112,10 @@ impl Session {
     ) {
         for subscription in self.subscriptions.extract_if(.., |subscription| subscription.id == id)
         {
-            subscription.release(session, registry);
+            subscription.release(session, registry, Retention::Unsubscribed);
         }
         for set in self.sets.extract_if(.., |set| set.id == id) {
-            registry.unsubscribe(session, set.view);
+            registry.unsubscribe(session, set.view, Retention::Unsubscribed);
         }
     }
 
@@ -126,13 +128,25 @@ impl Session {
 
     pub fn close(self, session: SessionId, registry: &mut Registry) {
         self.verdicts.unsubscribe(session, registry);
-        self.sets.iter().for_each(|set| registry.unsubscribe(session, set.view));
+        for set in &self.sets {
+            registry.unsubscribe(session, set.view, Retention::Disconnected);
+        }
         for (view, version) in self.unacknowledged.into_iter().flatten() {
             registry.retain_version(view, version);
         }
         for subscription in self.subscriptions {
-            subscription.release(session, registry);
+            subscription.release(session, registry, Retention::Disconnected);
         }
+    }
+
+    pub fn iter_views(&self) -> impl Iterator<Item = ViewId> {
+        let lists = self.subscriptions.iter().map(|subscription| subscription.view);
+        lists.chain(self.sets.iter().map(|set| set.view))
+    }
+
+    /// A query that a connected device adds is one that its user has just opened.
+    pub fn get_priority(&self) -> Priority {
+        if self.has_sent_checkpoint { Priority::Urgent } else { self.verdicts.get_priority() }
     }
 
     pub fn handle_summary(&mut self, id: SubscriptionId, short_hashes: Vec<u32>) {
@@ -421,10 +435,10 @@ impl Subscription {
         }
     }
 
-    fn release(self, session: SessionId, registry: &mut Registry) {
+    fn release(self, session: SessionId, registry: &mut Registry, retention: Retention) {
         if let Base::Version(version) = self.base {
             registry.retain_version(self.view, version);
         }
-        registry.unsubscribe(session, self.view);
+        registry.unsubscribe(session, self.view, retention);
     }
 }

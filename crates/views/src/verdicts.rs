@@ -13,6 +13,8 @@ use muster_protocol::{DeviceId, Rejection, StreamId, StreamState};
 
 use crate::SessionId;
 use crate::registry::Registry;
+use crate::retention::Retention;
+use crate::scheduler::Priority;
 use crate::version::Version;
 use crate::view::ViewId;
 
@@ -153,20 +155,29 @@ impl Verdicts {
 
     /// Subscribes to each of the two views that does not exist, at first or after a failure.
     pub fn subscribe(&mut self, session: SessionId, plans: &VerdictPlans, registry: &mut Registry) {
+        let subscriber = (session, self.get_priority());
         let views = [
             (&mut self.stream_view, &plans.streams),
             (&mut self.rejection_view, &plans.rejections),
         ];
         for (view, plan) in views {
             if registry.get_view(*view).is_none() {
-                *view = registry.subscribe(session, plan, self.parameters.clone(), false);
+                *view = registry.subscribe(subscriber, plan, self.parameters.clone(), false);
             }
         }
     }
 
     pub fn unsubscribe(&self, session: SessionId, registry: &mut Registry) {
-        registry.unsubscribe(session, self.stream_view);
-        registry.unsubscribe(session, self.rejection_view);
+        registry.unsubscribe(session, self.stream_view, Retention::Disconnected);
+        registry.unsubscribe(session, self.rejection_view, Retention::Disconnected);
+    }
+
+    /// The priority of the session's hydrations.
+    pub fn get_priority(&self) -> Priority {
+        match self.streams.iter().any(StreamState::has_backlog) {
+            true => Priority::Urgent,
+            false => Priority::Normal,
+        }
     }
 
     pub fn has_view(&self, view: ViewId) -> bool {

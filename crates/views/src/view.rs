@@ -110,6 +110,11 @@ impl View {
         }
     }
 
+    /// Whether it is ready or being hydrated.
+    pub fn is_loaded(&self) -> bool {
+        self.anchor.is_some()
+    }
+
     pub fn is_ready(&self) -> bool {
         self.anchor.is_some() && self.unready_slice_count == 0
     }

@@ -17,6 +17,7 @@ mod node_limits;
 mod node_operations;
 mod node_overload;
 mod node_upgrades;
+mod node_warm_views;
 mod sdk_benchmark;
 mod sdk_scenarios;
 mod shards;

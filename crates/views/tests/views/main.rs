@@ -4,6 +4,7 @@ mod differential;
 mod generator;
 mod mirror;
 mod node;
+mod prefetch;
 mod script;
 mod sessions;
 mod sets;

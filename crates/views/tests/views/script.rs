@@ -19,7 +19,7 @@ pub struct Script {
     /// A fetch that includes this region fails.
     pub failing_region: Option<i64>,
     pub holds_barriers: bool,
-    pub fetched_slice_count: usize,
+    pub fetched_regions: Vec<i64>,
     pub messages: Vec<(SessionId, ServerMessage)>,
     pub set_commands: Vec<SetCommand>,
     relation: Arc<Relation>,
@@ -43,7 +43,7 @@ impl Script {
             sites: BTreeMap::new(),
             failing_region: None,
             holds_barriers: false,
-            fetched_slice_count: 0,
+            fetched_regions: Vec::new(),
             messages: Vec::new(),
             set_commands: Vec::new(),
             relation,
@@ -120,7 +120,7 @@ impl Script {
                 let error = FetchError::Query("division by zero".into());
                 return self.engine.handle_fetch_result(request.id, Err(error));
             }
-            self.fetched_slice_count += 1;
+            self.fetched_regions.push(region);
             let sites = self.sites.iter().filter(|(_, other)| **other == region);
             let rows = sites.map(|(id, _)| self.create_row(*id, region));
             slices.push(rows.take(request.row_limit.unwrap()).collect());

@@ -37,12 +37,12 @@ fn a_change_reaches_only_its_views_and_runs_no_query() {
     script.move_site(1, 7);
     (0..200).for_each(|session| script.connect(session, session as i64 % 100));
     script.run_for(SECOND);
-    assert_eq!((script.take_checkpoints().len(), script.fetched_slice_count), (200, 100));
+    assert_eq!((script.take_checkpoints().len(), script.fetched_regions.len()), (200, 100));
     script.move_site(1, 8);
     script.run_for(SECOND);
     let sessions: Vec<u64> =
         script.take_checkpoints().iter().map(|(session, _)| *session).collect();
-    assert_eq!((sessions, script.fetched_slice_count), (vec![7, 8, 107, 108], 100));
+    assert_eq!((sessions, script.fetched_regions.len()), (vec![7, 8, 107, 108], 100));
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn the_memory_budget_evicts_idle_views_and_then_refuses_new_ones() {
         closed_session.into_iter().for_each(|session| script.engine.close_session(session));
         script.connect(session, region);
         script.run_for(SECOND);
-        (script.fetched_slice_count, get_error_codes(&script))
+        (script.fetched_regions.len(), get_error_codes(&script))
     };
     assert_eq!(connect(1, 0, None), (1, vec![]));
     assert_eq!(connect(2, 0, Some(1)), (1, vec![]), "an idle view is reused");

@@ -1,6 +1,6 @@
 -- Nodes -------------------------------------------------------------------------------------------
 
--- Each node renews its row twice a second. No guarantee depends on these three tables.
+-- Each node renews its row twice a second. No guarantee depends on these four tables.
 CREATE UNLOGGED TABLE muster.nodes (
     url           text PRIMARY KEY,
     renewed_at    timestamptz NOT NULL,
@@ -11,6 +11,18 @@ CREATE UNLOGGED TABLE muster.nodes (
 
 CREATE VIEW muster.live_nodes AS
 SELECT * FROM muster.nodes WHERE renewed_at > now() - interval '3 seconds';
+
+-- The views that a subject's first and second node hold even while its device is not connected.
+CREATE UNLOGGED TABLE muster.view_hints (
+    subject    text COLLATE "C" NOT NULL,
+    is_second  boolean NOT NULL,
+    url        text NOT NULL,
+    views      bytea NOT NULL,
+    is_loaded  boolean NOT NULL,
+    written_at timestamptz NOT NULL,
+    PRIMARY KEY (subject, is_second)
+);
+CREATE INDEX ON muster.view_hints (url, is_second) WHERE NOT is_loaded;
 
 -- An operator's question to every node, and the nodes' answers.
 CREATE UNLOGGED TABLE muster.node_requests (

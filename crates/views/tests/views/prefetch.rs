@@ -1,0 +1,90 @@
+//! The order of hydrations, and views that have no subscriber yet.
+
+use std::time::Duration;
+
+use muster_plan::Value;
+use muster_protocol::{DeviceId, StreamId, StreamState};
+use muster_views::{EngineOptions, LargeSetOptions, SetCommand, ViewName};
+
+use crate::script::Script;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn prefetch_region(script: &mut Script, region: i64, is_set: bool) -> bool {
+    let parameters = [Value::Int(region)].into();
+    let is_accepted =
+        script.engine.prefetch_view(&ViewName { plan: script.plan.clone(), parameters, is_set });
+    script.run_for(SECOND);
+    is_accepted
+}
+
+/// Whether a device of `region` is served without a fetch. It stays connected.
+fn is_warm(script: &mut Script, region: i64) -> bool {
+    let fetched_count = script.fetched_regions.len();
+    script.connect(100 + region as u64, region);
+    script.run_for(SECOND);
+    script.fetched_regions.len() == fetched_count
+}
+
+/// Its budget holds two views.
+fn start_small_node() -> Script {
+    let mut script = Script::new(EngineOptions { memory_bytes_max: 190_000, ..Default::default() });
+    script.sites = (0..4000).map(|id| (id, id % 4)).collect();
+    script
+}
+
+#[test]
+fn a_prefetched_view_is_evicted_before_that_of_an_offline_device() {
+    let mut script = start_small_node();
+    script.connect(1, 0);
+    script.run_for(SECOND);
+    script.engine.close_session(1);
+    prefetch_region(&mut script, 1, false);
+    assert!(!is_warm(&mut script, 2));
+    assert!(is_warm(&mut script, 0));
+    assert!(!is_warm(&mut script, 1));
+}
+
+#[test]
+fn a_prefetched_view_outlasts_an_unsubscribed_one() {
+    let mut script = start_small_node();
+    prefetch_region(&mut script, 1, false);
+    script.connect(1, 0);
+    script.run_for(SECOND);
+    script.engine.unsubscribe(1, 0);
+    assert!(!is_warm(&mut script, 2));
+    assert!(is_warm(&mut script, 1));
+}
+
+#[test]
+fn a_full_node_does_not_prefetch() {
+    let mut script = Script::new(EngineOptions { memory_bytes_max: 1, ..Default::default() });
+    script.connect(1, 0);
+    script.run_for(SECOND);
+    prefetch_region(&mut script, 1, false);
+    assert_eq!(script.fetched_regions, [0]);
+}
+
+#[test]
+fn large_sets_are_prefetched_one_at_a_time() {
+    let large_sets = Some(LargeSetOptions::default());
+    let mut script = Script::new(EngineOptions { large_sets, ..Default::default() });
+    let accepted = [0, 1, 0].map(|region| prefetch_region(&mut script, region, true));
+    assert_eq!(accepted, [true, false, true]);
+    assert!(matches!(script.set_commands[..], [SetCommand::Build { .. }]));
+}
+
+#[test]
+fn a_device_with_a_backlog_is_hydrated_first_even_if_its_view_is_queued() {
+    let mut script = Script::new(EngineOptions { fetch_count_max: 1, ..Default::default() });
+    (0..500).for_each(|region| script.connect(region, region as i64));
+    for (session, region) in [(500, 500), (501, 499)] {
+        let stream =
+            StreamState { stream_id: StreamId([1; 16]), decided_sequence: 0, last_sequence: 1 };
+        script.engine.open_session(session, "subject", DeviceId([1; 16]), vec![stream], None);
+        script.engine.subscribe(session, 0, script.plan.clone(), vec![Value::Int(region)], None);
+    }
+    script.run_for(SECOND);
+    assert_eq!(script.fetched_regions[..3], [500, 499, 0]);
+    assert_eq!(script.fetched_regions.len(), 501);
+}
