@@ -8,8 +8,9 @@ const QUERIES: [&str; 3] = ["my_open_jobs_by_priority", "my_open_job_tasks", "pa
 fn start_cluster(node_count: usize) -> Cluster {
     let mut cluster = Cluster::start(0);
     cluster.run_sql(
-        "INSERT INTO parts (id, sku, name, manufacturer, unit, list_price, supplier_cost)
-         SELECT n, 'SKU-' || n, 'Valve', 'Maker', 'each', n, 1 FROM generate_series(2, 300) AS n",
+        "INSERT INTO parts (id, sku, name, manufacturer, unit, list_price, supplier_cost, description)
+         SELECT n, 'SKU-' || n, 'Valve', 'Maker', 'each', n, 1, ''
+         FROM generate_series(2, 300) AS n",
     );
     (0..node_count).for_each(|_| cluster.add_node(|config| config.limits.set_row_count = 100));
     cluster
