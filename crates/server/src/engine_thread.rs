@@ -28,6 +28,8 @@ const BATCH_SIZE: usize = 256;
 /// The stream carries a heartbeat every second, and nothing may be `current` 5 s after the last.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(4);
 const STATISTICS_INTERVAL: Duration = Duration::from_millis(20);
+/// More pending fetches than a few devices or one batch of prefetching cause.
+const HYDRATION_BACKLOG_MIN: usize = 2048;
 
 pub(crate) enum Command {
     /// `permit` is released with the session's first checkpoint.
@@ -271,8 +273,13 @@ impl Driver {
                 self.sets.store.register_build(&set, build_id);
                 let (sets, database) = (self.sets.clone(), self.database.clone());
                 let results = self.fetch_results.clone();
+                let shared = self.shared.clone();
+                let are_lists_waiting =
+                    move || lock(&shared.statistics).pending_fetch_count > HYDRATION_BACKLOG_MIN;
                 self.runtime.spawn(async move {
-                    let result = sets.build_set(&database, (set, build_id), plan, parameters).await;
+                    let result = sets
+                        .build_set(&database, (set, build_id), plan, parameters, are_lists_waiting)
+                        .await;
                     let _ = results.send(FetchCompletion::Set(build_id, result)).await;
                 });
             }

@@ -22,6 +22,9 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const BUILD_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The batches of rows between a scan and its builder.
 const BATCH_COUNT_MAX: usize = 8;
+/// A build pauses for this long after each batch while lists wait for fetches. That leaves it a
+/// few percent of its CPU, on the node and, through backpressure, in PostgreSQL.
+const BUILD_PAUSE: Duration = Duration::from_millis(20);
 
 pub(crate) struct Sets {
     pub store: SetStore,
@@ -61,6 +64,7 @@ impl Sets {
         (set, build_id): (SetId, u64),
         plan: Arc<QueryPlan>,
         parameters: Arc<[Value]>,
+        are_lists_waiting: impl Fn() -> bool + Send + 'static,
     ) -> Result<SetBuild, FetchError> {
         let _permit = self.build_permits.acquire().await;
         let request = FetchRequest {
@@ -81,6 +85,9 @@ impl Sets {
             let mut builder = store.start_build(built_set, build_id, plan, parameters)?;
             while let Some(rows) = batches.blocking_recv() {
                 builder.add_rows(&rows)?;
+                if are_lists_waiting() {
+                    std::thread::sleep(BUILD_PAUSE);
+                }
             }
             Ok(builder)
         });

@@ -18,6 +18,9 @@ pub struct EngineOptions {
     /// The average interval between one device's checkpoints, after a burst of `checkpoint_burst`.
     pub checkpoint_interval: Duration,
     pub checkpoint_burst: u32,
+    /// The interval while the device's backlog is undecided. Each checkpoint makes the device
+    /// replay all of it.
+    pub backlog_checkpoint_interval: Duration,
     /// How long a checkpoint waits for a view that the device already shows, and how long a
     /// connection's first checkpoint waits for the device's backlog.
     pub checkpoint_timeout: Duration,
@@ -60,6 +63,7 @@ impl Default for EngineOptions {
             unacknowledged_count_max: 4,
             checkpoint_interval: Duration::from_millis(150),
             checkpoint_burst: 4,
+            backlog_checkpoint_interval: Duration::from_secs(2),
             checkpoint_timeout: Duration::from_secs(1),
             first_hydration_timeout: Duration::from_millis(250),
             large_sets: None,

@@ -28,7 +28,7 @@ pub(crate) struct Session {
     /// For each unacknowledged checkpoint, the versions that it replaced. The device may still
     /// resume from them.
     unacknowledged: VecDeque<Vec<(ViewId, Arc<Version>)>>,
-    has_sent_checkpoint: bool,
+    last_sent_at: Option<Duration>,
     /// Since when a checkpoint has been waiting for a view or for the backlog.
     waiting_since: Option<Duration>,
     /// The time at which the checkpoints so far would have been sent without bursts.
@@ -72,7 +72,7 @@ impl Session {
             subscriptions: Vec::new(),
             sets: Vec::new(),
             unacknowledged: VecDeque::new(),
-            has_sent_checkpoint: false,
+            last_sent_at: None,
             waiting_since: None,
             paced_until: Duration::ZERO,
         }
@@ -146,7 +146,7 @@ impl Session {
 
     /// A query that a connected device adds is one that its user has just opened.
     pub fn get_priority(&self) -> Priority {
-        if self.has_sent_checkpoint { Priority::Urgent } else { self.verdicts.get_priority() }
+        if self.last_sent_at.is_some() { Priority::Urgent } else { self.verdicts.get_priority() }
     }
 
     pub fn handle_summary(&mut self, id: SubscriptionId, short_hashes: Vec<u32>) {
@@ -204,8 +204,14 @@ impl Session {
             return (Some(checkpoint), Some(now));
         }
 
-        let paced_at =
-            self.paced_until.saturating_sub(options.checkpoint_interval * options.checkpoint_burst);
+        let paced_at = match self.last_sent_at {
+            Some(time) if !self.verdicts.is_backlog_decided() => {
+                time + options.backlog_checkpoint_interval
+            }
+            _ => self
+                .paced_until
+                .saturating_sub(options.checkpoint_interval * options.checkpoint_burst),
+        };
         if now < paced_at && !self.is_urgent(registry) {
             return (None, Some(paced_at));
         }
@@ -221,6 +227,7 @@ impl Session {
         }
         let checkpoint = self.create_checkpoint(position, &is_ready, &rejection_version, registry);
         if checkpoint.is_some() {
+            self.last_sent_at = Some(now);
             self.paced_until = self.paced_until.max(now) + options.checkpoint_interval;
             self.paced_until = (self.paced_until)
                 .min(now + options.checkpoint_interval * (options.checkpoint_burst + 1));
@@ -240,7 +247,7 @@ impl Session {
         registry: &mut Registry,
     ) {
         if self.sets.is_empty()
-            || !self.has_sent_checkpoint
+            || self.last_sent_at.is_none()
             || self.verdicts.refresh(registry).is_none()
             || self.verdicts.has_changes()
         {
@@ -309,7 +316,7 @@ impl Session {
 
     /// How long the checkpoint waits for what is missing, so that the lists move together.
     fn get_timeout(&self, is_ready: &[bool], options: &EngineOptions) -> Option<Duration> {
-        if !self.has_sent_checkpoint && !self.verdicts.is_backlog_decided() {
+        if self.last_sent_at.is_none() && !self.verdicts.is_backlog_decided() {
             return Some(options.checkpoint_timeout);
         }
         let has_confirmed = self.subscriptions.iter().any(|subscription| subscription.is_confirmed);
@@ -342,7 +349,7 @@ impl Session {
         let has_news = self.subscriptions.iter().zip(&versions).any(|(subscription, version)| {
             version.as_ref().is_some_and(|v| subscription.is_behind || !subscription.has_version(v))
         });
-        if self.has_sent_checkpoint && !has_news && !self.verdicts.has_changes() {
+        if self.last_sent_at.is_some() && !has_news && !self.verdicts.has_changes() {
             return None;
         }
         let (sequences, rejections) = self.verdicts.take_changes(rejection_version);
@@ -364,7 +371,7 @@ impl Session {
             }
         }
         self.unacknowledged.push_back(replaced);
-        self.has_sent_checkpoint = true;
+
         Some(Checkpoint { position, sequences, rejections, updates, unchanged })
     }
 
@@ -375,7 +382,7 @@ impl Session {
         for (subscription, &is_ready) in self.subscriptions.iter().zip(is_ready) {
             if !is_ready
                 && matches!(subscription.base, Base::Version(_))
-                && (subscription.is_confirmed || !self.has_sent_checkpoint)
+                && (subscription.is_confirmed || self.last_sent_at.is_none())
                 && let Some(view) = registry.get_view(subscription.view)
             {
                 tables.extend(view.program.plan.sources.iter().map(|s| s.table.name.clone()));

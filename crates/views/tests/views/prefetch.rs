@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use muster_plan::Value;
-use muster_protocol::{DeviceId, StreamId, StreamState};
 use muster_views::{EngineOptions, LargeSetOptions, SetCommand, ViewName};
 
 use crate::script::Script;
@@ -78,12 +77,8 @@ fn large_sets_are_prefetched_one_at_a_time() {
 fn a_device_with_a_backlog_is_hydrated_first_even_if_its_view_is_queued() {
     let mut script = Script::new(EngineOptions { fetch_count_max: 1, ..Default::default() });
     (0..500).for_each(|region| script.connect(region, region as i64));
-    for (session, region) in [(500, 500), (501, 499)] {
-        let stream =
-            StreamState { stream_id: StreamId([1; 16]), decided_sequence: 0, last_sequence: 1 };
-        script.engine.open_session(session, "subject", DeviceId([1; 16]), vec![stream], None);
-        script.engine.subscribe(session, 0, script.plan.clone(), vec![Value::Int(region)], None);
-    }
+    script.connect_with_backlog(500, 500);
+    script.connect_with_backlog(501, 499);
     script.run_for(SECOND);
     assert_eq!(script.fetched_regions[..3], [500, 499, 0]);
     assert_eq!(script.fetched_regions.len(), 501);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_plan::{QueryPlan, Value};
-use muster_protocol::{Checkpoint, DeviceId, Position, ServerMessage};
+use muster_protocol::{Checkpoint, DeviceId, Position, ServerMessage, StreamId, StreamState};
 use muster_views::*;
 
 const QUERY: &str = "-- name: q\nSELECT id FROM sites WHERE region_id = :auth_region_id;";
@@ -55,7 +55,18 @@ impl Script {
 
     /// Opens a session with one subscription.
     pub fn connect(&mut self, session: SessionId, region: i64) {
-        self.engine.open_session(session, "subject", DeviceId::default(), Vec::new(), None);
+        self.open_session(session, region, Vec::new());
+    }
+
+    /// The device has one write that is never decided.
+    pub fn connect_with_backlog(&mut self, session: SessionId, region: i64) {
+        let stream =
+            StreamState { stream_id: StreamId([1; 16]), decided_sequence: 0, last_sequence: 1 };
+        self.open_session(session, region, vec![stream]);
+    }
+
+    fn open_session(&mut self, session: SessionId, region: i64, streams: Vec<StreamState>) {
+        self.engine.open_session(session, "subject", DeviceId::default(), streams, None);
         self.engine.subscribe(session, 0, self.plan.clone(), vec![Value::Int(region)], None);
     }
 

@@ -91,3 +91,18 @@ fn the_memory_budget_evicts_idle_views_and_then_refuses_new_ones() {
     assert_eq!(connect(5, 1, None), (3, vec![]), "a view that exists is shared");
     assert_eq!(connect(6, 2, None), (3, vec![(6, ErrorCode::Overloaded)]));
 }
+
+#[test]
+fn a_device_gets_few_checkpoints_while_its_backlog_is_undecided() {
+    let mut script = Script::new(EngineOptions::default());
+    script.connect(1, 1);
+    script.connect_with_backlog(2, 1);
+    for id in 0..30 {
+        script.move_site(id, 1);
+        script.run_for(SECOND / 5);
+        [1, 2].into_iter().for_each(|session| script.engine.handle_acknowledgement(session));
+    }
+    let sessions = script.take_checkpoints().into_iter().map(|(session, _)| session);
+    let (others, backlogged): (Vec<_>, Vec<_>) = sessions.partition(|session| *session == 1);
+    assert_eq!((others.len(), backlogged.len()), (30, 3));
+}
