@@ -1,5 +1,6 @@
 //! The `muster` binary.
 
+mod application;
 mod commands;
 mod database;
 mod output;

@@ -1,9 +1,4 @@
-use std::path::PathBuf;
-
-use muster_server::format_definition_id;
-
-use super::deploy::compile_application;
-use crate::database::DatabaseArguments;
+use crate::application::{ApplicationArguments, describe_catalog};
 
 /// Compile an application against a database, and change nothing.
 ///
@@ -11,21 +6,12 @@ use crate::database::DatabaseArguments;
 /// definition is refused.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The directory that holds queries.sql and mutations.sql.
-    #[arg(value_name = "APP")]
-    app_directory: PathBuf,
     #[command(flatten)]
-    database: DatabaseArguments,
+    application: ApplicationArguments,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = arguments.database.connect().await?;
-    let catalog = compile_application(&client, &arguments.app_directory).await?;
-    println!(
-        "checked catalog {}: {} queries, {} mutations",
-        format_definition_id(catalog.id),
-        catalog.queries.len(),
-        catalog.mutations.len()
-    );
+    let (catalog, _) = arguments.application.compile().await?;
+    println!("checked {}", describe_catalog(&catalog));
     Ok(())
 }

@@ -3,25 +3,20 @@ use std::path::PathBuf;
 use anyhow::{Context, bail};
 use muster_catalog::{Language, generate_code};
 
-use super::deploy::compile_application;
-use crate::database::DatabaseArguments;
+use crate::application::ApplicationArguments;
 
 /// Write typed queries, rows and mutations, with the compiled plans bundled.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The directory that holds queries.sql and mutations.sql.
-    #[arg(value_name = "APP")]
-    app_directory: PathBuf,
     #[command(flatten)]
-    database: DatabaseArguments,
+    application: ApplicationArguments,
     /// A file to write. Its extension gives the language: .rs, .ts or .kt. Repeat it for several.
     #[arg(long = "output", value_name = "FILE", required = true)]
     output_paths: Vec<PathBuf>,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = arguments.database.connect().await?;
-    let catalog = compile_application(&client, &arguments.app_directory).await?;
+    let (catalog, _) = arguments.application.compile().await?;
     for path in &arguments.output_paths {
         let language = match path.extension().and_then(|extension| extension.to_str()) {
             Some("kt") => Language::Kotlin,

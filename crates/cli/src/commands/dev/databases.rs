@@ -7,7 +7,7 @@ use muster_cluster::{ClusterOptions, DatabaseCluster, Failover, SeedOptions, see
 
 use super::settings::DevelopmentSettings;
 use super::{Arguments, run_concurrently};
-use crate::commands::deploy::deploy_application;
+use crate::application::compile_application;
 
 /// With one standby, a promoted server would have none, and could not commit.
 const AUTOMATIC_FAILOVER_STANDBY_COUNT: usize = 2;
@@ -69,7 +69,8 @@ pub async fn deploy_to_shards(
     let mut clients = Vec::new();
     for url in database_urls {
         let mut client = muster_postgres::connect(url).await?;
-        deploy_application(&mut client, app_directory).await?;
+        let catalog = compile_application(&client, app_directory).await?;
+        muster_postgres::deploy_catalog(&mut client, &catalog).await?;
         clients.push(client);
     }
     let Some(keys_sql) = &settings.shard_keys else { return Ok(()) };
