@@ -120,7 +120,7 @@ fn bind_insert(
     }
     // An aggregate has a row even if WHERE matches none, so such a WHERE guards nothing.
     let reads_row = values.iter().flatten().any(|typed| reads_rows(&typed.expr));
-    let may_aggregate = binder.possible_aggregate_count > 0 && !reads_row;
+    let may_aggregate = (binder.possible_aggregate_count > 0 || source.may_group()) && !reads_row;
     let block = if may_aggregate { Block { conjuncts: Vec::new(), ..block } } else { block };
 
     let column_count = binder.relations[TARGET].table.columns.len();

@@ -177,6 +177,9 @@ pub(crate) fn split_statements(
             (Token::RParen | Token::RBracket, _) => bracket_depth = bracket_depth.saturating_sub(1),
             _ => {}
         }
+        if let Some((form, fix)) = find_misread_form(&statement, &token.token, &text) {
+            return Err(Problem::new(line, format!("{form} is not supported"), fix));
+        }
         if bracket_depth > BRACKET_DEPTH_MAX {
             return Err(Problem::too_deep(line));
         }
@@ -189,6 +192,25 @@ pub(crate) fn split_statements(
     statements.push(statement);
     statements.retain(|statement| !statement.tokens.is_empty());
     Ok(statements)
+}
+
+/// A form that both `sqlparser` and PostgreSQL accept, with different meanings, and what to write
+/// instead. `token`, whose text is `text`, follows `statement`.
+fn find_misread_form(
+    statement: &StatementText,
+    token: &Token,
+    text: &str,
+) -> Option<(&'static str, &'static str)> {
+    match token {
+        Token::Word(_) if text == "isnull" => Some(("ISNULL", "write IS NULL")),
+        Token::EscapedStringLiteral(_) if text.replace(r"\\", "").contains(r"\v") => {
+            Some((r"the escape \v", r"write \x0b"))
+        }
+        Token::LParen if statement.sql.rsplit([' ', '(']).next() == Some("interval") => {
+            Some(("the precision of an interval", "remove it"))
+        }
+        _ => None,
+    }
 }
 
 /// Folds an unquoted identifier to lower case, as PostgreSQL does in a UTF8 database.

@@ -21,6 +21,8 @@ fn create_collator(locale: &str) -> Option<CollatorBorrowed<'static>> {
     let is_supported = locale.id.variants.is_empty()
         && locale.extensions.unicode.keywords.iter().all(|(key, value)| match key.as_str() {
             "co" => !value.to_string().starts_with("search"),
+            // The collator always normalizes. An empty value is `true`.
+            "kk" => value.to_string().is_empty(),
             key => key == "kf" || key == "kn",
         });
     is_supported.then(|| Collator::try_new((&locale).into(), Default::default()).ok())?

@@ -286,6 +286,12 @@ impl Binder<'_> {
 
     fn bind_cast(&mut self, operand: &Node, type_name: &TypeName, line: usize) -> Result<Typed> {
         let target = self.resolve_type(type_name, line);
+        // PostgreSQL moves an operand's own COLLATE outside the casts, above a domain's collation.
+        let mut innermost = operand;
+        while let NodeKind::Cast(inner, _) = &innermost.kind {
+            innermost = inner;
+        }
+        let has_collate = matches!(innermost.kind, NodeKind::Collate(..));
         let operand = match (&operand.kind, &target) {
             // The cast of an array constructor applies to each element, and there may be none.
             (NodeKind::Call(name, items), Ok((Type::Array(element), _))) if name == "array" => {
@@ -297,6 +303,9 @@ impl Binder<'_> {
         let (target, domain_collation) = target?;
         let collation = match (domain_collation, target.is_collatable()) {
             (Derivation::Default, true) => operand.collation.clone(),
+            (_, true) if has_collate && matches!(operand.collation, Derivation::Explicit(_)) => {
+                operand.collation.clone()
+            }
             (collation, _) => collation,
         };
         let expr = self.coerce_or_defer(operand, &target)?;

@@ -40,7 +40,7 @@ impl Binder<'_> {
         };
         // In a mutation an unknown output may be an aggregate, which has a row even without input.
         let has_unknown_output = outputs.iter().any(|output| contains_unknown(&output.expr));
-        let is_plain = has_harmless_limit && select.group_by.is_empty() && !has_unknown_output;
+        let is_plain = has_harmless_limit && !select.may_group() && !has_unknown_output;
 
         if !operands.is_empty() && operands.len() != outputs.len() {
             let message = format!("the subquery must return {} column(s)", operands.len());
@@ -60,7 +60,8 @@ impl Binder<'_> {
             }
         }
         if !is_plain || block.relations.is_empty() {
-            let message = "a subquery with LIMIT, with GROUP BY or without FROM is not supported";
+            let message =
+                "a subquery with LIMIT, GROUP BY or ORDER BY, or without FROM, is not supported";
             return Err(Problem::unsupported(line, message, "write SELECT ... FROM ... WHERE ..."));
         }
         self.promote_left_joins(&mut block);

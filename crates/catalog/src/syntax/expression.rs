@@ -118,7 +118,6 @@ impl Converter {
                     let positive = digits.strip_prefix('-').map(str::to_owned);
                     NodeKind::Number(positive.unwrap_or_else(|| format!("-{digits}")))
                 }
-                (UnaryOperator::Plus, Node { kind: number @ NodeKind::Number(_), .. }) => number,
                 (_, operand) => NodeKind::Call(op.to_string(), vec![operand]),
             },
             Cast {
@@ -269,6 +268,12 @@ impl Converter {
                 let operands = self.convert_list(operands.into_iter().rev())?;
                 let is_and = *operator == BinaryOperator::And;
                 Ok(if is_and { NodeKind::And(operands) } else { NodeKind::Or(operands) })
+            }
+            // The parser gives these the precedence of LIKE, and PostgreSQL that of `||`.
+            _ if operator.to_string().contains("~~") && matches!(right, Expr::BinaryOp { .. }) => {
+                self.convert_expression(left)?;
+                let feature = format!("{operator} before another operator");
+                Err(self.create_refusal(&feature, "add parentheses, or use LIKE"))
             }
             BinaryOperator::PGNotLikeMatch => self.convert_call("like", [left, right]),
             BinaryOperator::PGNotILikeMatch => self.convert_call("ilike", [left, right]),

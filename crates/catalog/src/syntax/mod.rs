@@ -89,6 +89,14 @@ pub(crate) struct Select {
     pub limit: Option<Node>,
 }
 
+impl Select {
+    /// Whether a clause after WHERE can group the rows. An aggregate in ORDER BY does, and such a
+    /// SELECT has a row even if its WHERE matches none.
+    pub fn may_group(&self) -> bool {
+        !self.group_by.is_empty() || !self.order_by.is_empty()
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum SelectItem {
     Expression { node: Node, alias: Option<String> },

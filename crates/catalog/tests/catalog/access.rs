@@ -45,6 +45,7 @@ const UNRESTRICTED: &[&str] = &[
     "UPDATE jobs SET title = '' FROM technicians t WHERE jobs.id = :id AND t.id = :auth_id",
     "DELETE FROM jobs WHERE id = :id AND EXISTS (SELECT count(*) FROM notes WHERE job_id = :id AND author_id = :auth_id)",
     "INSERT INTO job_tasks (id, job_id, step_number) SELECT :id, :job, count(*) FROM jobs WHERE id = :job AND depot_id = :auth_depot",
+    "INSERT INTO job_tasks (id, job_id) SELECT :id, :job FROM jobs WHERE id = :job AND depot_id = :auth_depot ORDER BY count(*)",
     "DELETE FROM notes WHERE id = :note AND author_id = :auth_id; DELETE FROM jobs WHERE id = :job",
 ];
 

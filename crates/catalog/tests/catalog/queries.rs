@@ -45,6 +45,8 @@ const QUERIES: &[&str] = &[
             E'a\\tb''c' AS g, $$x;y$$ AS h, 1e3 AS i, .5 AS j FROM ORDERS",
     "SELECT name FROM customer ORDER BY name DESC NULLS LAST, customer_id LIMIT 12",
     "SELECT name FROM customer ORDER BY name COLLATE \"C\", customer_id FETCH FIRST 9 ROWS ONLY",
+    "SELECT name FROM customer WHERE (name COLLATE \"C\")::text::label < 'b'",
+    "SELECT name FROM customer WHERE U&'a\\0301\\0323' COLLATE normalizing > U&'a\\0302'",
     "SELECT name COLLATE \"C\" AS title FROM customer ORDER BY title, customer_id LIMIT ALL",
     "SELECT -id AS id, total FROM ORDERS ORDER BY 2 DESC, id LIMIT 7",
     "SELECT id, total FROM ORDERS ORDER BY total % 2, id % 7 DESC, id",

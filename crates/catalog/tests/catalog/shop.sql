@@ -1,6 +1,7 @@
 CREATE TYPE state AS ENUM ('open', 'paid', 'cancelled');
 CREATE DOMAIN price AS numeric(8, 2) DEFAULT 9.999;
 CREATE DOMAIN label AS varchar(20) COLLATE "en-x-icu";
+CREATE COLLATION normalizing (provider = icu, locale = 'en-u-kk-true');
 CREATE SCHEMA "Sales";
 
 CREATE TABLE country (code text PRIMARY KEY, name label NOT NULL UNIQUE);
