@@ -20,10 +20,7 @@ pub(crate) fn create_push_sql(catalog: &Catalog) -> String {
             let value_type = parameter.value_type.strip_modifier().to_sql();
             format!("arguments[argument_offset + {number}]::{value_type}")
         });
-        let names = join(&plan.parameters, |parameter| {
-            let prefix = if parameter.is_claim { "auth_" } else { "" };
-            quote_literal(&format!("{prefix}{}", parameter.name))
-        });
+        let names = join(&plan.parameters, |parameter| quote_literal(&parameter.get_sql_name()));
         sql += &format!(
             "{};\nINSERT INTO muster.mutations VALUES ('{id}', {}, ARRAY[{names}]::text[], {})\n\
              ON CONFLICT (id) DO UPDATE SET call_sql = excluded.call_sql;\n\n",

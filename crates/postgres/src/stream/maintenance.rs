@@ -23,7 +23,8 @@ pub(super) const SESSION_SETTINGS: &str = "SET lock_timeout = '1s'";
 
 const STATE_SQL: &str = "
     SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND active),
-           ARRAY(SELECT id FROM muster.catalogs ORDER BY deployment)";
+           ARRAY(SELECT id FROM muster.catalogs ORDER BY deployment),
+           muster.get_epoch()";
 
 /// Once a second: advances the LSN to acknowledge, records DDL that no trigger saw, loads new
 /// catalogs, and notices a replication connection that the server has given up.
@@ -56,6 +57,9 @@ async fn run_round(context: &Context, session: &mut Session, slot_name: &str) ->
     let row = client.query_one(&statement, &[&slot_name]).await?;
     if !row.get::<_, bool>(0) {
         return Err(Error::Interrupted(format!("replication slot {slot_name} is not active")));
+    }
+    if row.get::<_, i64>(2).cast_unsigned() != session.epoch {
+        return Err(Error::Interrupted("the database was restored from a dump".into()));
     }
     client.batch_execute("SELECT muster.record_table_states()").await?;
 

@@ -109,7 +109,7 @@ pub(super) async fn prepare_creation(client: &Client) -> Result<Option<String>, 
     let sql = format!(
         "SELECT name FROM {SLOTS_SQL} WHERE is_valid AND confirmed_flush_lsn IS NOT NULL
          AND (active OR pg_current_wal_lsn() - confirmed_flush_lsn < {COPY_LAG_BYTES_MAX}
-              AND confirmed_flush_lsn > (SELECT start_lsn FROM muster.epochs
+              AND confirmed_flush_lsn > (SELECT max(start_lsn) FROM muster.epochs
                                          WHERE started_at = pg_postmaster_start_time()))
          ORDER BY confirmed_flush_lsn DESC LIMIT 1"
     );

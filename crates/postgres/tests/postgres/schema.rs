@@ -161,6 +161,24 @@ async fn owner_who_is_not_a_superuser_can_deploy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn dump_that_is_restored_into_the_running_server_begins_a_new_epoch() {
+    let fixture = Fixture::start().await;
+    let mut node = fixture.start_node().await;
+    let (epoch, url) = (node.epoch, fixture.server.get_url());
+    let mut pg_dump = muster_cluster::Installation::find().unwrap().create_command("pg_dump");
+    let dump = String::from_utf8(pg_dump.args(["--clean", &url]).output().unwrap().stdout).unwrap();
+    fixture.run_sql("INSERT INTO items VALUES (1)");
+    fixture.run_sql(&format!("BEGIN;\n{dump}\nCOMMIT"));
+    let wait_for_new_epoch = async {
+        while node.epoch == epoch {
+            node.receive_event().await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_new_epoch).await.unwrap();
+    assert!(node.fetch_all("items").await.unwrap().slices[0].is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn uninstall_leaves_nothing_behind() {
     let fixture = Fixture::start().await;
     let (node, mut client) = (fixture.start_node().await, fixture.connect().await);

@@ -43,21 +43,30 @@ CREATE TABLE muster.rejections (
 
 -- Epochs ----------------------------------------------------------------------------------------
 
--- Crash recovery and promotion empty an unlogged table, and a clean restart changes the start
--- time, so each of the three begins a new epoch.
+-- Crash recovery and promotion empty an unlogged table, a clean restart changes the start time, and
+-- a restored dump or a copied database has other OIDs. So each of them begins a new epoch.
 CREATE UNLOGGED TABLE muster.epochs (
-    started_at timestamptz PRIMARY KEY,
+    started_at timestamptz,
+    object_ids oid[],  -- of the database and of this table
     epoch      bigint NOT NULL,
-    start_lsn  pg_lsn NOT NULL DEFAULT pg_current_wal_lsn()
+    start_lsn  pg_lsn NOT NULL DEFAULT pg_current_wal_lsn(),
+    PRIMARY KEY (started_at, object_ids)
 );
 
-CREATE FUNCTION muster.get_epoch() RETURNS bigint LANGUAGE sql
+CREATE FUNCTION muster.get_epoch() RETURNS bigint LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-    INSERT INTO muster.epochs (started_at, epoch)
-    VALUES (pg_postmaster_start_time(), ('x' || left(md5(gen_random_uuid()::text), 13))::bit(52)::bigint)
+DECLARE
+    ids oid[] := (SELECT ARRAY[oid, 'muster.epochs'::regclass::oid]
+                  FROM pg_database WHERE datname = current_database());
+BEGIN
+    INSERT INTO muster.epochs (started_at, object_ids, epoch)
+    VALUES (pg_postmaster_start_time(), ids,
+            ('x' || left(md5(gen_random_uuid()::text), 13))::bit(52)::bigint)
     ON CONFLICT DO NOTHING;
-    SELECT epoch FROM muster.epochs WHERE started_at = pg_postmaster_start_time();
-$$;
+    RETURN (SELECT epoch FROM muster.epochs
+            WHERE started_at = pg_postmaster_start_time() AND object_ids = ids);
+END $$;
+
 
 -- Changes without row events --------------------------------------------------------------------
 
