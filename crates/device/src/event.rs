@@ -170,6 +170,8 @@ pub enum ConnectionStatus {
     Connected,
     /// The token is missing, invalid, expired or revoked. The application should replace it.
     TokenRequired,
+    /// The URLs lead to another database than the one that the store has synchronized with.
+    WrongDatabase,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

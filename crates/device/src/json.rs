@@ -242,5 +242,6 @@ fn format_connection(status: ConnectionStatus) -> &'static str {
         ConnectionStatus::Connecting => "connecting",
         ConnectionStatus::Connected => "connected",
         ConnectionStatus::TokenRequired => "token_required",
+        ConnectionStatus::WrongDatabase => "wrong_database",
     }
 }

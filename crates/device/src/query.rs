@@ -151,11 +151,11 @@ impl Query {
         }
     }
 
-    pub fn get_status(&self) -> QueryStatus {
+    pub fn get_status(&self, is_paused: bool) -> QueryStatus {
         match (&self.error, &self.confirmed) {
             (Some(message), _) => QueryStatus::Error { message: message.clone() },
             (None, None) => QueryStatus::Loading,
-            (None, Some(_)) if self.is_current => QueryStatus::Current,
+            (None, Some(_)) if self.is_current && !is_paused => QueryStatus::Current,
             (None, Some(confirmed)) => {
                 QueryStatus::Stale { confirmed_at_ms: confirmed.checkpoint.confirmed_at_ms }
             }

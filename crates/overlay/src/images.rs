@@ -29,6 +29,11 @@ pub(crate) struct StoredImage {
 }
 
 impl MutationImages {
+    /// The images of a mutation that read no row.
+    pub fn create_empty(decided_id: MutationId) -> Self {
+        Self { decided_id, ..Self::default() }
+    }
+
     /// A versioned encoding for the store.
     pub fn to_bytes(&self) -> Vec<u8> {
         postcard::to_extend(self, vec![FORMAT_VERSION]).expect("serializing to a Vec cannot fail")

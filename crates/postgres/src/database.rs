@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_plan::{Catalog, Value};
+use muster_protocol::DatabaseId;
 use muster_views::{FetchError, FetchRequest, FetchResult, StreamEvent};
 use tokio::sync::{mpsc, watch};
 use tokio_postgres::Client;
@@ -12,6 +13,7 @@ use crate::connection::Connector;
 use crate::fetch::Fetcher;
 use crate::pool::{Primary, Session};
 use crate::push::Pusher;
+use crate::schema::read_database_id;
 use crate::settings::check_initial_settings;
 use crate::stream::ChangeStream;
 use crate::{Error, Options, PushOutcome, PushRequest, load_catalogs, migrate};
@@ -51,9 +53,14 @@ impl Database {
         check_initial_settings(client, connector.endpoints.len()).await?;
         migrate(client).await?;
         let (catalog_sender, catalogs) = watch::channel(load_catalogs(client).await?);
+        let database_id = read_database_id(client).await?;
         let epoch = Session::new(candidate.connection, "").await?.epoch;
-        let (primary_sender, primary) =
-            watch::channel(Primary { endpoint: candidate.endpoint, epoch, generation: 0 });
+        let (primary_sender, primary) = watch::channel(Primary {
+            endpoint: candidate.endpoint,
+            database_id,
+            epoch,
+            generation: 0,
+        });
         let (stream, events) =
             ChangeStream::start(connector.clone(), &options, primary_sender, catalog_sender);
         let fetcher = Fetcher::new(connector.clone(), primary.clone(), &options);
@@ -61,6 +68,10 @@ impl Database {
             Pusher::start(connector.clone(), primary.clone(), stream.get_handle(), &options);
         let inner = Inner { connector, primary, catalogs, stream, fetcher, pusher };
         Ok((Self { inner: Arc::new(inner) }, events))
+    }
+
+    pub fn get_database_id(&self) -> DatabaseId {
+        self.inner.primary.borrow().database_id
     }
 
     /// Opens a connection to the server that the change stream follows.

@@ -51,6 +51,20 @@ impl Error {
         }
     }
 
+    /// Whether the server or the link failed, so that the same call can succeed later.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            // A lost connection, a conflict, a lack of resources, a shutdown, or a demoted primary.
+            Self::Postgres(error) => error.code().is_none_or(|state| {
+                ["08", "40", "53", "57", "25006"]
+                    .iter()
+                    .any(|start| state.code().starts_with(start))
+            }),
+            Self::NoPrimary(_) | Self::Timeout { .. } | Self::Interrupted(_) => true,
+            _ => false,
+        }
+    }
+
     /// The message for logs and devices. A trigger's own text can quote any column, so it is omitted.
     pub(crate) fn to_redacted_string(&self) -> String {
         if let Self::Postgres(error) = self

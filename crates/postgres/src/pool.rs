@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use muster_protocol::DatabaseId;
 use tokio::sync::{Semaphore, watch};
 use tokio_postgres::{Client, Statement};
 
@@ -40,6 +41,8 @@ pub(crate) const DISABLE_TRANSACTION_TIMEOUT_SQL: &str = "
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Primary {
     pub endpoint: Endpoint,
+    /// Never changes: a node does not follow a server that has another database.
+    pub database_id: DatabaseId,
     pub epoch: u64,
     /// Grows when the stream loses its connections, since the pools' may be half-open too.
     pub generation: u64,

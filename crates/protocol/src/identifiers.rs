@@ -14,6 +14,10 @@ pub struct DeviceId(pub [u8; 16]);
 )]
 pub struct StreamId(pub [u8; 16]);
 
+/// Identifies one installation of the `muster` schema. Random; a backup or a standby has the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DatabaseId(pub [u8; 16]);
+
 /// Chosen by the device, and never reused on one connection.
 pub type SubscriptionId = u32;
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use muster_plan::DefinitionId;
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceId, Digest, Position, SetRequest, StreamId, SubscriptionId};
+use crate::{DatabaseId, DeviceId, Digest, Position, SetRequest, StreamId, SubscriptionId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClientMessage {
@@ -39,6 +39,8 @@ pub struct Hello {
     /// The epoch of the last checkpoint that the device stored. In any other epoch a restore may
     /// have changed verdicts, so the node sends every rejection of the device again.
     pub known_epoch: Option<u64>,
+    /// The database of the store's first `Welcome`. A node of an unrelated one refuses the device.
+    pub database_id: Option<DatabaseId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +113,7 @@ pub enum ServerMessage {
     /// The token is valid. `urls` are the nodes for this device's next connections, best first.
     Welcome {
         urls: Vec<String>,
+        database_id: DatabaseId,
     },
     /// The newest catalog, as JSON.
     Catalog(Bytes),
@@ -133,6 +136,10 @@ pub enum ServerMessage {
     },
     /// The next piece of the connection's stream of [`crate::SetMessage`]s.
     SetData(Bytes),
+    /// The token has expired. Until it is refreshed, the node sends only this, as its heartbeat.
+    Paused,
+    /// The token is refreshed, and the messages that waited meanwhile have been sent.
+    Resumed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -231,4 +238,6 @@ pub enum ErrorCode {
     /// Another node or shard serves this device.
     Redirect,
     QueryFailed,
+    /// The store has synchronized with an unrelated database.
+    WrongDatabase,
 }

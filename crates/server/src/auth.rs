@@ -79,9 +79,13 @@ impl Verifier {
             .unwrap_or_else(|| Err(refuse_token("no key of the issuer verifies its signature")))
     }
 
+    pub fn is_expired(&self, token: &Token, now_s: u64) -> bool {
+        now_s >= token.expires_at_s.saturating_add(self.config.leeway_s)
+    }
+
     /// Fails once the token has expired or the issuer has withdrawn its key.
     pub fn check_validity(&self, token: &Token, now_s: u64) -> Result<(), WireError> {
-        if now_s >= token.expires_at_s.saturating_add(self.config.leeway_s) {
+        if self.is_expired(token, now_s) {
             let message = format!("the token expired at {}", token.expires_at_s);
             return Err(create_error(ErrorCode::TokenExpired, message));
         }

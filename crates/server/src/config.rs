@@ -62,11 +62,18 @@ pub struct AuthConfig {
     /// The clock difference that `exp` and `nbf` tolerate.
     #[serde(default = "AuthConfig::get_default_leeway_s")]
     pub leeway_s: u64,
+    /// How long a connection whose token has expired waits for a new one before it is closed.
+    #[serde(default = "AuthConfig::get_default_pause_s_max")]
+    pub pause_s_max: u64,
 }
 
 impl AuthConfig {
     pub(crate) fn get_default_jwks_refresh_s() -> u64 {
         300
+    }
+
+    pub(crate) fn get_default_pause_s_max() -> u64 {
+        120
     }
 
     pub(crate) fn get_default_leeway_s() -> u64 {

@@ -92,11 +92,14 @@ impl Connection {
         token: Token,
         hello: Hello,
     ) -> Result<(Self, SessionQueues), Refusal> {
-        let Hello { device_id, catalog, streams, subscriptions, known_epoch, .. } = hello;
+        let Hello { device_id, catalog, streams, subscriptions, known_epoch, database_id, .. } =
+            hello;
         if streams.len() > STREAM_COUNT_MAX {
             let message = format!("Hello has more than {STREAM_COUNT_MAX} streams");
             return Err(create_error(ErrorCode::LimitExceeded, message).into());
         }
+        // First, because a revocation in another database must not wipe the store.
+        database_id.map_or(Ok(()), |id| node.check_database_id(id))?;
         node.check_access(&token, device_id)?;
         let shard_key = node.get_shard_key(&token)?;
         node.check_shard(&token, shard_key.as_deref())?;
@@ -119,7 +122,10 @@ impl Connection {
             shards.acquire_device(&subject, device_id, shard_key).await?;
         }
 
-        session.send_message(ServerMessage::Welcome { urls });
+        session.send_message(ServerMessage::Welcome {
+            urls,
+            database_id: node.database.get_database_id(),
+        });
         if let Some(json) = node.definitions.load().get_catalog(catalog) {
             session.send_message(ServerMessage::Catalog(json));
         }
@@ -231,7 +237,7 @@ impl Connection {
         let old = session.token.load_full();
         node.admission.subscription_rate.consume(&old.subject, 1)?;
         let new = node.verifier.verify_token(text).await?;
-        node.check_access(&new, session.device_id)?;
+        node.check_connection_access(&new, session.device_id)?;
         let is_equivalent = new.subject == old.subject
             && node.get_shard_key(&new)? == session.shard_key
             && node.definitions.load().has_equal_claims(&old, &new);
@@ -239,6 +245,24 @@ impl Connection {
             return Err(create_error(ErrorCode::Unavailable, "the new token has other claims"));
         }
         session.token.store(new.into());
+        session.token_refreshed.notify_one();
+        Ok(())
+    }
+
+    fn is_token_expired(&self) -> bool {
+        self.node
+            .verifier
+            .is_expired(&self.session.token.load(), jsonwebtoken::get_current_timestamp())
+    }
+
+    /// Leaves the outbox unread until the token is refreshed. Flow control bounds what gathers
+    /// there, and `Node::check_session` bounds the wait.
+    async fn wait_for_token(&self, writer: &mut Writer) -> Result<(), Disconnect> {
+        while self.is_token_expired() {
+            writer.write_messages(vec![ServerMessage::Paused]).await?;
+            let _ = timeout(HEARTBEAT_INTERVAL, self.session.token_refreshed.notified()).await;
+        }
+        self.session.send_message(ServerMessage::Resumed);
         Ok(())
     }
 
@@ -255,6 +279,9 @@ impl Connection {
                     continue;
                 }
                 queued.push(ServerMessage::Heartbeat.into());
+            }
+            if self.is_token_expired() {
+                Box::pin(self.wait_for_token(writer)).await?;
             }
             let messages: Vec<_> = queued.into_iter().map(|message| *message).collect();
             let checkpoint_count =

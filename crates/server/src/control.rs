@@ -10,6 +10,7 @@ use tokio_postgres::types::{ToSql, Type};
 use crate::ServerError;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
+const START_STEP_TIMEOUT: Duration = Duration::from_secs(30);
 const SETTINGS: &str = "
     SET default_transaction_isolation = 'read committed';
     SET idle_session_timeout = 0;
@@ -23,6 +24,22 @@ pub(crate) enum Durability {
     /// Commits do not wait for the disk or the standbys.
     Disposable,
     Replicated,
+}
+
+/// Repeats a step of a node's start until the database answers it: a node may start in a failover.
+pub(crate) async fn retry_until_available<T, F: Future<Output = Result<T, ServerError>>>(
+    run_step: impl Fn() -> F,
+) -> Result<T, ServerError> {
+    loop {
+        let result = tokio::time::timeout(START_STEP_TIMEOUT, run_step()).await;
+        match result.unwrap_or(Err(ServerError::DatabaseTimeout(START_STEP_TIMEOUT))) {
+            Err(error) if error.is_transient() => {
+                tracing::warn!(%error, "waiting for the database")
+            }
+            result => return result,
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 pub(crate) struct ControlConnection {

@@ -123,6 +123,7 @@ impl DevelopmentCredentials {
                 jwks_file: Some(self.directory.join(JWKS_FILE)),
                 jwks_refresh_s: AuthConfig::get_default_jwks_refresh_s(),
                 leeway_s: AuthConfig::get_default_leeway_s(),
+                pause_s_max: AuthConfig::get_default_pause_s_max(),
             },
             routing: Default::default(),
             limits: Default::default(),

@@ -30,6 +30,15 @@ pub enum ServerError {
     EngineStopped,
 }
 
+impl ServerError {
+    pub(crate) fn is_transient(&self) -> bool {
+        match self {
+            Self::Database(error) => error.is_transient(),
+            error => matches!(error, Self::DatabaseTimeout(_)),
+        }
+    }
+}
+
 impl From<tokio_postgres::Error> for ServerError {
     fn from(error: tokio_postgres::Error) -> Self {
         Self::Database(error.into())
@@ -63,7 +72,7 @@ impl From<FrameError> for Refusal {
 /// An error with the usual retry time of `code`.
 pub(crate) fn create_error(code: ErrorCode, message: impl Into<String>) -> WireError {
     let delay_ms = match code {
-        ErrorCode::Redirect => 0,
+        ErrorCode::Redirect | ErrorCode::TokenExpired => 0,
         ErrorCode::Unavailable => 250,
         ErrorCode::Overloaded | ErrorCode::UnknownDefinition => 1000,
         _ => 5000,

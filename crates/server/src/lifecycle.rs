@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::admin::{NodeCell, serve_admin};
 use crate::audit::audit_periodically;
 use crate::auth::Verifier;
+use crate::control::retry_until_available;
 use crate::listener::{accept_connections, bind_listener};
 use crate::node::Node;
 use crate::registry::{Registry, register_node, unregister_node};
@@ -50,7 +51,10 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         let scheme = if tls.is_some() { "wss" } else { "ws" };
         let url = config.public_url.clone().unwrap_or_else(|| format!("{scheme}://{address}"));
         let node = Arc::new(Node::new(config, url, verifier, sets, database));
-        let mut registry = Registry::load(&node).await?;
+        let mut registry = tokio::select! {
+            registry = retry_until_available(|| Registry::load(&node)) => registry?,
+            () = &mut shutdown => return Ok(()),
+        };
         let _ = node_cell.set(node.clone());
         tasks.spawn(accept_connections(node.clone(), listener, tls));
         tasks.spawn(supervise_sessions(node.clone()));

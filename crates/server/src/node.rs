@@ -8,12 +8,13 @@ use arc_swap::ArcSwap;
 use foldhash::{HashMap, HashSet};
 use muster_plan::DefinitionId;
 use muster_postgres::Database;
-use muster_protocol::{DeviceId, ErrorCode, WireError};
+use muster_protocol::{DatabaseId, DeviceId, ErrorCode, WireError};
 use muster_views::{EngineOptions, LargeSetOptions};
+use uuid::Uuid;
 
 use crate::admission::{Admission, SetBuildQuota};
 use crate::auth::{Token, Verifier};
-use crate::control::{ControlConnection, Durability};
+use crate::control::{ControlConnection, Durability, retry_until_available};
 use crate::definitions::Definitions;
 use crate::engine_thread::EngineHandle;
 use crate::error::{Refusal, create_delayed_error, create_error};
@@ -38,6 +39,8 @@ pub(crate) struct Node {
     /// The definitions that devices have used since the last report.
     pub used_definition_ids: Mutex<HashSet<DefinitionId>>,
     pub revocations: ArcSwap<Revocations>,
+    /// The rows of `muster.database_ids`.
+    pub database_ids: ArcSwap<Vec<Uuid>>,
     pub router: Mutex<Router>,
     pub shards: Option<Shards>,
     pub sessions: SessionTable,
@@ -86,6 +89,7 @@ impl Node {
             definitions: ArcSwap::default(),
             used_definition_ids: Mutex::default(),
             revocations: ArcSwap::default(),
+            database_ids: ArcSwap::default(),
             router: Router::new(url.clone()).into(),
             shards: routing.shard_claim.is_some().then(create_shards),
             sessions: SessionTable::default(),
@@ -113,16 +117,7 @@ impl Node {
         {
             options.faults.skip_deduplication = config.faults.skip_deduplication;
         }
-        loop {
-            match Database::open(options.clone()).await {
-                // A node may start during a failover.
-                Err(error @ muster_postgres::Error::NoPrimary(_)) => {
-                    tracing::warn!(%error, "waiting for the database");
-                    tokio::time::sleep(Duration::from_secs(1)).await;
-                }
-                result => return Ok(result?),
-            }
-        }
+        retry_until_available(|| async { Ok(Database::open(options.clone()).await?) }).await
     }
 
     /// Why the node refuses new sessions, if it does.
@@ -153,12 +148,43 @@ impl Node {
         }
     }
 
+    /// In an unrelated database, the store would find its writes missing and replay them.
+    pub fn check_database_id(&self, id: DatabaseId) -> Result<(), WireError> {
+        let (id, own_id) =
+            (Uuid::from_bytes(id.0), Uuid::from_bytes(self.database.get_database_id().0));
+        if id == own_id || self.database_ids.load().contains(&id) {
+            return Ok(());
+        }
+        let message =
+            format!("the store belongs to database {id}, and this node serves database {own_id}");
+        Err(create_error(ErrorCode::WrongDatabase, message))
+    }
+
     /// Whether the token still entitles the device to read and write.
     pub fn check_access(&self, token: &Token, device_id: DeviceId) -> Result<(), WireError> {
+        self.check_access_at(token, device_id, jsonwebtoken::get_current_timestamp())
+    }
+
+    /// Whether the token lets a connection stay open, if only paused.
+    pub fn check_connection_access(
+        &self,
+        token: &Token,
+        device_id: DeviceId,
+    ) -> Result<(), WireError> {
+        let now_s = jsonwebtoken::get_current_timestamp();
+        self.check_access_at(token, device_id, now_s.saturating_sub(self.config.auth.pause_s_max))
+    }
+
+    fn check_access_at(
+        &self,
+        token: &Token,
+        device_id: DeviceId,
+        time_s: u64,
+    ) -> Result<(), WireError> {
         if self.revocations.load().is_revoked(&token.subject, device_id) {
             return Err(create_error(ErrorCode::Revoked, "the device's access is revoked"));
         }
-        self.verifier.check_validity(token, jsonwebtoken::get_current_timestamp())
+        self.verifier.check_validity(token, time_s)
     }
 
     pub fn get_shard_key(&self, token: &Token) -> Result<Option<String>, WireError> {
@@ -214,7 +240,7 @@ impl Node {
     /// Whether an open session may continue.
     pub fn check_session(&self, session: &Session) -> Result<(), Refusal> {
         let token = session.token.load();
-        self.check_access(&token, session.device_id)?;
+        self.check_connection_access(&token, session.device_id)?;
         self.check_shard(&token, session.shard_key.as_deref())?;
         if !self.engine.is_stream_live() {
             return Err(self.refuse_as_unavailable(&token, "the node has lost the change stream"));

@@ -120,8 +120,10 @@ impl<'a> Registry<'a> {
         let Node { control, database, .. } = self.node;
         let sql = "SELECT
             (SELECT concat(count(*), ' ', sum(extract(epoch FROM revoked_at))) FROM muster.revocations),
-            ARRAY(SELECT id FROM muster.catalogs WHERE retired_deployment = deployment ORDER BY id)";
+            ARRAY(SELECT id FROM muster.catalogs WHERE retired_deployment = deployment ORDER BY id),
+            ARRAY(SELECT id FROM muster.database_ids)";
         let state = control.query(sql, &[]).await?.remove(0);
+        self.node.database_ids.store(Arc::new(state.get(2)));
         let revocation_version = state.get(0);
         if revocation_version != self.revocation_version {
             let mut revocations = Revocations::default();

@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use foldhash::HashMap;
 use muster_plan::DefinitionId;
 use muster_protocol::{DeviceId, ErrorCode, ServerMessage, StreamState, SubscriptionId, WireError};
-use tokio::sync::{SetOnce, mpsc};
+use tokio::sync::{Notify, SetOnce, mpsc};
 
 use crate::auth::Token;
 use crate::error::{Refusal, create_error};
@@ -28,6 +28,7 @@ pub(crate) struct Session {
     pub device_id: DeviceId,
     /// A replacement has the same subject and shard key.
     pub token: ArcSwap<Token>,
+    pub token_refreshed: Notify,
     pub shard_key: Option<String>,
     pub opened_at: Instant,
     /// The streams as the device reported them when it connected.
@@ -67,6 +68,7 @@ impl Session {
             id,
             device_id,
             token: ArcSwap::from_pointee(token),
+            token_refreshed: Notify::new(),
             shard_key,
             opened_at: Instant::now(),
             streams,

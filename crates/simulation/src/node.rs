@@ -184,7 +184,10 @@ impl World {
                     self.coverage.record(Branch::ConnectionRefused);
                     return self.refuse_connection(index, ErrorCode::Overloaded);
                 }
-                self.send_to_device(index, ServerMessage::Welcome { urls: Vec::new() });
+                self.send_to_device(
+                    index,
+                    ServerMessage::Welcome { urls: Vec::new(), database_id: Default::default() },
+                );
             }
             let Some(engine) = &mut self.nodes[node].engine else { return Ok(()) };
             match message {

@@ -109,6 +109,7 @@ pub enum ConnectionStatus {
     Connecting,
     Connected,
     TokenRequired,
+    WrongDatabase,
 }
 
 #[derive(uniffi::Record)]
@@ -126,6 +127,7 @@ impl From<client::SyncStatus> for SyncStatus {
                 client::ConnectionStatus::Connecting => ConnectionStatus::Connecting,
                 client::ConnectionStatus::Connected => ConnectionStatus::Connected,
                 client::ConnectionStatus::TokenRequired => ConnectionStatus::TokenRequired,
+                client::ConnectionStatus::WrongDatabase => ConnectionStatus::WrongDatabase,
             },
             last_error: status.last_error,
             pending_write_count: status.pending_write_count,

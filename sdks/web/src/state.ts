@@ -26,7 +26,8 @@ export type QueryResult<Columns extends object> = QueryState & {
 
 export interface SyncStatus {
   /** `offline` is set by the application. Without a network the state is `connecting`. */
-  readonly connection: 'offline' | 'connecting' | 'connected' | 'token_required' | 'closed';
+  readonly connection:
+    'offline' | 'connecting' | 'connected' | 'token_required' | 'wrong_database' | 'closed';
   /** The last failure of a connection or a push, or the failure that closed the client. */
   readonly lastError: string | null;
   /** The writes that have no verdict yet. */

@@ -85,6 +85,57 @@ fn h13_a_push_that_arrives_after_the_restore_does_not_apply_a_rejected_write() {
 }
 
 #[test]
+fn a_store_that_is_pointed_at_another_database_is_refused_and_loses_nothing() {
+    let (cluster, mut other) = (Cluster::start(1), Cluster::start(0));
+    let credentials = cluster.credentials.clone();
+    other.add_node(|config| config.auth = credentials.create_config("", config.listen, false).auth);
+    other.run_command(&["revoke", "--subject", "technician-1"]);
+    let mut device = cluster.start_device(1, &[NOTES]);
+    device.create_note(1, 1, "Confirmed");
+    cluster.wait_until_settled(&mut device);
+    let own_urls = std::mem::replace(&mut device.options.urls, vec![other.nodes[0].get_url()]);
+    device.restart(true);
+    device.create_note(2, 1, "Pending");
+    device.wait_for_connection("wrong_database");
+    let database_id = cluster.run_sql("SELECT id FROM muster.database_ids");
+    assert_contains(device.get_status()["last_error"].as_str().unwrap(), &database_id);
+    assert_eq!(device.get_numbers(NOTES).len(), 2);
+    assert_eq!(other.run_sql("SELECT count(*) FROM muster.write_streams"), "0");
+
+    let other_urls = std::mem::replace(&mut device.options.urls, own_urls);
+    device.restart(true);
+    cluster.wait_until_settled(&mut device);
+    assert_eq!(cluster.run_sql("SELECT count(*) FROM notes"), "2");
+
+    // An operator can declare that the other database continues this one.
+    other.run_command(&["revoke", "--subject", "technician-1", "--undo"]);
+    other.run_sql(&format!("INSERT INTO muster.database_ids VALUES ('{database_id}')"));
+    device.options.urls = other_urls;
+    device.restart(true);
+    other.wait_for_sql("SELECT count(*) FROM notes", "2");
+}
+
+#[test]
+fn a_running_node_does_not_follow_a_server_that_gets_another_database() {
+    let mut cluster = Cluster::start(1);
+    let mut device = cluster.start_device(1, &[NOTES]);
+    cluster.database.get_process().save_disk().unwrap();
+    device.create_note(1, 1, "Confirmed");
+    cluster.wait_until_settled(&mut device);
+    cluster.nodes[0].process.pause();
+    restore_database(&mut cluster);
+    cluster.run_sql("UPDATE muster.database_ids SET id = gen_random_uuid()");
+    cluster.nodes[0].process.resume();
+    wait_until("the node reports the other database", || {
+        cluster.nodes[0].process.read_log_tail().contains("has another database")
+    });
+    cluster.nodes[0].restart_empty();
+    device.wait_for_connection("wrong_database");
+    assert_eq!(device.get_numbers(NOTES), [1]);
+    assert_eq!(cluster.run_sql("SELECT count(*) FROM notes"), "0");
+}
+
+#[test]
 fn a_tablet_and_its_clone_apply_shared_writes_once_and_their_own_writes_too() {
     let cluster = Cluster::start(1);
     let mut original = cluster.start_device(1, &[STOCK]);

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use muster_protocol::{ClientMessage, ServerMessage};
+use muster_protocol::{ClientMessage, ErrorCode, ServerMessage};
 
 use crate::harness::*;
 
@@ -82,6 +82,56 @@ fn f18_a_token_that_expires_midway_through_500_writes_rejects_none() {
     device.set_token(cluster.create_token(1, json!({})));
     cluster.wait_until_settled(&mut device);
     assert_eq!((cluster.get_stock(3), device.get_rejections()), (500, vec![]));
+}
+
+/// Gives a connected device a token whose leeway ends now, and waits for the pause.
+fn expire_token(cluster: &Cluster, device: &mut DeviceProcess) {
+    cluster.nodes[0].proxy.take_traffic();
+    device.set_token(cluster.create_token(1, json!({"exp": get_unix_seconds() - 5})));
+    cluster.nodes[0].proxy.wait_for_node_message(|message| *message == ServerMessage::Paused);
+    device.wait_for_connection("token_required");
+}
+
+#[test]
+fn f18_an_expired_token_pauses_the_connection_until_it_is_refreshed() {
+    let cluster = Cluster::start(1);
+    let mut device = cluster.start_device(1, &[OPEN_JOBS, STOCK, NOTES]);
+    let proxy = &cluster.nodes[0].proxy;
+    expire_token(&cluster, &mut device);
+    assert_eq!(device.get_result(NOTES)["status"], "stale");
+    proxy.take_traffic();
+    cluster.reassign_job(3, 2);
+    (0..500).for_each(|number| _ = device.log_part(number));
+    let refusals = r#"muster_pushes_total{outcome="retry"}"#;
+    wait_until("a push is refused", || cluster.nodes[0].read_metric(refusals) > 0.0);
+    // Longer than the device waits for a silent node.
+    for _ in 0..4 {
+        proxy.wait_for_node_message(|_| true);
+        assert!(proxy.take_traffic().from_node.iter().all(|own| *own == ServerMessage::Paused));
+    }
+    assert_eq!((cluster.get_stock(3), device.get_numbers(OPEN_JOBS)), (1000, vec![1, 2, 3]));
+
+    device.set_token(cluster.create_token(1, json!({})));
+    cluster.wait_until_settled(&mut device);
+    assert_eq!((cluster.get_stock(3), device.get_rejections()), (500, vec![]));
+    let is_hello = |message: &ClientMessage| matches!(message, ClientMessage::Hello(_));
+    assert!(!proxy.take_traffic().from_device.iter().any(is_hello));
+}
+
+#[test]
+fn a_paused_connection_ends_at_its_limit_or_with_a_revocation() {
+    for (pause_s_max, expected) in [(15, ErrorCode::TokenExpired), (3600, ErrorCode::Revoked)] {
+        let mut cluster = Cluster::start(0);
+        cluster.add_node(|config| config.auth.pause_s_max = pause_s_max);
+        let mut device = cluster.start_device(1, &[NOTES]);
+        expire_token(&cluster, &mut device);
+        if expected == ErrorCode::Revoked {
+            cluster.run_command(&["revoke", "--subject", "technician-1"]);
+        }
+        cluster.nodes[0].proxy.wait_for_node_message(
+            |message| matches!(message, ServerMessage::Close { error, .. } if error.code == expected),
+        );
+    }
 }
 
 #[test]

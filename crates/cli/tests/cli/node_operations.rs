@@ -217,6 +217,22 @@ fn alert_rules_name_only_series_that_a_new_node_has() {
 }
 
 #[test]
+fn node_that_loses_the_database_in_any_step_of_its_start_tries_again() {
+    let mut cluster = Cluster::start(1);
+    for table in ["muster.migrations", "muster.catalogs", "muster.revocations"] {
+        cluster.nodes[0].process.stop().unwrap();
+        let mut node = cluster.nodes.remove(0);
+        cluster.run_with_table_locked(table, || {
+            node.process.restart().unwrap();
+            let sql = "SELECT count(pg_terminate_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+            cluster.wait_for_sql(sql, "t");
+        });
+        node.wait_until_ready();
+        cluster.nodes.push(node);
+    }
+}
+
+#[test]
 fn example_configuration_is_valid() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/muster.toml");
     let mut command = std::process::Command::new(MUSTER);
@@ -242,7 +258,7 @@ fn new_devices_with_one_affinity_value_meet_on_one_node() {
             device_number += 1;
             let hello = Hello { device_id: DeviceId(device_number.to_le_bytes()), ..hello.clone() };
             RawConnection::open(node, hello).receive(|message| match message {
-                ServerMessage::Welcome { urls } | ServerMessage::Close { urls, .. } => {
+                ServerMessage::Welcome { urls, .. } | ServerMessage::Close { urls, .. } => {
                     Some(urls.len() == 3)
                 }
                 _ => None,

@@ -66,6 +66,8 @@ pub(super) struct Session {
     sent_at: Duration,
     has_sent_hello: bool,
     is_welcomed: bool,
+    /// The node sends nothing until the token is refreshed, so no result is current.
+    pub is_paused: bool,
     /// The epoch of the last checkpoint.
     pub checkpoint_epoch: Option<u64>,
     /// A reply has set the push epoch, and no checkpoint has had that epoch yet.
@@ -167,9 +169,15 @@ impl Device {
     fn receive_message(&mut self, message: ServerMessage) -> Result<(), String> {
         let Some(session) = &mut self.session else { return Ok(()) };
         match message {
-            ServerMessage::Welcome { urls } => {
+            ServerMessage::Welcome { urls, database_id } => {
+                if self.database_id.is_none() {
+                    self.queue.save_database_id(database_id).map_err(|error| error.to_string())?;
+                    self.database_id = Some(database_id);
+                }
                 session.is_welcomed = true;
-                (self.is_token_refused, self.last_error) = (false, None);
+                (self.is_token_refused, self.is_database_wrong, self.is_wiped) =
+                    (false, false, false);
+                self.last_error = None;
                 self.dialer.prefer_urls(urls);
             }
             ServerMessage::Catalog(json) => self.receive_catalog(&json)?,
@@ -192,6 +200,8 @@ impl Device {
             }
             ServerMessage::Close { error, urls } => self.receive_close(error, urls),
             ServerMessage::SetData(piece) => self.receive_set_data(piece)?,
+            ServerMessage::Paused => (session.is_paused, self.is_token_refused) = (true, true),
+            ServerMessage::Resumed => (session.is_paused, self.is_token_refused) = (false, false),
         }
         Ok(())
     }
@@ -206,8 +216,12 @@ impl Device {
             self.is_token_refused = true;
             self.dialer.postpone_attempts(self.now.monotonic + TOKEN_RETRY_DELAY);
         }
-        if error.code == ErrorCode::Revoked {
-            self.wipe_memberships();
+        self.is_database_wrong |= error.code == ErrorCode::WrongDatabase;
+        if error.code == ErrorCode::Revoked && !self.is_wiped {
+            match self.wipe_confirmed_data() {
+                Ok(()) => self.is_wiped = true,
+                Err(error) => self.last_error = Some(error.to_string()),
+            }
         }
     }
 
@@ -232,6 +246,7 @@ impl Device {
                     streams,
                     subscriptions,
                     known_epoch: self.confirmed.load_last_epoch().ok(),
+                    database_id: self.database_id,
                 }),
             );
         } else if !subscriptions.is_empty() {
@@ -290,7 +305,10 @@ impl Device {
         match &self.session {
             _ if !self.is_online => ConnectionStatus::Offline,
             _ if self.token.is_none() || self.is_token_refused => ConnectionStatus::TokenRequired,
-            Some(session) if session.is_welcomed => ConnectionStatus::Connected,
+            _ if self.is_database_wrong => ConnectionStatus::WrongDatabase,
+            Some(session) if session.is_welcomed && !session.is_paused => {
+                ConnectionStatus::Connected
+            }
             _ => ConnectionStatus::Connecting,
         }
     }

@@ -18,7 +18,7 @@ use connection::{Link, Session};
 use foldhash::HashMap;
 use muster_overlay::Overlay;
 use muster_plan::{Catalog, DefinitionId};
-use muster_protocol::{DeviceId, StreamId};
+use muster_protocol::{DatabaseId, DeviceId, StreamId};
 use requests::CatalogState;
 
 use crate::dialer::Dialer;
@@ -49,6 +49,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(600);
 /// The `handle_*` methods block on the store's disk.
 pub struct Device {
     device_id: DeviceId,
+    /// `None` until a node has welcomed the store.
+    database_id: Option<DatabaseId>,
     now: Time,
     random: Random,
     storage_limits: StorageLimits,
@@ -81,6 +83,10 @@ pub struct Device {
     token: Option<String>,
     claims: JsonObject,
     is_token_refused: bool,
+    /// A node of an unrelated database has refused the store since the last `Welcome`.
+    is_database_wrong: bool,
+    /// The store has been wiped since the last `Welcome`.
+    is_wiped: bool,
 
     is_online: bool,
     dialer: Dialer,
@@ -131,6 +137,7 @@ impl Device {
         let reports = queue.load_rejections()?;
         let mut device = Self {
             device_id: state.device_id,
+            database_id: state.database_id,
             now,
             storage_limits: config.storage,
             maintenance_at: now.monotonic + FIRST_MAINTENANCE_DELAY,
@@ -154,6 +161,8 @@ impl Device {
             token: config.token,
             claims,
             is_token_refused: false,
+            is_database_wrong: false,
+            is_wiped: false,
             is_online: config.is_online,
             dialer,
             link: Link::default(),

@@ -41,8 +41,9 @@ impl Device {
     }
 
     fn get_query_status(&self, query: &Query) -> QueryStatus {
-        let Some(derived) = &query.derived else { return query.get_status() };
-        match (&derived.error, self.queries[&derived.parent_id].get_status()) {
+        let is_paused = self.session.as_ref().is_some_and(|session| session.is_paused);
+        let Some(derived) = &query.derived else { return query.get_status(is_paused) };
+        match (&derived.error, self.queries[&derived.parent_id].get_status(is_paused)) {
             (Some(message), _) => QueryStatus::Error { message: message.clone() },
             (None, status @ QueryStatus::Error { .. }) => status,
             (None, _) if derived.rows.0.is_none() => QueryStatus::Loading,

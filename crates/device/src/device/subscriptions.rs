@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_overlay::{Membership, OverlayError};
+use muster_overlay::{Membership, Overlay, OverlayError};
 use muster_plan::parse_arguments;
 use muster_protocol::{ClientMessage, ErrorCode, SubscriptionId, WireError};
 
@@ -197,12 +197,19 @@ impl Device {
         self.overlay.set_membership(id, membership)
     }
 
-    /// Deletes every membership of a revoked device. Its writes and rejections stay.
-    pub(super) fn wipe_memberships(&mut self) {
+    /// Deletes every row that a revoked device has received. Its writes and rejections stay.
+    pub(super) fn wipe_confirmed_data(&mut self) -> Result<(), Error> {
+        let wiped = self.queue.wipe_images();
+        // The overlay has the images too, and a new write would store them again.
+        self.overlay = Overlay::new(self.faults.get_overlay_options());
+        self.log_start = self.streams.get_last_id();
         for id in self.queries.keys().copied().collect::<Vec<_>>() {
             self.clear_membership(id);
         }
         self.reset_confirmed_store();
+        self.load_log(self.verdicts.decided_id)?;
+        self.show_verdicts(Vec::new());
+        wiped
     }
 
     pub(super) fn clear_membership(&mut self, id: QueryId) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use muster_overlay::{Mutation, MutationImages};
 use muster_plan::{DefinitionId, MutationPlan, decode_row};
-use muster_protocol::{DeviceId, PushedMutation, StreamCursor, StreamId};
+use muster_protocol::{DatabaseId, DeviceId, PushedMutation, StreamCursor, StreamId};
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::{Format, decode_json, encode_json, open_connection, prepare_file};
@@ -20,7 +20,7 @@ const FORMAT: Format = Format {
     migrations: &["
         CREATE TABLE device (
             id BLOB NOT NULL, claims TEXT NOT NULL,
-            decided_id INTEGER NOT NULL, verified_id INTEGER NOT NULL);
+            decided_id INTEGER NOT NULL, verified_id INTEGER NOT NULL, database_id BLOB);
         CREATE TABLE catalog (id INTEGER PRIMARY KEY CHECK (id = 1), json BLOB NOT NULL);
         CREATE TABLE streams (first_mutation_id INTEGER PRIMARY KEY, id BLOB NOT NULL);
         CREATE TABLE plans (id BLOB PRIMARY KEY, json TEXT NOT NULL);
@@ -58,6 +58,7 @@ pub(crate) struct Verdicts {
 
 pub(crate) struct QueueState {
     pub device_id: DeviceId,
+    pub database_id: Option<DatabaseId>,
     pub claims: JsonObject,
     pub verdicts: Verdicts,
     pub streams: Vec<Stream>,
@@ -82,13 +83,20 @@ impl Queue {
         let mut connection = open_connection(path)?;
         prepare_file(&mut connection, &FORMAT)?;
         connection.execute(
-            "INSERT INTO device SELECT ?, '{}', 0, 0 WHERE NOT EXISTS (SELECT 1 FROM device)",
+            "INSERT INTO device SELECT ?, '{}', 0, 0, NULL WHERE NOT EXISTS (SELECT 1 FROM device)",
             [new_device_id.0],
         )?;
-        let (device_id, claims, decided_id, verified_id): (_, String, _, _) = connection
-            .query_row("SELECT id, claims, decided_id, verified_id FROM device", [], |row| {
-                row.try_into()
-            })?;
+        let (device_id, claims, decided_id, verified_id, database_id): (
+            _,
+            String,
+            _,
+            _,
+            Option<_>,
+        ) = connection.query_row(
+            "SELECT id, claims, decided_id, verified_id, database_id FROM device",
+            [],
+            |row| row.try_into(),
+        )?;
         let last_mutation = connection
             .query_row("SELECT id, ordinal FROM mutations ORDER BY id DESC LIMIT 1", [], |row| {
                 row.try_into()
@@ -101,6 +109,7 @@ impl Queue {
             .collect::<Result<_, _>>()?;
         let state = QueueState {
             device_id: DeviceId(device_id),
+            database_id: database_id.map(DatabaseId),
             claims: decode_json(&claims)?,
             verdicts: Verdicts { decided_id, verified_id },
             streams,
@@ -113,6 +122,27 @@ impl Queue {
     pub fn save_claims(&mut self, claims: &JsonObject) -> Result<(), Error> {
         self.connection.execute("UPDATE device SET claims = ?", [encode_json(claims)])?;
         Ok(())
+    }
+
+    pub fn save_database_id(&mut self, id: DatabaseId) -> Result<(), Error> {
+        self.connection.execute("UPDATE device SET database_id = ?", [id.0])?;
+        Ok(())
+    }
+
+    /// Removes the rows that the mutations read, from the free pages and the log of the file too.
+    pub fn wipe_images(&mut self) -> Result<(), Error> {
+        let transaction = self.connection.transaction()?;
+        let bases: Vec<(MutationId, MutationId)> = transaction
+            .prepare("SELECT id, base_id FROM mutations")?
+            .query_map([], |row| row.try_into())?
+            .collect::<Result<_, _>>()?;
+        for (id, base_id) in bases {
+            transaction
+                .prepare_cached("UPDATE mutations SET images = ? WHERE id = ?")?
+                .execute((MutationImages::create_empty(base_id).to_bytes(), id))?;
+        }
+        transaction.commit()?;
+        Ok(self.connection.execute_batch("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")?)
     }
 
     pub fn load_catalog(&self) -> Result<Option<Vec<u8>>, Error> {

@@ -106,6 +106,34 @@ fn an_expired_token_pauses_dialling_until_it_is_replaced() {
 }
 
 #[test]
+fn revocation_leaves_no_confirmed_value_in_any_file_and_the_writes_still_show_afterwards() {
+    const QUANTITY: i64 = 987_654_321;
+    let count_files_with_quantity = |script: &Script| {
+        let value = &encode_entry(&(1, QUANTITY))[2..];
+        let files = std::fs::read_dir(script.config.store_path.parent().unwrap()).unwrap();
+        let contents = files.map(|file| std::fs::read(file.unwrap().path()).unwrap());
+        contents.filter(|bytes| bytes.windows(value.len()).any(|window| window == value)).count()
+    };
+    let mut script = Script::start(&[("stock", &[(1, QUANTITY), (2, QUANTITY)])]);
+    // The first write expires, which leaves its image in a free part of the file.
+    script.take_part(2);
+    script.receive_checkpoint(&[1], Vec::new(), &["stock"]);
+    script.set_online(false);
+    script.advance_time(DAY * 8);
+    script.take_part(1);
+    script.reconnect();
+    assert!(count_files_with_quantity(&script) >= 2);
+
+    close_connection(&mut script, ErrorCode::Revoked, 0, &[]);
+    script.take_part(1);
+    assert_eq!(count_files_with_quantity(&script), 0);
+
+    assert_eq!(filter_pushes(script.reconnect())[0].mutations.len(), 2);
+    script.receive_checkpoint(&[1], vec![script.create_replacement("stock", &[(1, 9)])], &[]);
+    assert_eq!(script.get_rows("stock"), [(1, 7)]);
+}
+
+#[test]
 fn revocation_wipes_confirmed_data_and_keeps_writes() {
     let mut script = Script::start(&[("stock", &[(1, 5)]), ("depots", &[(7, 7)])]);
     script.unsubscribe("depots");

@@ -214,7 +214,7 @@ impl Script {
         let id = self.get_connection_id();
         self.run(|device, now| device.handle_connected(id, now));
         let first_flight = std::mem::take(&mut self.sent);
-        self.receive(ServerMessage::Welcome { urls: Vec::new() });
+        self.receive(ServerMessage::Welcome { urls: Vec::new(), database_id: DatabaseId([9; 16]) });
         first_flight
     }
 

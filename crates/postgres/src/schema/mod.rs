@@ -5,6 +5,7 @@ mod requirements;
 
 pub use deploy::{create_deployment_sql, deploy_catalog, load_catalogs};
 use muster_plan::quote_identifier;
+use muster_protocol::DatabaseId;
 pub(crate) use requirements::create_problem_sql;
 use tokio_postgres::{Client, GenericClient, Transaction};
 
@@ -60,6 +61,17 @@ async fn read_version(client: &impl GenericClient) -> Result<usize, Error> {
         return Err(Error::SchemaTooNew { found, supported: MIGRATIONS.len() });
     }
     Ok(found)
+}
+
+pub(crate) async fn read_database_id(client: &Client) -> Result<DatabaseId, Error> {
+    let row =
+        client.query_typed_opt("SELECT id FROM muster.database_ids WHERE is_own", &[]).await?;
+    row.map(|row| DatabaseId(row.get::<_, uuid::Uuid>(0).into_bytes())).ok_or_else(|| {
+        Error::Setting {
+            problem: "muster.database_ids has no row with is_own".into(),
+            fix: "INSERT INTO muster.database_ids VALUES (gen_random_uuid(), true)".into(),
+        }
+    })
 }
 
 async fn begin_schema_change(client: &mut Client) -> Result<Transaction<'_>, Error> {

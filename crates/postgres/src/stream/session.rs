@@ -56,9 +56,22 @@ impl Follower {
         let context = self.context.clone();
         let candidate = context.connector.find_primary().await?;
         let control = Session::new(candidate.connection, "").await?;
+        let read_id = crate::schema::read_database_id(control.get_client());
+        let database_id =
+            run_with_timeout("reading the database id", CONTROL_TIMEOUT, read_id).await?;
+        if database_id != context.primary.borrow().database_id {
+            return Err(Error::Setting {
+                problem: format!(
+                    "{} has another database than this node has served",
+                    candidate.endpoint
+                ),
+                fix: "correct the server, or restart the node to serve that database".into(),
+            });
+        }
         let release_count = self.output.release_count;
         let primary = Primary {
             endpoint: candidate.endpoint,
+            database_id,
             epoch: control.epoch,
             generation: release_count,
         };

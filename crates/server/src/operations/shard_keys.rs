@@ -46,6 +46,20 @@ async fn read_keys(clients: &[Client]) -> Result<Vec<ShardKey>, ServerError> {
     Ok(keys)
 }
 
+/// Makes every shard serve the stores that have synchronized with any of them.
+async fn share_database_ids(clients: &[Client]) -> Result<(), ServerError> {
+    let mut ids = Vec::<uuid::Uuid>::new();
+    for client in clients {
+        let rows = client.query("SELECT id FROM muster.database_ids", &[]).await?;
+        ids.extend(rows.iter().map(|row| row.get::<_, uuid::Uuid>(0)));
+    }
+    let sql = "INSERT INTO muster.database_ids SELECT unnest($1::uuid[]) ON CONFLICT DO NOTHING";
+    for client in clients {
+        client.execute(sql, &[&ids]).await?;
+    }
+    Ok(())
+}
+
 pub async fn list_shard_keys(urls: &[String]) -> Result<Vec<ShardKey>, ServerError> {
     read_keys(&connect_shards(urls).await?).await
 }
@@ -91,6 +105,7 @@ pub async fn assign_shard_key(
             )));
         }
     }
+    share_database_ids(&clients).await?;
     let sql = "CREATE OR REPLACE TRIGGER check_device_owner
         BEFORE INSERT OR UPDATE ON muster.write_streams
         FOR EACH ROW EXECUTE FUNCTION muster.check_device_owner()";

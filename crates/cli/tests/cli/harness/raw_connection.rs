@@ -117,6 +117,7 @@ impl RawConnection {
 pub fn create_hello(token: &str, subscriptions: Vec<Subscription>) -> Hello {
     Hello {
         known_epoch: None,
+        database_id: None,
         token: token.to_owned(),
         device_id: RAW_DEVICE_ID,
         catalog: CatalogRequest::Bundled,

@@ -47,6 +47,15 @@ CREATE TABLE muster.revocations (
     UNIQUE NULLS NOT DISTINCT (subject, device_id)
 );
 
+-- A store is served only if the database of its first connection is listed. The other rows are
+-- the other shards, and the databases that an operator declares this one to continue.
+CREATE TABLE muster.database_ids (
+    id     uuid PRIMARY KEY,
+    is_own boolean NOT NULL DEFAULT false
+);
+CREATE UNIQUE INDEX ON muster.database_ids (is_own) WHERE is_own;
+INSERT INTO muster.database_ids VALUES (gen_random_uuid(), true);
+
 -- A catalog is retired while this equals its deployment, so deploying it again reinstates it.
 ALTER TABLE muster.catalogs ADD retired_deployment bigint;
 

@@ -10,6 +10,7 @@ const CONNECTION_LABELS = {
   connecting: 'No connection',
   offline: 'Working offline',
   token_required: 'Sign-in expired',
+  wrong_database: 'Data of another server: clear the site data',
   closed: 'Stopped: reload the app',
 };
 
