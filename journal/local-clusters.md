@@ -65,3 +65,16 @@ Also found: just after `synchronous_standby_names` lists the standbys, the voter
 cannot be replaced. `wait_until_healthy` waits for both.
 
 Patroni waits forever for WAL that the primary has recycled, so a standby that neither streams nor replays for 10 s is wiped and copied again.
+
+## A reserved port that was in use
+
+A test failed once with "Address already in use". The reservation checked the TCP port with a listener, which it closed at once.
+But a child that another thread is starting has a copy of every socket from its fork until its exec. With four threads starting
+processes, 9 of 500 fresh reservations could not be bound. The check now binds without listening, which with `SO_REUSEADDR` is in
+nobody's way: 0 of 500. The range also moved below 16,384, where some machines' ephemeral ports begin.
+
+## Shared memory of killed servers
+
+Each SIGKILL of a server left its files in `/dev/shm` and one System V segment, of which Linux allows 4,096.
+`dynamic_shared_memory_type = mmap` would remove only the files, and would put the statistics on the measured disk. The supervisor
+instead reads the paused tree's memory maps before it kills it, and removes exactly those segments.

@@ -18,6 +18,7 @@ mod process_tree;
 mod psql;
 mod seed;
 mod server;
+mod shared_memory;
 mod test_database;
 mod tools;
 mod watchdog;

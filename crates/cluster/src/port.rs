@@ -1,9 +1,12 @@
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+
+use socket2::{Domain, Socket, Type};
 
 use crate::error::{Error, Result};
 
-/// Below the ephemeral range, so that no outgoing connection takes a stopped server's port.
-const PORT_RANGE: std::ops::Range<u16> = 12_000..32_000;
+/// Below the ephemeral range, so that no outgoing connection takes a stopped server's port. That
+/// range starts at 32,768 by default, and at 16,384 on some virtual machines.
+const PORT_RANGE: std::ops::Range<u16> = 10_000..16_384;
 const ATTEMPT_COUNT_MAX: usize = 1_000;
 
 /// A free TCP port for a server that another process runs.
@@ -26,7 +29,11 @@ impl PortReservation {
     /// Returns `None` if `port` is in use or reserved.
     pub fn reserve_port(port: u16) -> Option<Self> {
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
-        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        // A child that another thread is starting keeps a copy of this socket until its exec. With
+        // SO_REUSEADDR, that copy is in a server's way only if it listens.
+        let probe = Socket::new(Domain::IPV4, Type::STREAM, None).ok()?;
+        probe.set_reuse_address(true).ok()?;
+        probe.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into()).ok()?;
         Some(Self { port, _socket: socket })
     }
 

@@ -17,6 +17,7 @@ use crate::directory::{copy_directory, remove_directory};
 use crate::error::{Error, IoContext, Result};
 use crate::installation::remove_libpq_variables;
 use crate::process_tree::{self, list_tree, pause_tree, signal_child};
+use crate::shared_memory::SharedMemory;
 use crate::watchdog::Watchdog;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -217,6 +218,8 @@ impl SupervisedProcess {
     fn end_processes(&mut self, first_signal: Option<Signal>) -> Result<()> {
         let Some(root_id) = self.get_process_id() else { return Ok(()) };
         let mut tree = pause_tree(root_id);
+        let shared_memory =
+            SharedMemory::find(&String::from_iter(tree.iter().map(|process| process.read_maps())));
         self.previous_peak_rss_bytes = self.get_peak_rss_bytes();
         self.previous_cpu_seconds += process_tree::get_cpu_seconds(&tree);
         let condition = format!("{} has exited", self.options.name);
@@ -233,7 +236,9 @@ impl SupervisedProcess {
         self.get_process_id().inspect(|&process_id| signal_child(process_id, Signal::SIGKILL));
         wait_until(&condition, STOP_TIMEOUT, || {
             Ok(!self.is_running() && !tree.iter().any(|process| process.is_running()))
-        })
+        })?;
+        shared_memory.remove();
+        Ok(())
     }
 
     /// Makes PostgreSQL read its configuration files again.
@@ -302,7 +307,6 @@ impl SupervisedProcess {
 
 impl Drop for SupervisedProcess {
     fn drop(&mut self) {
-        // SIGKILL would leak PostgreSQL's shared memory segments.
         let _ = self.end_processes(match self.kind {
             ProcessKind::Ordinary => None,
             ProcessKind::Postgres => Some(Signal::SIGQUIT),

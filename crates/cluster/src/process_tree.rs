@@ -44,6 +44,12 @@ impl Process {
         self.read_status().is_some_and(|status| !status.is_zombie)
     }
 
+    /// The text of `/proc/ID/maps`; empty if the process has exited.
+    pub(crate) fn read_maps(self) -> String {
+        let maps = fs::read_to_string(format!("/proc/{}/maps", self.id));
+        maps.ok().filter(|_| self.is_running()).unwrap_or_default()
+    }
+
     /// Does nothing if the process has exited.
     pub(crate) fn send_signal(self, signal: Signal) {
         if self.read_status().is_some() {

@@ -2,7 +2,9 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use muster_cluster::{Failover, ProcessOptions, SupervisedProcess, TemporaryDirectory, wait_until};
+use muster_cluster::{
+    Failover, ProcessOptions, SupervisedProcess, TemporaryDirectory, TestDatabase, wait_until,
+};
 
 use crate::support::*;
 
@@ -54,6 +56,24 @@ fn nothing_remains_after_the_parent_is_killed() {
     .unwrap();
     let directory = directory.unwrap();
     wait_until("the directory is gone", TIMEOUT, || Ok(!Path::new(&directory).exists())).unwrap();
+}
+
+#[test]
+fn a_killed_server_leaves_no_shared_memory() {
+    let mut database = TestDatabase::start();
+    let process_id = database.get_process().get_process_id().unwrap();
+    let maps = std::fs::read_to_string(format!("/proc/{process_id}/maps")).unwrap();
+    let paths =
+        Vec::from_iter(maps.split_whitespace().filter(|word| word.starts_with("/dev/shm/")));
+    let lock_file = database.run_sql("SELECT pg_read_file('postmaster.pid')");
+    let segment_id = lock_file.lines().nth(6).unwrap().split_whitespace().nth(1).unwrap();
+    let has_segment = || {
+        let segments = std::fs::read_to_string("/proc/sysvipc/shm").unwrap();
+        segments.lines().any(|line| line.split_whitespace().nth(1) == Some(segment_id))
+    };
+    assert!(!paths.is_empty() && has_segment());
+    database.get_process().kill().unwrap();
+    assert!(!paths.iter().any(|path| Path::new(path).exists()) && !has_segment());
 }
 
 #[test]
