@@ -312,8 +312,14 @@ impl Reader<'_> {
     fn handle_final_results(&mut self, results: Vec<ShownResult>) -> Result<()> {
         self.observe_unchanged();
         self.has_finished = true;
-        for result in results {
+        for mut result in results {
             let (id, status) = (result.subscription, result.status);
+            // Without a digest only the position is checked, and a checkpoint that changes no row
+            // advances it without a new result.
+            let last_result = self.subscriptions.get(&id).and_then(|s| s.last_result.as_ref());
+            if let Some(last) = last_result.filter(|_| result.digest.is_none()) {
+                result.position = result.position.and(last.position);
+            }
             self.store_result(result)?;
             match self.create_observation(&self.subscriptions[&id], true) {
                 Some(observation) => self.output.final_results.push(observation),

@@ -125,6 +125,12 @@ impl Run {
         self.log(Event::Notification(vec![ShownResult { delta, ..self.result.clone() }]));
     }
 
+    /// Shows a result with neither rows nor a digest, as a light device does for a large set.
+    pub fn show_position(&mut self) {
+        self.log_checkpoint(0);
+        self.log(Event::Notification(vec![self.result.clone()]));
+    }
+
     pub async fn check(self) -> CheckReport {
         self.log(Event::Final(vec![self.result.clone()]));
         let (path, replay_database) = (self.directory.path(), start_database());

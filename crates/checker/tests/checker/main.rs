@@ -4,7 +4,7 @@ mod harness;
 
 use harness::Run;
 use muster_checker::Promise;
-use muster_checker::log::Event;
+use muster_checker::log::{Event, Position};
 
 const DECREMENT_SQL: &str = "UPDATE items SET quantity = quantity - 1 WHERE id = 1";
 
@@ -124,6 +124,22 @@ async fn outdated_final_result_violates_p4() {
     run.show_checkpoint(0, &[(1, 5), (2, 5)]);
     run.run_sql(DECREMENT_SQL);
     run.assert_violation(Promise::P4, "rows differ").await;
+}
+
+#[tokio::test]
+async fn final_result_without_a_digest_needs_a_checkpoint_after_the_last_change() {
+    for has_checkpoint in [false, true] {
+        let mut run = Run::start().await;
+        run.show_position();
+        run.run_sql("UPDATE items SET quantity = quantity");
+        if has_checkpoint {
+            let position = Position { epoch: 1, lsn: run.lsn };
+            run.log(Event::Checkpoint { position, watermark: 0, subscriptions: vec![0] });
+            assert_eq!(run.check().await.count_violations(), 0);
+        } else {
+            run.assert_violation(Promise::P4, "lacks the last change").await;
+        }
+    }
 }
 
 #[tokio::test]

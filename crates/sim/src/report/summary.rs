@@ -72,7 +72,9 @@ impl Display for Report {
                 let time_ms = if is_slowest { stage.slowest_mean } else { stage.mean };
                 format!("{} {time_ms:.0} ms", stage.name)
             });
-            write_line(label, Vec::from_iter(stages).join(", "))?;
+            if stages.len() > 0 {
+                write_line(label, Vec::from_iter(stages).join(", "))?;
+            }
         }
         write_line("Freshness", self.freshness_ms.to_string())?;
         write_line(
