@@ -53,6 +53,13 @@ pub enum Metric {
         time_us: u64,
         keys: Vec<u64>,
     },
+    /// The dispatcher is about to commit the workload's set change, which ends after `lsn`.
+    SetChanging {
+        shard: u32,
+        time_us: u64,
+        lsn: u64,
+    },
+    SetConfirmed(SetConfirmed),
     Dispatched {
         transaction_count: u64,
         failure_count: u64,
@@ -152,6 +159,20 @@ impl Traffic {
     pub fn get_frame_bytes(self) -> u64 {
         self.sent_bytes + self.received_bytes
     }
+}
+
+/// A device has stored a confirmation of the query of the workload's set change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetConfirmed {
+    pub device: u32,
+    pub shard: u32,
+    pub is_full: bool,
+    pub time_us: u64,
+    pub lsn: u64,
+    /// When it subscribed with other arguments, if that is the change.
+    pub subscribed_us: Option<u64>,
+    /// WebSocket payload since the start of the window, in both directions.
+    pub frame_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -45,6 +45,8 @@ pub struct Workload {
     pub check: Check,
     #[serde(default)]
     pub faults: Vec<Fault>,
+    /// An entry of `[set_changes]` in `simulation.toml`, which happens at the start of the window.
+    pub set_change: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +54,8 @@ pub struct Workload {
 pub struct Dataset {
     pub rows: u64,
     pub devices: u32,
+    /// The devices that the data is seeded for, if only the first `devices` of them run.
+    pub seeded_devices: Option<u32>,
     pub regions: Option<u32>,
     #[serde(default)]
     pub depot_size_zipf: f64,

@@ -229,6 +229,10 @@ impl<'a> Device<'a> {
             self.session.begin_settling(Cause::LinkReturned, arrival_us).await?;
             self.set_link(LinkState::Limited).await?;
         }
+        if let Some(change) = self.context.simulation.find_set_change(self.workload)? {
+            self.session.wait_for(sleep_until(start_us)).await?;
+            self.user.change_set(&mut self.session, change).await?;
+        }
         let online = &self.workload.online;
         let rates = [online.writes_per_device_per_hour, online.query_changes_per_device_per_hour];
         let stop_us = get_stop_us(self.workload, start_us);

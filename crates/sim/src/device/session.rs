@@ -16,7 +16,7 @@ use super::settling::{Settling, measure_stages};
 use super::{DeviceContext, DevicePlan};
 use crate::child::{Progress, ResultSummary};
 use crate::link::Link;
-use crate::metrics::{Cause, Finished, Metric, Settled, Stages, Traffic};
+use crate::metrics::{Cause, Finished, Metric, SetConfirmed, Settled, Stages, Traffic};
 
 /// Invariant: events are read only in this type's methods, and never during `subscribe`, so every
 /// event about a query follows that query's `Subscribe` in the log.
@@ -39,7 +39,15 @@ pub struct Session<'a> {
     saved_rows: Option<Snapshot>,
     /// With `check.measures_changes`: the name and the arguments of each write.
     written_arguments: Vec<u8>,
+    observed_set: Option<ObservedSet>,
     event_count: u64,
+}
+
+/// The query of the workload's set change, and the device's state when the change began.
+struct ObservedSet {
+    query: String,
+    subscribed_us: Option<u64>,
+    frame_bytes: u64,
 }
 
 impl<'a> Session<'a> {
@@ -67,6 +75,7 @@ impl<'a> Session<'a> {
             settlings: Vec::new(),
             saved_rows: None,
             written_arguments: Vec::new(),
+            observed_set: None,
             event_count: 0,
         })
     }
@@ -179,6 +188,13 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
+    /// Records each later confirmation of `query`.
+    pub async fn observe_set(&mut self, query: &str, subscribed_us: Option<u64>) -> Result<()> {
+        let frame_bytes = self.count_traffic().await?.get_frame_bytes();
+        self.observed_set = Some(ObservedSet { query: query.into(), subscribed_us, frame_bytes });
+        Ok(())
+    }
+
     /// Keeps the rows, to measure what has changed once the device has settled.
     pub async fn save_rows(&mut self) -> Result<()> {
         self.saved_rows = Some(Snapshot::read(&self.client, &self.queries).await?);
@@ -271,6 +287,19 @@ impl<'a> Session<'a> {
                 query.confirmed_watermark = Some(watermark);
                 subscriptions.push(query.id);
             }
+        }
+        let is_confirmed = |name: &str| {
+            self.queries.iter().any(|query| query.name == name && subscriptions.contains(&query.id))
+        };
+        if let Some(&ObservedSet { subscribed_us, frame_bytes, .. }) =
+            self.observed_set.as_ref().filter(|set| is_confirmed(&set.query))
+        {
+            let frame_bytes = self.count_traffic().await?.get_frame_bytes() - frame_bytes;
+            let &DevicePlan { index: device, shard, is_full, .. } = self.plan;
+            let lsn = position.lsn;
+            let confirmed =
+                SetConfirmed { device, shard, is_full, time_us, lsn, subscribed_us, frame_bytes };
+            self.context.metrics.append(&Metric::SetConfirmed(confirmed))?;
         }
         let position = to_logged_position(position);
         self.log.append(log::Event::Checkpoint { position, watermark, subscriptions })?;

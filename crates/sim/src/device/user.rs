@@ -1,6 +1,7 @@
 //! The person at a device, who makes writes and changes screens as `simulation.toml` describes.
 
 use anyhow::{Context, Result};
+use muster_checker::log::get_time_us;
 use muster_client::{QueryResult, Row};
 use muster_plan::JsonObject;
 
@@ -8,7 +9,9 @@ use super::results::get_json_value;
 use super::session::Session;
 use super::{DeviceContext, DevicePlan};
 use crate::reservations::Reservation;
-use crate::script::{Activity, GeneratorState, Pick, Request, Script, Step, choose_activity};
+use crate::script::{
+    Activity, GeneratorState, Pick, Request, Script, SetChange, Step, choose_activity,
+};
 
 /// After this many activities in a row without a row to work on, none is possible.
 const EMPTY_ACTIVITY_COUNT_MAX: usize = 1_000;
@@ -56,6 +59,22 @@ impl<'a> User<'a> {
             self.subscribe(session, name, &script.variables).await?;
         }
         Ok(())
+    }
+
+    /// Does the device's part of `change`, and starts to measure it.
+    pub async fn change_set(
+        &mut self,
+        session: &mut Session<'_>,
+        change: &SetChange,
+    ) -> Result<()> {
+        let subscribed_us = (!change.set.is_empty()).then(get_time_us);
+        session.observe_set(&change.query, subscribed_us).await?;
+        let mut variables = self.plan.variables.clone();
+        for (name, generator) in &change.set {
+            variables
+                .insert(name.clone(), generator.generate(&self.plan.variables, &mut self.state)?);
+        }
+        self.subscribe(session, &change.query, &variables).await
     }
 
     /// Makes the next write of the activity in progress, or of a new one. Returns false if there is

@@ -1,6 +1,7 @@
 //! The report of a run, computed from the metrics of all roles and the checker's verdict.
 
 mod latency;
+mod set_change;
 mod summary;
 mod usage;
 
@@ -11,6 +12,7 @@ pub use latency::{CURVE_PERCENTS, Percentiles};
 use latency::{Stage, measure_stages};
 use muster_checker::{CheckReport, Promise, Violation};
 use serde::Serialize;
+use set_change::SetChangeReport;
 use usage::measure_usage;
 
 use crate::metrics::{Cause, Finished, HostMetric, Metric, Role, Settled};
@@ -45,6 +47,8 @@ pub struct Report {
     last_all_settled_s: f64,
     lists_stages_ms: Vec<Stage>,
     freshness_ms: Percentiles,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    set_change: Option<SetChangeReport>,
     results_shown: u64,
     results_checked: u64,
     violations: Violations,
@@ -183,7 +187,10 @@ impl<'a> Collected<'a> {
                     *self.table_rows.entry(name.clone()).or_default() += count
                 });
             }
-            Metric::FormatVersion(_) | Metric::Usage(_) => {}
+            Metric::FormatVersion(_)
+            | Metric::Usage(_)
+            | Metric::SetChanging { .. }
+            | Metric::SetConfirmed(_) => {}
         }
     }
 
@@ -305,6 +312,13 @@ impl Report {
             ),
             freshness_ms: collected
                 .measure_freshness(&reconnecting, workload.network.round_trip_ms / 2.0),
+            set_change: workload.set_change.as_ref().map(|_| {
+                SetChangeReport::new(
+                    metrics,
+                    device_count,
+                    sum_hosts(|host| host.full_device_count),
+                )
+            }),
             results_shown: check.results_shown,
             results_checked: check.results_checked,
             violations: Violations { total: check.count_violations(), by_promise },
@@ -361,6 +375,9 @@ impl Report {
         }
         if self.unsettled_devices > 0 {
             failures.push(format!("{} unsettled devices", self.unsettled_devices));
+        }
+        if self.set_change.as_ref().is_some_and(|change| !change.has_settled()) {
+            failures.push("the set change did not reach every device".to_owned());
         }
         let Mutations { pushed, rejected, in_backlogs, .. } = self.mutations;
         let fraction = self.workload.backlog.conflict_fraction;

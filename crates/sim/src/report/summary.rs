@@ -76,6 +76,13 @@ impl Display for Report {
                 write_line(label, Vec::from_iter(stages).join(", "))?;
             }
         }
+        if let Some(change) = &self.set_change {
+            write_line("Set change", change.settle_ms.to_string())?;
+            write_line(
+                "Full: set change",
+                format!("{}; {} bytes each", change.full_settle_ms, change.full_bytes),
+            )?;
+        }
         write_line("Freshness", self.freshness_ms.to_string())?;
         write_line(
             "Bytes",

@@ -89,7 +89,7 @@ pub async fn seed_shard(
     let dataset = &workload.dataset;
     let variables = [
         ("rows", dataset.rows.to_string()),
-        ("devices", dataset.devices.to_string()),
+        ("devices", dataset.seeded_devices.unwrap_or(dataset.devices).to_string()),
         ("regions", workload.get_region_count().to_string()),
         ("depot_size_zipf", dataset.depot_size_zipf.to_string()),
         ("seed", workload.seed.to_string()),

@@ -14,6 +14,7 @@ use muster_plan::JsonObject;
 use rand::seq::SliceRandom;
 use serde_json::Value;
 use tokio_postgres::error::SqlState;
+use tokio_postgres::types::PgLsn;
 
 use super::RoleArguments;
 use crate::child::Progress;
@@ -74,6 +75,7 @@ struct Transaction<'a> {
     steps: &'a [Step],
     extra_variable: (&'static str, Value),
     observe: Option<&'a Generator>,
+    is_set_change: bool,
     timeout: Duration,
     commit_at_us: u64,
 }
@@ -193,6 +195,7 @@ impl Dispatcher {
                 steps: &self.simulation.conflicts[conflict],
                 extra_variable: ("reserved", value.clone()),
                 observe: None,
+                is_set_change: false,
                 timeout: TRANSACTION_TIMEOUT,
                 commit_at_us: 0,
             };
@@ -229,8 +232,42 @@ impl Dispatcher {
 
         let open = Vec::from_iter((settings.open_transaction_s > 0.0).then_some(start_us));
         let kind = WriteKind::Open(add_seconds(start_us, settings.open_transaction_s));
-        try_join_all([live, bulk, self.make_timed_writes(kind, open, 1, stop_us)]).await?;
-        Ok(())
+        let writes = try_join_all([live, bulk, self.make_timed_writes(kind, open, 1, stop_us)]);
+        tokio::try_join!(writes, self.make_set_change(start_us)).map(drop)
+    }
+
+    /// Uses the variables of each shard's first device.
+    async fn make_set_change(&self, start_us: u64) -> Result<()> {
+        let change = self.simulation.find_set_change(&self.workload)?;
+        let Some(change) = change.filter(|change| !change.dispatcher.is_empty()) else {
+            return Ok(());
+        };
+        sleep_until(start_us).await;
+        let change_shard = async |device: &DevicePlan| {
+            let transaction = Transaction {
+                device,
+                steps: &change.dispatcher,
+                extra_variable: (
+                    "row_count",
+                    self.workload.dispatcher.bulk_transaction_rows.into(),
+                ),
+                observe: None,
+                is_set_change: true,
+                timeout: TRANSACTION_TIMEOUT,
+                commit_at_us: 0,
+            };
+            let outcome =
+                self.run_transaction(transaction, &mut self.create_state("set", 0)).await?;
+            ensure!(
+                outcome == Some(true),
+                "the set change on shard {} changed no row",
+                device.shard
+            );
+            Ok(())
+        };
+        let devices = self.fleet.chunk_by(|left, right| left.shard == right.shard).map(|d| &d[0]);
+        let devices = devices.filter(|device| self.shard.is_none_or(|shard| shard == device.shard));
+        try_join_all(devices.map(change_shard)).await.map(drop)
     }
 
     /// A write that is still waiting for a connection at `stop_us` is not made.
@@ -284,6 +321,7 @@ impl Dispatcher {
                 steps: &activity.steps,
                 extra_variable: ("row_count", settings.bulk_transaction_rows.into()),
                 observe: activity.observe.as_ref().filter(|_| kind == WriteKind::Live),
+                is_set_change: false,
                 timeout: match kind {
                     WriteKind::Live => LIVE_TRANSACTION_TIMEOUT,
                     _ => TRANSACTION_TIMEOUT + Duration::from_secs_f64(settings.open_transaction_s),
@@ -387,6 +425,12 @@ impl Dispatcher {
         }
         sleep_until(transaction.commit_at_us).await;
         let time_us = get_time_us();
+        if transaction.is_set_change {
+            let row =
+                connection.client.query_one("SELECT pg_current_wal_insert_lsn()", &[]).await?;
+            let (shard, lsn) = (transaction.device.shard, row.get::<_, PgLsn>(0).into());
+            self.metrics.append(&Metric::SetChanging { shard, time_us, lsn })?;
+        }
         connection.client.batch_execute("COMMIT").await?;
         if let Some(generator) = transaction.observe.filter(|_| row_count > 0) {
             let key = hash_key(&generator.generate(&script.variables, state)?);

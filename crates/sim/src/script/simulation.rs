@@ -11,6 +11,7 @@ use serde_json::Value;
 
 use super::{Generator, GeneratorState, POSTGRES_EPOCH_US};
 use crate::random::Random;
+use crate::workload::Workload;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,6 +45,21 @@ pub struct Simulation {
     /// Dispatcher steps that make the writes on `$reserved` fail.
     #[serde(default)]
     pub conflicts: BTreeMap<String, Vec<Step>>,
+    #[serde(default)]
+    set_changes: BTreeMap<String, SetChange>,
+}
+
+/// A bulk change of one query's result on every device.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SetChange {
+    pub query: String,
+    /// One transaction per shard.
+    #[serde(default)]
+    pub dispatcher: Vec<Step>,
+    /// Each device subscribes to `query` again with these variables.
+    #[serde(default)]
+    pub set: BTreeMap<String, Generator>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -98,6 +114,14 @@ impl Simulation {
         self.clock.map_or(0, |clock_us| clock_us - outage_us as i64)
     }
 
+    pub fn find_set_change(&self, workload: &Workload) -> Result<Option<&SetChange>> {
+        let find = |name| {
+            (self.set_changes.get(name))
+                .with_context(|| format!("simulation.toml has no [set_changes.{name}]"))
+        };
+        workload.set_change.as_ref().map(find).transpose()
+    }
+
     pub fn list_queries(&self, catalog: &Catalog) -> Vec<String> {
         self.queries.clone().unwrap_or_else(|| {
             let plans = catalog.queries.iter().filter(|plan| plan.parent.is_none());
@@ -123,6 +147,15 @@ impl Simulation {
                     || format!("simulation.toml: [[{table}]] number {}", index + 1),
                 )?;
             }
+        }
+        for (name, SetChange { query, dispatcher, set }) in &self.set_changes {
+            let context = format!("simulation.toml: set_changes.{name}");
+            ensure!(queries.contains(query), "{context}: {query} is not subscribed");
+            ensure!(
+                dispatcher.is_empty() != set.is_empty(),
+                "{context} needs exactly one of dispatcher and set"
+            );
+            dispatcher.iter().try_for_each(Step::validate).context(context)?;
         }
         self.conflicts.iter().try_for_each(|(name, steps)| {
             (steps.iter().try_for_each(Step::validate))

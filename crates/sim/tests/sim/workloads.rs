@@ -61,6 +61,18 @@ fn peer_push_passes() {
     assert_eq!(run_peer("peer_push", "").get_count("/mutations/applied"), 40 * 500);
 }
 
+#[test]
+fn set_changes_reach_full_and_light_devices() {
+    let options = "--set=dataset.rows=80000 --set=dataset.seeded_devices=40 --set=dataset.devices=6 \
+                   --set=server.limits.set_row_count=2000 --set=outage.tail_s=2";
+    for name in ["price_import", "history_advance"] {
+        let outcome = run_workload(name, options);
+        outcome.assert_passed();
+        assert_eq!(outcome.get_count("/set_change/settle_ms/count"), 6);
+        assert!(outcome.get_count("/set_change/full_bytes") > 0);
+    }
+}
+
 fn run_fault(name: &str, fault_count: usize) {
     let outcome = run_workload(&format!("faults/{name}"), "");
     outcome.assert_passed();
