@@ -42,6 +42,7 @@ impl Dispatcher {
 
     /// `commands` closes after the store does.
     pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
+        let mut follows_input = false;
         loop {
             while let Some(output) = self.driver.poll_output() {
                 match output {
@@ -49,8 +50,13 @@ impl Dispatcher {
                     Output::Event(event) => self.send_event(event),
                 }
             }
+            // A command waits for at most one input, although a large set always has another.
+            let accepts_input = !std::mem::take(&mut follows_input) || commands.is_empty();
             tokio::select! {
-                input = self.driver.wait_for_input() => self.driver.handle_input(input).await,
+                input = self.driver.wait_for_input(), if accepts_input => {
+                    self.driver.handle_input(input).await;
+                    follows_input = true;
+                }
                 command = commands.recv() => {
                     let (request, requester) = match command {
                         Some(Command::Run(request, requester)) => (request, Some(requester)),

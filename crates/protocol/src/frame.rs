@@ -6,7 +6,9 @@ use std::io::Read;
 
 use serde::de::{DeserializeOwned, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
-use zstd::zstd_safe::{CCtx, DCtx, ResetDirective, compress_bound, get_error_name};
+use zstd::zstd_safe::{
+    CCtx, DCtx, ResetDirective, compress_bound, get_error_name, get_frame_content_size,
+};
 
 use crate::{ClientMessage, ServerMessage, SetRequest};
 
@@ -98,10 +100,8 @@ fn encode_frame<Message: Serialize>(messages: &[Message]) -> Vec<u8> {
     }
     let payload = &frame[HEADER_SIZE..];
     if payload.len() >= COMPRESSIBLE_SIZE_MIN {
-        let mut compressed = Vec::with_capacity(compress_bound(payload.len()));
-        let result = COMPRESSOR
-            .with_borrow_mut(|context| context.compress(&mut compressed, payload, ZSTD_LEVEL));
-        if result.is_ok() && compressed.len() < payload.len() {
+        let compressed = compress(payload);
+        if compressed.len() < payload.len() {
             return [&[low, high, ZSTD], compressed.as_slice()].concat();
         }
     }
@@ -181,12 +181,27 @@ pub(crate) fn deserialize_items<'de, D: Deserializer<'de>, Item: Deserialize<'de
     deserializer.deserialize_seq(ItemVisitor(Vec::new()))
 }
 
+pub(crate) fn compress(bytes: &[u8]) -> Vec<u8> {
+    let mut compressed = Vec::with_capacity(compress_bound(bytes.len()));
+    COMPRESSOR
+        .with_borrow_mut(|context| context.compress(&mut compressed, bytes, ZSTD_LEVEL))
+        .expect("the output has the capacity of `compress_bound`");
+    compressed
+}
+
 /// The first `size_max` decompressed bytes. The size that `compressed` declares is not trusted.
 pub(crate) fn decompress(compressed: &[u8], size_max: usize) -> std::io::Result<Vec<u8>> {
+    let to_io_error = |code| std::io::Error::other(get_error_name(code));
     DECOMPRESSOR.with_borrow_mut(|context| {
-        context
-            .reset(ResetDirective::SessionOnly)
-            .map_err(|code| std::io::Error::other(get_error_name(code)))?;
+        // One call saves the copy through the decoder's buffer, and fails if the size is wrong.
+        if let Ok(Some(size)) = get_frame_content_size(compressed)
+            && size <= size_max.min(1 << ZSTD_WINDOW_LOG_MAX) as u64
+        {
+            let mut output = Vec::with_capacity(size as usize);
+            context.decompress(&mut output, compressed).map_err(to_io_error)?;
+            return Ok(output);
+        }
+        context.reset(ResetDirective::SessionOnly).map_err(to_io_error)?;
         let mut decoder = zstd::stream::read::Decoder::with_context(compressed, context);
         decoder.window_log_max(ZSTD_WINDOW_LOG_MAX)?;
         let mut output = Vec::new();

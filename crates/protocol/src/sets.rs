@@ -13,14 +13,15 @@ use muster_plan::{Collation, EvaluationError, QueryPlan, SortKey, Value, encode_
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::frame::decompress;
+use crate::frame::{compress, decompress};
 use crate::{Digest, EntryChange, FrameError, Position, SubscriptionId};
 
 /// Bounds one set message, and its content after decompression.
 pub const SET_MESSAGE_SIZE_MAX: usize = 256 << 20;
-/// The average size of a chunk's entries.
-const CHUNK_SIZE: u64 = 64 << 10;
-const ZSTD_LEVEL: i32 = 1;
+/// A lookup decompresses whole chunks, so their sizes are kept close to the average of 48 kB.
+const CHUNK_SIZE_MIN: usize = 36 << 10;
+/// The average size of a chunk's entries beyond `CHUNK_SIZE_MIN`.
+const CHUNK_EXCESS_SIZE: u64 = 12 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SetMessage {
@@ -162,9 +163,10 @@ impl SetKeyEncoder {
     }
 }
 
-/// Whether a chunk ends after this entry. The chance is proportional to the entry's size.
-pub fn is_chunk_boundary(set_key: &[u8], entry: &[u8]) -> bool {
-    xxh3_64(set_key) % CHUNK_SIZE < entry.len() as u64
+/// Whether a chunk ends after this entry, with which its entries have `chunk_size` bytes. The chance
+/// is proportional to the entry's size, so boundaries are equal again a few chunks after a change.
+pub fn is_chunk_boundary(set_key: &[u8], entry: &[u8], chunk_size: usize) -> bool {
+    chunk_size >= CHUNK_SIZE_MIN && xxh3_64(set_key) % CHUNK_EXCESS_SIZE < entry.len() as u64
 }
 
 /// `digest` starts as `Digest::new(false)` and has the entries of one chunk's range.
@@ -185,7 +187,7 @@ pub fn append_item(item: &(impl Serialize + ?Sized), output: &mut Vec<u8>) {
 
 /// Compresses the items of a chunk or of a delta.
 pub fn compress_items(items: &[u8]) -> Bytes {
-    zstd::bulk::compress(items, ZSTD_LEVEL).expect("compression into a vector succeeds").into()
+    Bytes::copy_from_slice(&compress(items))
 }
 
 /// The entries of a chunk, in set key order.

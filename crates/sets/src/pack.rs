@@ -120,7 +120,7 @@ impl PackWriter {
         self.chunk_digest.add_entry(entry);
         self.chunk_row_count += 1;
         self.index.entry_byte_count += entry.len() as u64;
-        if is_chunk_boundary(set_key, entry) {
+        if is_chunk_boundary(set_key, entry, self.items.len()) {
             self.end_chunk()?;
         }
         Ok(())

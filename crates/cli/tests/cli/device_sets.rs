@@ -73,8 +73,8 @@ fn f29_a_download_resumes_after_kills_while_lists_and_writes_work() {
     let mut device = DeviceProcess::start(options);
     // Without its requests for the later chunks, the download stops midway.
     let filters: [fn(&ClientMessage) -> bool; 2] = [
-        |message| matches!(message, ClientMessage::Set(SetRequest::Chunks { requests, .. }) if requests[0].index > 100),
-        |message| matches!(message, ClientMessage::Set(SetRequest::Chunks { requests, .. }) if requests[0].index > 250),
+        |message| matches!(message, ClientMessage::Set(SetRequest::Chunks { requests, .. }) if requests[0].index > 130),
+        |message| matches!(message, ClientMessage::Set(SetRequest::Chunks { requests, .. }) if requests[0].index > 330),
     ];
     for (round, filter) in (1..).zip(filters) {
         cluster.nodes.iter().for_each(|node| node.proxy.hold_from_device(filter));

@@ -1,8 +1,6 @@
 //! Schedules the work on large sets in bounded steps, and confirms them.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use muster_overlay::Progress;
@@ -13,7 +11,7 @@ use muster_protocol::{
 
 use super::Device;
 use crate::query::Confirmed;
-use crate::sets::{SetError, SetFormat, ShownSet, WorkingSet};
+use crate::sets::{IndexProgress, SetError, SetFormat, ShownSet, WorkingSet};
 use crate::store::CheckpointRecord;
 use crate::{AppliedCheckpoint, Event, QueryId};
 
@@ -77,12 +75,13 @@ impl Device {
         self.publish_download_progress();
     }
 
-    /// Returns whether there was a task. What a user waits for comes first.
+    /// Returns whether there was a task. What a user waits for comes first. No space is reclaimed
+    /// while a segment is built, because it reads pages that may have been replaced since.
     fn run_set_task(&mut self) -> TaskResult {
         Ok(self.advance_derived_queries()?
             || self.advance_reconciliations()?
             || self.advance_set_message()?
-            || self.index_page()?
+            || self.advance_indexes()?
             || self.confirmed.reclaim_space().map_err(|error| (None, error.into()))?)
     }
 
@@ -155,7 +154,9 @@ impl Device {
             }
             (_, None) => return Err(SetError::Mismatch),
             (SetMessage::Chunk { index, mask, entries, .. }, Some(set)) => {
-                set.receive_chunk(&mut self.confirmed, *index, *mask, entries.clone())?
+                let (answer, definition) =
+                    ((*mask, entries.clone()), self.indexes.get(&set.format.plan.id));
+                set.receive_chunk(&mut self.confirmed, *index, answer, definition)?
             }
             (SetMessage::Delta { base, digest, changes, .. }, Some(set))
                 if !set.is_buffer_full() =>
@@ -300,23 +301,23 @@ impl Device {
         Ok(Outcome::Finished)
     }
 
-    /// Adds one page to the index of the derived queries. Until then they read it.
-    fn index_page(&mut self) -> TaskResult {
-        for (&id, query) in &self.queries {
-            let Some(set) = &query.working_set else { continue };
-            let Some(index) = self.indexes.get(&set.format.plan.id) else { continue };
-            let mut pages = set.get_pages().iter();
-            if let Some(page) =
-                pages.find(|page: &&Arc<_>| page.index_id.load(Ordering::Relaxed) != index.id)
-            {
-                let entries = self.confirmed.read_page(page).map_err(|error| (Some(id), error))?;
-                let saved = self.confirmed.save_page_tokens(
-                    page,
-                    index.id,
-                    &index.create_document(&entries),
-                );
-                return saved.map(|()| true).map_err(|error| (Some(id), error.into()));
+    /// Works on the indexes of the derived queries, which read every page that is in none.
+    fn advance_indexes(&mut self) -> TaskResult {
+        for (&id, query) in &mut self.queries {
+            let Some(set) = &mut query.working_set else { continue };
+            let index = self.indexes.get(&set.format.plan.id);
+            match set.advance_index(&mut self.confirmed, index).map_err(|e| (Some(id), e))? {
+                IndexProgress::Idle => continue,
+                IndexProgress::Working => {}
+                // Sets that share a stored page each have their own copy of it in memory.
+                IndexProgress::Saved(documents) => {
+                    for query in self.queries.values() {
+                        query.working_set.iter().for_each(|set| documents.apply(set.get_pages()));
+                        query.get_shown_set().inspect(|set| documents.apply(&set.pages));
+                    }
+                }
             }
+            return Ok(true);
         }
         Ok(false)
     }

@@ -1,8 +1,7 @@
-//! Finds the pages that may match a derived query's filter.
+//! The terms by which a derived query finds the pages that may match its filter.
 //!
-//! Each page is one document of an FTS5 table. Its tokens are hashes: of each value of a field that
-//! a derived query compares with `=`, and of each 3-gram and 6-gram of one that it tests with LIKE.
-//! A lookup gives a superset, and the filter decides.
+//! A page's terms are hashes: of each value of a field that a derived query compares with `=`, and
+//! of each n-gram of one that it tests with LIKE. A lookup gives a superset, and the filter decides.
 
 use std::collections::BTreeSet;
 
@@ -13,9 +12,15 @@ use muster_plan::{
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const GRAM_LENGTHS: [usize; 2] = [3, 6];
-/// The stored tokens are rebuilt when it changes.
-const TOKEN_VERSION: u64 = 1;
+/// A page has most short n-grams of its field's vocabulary, so long patterns need long ones.
+const GRAM_LENGTHS: [usize; 3] = [3, 6, 12];
+/// The bits of a filter per term. A value is looked up alone, and an n-gram with its neighbours.
+const EQUALITY_PROBE_COUNT: u64 = 8;
+const TEXT_PROBE_COUNT: u64 = 2;
+/// The most n-grams of one text that a lookup tests.
+const GRAM_COUNT_MAX: usize = 32;
+/// The stored filters are rebuilt when it changes.
+const TERM_VERSION: u64 = 1;
 
 /// A field of the parent's entries, and how it is searched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +47,17 @@ pub(crate) enum Lookup {
     Any(Vec<Lookup>),
 }
 
+/// Selects one bit of a filter, whatever the filter's size.
+pub(crate) type Probe = u32;
+
+/// A condition on the filter of a page.
+pub(crate) enum Search {
+    /// All these bits are set.
+    Probes(Vec<Probe>),
+    All(Vec<Search>),
+    Any(Vec<Search>),
+}
+
 impl IndexDefinition {
     pub fn new(catalog: &Catalog, parent: &QueryPlan) -> Self {
         let mut fields = BTreeSet::new();
@@ -63,53 +79,46 @@ impl IndexDefinition {
         })
     }
 
-    /// The distinct tokens of a page, separated by spaces.
-    pub fn create_document(&self, entries: &[Bytes]) -> String {
-        let mut hashes = Vec::new();
+    /// Calls `visit` with each probe of each term of `entries`, and with some more than once.
+    pub fn visit_probes(&self, entries: &[Bytes], mut visit: impl FnMut(Probe)) {
         for (&field, entry) in
             self.fields.iter().flat_map(|field| entries.iter().map(move |entry| (field, entry)))
         {
+            let mut visit_term = |term: &[u8]| field.create_probes(term).for_each(&mut visit);
             match field {
-                IndexedField::Equality(index) => {
-                    hashes.push(field.hash_term(get_field(entry, index)))
-                }
+                IndexedField::Equality(index) => visit_term(get_field(entry, index)),
                 IndexedField::Text(index) => {
                     let text = read_folded_text(entry, index);
-                    let grams = GRAM_LENGTHS.iter().flat_map(|&length| text.windows(length));
-                    hashes.extend(grams.map(|gram| field.hash_term(gram)));
+                    for length in GRAM_LENGTHS {
+                        text.windows(length).for_each(&mut visit_term);
+                    }
                 }
             }
         }
-        hashes.sort_unstable();
-        hashes.dedup();
-        hashes.into_iter().flat_map(|hash| format_token(hash).chain([' '])).collect()
     }
 
-    /// An FTS5 query for `lookup`, unless the index cannot narrow it down.
-    pub fn create_query(&self, lookup: &Lookup) -> Option<String> {
-        let join = |parts: Vec<String>, operator| {
-            (!parts.is_empty()).then(|| format!("({})", parts.join(operator)))
+    /// What the filter of a page has if one of its entries meets `lookup`.
+    pub fn create_search(&self, lookup: &Lookup) -> Search {
+        let find_terms = |field: IndexedField, terms: &[&[u8]]| {
+            let terms = terms.iter().filter(|_| self.fields.contains(&field));
+            Search::Probes(terms.flat_map(|term| field.create_probes(term)).collect())
         };
-        let find_terms = |field: IndexedField, terms: &mut dyn Iterator<Item = &[u8]>| {
-            let tokens = terms.map(|term| format_token(field.hash_term(term)).collect());
-            join(tokens.collect(), " AND ").filter(|_| self.fields.contains(&field))
-        };
+        let convert = |parts: &[Lookup]| parts.iter().map(|p| self.create_search(p)).collect();
         match lookup {
-            Lookup::Equal(index, value) => {
-                find_terms(IndexedField::Equality(*index), &mut [&value[..]].into_iter())
-            }
+            Lookup::Equal(index, value) => find_terms(IndexedField::Equality(*index), &[value]),
             Lookup::Contains(index, text) => {
-                let length = GRAM_LENGTHS.into_iter().rfind(|&length| length <= text.len())?;
-                find_terms(IndexedField::Text(*index), &mut text.windows(length).take(32))
+                let mut grams = Vec::new();
+                for length in GRAM_LENGTHS.into_iter().rev() {
+                    let start = grams.len();
+                    grams.extend(text.windows(length));
+                    // Neighbours occur together, so distant n-grams exclude a page sooner.
+                    grams[start..].sort_by_key(|gram| xxh3_64(gram));
+                }
+                grams.truncate(GRAM_COUNT_MAX);
+                find_terms(IndexedField::Text(*index), &grams)
             }
-            Lookup::All(parts) => join(
-                parts.iter().filter_map(|part| self.create_query(part)).take(32).collect(),
-                " AND ",
-            ),
-            Lookup::Any(parts) => join(
-                parts.iter().map(|part| self.create_query(part)).collect::<Option<_>>()?,
-                " OR ",
-            ),
+            Lookup::All(parts) => Search::All(convert(parts)),
+            Lookup::Any(parts) => Search::Any(convert(parts)),
         }
     }
 }
@@ -120,11 +129,17 @@ impl IndexedField {
             Self::Equality(index) => (index, 0),
             Self::Text(index) => (index, 1),
         };
-        TOKEN_VERSION << 32 | (index as u64) << 1 | kind
+        TERM_VERSION << 32 | (index as u64) << 1 | kind
     }
 
-    fn hash_term(self, term: &[u8]) -> u32 {
-        xxh3_64_with_seed(term, self.get_seed()) as u32 >> 2
+    /// Double hashing: the probes are multiples of one hash, added to another.
+    fn create_probes(self, term: &[u8]) -> impl Iterator<Item = Probe> + use<> {
+        let hash = xxh3_64_with_seed(term, self.get_seed());
+        let count = match self {
+            Self::Equality(_) => EQUALITY_PROBE_COUNT,
+            Self::Text(_) => TEXT_PROBE_COUNT,
+        };
+        (0..count).map(move |index| (hash >> 32).wrapping_add(hash.wrapping_mul(index)) as Probe)
     }
 }
 
@@ -247,9 +262,4 @@ fn fold_text(text: &str) -> Vec<u8> {
         true => text.to_ascii_lowercase().into(),
         false => text.to_lowercase().replace('\u{307}', "").replace('ı', "i").into(),
     }
-}
-
-/// Six characters that the `ascii` tokenizer keeps together and that are no FTS5 keyword.
-fn format_token(hash: u32) -> impl Iterator<Item = char> {
-    (0..6).rev().filter_map(move |digit| char::from_digit(hash >> (5 * digit) & 31, 32))
 }

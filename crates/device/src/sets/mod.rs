@@ -4,12 +4,14 @@
 //! [`WorkingSet`]; a confirmation makes it the [`ShownSet`]. Every operation here reads or writes a
 //! bounded number of pages, so that the caller can interleave lists and writes.
 
+mod editor;
 mod index;
 #[cfg(feature = "test-faults")]
 mod light;
 mod page;
 mod reconciliation;
 mod scan;
+mod segment;
 mod shown;
 mod working;
 
@@ -18,6 +20,7 @@ pub(crate) use index::*;
 pub use light::LightSets;
 pub(crate) use page::*;
 pub(crate) use scan::*;
+pub(crate) use segment::*;
 pub(crate) use shown::*;
 pub(crate) use working::*;
 

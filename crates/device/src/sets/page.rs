@@ -1,7 +1,7 @@
 //! Pages, and the keys that order their entries.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use muster_overlay::Row;
@@ -27,10 +27,23 @@ pub(crate) struct Page {
     pub row_count: u64,
     /// The sum of [`SetFormat::hash_row`].
     pub checksum: u64,
-    /// The [`super::IndexDefinition`] whose tokens of this page are stored; 0 for none.
+    /// The [`super::IndexDefinition`] of `document_id`; 0 for none.
     pub index_id: AtomicU64,
-    /// The FTS5 row with those tokens; 0 for none.
+    /// Names a segment, and the slot in it whose filter has all terms of this page; 0 for none.
     pub document_id: AtomicI64,
+}
+
+impl Page {
+    /// The document of this page in the index `index_id`, if it has one.
+    pub fn get_document(&self, index_id: u64) -> Option<i64> {
+        (self.index_id.load(Ordering::Relaxed) == index_id)
+            .then(|| self.document_id.load(Ordering::Relaxed))
+    }
+
+    pub fn set_document(&self, index_id: u64, document_id: i64) {
+        self.index_id.store(index_id, Ordering::Relaxed);
+        self.document_id.store(document_id, Ordering::Relaxed);
+    }
 }
 
 pub(crate) fn compute_digest(entries: &[Bytes]) -> Digest {

@@ -9,7 +9,8 @@ use muster_protocol::{
     get_chunk_hash,
 };
 
-use super::{SetError, WorkingSet, compute_digest};
+use super::editor::{PageEditor, write_page};
+use super::{IndexDefinition, SetError, WorkingSet, compute_digest};
 use crate::DownloadProgress;
 use crate::store::ConfirmedStore;
 
@@ -42,6 +43,13 @@ pub(super) enum Comparison {
 struct KeyRange {
     start: Option<Bytes>,
     end: Option<Bytes>,
+}
+
+impl KeyRange {
+    fn contains(&self, key: &[u8]) -> bool {
+        self.start.as_ref().is_none_or(|start| key > start)
+            && self.end.as_ref().is_none_or(|end| key <= end)
+    }
 }
 
 impl Reconciliation {
@@ -169,12 +177,13 @@ impl WorkingSet {
         &mut self,
         store: &mut ConfirmedStore,
         index: u32,
-        mask: BucketMask,
-        compressed: Bytes,
+        (mask, compressed): (BucketMask, Bytes),
+        definition: Option<&IndexDefinition>,
     ) -> Result<(), SetError> {
         let mut reconciliation = self.reconciliation.take().ok_or(SetError::Mismatch)?;
         let has_sketch = reconciliation.unanswered.remove(&index).ok_or(SetError::Mismatch)?;
-        match self.store_chunk(store, &mut reconciliation, index as usize, mask, compressed)? {
+        let answer = (mask, compressed);
+        match self.store_chunk(store, &mut reconciliation, index as usize, answer, definition)? {
             true => reconciliation.complete_chunk(index as usize),
             false if has_sketch => reconciliation.request_chunk(index, None),
             false => return Err(SetError::Mismatch),
@@ -189,13 +198,27 @@ impl WorkingSet {
         store: &mut ConfirmedStore,
         reconciliation: &mut Reconciliation,
         index: usize,
-        mask: BucketMask,
-        compressed: Bytes,
+        (mask, compressed): (BucketMask, Bytes),
+        definition: Option<&IndexDefinition>,
     ) -> Result<bool, SetError> {
         let (mut entries, range) = (decode_chunk(&compressed)?, reconciliation.get_range(index));
         #[cfg(feature = "test-faults")]
         if let Some(role) = &mut reconciliation.light_role {
             return role.receive_chunk(self, &reconciliation.chunks, index, &entries);
+        }
+        let (indexes, hash) = (self.find_pages(&range), reconciliation.chunks[index].hash);
+        if mask != BucketMask::ALL
+            && let [page] = &self.pages[indexes.clone()]
+            && range.contains(&page.first_key)
+            && range.contains(&page.last_key)
+        {
+            let mut editor = PageEditor::open(store, &self.format, Some(page), definition)?;
+            editor.replace_buckets(mask, entries)?;
+            if get_chunk_hash(editor.get_digest()) != hash {
+                return Ok(false);
+            }
+            let pages = editor.save_pages(store, self.id)?;
+            return self.replace_pages(store, indexes, pages).map(|()| true);
         }
         if mask != BucketMask::ALL {
             let mut keyed = Vec::new();
@@ -208,8 +231,7 @@ impl WorkingSet {
             keyed.sort();
             entries = keyed.into_iter().map(|(_, entry)| entry).collect();
         }
-        let has_hash =
-            get_chunk_hash(compute_digest(&entries)) == reconciliation.chunks[index].hash;
+        let has_hash = get_chunk_hash(compute_digest(&entries)) == hash;
         if has_hash {
             self.replace_range(
                 store,
@@ -297,7 +319,7 @@ impl WorkingSet {
         let parts = [(&before[..], None), (entries, compressed), (&after[..], None)];
         let parts = parts.into_iter().filter(|(entries, _)| !entries.is_empty());
         let pages = parts
-            .map(|(entries, data)| self.write_page(store, entries, data, None))
+            .map(|(entries, data)| write_page(store, self.id, &self.format, entries, data))
             .collect::<Result<_, _>>()?;
         self.replace_pages(store, indexes, pages)
     }

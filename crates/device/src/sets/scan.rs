@@ -1,13 +1,12 @@
 //! Evaluates a derived query over one list of pages, a page at a time.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use foldhash::HashMap;
 use muster_overlay::{DerivedQuery, Row};
 use muster_protocol::{Digest, SetKeyEncoder};
 
-use super::{IndexDefinition, Lookup, Pages, SetError, SetFormat};
+use super::{IndexDefinition, Lookup, Page, PageFilter, Pages, SetError, SetFormat};
 use crate::query::Binding;
 use crate::store::ConfirmedStore;
 
@@ -22,14 +21,18 @@ pub(crate) struct Scan {
     format: SetFormat,
     query: DerivedQuery,
     lookup: Lookup,
-    /// The indexes of the pages that may match and are not read yet, last first.
-    unread_indexes: Vec<usize>,
+    /// `None` if the set has no index.
+    filter: Option<PageFilter>,
+    /// The pages before this one are read or excluded.
+    next_index: usize,
     matches: Vec<Match>,
     /// More rows match, and they sort after `matches`.
     pub is_truncated: bool,
     /// The matches of the pages that have few, so that a scan after a delta reads only new pages.
     known_pages: HashMap<Digest, Vec<Match>>,
     known_match_count: usize,
+    /// The `known_pages` of the previous scan, until this one is finished.
+    previous_pages: HashMap<Digest, Vec<Match>>,
 }
 
 impl Scan {
@@ -44,38 +47,24 @@ impl Scan {
         let query =
             DerivedQuery::new(binding.plan.clone(), binding.parameters.to_vec(), &format.plan)?;
         let lookup = Lookup::new(&binding.plan, &binding.parameters, &format.plan);
-        let mut unread_indexes: Vec<usize> =
-            (0..if lookup.is_impossible() { 0 } else { pages.len() }).rev().collect();
-        if let Some(index) = index
-            && let Some(search) = index.create_query(&lookup)
-        {
-            let candidate_ids = store.search_documents(&search)?;
-            unread_indexes.retain(|&i| {
-                pages[i].index_id.load(Ordering::Relaxed) != index.id
-                    || candidate_ids.contains(&pages[i].document_id.load(Ordering::Relaxed))
-            });
-        }
         let previous = previous.filter(|previous| previous.format.plan.id == format.plan.id);
-        let digests = unread_indexes.iter().map(|&index| pages[index].digest);
-        let known_pages: HashMap<_, _> = digests
-            .filter_map(|digest| Some((digest, previous?.known_pages.get(&digest)?.clone())))
-            .collect();
-        let known_match_count = known_pages.values().map(Vec::len).sum();
         Ok(Self {
+            filter: index.map(|index| PageFilter::new(store, index, &lookup)).transpose()?,
+            next_index: if lookup.is_impossible() { pages.len() } else { 0 },
             pages,
             format: format.clone(),
             query,
             lookup,
-            unread_indexes,
             matches: Vec::new(),
             is_truncated: false,
-            known_pages,
-            known_match_count,
+            known_pages: HashMap::default(),
+            known_match_count: 0,
+            previous_pages: previous.map(|scan| scan.known_pages.clone()).unwrap_or_default(),
         })
     }
 
     pub fn is_finished(&self) -> bool {
-        self.unread_indexes.is_empty()
+        self.next_index == self.pages.len()
     }
 
     pub fn get_parent_rows(&self) -> impl Iterator<Item = &Arc<Row>> {
@@ -86,28 +75,36 @@ impl Scan {
     pub fn advance(&mut self, store: &ConfirmedStore) -> Result<(), SetError> {
         const KNOWN_MATCH_COUNT_MAX: usize = 1000;
         let mut has_read = false;
-        while !has_read && let Some(index) = self.unread_indexes.pop() {
-            let page = &self.pages[index];
-            if let Some(matches) = self.known_pages.get(&page.digest) {
-                self.matches.extend_from_slice(matches);
-            } else {
-                has_read = true;
-                let mut matches = Vec::new();
-                for entry in
-                    store.read_page(page)?.iter().filter(|entry| self.lookup.may_match(entry))
-                {
-                    let row = self.format.decode_row(entry)?;
-                    matches.extend(self.query.project_row(&row).map(|projected| (row, projected)));
-                }
-                self.matches.extend_from_slice(&matches);
-                if self.known_match_count + matches.len() <= KNOWN_MATCH_COUNT_MAX {
-                    self.known_match_count += matches.len();
-                    self.known_pages.insert(page.digest, matches);
-                }
+        while !has_read && let Some(page) = self.pages.get(self.next_index) {
+            self.next_index += 1;
+            if let Some(filter) = &mut self.filter
+                && !filter.may_match(store, page)?
+            {
+                continue;
+            }
+            let known_matches = self.previous_pages.remove(&page.digest);
+            has_read = known_matches.is_none();
+            let matches = known_matches.map_or_else(|| self.read_matches(store, page), Ok)?;
+            self.matches.extend_from_slice(&matches);
+            if self.known_match_count + matches.len() <= KNOWN_MATCH_COUNT_MAX {
+                self.known_match_count += matches.len();
+                self.known_pages.insert(page.digest, matches);
             }
             self.trim_matches();
         }
+        if self.is_finished() {
+            self.previous_pages = HashMap::default();
+        }
         Ok(())
+    }
+
+    fn read_matches(&self, store: &ConfirmedStore, page: &Page) -> Result<Vec<Match>, SetError> {
+        let mut matches = Vec::new();
+        for entry in store.read_page(page)?.iter().filter(|entry| self.lookup.may_match(entry)) {
+            let row = self.format.decode_row(entry)?;
+            matches.extend(self.query.project_row(&row).map(|projected| (row, projected)));
+        }
+        Ok(matches)
     }
 
     /// A limited query keeps a few spare rows, for pending writes that remove some.
@@ -120,7 +117,7 @@ impl Scan {
             self.matches.truncate(count_max);
             self.is_truncated = true;
             if plan.limit.is_none() || plan.order == SetKeyEncoder::new(plan).get_field_order() {
-                self.unread_indexes.clear();
+                self.next_index = self.pages.len();
             }
         }
     }

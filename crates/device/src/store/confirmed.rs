@@ -33,8 +33,7 @@ const FORMAT: Format = Format {
             PRIMARY KEY (query_id, key)) WITHOUT ROWID;
     ",
         super::sets::MIGRATION,
-        super::sets::EDITS_MIGRATION,
-        super::sets::DOCUMENTS_MIGRATION,
+        super::segments::MIGRATION,
     ],
 };
 
@@ -53,6 +52,8 @@ pub(crate) struct ConfirmedStore {
     pub(super) last_group: Option<(i64, Vec<RecordId>)>,
     /// Whether `reclaim_space` may find anything.
     pub(super) has_unused_space: bool,
+    /// Whether an index segment may have lost its last page.
+    pub(super) has_unused_segments: bool,
 }
 
 /// Where a membership stands.
@@ -101,6 +102,7 @@ impl ConfirmedStore {
             device_id,
             last_group: None,
             has_unused_space: false,
+            has_unused_segments: false,
         };
         match store.prepare(decided_id) {
             Ok(ordinal) => Ok((store, ordinal)),
@@ -329,7 +331,7 @@ impl ConfirmedStore {
             "DELETE FROM sets WHERE key NOT IN (SELECT key FROM queries UNION SELECT value FROM json_each(?))",
             [encode_json(&subscribed_keys)],
         )?;
-        self.has_unused_space = true;
+        (self.has_unused_space, self.has_unused_segments) = (true, true);
         Ok(transaction.commit()?)
     }
 }

@@ -2,6 +2,7 @@
 
 mod confirmed;
 mod queue;
+mod segments;
 mod sets;
 
 use std::path::Path;

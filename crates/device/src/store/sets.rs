@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use foldhash::HashSet;
 use muster_plan::DefinitionId;
-use muster_protocol::{Digest, decode_chunk, decode_items};
+use muster_protocol::{Digest, apply_patch, decode_chunk, decode_items};
 use rusqlite::{Connection, OptionalExtension};
+use serde::{Deserialize, Serialize};
 
 use super::confirmed::{delete_unused_checkpoints, insert_query, write_checkpoint};
 use super::{CheckpointRecord, ConfirmedStore, RecordId};
@@ -25,8 +25,10 @@ pub(super) const MIGRATION: &str = "
     CREATE TABLE pages (
         id INTEGER PRIMARY KEY AUTOINCREMENT, first_key BLOB NOT NULL, last_key BLOB NOT NULL,
         digest BLOB NOT NULL, row_count INTEGER NOT NULL, checksum INTEGER NOT NULL,
-        index_id INTEGER NOT NULL);
+        index_id INTEGER NOT NULL, document_id INTEGER NOT NULL);
     CREATE TABLE page_data (id INTEGER PRIMARY KEY, entries BLOB NOT NULL);
+    CREATE TABLE page_edits (id INTEGER PRIMARY KEY, data_id INTEGER NOT NULL, edits BLOB NOT NULL);
+    CREATE INDEX page_edits_by_data ON page_edits (data_id);
     CREATE TABLE set_pages (
         set_id INTEGER NOT NULL, page_id INTEGER NOT NULL,
         is_shown INTEGER NOT NULL, is_working INTEGER NOT NULL,
@@ -39,23 +41,15 @@ pub(super) const MIGRATION: &str = "
         BEGIN INSERT OR IGNORE INTO unused_pages VALUES (old.page_id); END;
     CREATE TRIGGER release_set AFTER DELETE ON sets
         BEGIN DELETE FROM set_pages WHERE set_id = old.id; END;
-    CREATE VIRTUAL TABLE page_index USING fts5(
-        tokens, content = '', contentless_delete = 1, detail = none, tokenize = 'ascii');
 ";
 
-pub(super) const EDITS_MIGRATION: &str = "
-    CREATE TABLE page_edits (id INTEGER PRIMARY KEY, data_id INTEGER NOT NULL, edits BLOB NOT NULL);
-    CREATE INDEX page_edits_by_data ON page_edits (data_id);
-";
-
-pub(super) const DOCUMENTS_MIGRATION: &str = "
-    ALTER TABLE pages ADD document_id INTEGER NOT NULL DEFAULT 0;
-    UPDATE pages SET document_id = id WHERE index_id <> 0;
-    CREATE INDEX pages_by_document ON pages (document_id);
-";
-
-/// An index into a page's entries, whether the entry there is removed, and the one to insert.
-pub(crate) type PageEdit = (usize, bool, Option<Bytes>);
+/// A change at an index of a page's entries.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PageEdit<'a> {
+    Insert(usize, &'a [u8]),
+    Patch(usize, &'a [u8]),
+    Remove(usize),
+}
 
 /// How a page's entries are stored.
 pub(crate) enum PageData {
@@ -87,7 +81,7 @@ impl ConfirmedStore {
         Ok(&self.connection)
     }
 
-    fn execute_in_batch(
+    pub(super) fn execute_in_batch(
         &self,
         sql: &str,
         parameters: impl rusqlite::Params,
@@ -247,10 +241,20 @@ impl ConfirmedStore {
     /// The entries, verified against the page's digest.
     pub fn read_page(&self, page: &Page) -> Result<Vec<Bytes>, SetError> {
         let (data_id, edits) = self.load_edits(page.id)?;
+        self.read_edited_page(page, data_id, &edits)
+    }
+
+    /// `data_id` and `edits` are from [`Self::load_edits`].
+    pub fn read_edited_page(
+        &self,
+        page: &Page,
+        data_id: PageId,
+        edits: &[u8],
+    ) -> Result<Vec<Bytes>, SetError> {
         let mut statement =
             self.connection.prepare_cached("SELECT entries FROM page_data WHERE id = ?")?;
         let decode = |row: &rusqlite::Row| {
-            Ok(row.get_ref(0)?.as_blob().ok().and_then(|blob| decode_entries(blob, &edits)))
+            Ok(row.get_ref(0)?.as_blob().ok().and_then(|blob| decode_entries(blob, edits)))
         };
         let entries = statement.query_row([data_id], decode).optional()?.flatten();
         let is_intact = |entries: &Vec<Bytes>| {
@@ -295,64 +299,33 @@ impl ConfirmedStore {
         Ok(id)
     }
 
-    /// A document never changes, because several pages may share it.
-    pub fn save_page_tokens(
-        &mut self,
-        page: &Page,
-        index_id: u64,
-        document: &str,
-    ) -> Result<(), Error> {
-        self.execute_in_batch("INSERT INTO page_index (tokens) VALUES (?)", [document])?;
-        let document_id = self.connection.last_insert_rowid();
-        let sql = "UPDATE pages SET index_id = ?, document_id = ? WHERE id = ?";
-        self.execute_in_batch(sql, (index_id.cast_signed(), document_id, page.id))?;
-        page.index_id.store(index_id, Ordering::Relaxed);
-        self.delete_document_if_unused(page.document_id.swap(document_id, Ordering::Relaxed))
-    }
-
-    fn delete_document_if_unused(&self, id: i64) -> Result<(), Error> {
-        if id != 0
-            && !self
-                .connection
-                .prepare_cached("SELECT 1 FROM pages WHERE document_id = ?")?
-                .exists([id])?
-        {
-            self.execute_in_batch("DELETE FROM page_index WHERE rowid = ?", [id])?;
-        }
-        Ok(())
-    }
-
-    /// The documents of any set whose tokens match an FTS5 query.
-    pub fn search_documents(&self, query: &str) -> Result<HashSet<i64>, Error> {
-        let mut statement = self.connection.prepare_cached("SELECT rowid FROM page_index(?)")?;
-        Ok(statement.query_map([query], |row| row.get(0))?.collect::<Result<_, _>>()?)
-    }
-
     /// Deletes a few unused pages, or returns a few free ones to the file system. Returns whether
     /// there was anything to do.
     pub fn reclaim_space(&mut self) -> Result<bool, Error> {
         if !self.has_unused_space {
             return Ok(false);
         }
-        let sql = "SELECT id, document_id FROM unused_pages JOIN pages USING (id) LIMIT 4";
-        let pages: Vec<(PageId, i64)> = self
+        let ids: Vec<PageId> = self
             .connection
-            .prepare_cached(sql)?
-            .query_map([], |row| row.try_into())?
+            .prepare_cached("SELECT id FROM unused_pages LIMIT 8")?
+            .query_map([], |row| row.get(0))?
             .collect::<Result<_, _>>()?;
-        for &(id, document_id) in &pages {
+        for &id in &ids {
             let (data_id, _) = self.load_edits(id)?;
-            for table in ["unused_pages", "pages", "page_edits"] {
-                self.execute_in_batch(&format!("DELETE FROM {table} WHERE rowid = ?"), [id])?;
+            for sql in [
+                "DELETE FROM unused_pages WHERE id = ?",
+                "DELETE FROM pages WHERE id = ?",
+                "DELETE FROM page_edits WHERE id = ?",
+            ] {
+                self.execute_in_batch(sql, [id])?;
             }
-            self.delete_document_if_unused(document_id)?;
             self.execute_in_batch(
                 "DELETE FROM page_data WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pages WHERE id = ?1)
                  AND NOT EXISTS (SELECT 1 FROM page_edits WHERE data_id = ?1)",
                 [data_id],
             )?;
         }
-        if pages.is_empty() {
+        if ids.is_empty() && !self.delete_unused_blocks()? {
             // Rewritten pages reuse the free space that is kept.
             let sql = "SELECT freelist_count > 16 + page_count / 16 FROM pragma_freelist_count, pragma_page_count";
             self.has_unused_space = self.connection.query_row(sql, [], |row| row.get(0))?;
@@ -366,9 +339,17 @@ impl ConfirmedStore {
 
 fn decode_entries(compressed: &[u8], edits: &[u8]) -> Option<Vec<Bytes>> {
     let mut entries = decode_chunk(compressed).ok()?;
-    for (index, is_removed, entry) in decode_items::<PageEdit>(edits).ok()? {
-        let end = index.checked_add(is_removed.into()).filter(|&end| end <= entries.len())?;
-        entries.splice(index..end, entry);
+    for edit in decode_items(edits).ok()? {
+        match edit {
+            PageEdit::Insert(index, entry) if index <= entries.len() => {
+                entries.insert(index, Bytes::copy_from_slice(entry))
+            }
+            PageEdit::Patch(index, patch) if index < entries.len() => {
+                entries[index] = apply_patch(&entries[index], patch).ok()?.into()
+            }
+            PageEdit::Remove(index) if index < entries.len() => drop(entries.remove(index)),
+            _ => return None,
+        }
     }
     Some(entries)
 }

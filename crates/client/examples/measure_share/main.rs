@@ -1,11 +1,16 @@
 //! Measures one Wicklow tablet against a running cluster; `docs/large-sets.md` has the commands.
 //!
-//! Usage: `measure_share download|reopen|bulk-insert STORE URL TOKEN`, in that order. Each phase is
-//! a process of its own, so that it has its own peak memory.
+//! Usage: `measure_share PHASE STORE URL TOKEN DATABASE_URL`. The phases `download` and
+//! `download-with-writes` create the store that `catch-up`, `reopen` and `bulk-insert` use. Each is a
+//! process of its own, so that it has its own peak memory.
 
+mod database;
+
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use database::Database;
 use muster_client::{Client, Options, QueryStatus, Subscription};
 use rand::Rng;
 use serde_json::{Value as Json, json};
@@ -14,24 +19,40 @@ const SETS: [&str; 4] =
     ["region_sites", "region_assets", "parts_catalogue", "region_service_history"];
 const HOME_SCREEN: &str = "my_open_jobs_by_priority";
 const SAMPLE_COUNT: usize = 500;
+/// One lookup in this many is compared with PostgreSQL, which scans a table for most of them.
+const CHECK_INTERVAL: usize = 25;
+/// The jobs that a region closes in a day, or in a storm.
+const CLOSED_JOB_COUNT: i64 = 7000;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [phase, store, url, token] = &arguments[..] else {
-        bail!("expected PHASE STORE URL TOKEN")
+    let [phase, store, url, token, database_url] = &arguments[..] else {
+        bail!("expected PHASE STORE URL TOKEN DATABASE_URL")
     };
     let mut options = Options::new(store, vec![url.clone()], Some(token.clone()));
-    options.is_online = phase == "download";
+    options.is_online = phase.starts_with("download");
     match phase.as_str() {
-        "download" => measure_download(options).await?,
-        "reopen" => measure_reopening(options).await?,
+        "download" => measure_download(options, false).await?,
+        "download-with-writes" => measure_download(options, true).await?,
+        "catch-up" => measure_catch_up(options, &Database::connect(database_url).await?).await?,
+        "reopen" => measure_reopening(options, &Database::connect(database_url).await?).await?,
         "bulk-insert" => measure_bulk_insert(options).await?,
         _ => bail!("unknown phase {phase}"),
     }
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap_or_default());
+    println!("peak memory: {} MiB", read_process_counter("status", "VmHWM:")? >> 10);
     Ok(())
+}
+
+fn read_process_counter(file: &str, label: &str) -> Result<u64> {
+    let text = std::fs::read_to_string(format!("/proc/self/{file}"))?;
+    let mut words = text.split_whitespace().skip_while(|word| *word != label);
+    Ok(words.nth(1).with_context(|| format!("{file} has no {label}"))?.parse()?)
+}
+
+async fn count_bytes(client: &Client) -> Result<u64> {
+    let status = client.get_status().await?;
+    Ok(status.sent_byte_count + status.received_byte_count)
 }
 
 /// Wicklow's 26 lists and its 4 large sets, with arguments for the time of the seeded data.
@@ -85,11 +106,12 @@ async fn create_note(client: &Client, jobs: &Subscription) -> Result<Duration> {
 
 fn print_percentiles(label: &str, mut samples: Vec<Duration>) {
     samples.sort();
-    let [p50, p99, max] = [50, 99, 100].map(|percent| samples[(samples.len() - 1) * percent / 100]);
+    let Some(last_index) = samples.len().checked_sub(1) else { return };
+    let [p50, p99, max] = [50, 99, 100].map(|percent| samples[last_index * percent / 100]);
     println!("{label}: p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?} ({} samples)", samples.len());
 }
 
-async fn measure_download(options: Options) -> Result<()> {
+async fn measure_download(options: Options, has_writes: bool) -> Result<()> {
     ensure!(!options.store_path.exists(), "the store must be new");
     let ([lists, sets], start) = (list_queries(), Instant::now());
     let client = Client::open(options).await?;
@@ -99,11 +121,13 @@ async fn measure_download(options: Options) -> Result<()> {
     println!("lists current: {:.2?}", start.elapsed());
 
     let (jobs, mut write_times) = (client.subscribe(HOME_SCREEN, json!({})).await?, Vec::new());
-    while tokio::time::timeout(Duration::from_millis(50), wait_until_current(&mut sets))
+    while tokio::time::timeout(Duration::from_millis(20), wait_until_current(&mut sets))
         .await
         .is_err()
     {
-        write_times.push(create_note(&client, &jobs).await?);
+        if has_writes {
+            write_times.push(create_note(&client, &jobs).await?);
+        }
     }
     let (row_count, elapsed) =
         (sets.iter().map(|set| set.get_result().row_count).sum::<u64>(), start.elapsed());
@@ -114,35 +138,75 @@ async fn measure_download(options: Options) -> Result<()> {
     println!("sets current: {elapsed:.2?}, {row_count} rows, {rate:.0} rows/s, {megabytes} MiB");
     print_percentiles("write during the download", write_times);
 
-    let mut write_times = vec![create_note(&client, &jobs).await?];
+    let mut write_times = Vec::new();
     while client.get_status().await?.has_background_work {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        write_times.push(create_note(&client, &jobs).await?);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        if has_writes {
+            write_times.push(create_note(&client, &jobs).await?);
+        }
     }
     println!("indexes complete: {:.2?}", start.elapsed());
     print_percentiles("write during indexing", write_times);
 
-    let count_bytes = async || {
-        let status = client.get_status().await?;
-        anyhow::Ok(status.sent_byte_count + status.received_byte_count)
-    };
     tokio::time::sleep(Duration::from_secs(3)).await;
     client.set_online(false).await?;
-    let byte_count = count_bytes().await?;
+    let byte_count = count_bytes(&client).await?;
     client.set_online(true).await?;
     wait_until_current(&mut lists).await?;
     wait_until_current(&mut sets).await?;
-    println!("reconnect without changes: {} bytes", count_bytes().await? - byte_count);
+    println!("reconnect without changes: {} bytes", count_bytes(&client).await? - byte_count);
 
-    client.set_online(false).await?;
-    for _ in 0..500 {
-        create_note(&client, &jobs).await?;
-    }
     client.close().await;
     Ok(())
 }
 
-async fn measure_reopening(options: Options) -> Result<()> {
+/// Reconnects after a storm's changes to the sets.
+async fn measure_catch_up(options: Options, database: &Database) -> Result<()> {
+    let client = Client::open(options).await?;
+    let mut queries = subscribe_to_all(&client, list_queries().concat()).await?;
+    client.set_online(true).await?;
+    wait_until_current(&mut queries).await?;
+    client.set_online(false).await?;
+    let changes_size = database.record_closed_jobs(CLOSED_JOB_COUNT).await?;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    let (byte_count, written_size) =
+        (count_bytes(&client).await?, read_process_counter("io", "wchar:")?);
+    let start = Instant::now();
+    client.set_online(true).await?;
+    wait_until_current(&mut queries).await?;
+    let (elapsed, byte_count) = (start.elapsed(), count_bytes(&client).await? - byte_count);
+    while client.get_status().await?.has_background_work {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let megabytes = (read_process_counter("io", "wchar:")? - written_size) >> 20;
+    println!("current: {elapsed:.2?}; idle: {:.2?}, {megabytes} MiB written", start.elapsed());
+    let ratio = byte_count as f64 / changes_size as f64;
+    println!("{byte_count} bytes, {ratio:.2} times the {changes_size} of the compressed changes");
+    client.close().await;
+    Ok(())
+}
+
+fn measure_fsync(path: &std::path::Path) -> Result<Vec<Duration>> {
+    let mut file = tempfile::tempfile_in(std::path::absolute(path)?.with_file_name(""))?;
+    let write_page = |_| {
+        let start = Instant::now();
+        file.write_all(&[1; 4096]).and_then(|()| file.sync_all())?;
+        Ok(start.elapsed())
+    };
+    (0..200).map(write_page).collect()
+}
+
+async fn measure_reopening(options: Options, database: &Database) -> Result<()> {
+    let client = Client::open(options.clone()).await?;
+    let _queries = subscribe_to_all(&client, list_queries().concat()).await?;
+    let jobs = client.subscribe(HOME_SCREEN, json!({})).await?;
+    for _ in client.get_status().await?.pending_write_count..500 {
+        create_note(&client, &jobs).await?;
+    }
+    client.close().await;
+    print_percentiles("a bare fsync", measure_fsync(&options.store_path)?);
+
     let ([lists, sets], start) = (list_queries(), Instant::now());
     let client = Client::open(options).await?;
     let jobs = client.subscribe(HOME_SCREEN, json!({})).await?;
@@ -187,16 +251,25 @@ async fn measure_reopening(options: Options) -> Result<()> {
     }
     print_percentiles("page of 50 rows", page_times);
     print_percentiles("row by key", key_times);
+    let mut results = Vec::new();
     for (label, query, all_arguments) in searches {
         let mut times = Vec::new();
         for arguments in all_arguments {
             let start = Instant::now();
-            let mut subscription = client.subscribe(query, arguments).await?;
+            let mut subscription = client.subscribe(query, arguments.clone()).await?;
             subscription.wait_until(|result| result.status != QueryStatus::Loading).await?;
             times.push(start.elapsed());
+            let result = subscription.get_result();
+            let ids = result.rows.iter().map(|row| result.format_row(row)["id"].clone());
+            results.push((query, arguments, ids.collect::<Vec<_>>()));
         }
         print_percentiles(label, times);
     }
+    for (query, arguments, ids) in results.into_iter().step_by(CHECK_INTERVAL) {
+        let expected = database.find_ids(query, &arguments).await?;
+        ensure!(ids == expected, "{query} {arguments} gives {ids:?}, expected {expected:?}");
+    }
+    println!("every {CHECK_INTERVAL}th lookup equals its SQL");
     Ok(())
 }
 
