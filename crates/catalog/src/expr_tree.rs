@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use muster_plan::{Column, ColumnRef, CompareOperator, Expr, Table, Value};
+use muster_plan::{Column, ColumnRef, Expr, Table, Value};
 
 use crate::schema::TableSchema;
 
@@ -15,42 +15,25 @@ pub(crate) fn push_conjuncts(expr: Expr, conjuncts: &mut Vec<Expr>) {
     }
 }
 
-fn get_equality(expr: &Expr) -> Option<[&Expr; 2]> {
-    match expr {
-        Expr::Compare { comparison, left, right } => {
-            (comparison.operator == CompareOperator::Equal).then_some([left, right])
-        }
-        _ => None,
-    }
-}
-
 /// If `expr` equates a column of `relation` with another expression, returns both.
 pub(crate) fn get_column_equality(expr: &Expr, relation: usize) -> Option<(usize, &Expr)> {
-    match get_equality(expr)? {
-        [Expr::Column(own), other] | [other, Expr::Column(own)] if own.source == relation => {
-            Some((own.column, other))
-        }
+    expr.iter_equal_sides().find_map(|sides| match sides {
+        (Expr::Column(own), other) if own.source == relation => Some((own.column, other)),
         _ => None,
-    }
-}
-
-pub(crate) fn contains(expr: &Expr, predicate: impl Fn(&Expr) -> bool) -> bool {
-    let mut is_found = false;
-    expr.visit(&mut |inner| is_found |= predicate(inner));
-    is_found
+    })
 }
 
 pub(crate) fn contains_unknown(expr: &Expr) -> bool {
-    contains(expr, |inner| matches!(inner, Expr::Literal(Value::Unknown, _)))
+    expr.contains(|inner| matches!(inner, Expr::Literal(Value::Unknown, _)))
 }
 
 pub(crate) fn contains_subquery(expr: &Expr) -> bool {
-    contains(expr, |inner| matches!(inner, Expr::Exists(_)))
+    expr.contains(|inner| matches!(inner, Expr::Exists(_)))
 }
 
 /// Whether `expr` depends on anything but parameters and literals.
 pub(crate) fn reads_rows(expr: &Expr) -> bool {
-    contains(expr, |inner| matches!(inner, Expr::Column(_) | Expr::Exists(_)))
+    expr.contains(|inner| matches!(inner, Expr::Column(_) | Expr::Exists(_)))
 }
 
 /// The columns that `expr` reads outside its subqueries.

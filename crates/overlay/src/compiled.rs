@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use muster_plan::{
-    ColumnRef, CompareOperator, Expr, LinkKind, QueryPlan, RowScope, SqlNames, Type, Value,
-    cast_value, encode_row,
+    ColumnRef, Expr, LinkKind, QueryPlan, RowScope, SqlNames, Type, Value, cast_value, encode_row,
 };
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
@@ -288,16 +287,10 @@ fn find_implied_value(conjunct: &Expr, parameters: &[Value]) -> Option<(usize, V
         Expr::Column(column) => Some((column.column, Value::Bool(true))),
         Expr::Not(operand) => Some((find_column(operand)?, Value::Bool(false))),
         Expr::IsNull(operand) => Some((find_column(operand)?, Value::Null)),
-        Expr::Compare { comparison, left, right }
-            if comparison.operator == CompareOperator::Equal =>
-        {
-            [(left, right), (right, left)].into_iter().find_map(|(column, constant)| {
-                let column =
-                    find_column(column).filter(|_| Reads::new([&**constant]).columns.is_empty())?;
-                Some((column, evaluate_or_unknown(constant, &RowScope { row: &[], parameters })))
-            })
-        }
-        _ => None,
+        _ => conjunct.iter_equal_sides().find_map(|(column, constant)| {
+            let column = find_column(column).filter(|_| !constant.has_column())?;
+            Some((column, evaluate_or_unknown(constant, &RowScope { row: &[], parameters })))
+        }),
     }
 }
 

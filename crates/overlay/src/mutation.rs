@@ -151,9 +151,7 @@ impl BoundMutation {
 }
 
 fn reads_target(expr: &Expr) -> bool {
-    let mut is_read = false;
-    expr.visit(&mut |expr| is_read |= matches!(expr, Expr::Column(column) if column.source == 0));
-    is_read
+    expr.contains(|expr| matches!(expr, Expr::Column(column) if column.source == 0))
 }
 
 impl Write {

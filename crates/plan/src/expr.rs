@@ -106,11 +106,27 @@ impl Scope for RowScope<'_> {
 }
 
 impl Expr {
+    /// Whether `predicate` holds for this expression or for one inside it.
+    pub fn contains(&self, predicate: impl Fn(&Expr) -> bool) -> bool {
+        let mut is_found = false;
+        self.visit(&mut |expr| is_found |= predicate(expr));
+        is_found
+    }
+
     /// Whether it reads a column outside its subqueries.
     pub fn has_column(&self) -> bool {
-        let mut has_column = false;
-        self.visit(&mut |expr| has_column |= matches!(expr, Expr::Column(_)));
-        has_column
+        self.contains(|expr| matches!(expr, Expr::Column(_)))
+    }
+
+    /// The two sides of `left = right`, in both orders. Any other expression has none.
+    pub fn iter_equal_sides(&self) -> impl Iterator<Item = (&Expr, &Expr)> {
+        let sides = match self {
+            Expr::Compare { comparison, left, right } => (comparison.operator
+                == CompareOperator::Equal)
+                .then_some([(&**left, &**right), (&**right, &**left)]),
+            _ => None,
+        };
+        sides.into_iter().flatten()
     }
 
     /// Calls `visitor` on this expression and then on every expression inside it.

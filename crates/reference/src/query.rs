@@ -127,8 +127,9 @@ impl<'a> Bindings<'a> {
     fn create_entry(mut self) -> Option<Vec<Value>> {
         for source in 1..self.plan.sources.len() {
             if self.get_kind(source) != Some(LinkKind::Subquery) {
-                let partner =
-                    self.iter_matches(source).next().and_then(|bindings| bindings.rows[source]);
+                let partners = Vec::from_iter(self.iter_matches(source));
+                assert!(partners.len() <= 1, "a join of {} has several partners", self.plan.name);
+                let partner = partners.first().and_then(|bindings| bindings.rows[source]);
                 self.rows[source] = if self.get_kind(source) == Some(LinkKind::InnerJoin) {
                     Some(partner?)
                 } else {
@@ -152,16 +153,20 @@ impl Database {
     pub fn run_query<'a>(&self, plan: &'a QueryPlan, parameters: &[Value]) -> QueryRun<'a> {
         let tables: Vec<_> =
             plan.sources.iter().map(|source| self.project_rows(&source.table)).collect();
-        let bindings =
-            Bindings { plan, parameters, tables: &tables, rows: vec![None; tables.len()] };
-        let mut entries: Vec<Vec<Value>> =
-            bindings.iter_matches(0).filter_map(Bindings::create_entry).collect();
-        entries.sort_by_cached_key(|entry| create_sort_key(&plan.order, entry));
-        QueryRun { plan, entries }
+        QueryRun::new(plan, &tables, parameters)
     }
 }
 
-impl QueryRun<'_> {
+impl<'a> QueryRun<'a> {
+    /// `tables` has the rows of each source, with the columns of the plan's table.
+    pub fn new(plan: &'a QueryPlan, tables: &[Vec<Vec<Value>>], parameters: &[Value]) -> Self {
+        let bindings = Bindings { plan, parameters, tables, rows: vec![None; tables.len()] };
+        let mut entries: Vec<Vec<Value>> =
+            bindings.iter_matches(0).filter_map(Bindings::create_entry).collect();
+        entries.sort_by_cached_key(|entry| create_sort_key(&plan.order, entry));
+        Self { plan, entries }
+    }
+
     /// Returns the first `window_size` encoded entries, and whether there are no others.
     pub fn get_membership(&self, window_size: Option<usize>) -> (Vec<Vec<u8>>, bool) {
         let size = window_size.unwrap_or(usize::MAX);

@@ -8,8 +8,8 @@
 use std::sync::Arc;
 
 use muster_plan::{
-    ColumnRef, CompareOperator, EvaluationError, Expr, LinkKind, Output, QueryPlan, RowScope,
-    Scope, SortKey, Truth, Value, encode_sort_key, encode_value, evaluate_conjuncts,
+    ColumnRef, EvaluationError, Expr, LinkKind, Output, QueryPlan, RowScope, Scope, SortKey, Truth,
+    Value, encode_sort_key, encode_value, evaluate_conjuncts,
 };
 
 use crate::error::ViewError;
@@ -75,7 +75,7 @@ impl Program {
         let is_windowed = plan.limit.is_some()
             && anchor == 0
             && plan.order.iter().all(|key| {
-                !contains(&plan.fields[key.index].expr, |expr| match expr {
+                !plan.fields[key.index].expr.contains(|expr| match expr {
                     Expr::Column(column) => column.source != 0,
                     _ => matches!(expr, Expr::Exists(_)),
                 })
@@ -176,23 +176,12 @@ pub(crate) fn is_true(conjuncts: &[Expr], scope: &impl Scope) -> Result<bool, Vi
     }
 }
 
-fn contains(expr: &Expr, predicate: impl Fn(&Expr) -> bool) -> bool {
-    let mut is_found = false;
-    expr.visit(&mut |node: &Expr| is_found |= predicate(node));
-    is_found
-}
-
 fn match_equality(conjunct: &Expr) -> Option<(usize, Expr)> {
-    let Expr::Compare { comparison, left, right } = conjunct else { return None };
-    if comparison.operator != CompareOperator::Equal {
-        return None;
-    }
-    [(left, right), (right, left)].into_iter().find_map(|(column, value)| match **column {
+    conjunct.iter_equal_sides().find_map(|(column, value)| match column {
         Expr::Column(column)
-            if contains(value, |expr| matches!(expr, Expr::Parameter(_)))
-                && !contains(value, |expr| matches!(expr, Expr::Column(_))) =>
+            if value.contains(|expr| matches!(expr, Expr::Parameter(_))) && !value.has_column() =>
         {
-            Some((column.column, (**value).clone()))
+            Some((column.column, value.clone()))
         }
         _ => None,
     })

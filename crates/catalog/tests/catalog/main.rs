@@ -1,8 +1,8 @@
 mod access;
-mod interpreter;
 mod mutations;
 mod queries;
 mod refusals;
+mod rows;
 mod source_text;
 mod support;
 mod wicklow;

@@ -2,9 +2,9 @@
 
 use muster_catalog::fixtures::compile_wicklow;
 use muster_catalog::load_schema;
-use muster_plan::{Action, Expr, Type, Value};
+use muster_plan::{Action, ColumnRef, Expr, Scope, Type, Value};
 
-use crate::interpreter::*;
+use crate::rows::*;
 use crate::support::{compile_public, create_database, expect_catalog};
 
 const ARGUMENTS: &[(&str, &str)] =
@@ -47,6 +47,26 @@ const CASES: &[(&str, &[&str])] = &[
     ("DELETE FROM line USING ORDERS o WHERE order_id = :key AND position = :step AND o.id = order_id", &[]),
 ];
 
+/// The rows that a statement has looked up.
+struct Binding<'a> {
+    parameters: &'a [Value],
+    rows: Vec<Option<&'a Vec<Value>>>,
+}
+
+impl Scope for Binding<'_> {
+    fn get_column(&self, column: ColumnRef) -> Value {
+        self.rows[column.source].map_or(Value::Null, |row| row[column.column].clone())
+    }
+
+    fn get_parameter(&self, index: usize) -> Value {
+        self.parameters[index].clone()
+    }
+
+    fn has_witness(&self, _: usize) -> Value {
+        unreachable!("a mutation's plan has no subquery")
+    }
+}
+
 #[tokio::test]
 async fn predictions_equal_postgresql() {
     let client = create_database(include_str!("shop.sql")).await;
@@ -60,8 +80,7 @@ async fn predictions_equal_postgresql() {
         for lookup in &statement.rows {
             tables.push(fetch_table(&client, &lookup.table).await);
         }
-        let mut binding =
-            Binding { sources: &[], tables: &[], parameters: &parameters, rows: vec![] };
+        let mut binding = Binding { parameters: &parameters, rows: vec![] };
         let evaluate_key = |key: &[Expr], binding: &Binding| -> Vec<Value> {
             key.iter().map(|expr| expr.evaluate(binding).unwrap()).collect()
         };

@@ -1,11 +1,12 @@
 //! A plan gives the result that PostgreSQL gives for the query's SQL.
 
 use muster_catalog::{Schema, compile, load_schema};
-use muster_plan::QueryPlan;
+use muster_plan::{QueryPlan, Value};
+use muster_reference::QueryRun;
 use rand::prelude::*;
 use tokio_postgres::Client;
 
-use crate::interpreter::*;
+use crate::rows::*;
 use crate::support::{compile_public, create_database, expect_catalog};
 
 const ARGUMENTS: &[(&str, &str)] = &[
@@ -112,7 +113,11 @@ async fn compare_with_postgresql(
     let statement = client.prepare(&sql).await?;
     assert!(statement.columns().iter().map(|own| own.name()).eq(names.iter().map(|own| &**own)));
     let mut expected = fetch_rows(client, &sql, &types).await?;
-    let mut actual = compute_result(plan, compute_entries(plan, tables, &parameters));
+    let run = QueryRun::new(plan, tables, &parameters);
+    for (value, field) in run.entries.iter().flat_map(|entry| entry.iter().zip(&plan.fields)) {
+        assert!(field.is_nullable || *value != Value::Null, "{} is NULL: {sql}", field.name);
+    }
+    let mut actual = Vec::from_iter(run.get_result().into_iter().map(|row| row.values));
     if !sql.contains("ORDER BY") {
         expected.sort_by_key(|row| muster_plan::encode_row(row));
         actual.sort_by_key(|row| muster_plan::encode_row(row));
@@ -230,7 +235,8 @@ async fn derived_queries_read_the_entries_of_their_parent() {
         assert_eq!(derived.parent, Some(parent.id));
         assert!(derived.parameters.starts_with(&parent.parameters));
         let (parameters, _) = bind_arguments(&parent.parameters, ARGUMENTS, "");
-        let entries = compute_entries(parent, &fetch_tables(&client, parent).await, &parameters);
+        let entries =
+            QueryRun::new(parent, &fetch_tables(&client, parent).await, &parameters).entries;
         let sql = format!("WITH everyone AS ({parent_sql}) {sql}");
         assert!(compare_with_postgresql(&client, derived, &[entries], &sql).await.unwrap() > 0);
     }

@@ -62,6 +62,7 @@ impl DevelopmentCluster {
         let url = self.read_description()["database_urls"][shard_index].as_str()?.to_owned();
         let psql = Installation::find().unwrap().get_directory().join("psql");
         let output = Command::new(psql).args(["-XAt", "-c", sql, &url]).output().unwrap();
+        eprint!("{}", String::from_utf8_lossy(&output.stderr));
         output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().to_owned())
     }
 

@@ -1,6 +1,6 @@
 //! What a plan requires of a table that DDL can change after the plan was compiled.
 
-use muster_plan::{CompareOperator, Expr, LinkKind, Source, quote_literal};
+use muster_plan::{Expr, LinkKind, Source, quote_literal};
 
 use crate::fetch::join;
 
@@ -26,17 +26,9 @@ pub(crate) fn create_problem_sql(source: &Source) -> String {
 /// The columns that identify a joined row: those of the link, and those that equal a constant.
 fn list_join_columns(source: &Source) -> Option<Vec<usize>> {
     let link = source.link.as_ref().filter(|link| link.kind != LinkKind::Subquery)?;
-    let constant_columns = source.filter.iter().filter_map(|conjunct| match conjunct {
-        Expr::Compare { comparison, left, right }
-            if comparison.operator == CompareOperator::Equal =>
-        {
-            match (&**left, &**right) {
-                (Expr::Column(own), other) | (other, Expr::Column(own)) if !other.has_column() => {
-                    Some(own.column)
-                }
-                _ => None,
-            }
-        }
+    let equalities = source.filter.iter().flat_map(Expr::iter_equal_sides);
+    let constant_columns = equalities.filter_map(|sides| match sides {
+        (Expr::Column(own), other) if !other.has_column() => Some(own.column),
         _ => None,
     });
     Some(link.columns.iter().map(|pair| pair.1).chain(constant_columns).collect())

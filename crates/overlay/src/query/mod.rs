@@ -1,11 +1,13 @@
-//! One query that has a membership: its entries, what the log does to them, and its result.
+//! One query that has a membership: its entries, and what the log does to them.
+
+mod hold;
+mod shown;
 
 use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
-use muster_plan::Output;
+use foldhash::HashMap;
 
 use crate::affected_roots::AffectedRoots;
 use crate::compiled::CompiledQuery;
@@ -236,154 +238,4 @@ impl ConfirmedQuery {
         changes.reverse();
         changes
     }
-
-    /// Returns the written rows behind the result rows that `advance` would remove although
-    /// `progress` does not reflect their mutations. The query is left as it was.
-    pub fn find_removed_writes(
-        &mut self,
-        log: &Log,
-        changes: &MemberChanges,
-        is_exhaustive: bool,
-        progress: Progress,
-    ) -> Vec<RowId> {
-        let is_unchanged = changes.is_empty()
-            && is_exhaustive == self.members.is_exhaustive
-            && progress.watermark == self.progress.watermark;
-        if is_unchanged || log.get_last_id() <= progress.watermark {
-            return Vec::new();
-        }
-        self.rebuild_if_needed(log);
-        let last_row = self.get_last_row_of_limit();
-        let shown_entries: Vec<(Key, Arc<PendingEntry>)> = (self.pending.iter())
-            .filter(|(_, entry)| {
-                self.get_admitted_row(entry)
-                    .is_some_and(|row| row.has_pending_writes() && is_within_limit(row, last_row))
-            })
-            .map(|(key, entry)| (key.clone(), entry.clone()))
-            .collect();
-        if shown_entries.is_empty() {
-            return Vec::new();
-        }
-        let previous = (
-            self.pending.clone(),
-            self.range.clone(),
-            self.progress,
-            self.members.is_exhaustive,
-            self.is_result_outdated,
-        );
-        let inverse = self.advance(log, changes.clone(), is_exhaustive, progress);
-        self.rebuild_if_needed(log);
-
-        let last_row = self.get_last_row_of_limit();
-        let removed_writes = shown_entries
-            .iter()
-            .filter(|(key, _)| !self.is_shown(key, last_row))
-            .map(|(_, entry)| entry)
-            .flat_map(|entry| &entry.written_rows)
-            .filter(|row| log.is_written(row, &self.range))
-            .cloned()
-            .collect();
-        self.replace_members(inverse, previous.3);
-        (self.pending, self.range, self.progress, _, self.is_result_outdated) = previous;
-        removed_writes
-    }
-
-    /// Whether an entry contains, counts or depends on `row`.
-    pub fn depends_on(&self, row: &RowId) -> bool {
-        self.members.holds_row(row)
-            || self.pending.values().any(|entry| entry.written_rows.contains(row))
-    }
-
-    fn get_admitted_row<'a>(&self, entry: &'a PendingEntry) -> Option<&'a Arc<Row>> {
-        let is_inside = |row: &Row| self.members.is_inside_window(row.get_sort_key());
-        entry.row.as_ref().filter(|row| {
-            entry
-                .previous_row
-                .as_ref()
-                .is_none_or(|previous| !is_inside(previous) && is_inside(row))
-        })
-    }
-
-    /// Returns `None` unless the result has as many entries as its limit.
-    fn get_last_row_of_limit(&self) -> Option<&Arc<Row>> {
-        let index = (self.query.plan.limit? as usize).checked_sub(1)?;
-        self.iter_shown_entries().nth(index)
-    }
-
-    fn is_shown(&self, root_key: &Key, last_row: Option<&Arc<Row>>) -> bool {
-        let row = match self.pending.get(root_key) {
-            Some(entry) => self.get_admitted_row(entry),
-            None => self.members.get_row(root_key),
-        };
-        row.is_some_and(|row| is_within_limit(row, last_row))
-    }
-
-    /// The entries with the overlay applied, in order and up to the limit.
-    fn iter_shown_entries(&self) -> impl Iterator<Item = &Arc<Row>> {
-        let replaced: HashSet<*const Row> = self
-            .pending
-            .values()
-            .filter_map(|entry| entry.member.as_ref().map(Arc::as_ptr))
-            .collect();
-        let mut members = self
-            .members
-            .iter_rows()
-            .enumerate()
-            .filter(move |(_, row)| !replaced.contains(&Arc::as_ptr(row)))
-            .peekable();
-        let mut overlaid: Vec<&Arc<Row>> =
-            self.pending.values().filter_map(|entry| self.get_admitted_row(entry)).collect();
-        overlaid.sort_unstable_by_key(|row| row.get_sort_key());
-        // A binary search for each overlaid row avoids reading the sort key of every member.
-        let mut overlaid =
-            overlaid.into_iter().map(|row| (self.members.get_position(row), row)).peekable();
-        std::iter::from_fn(move || {
-            let member_index = members.peek().map_or(usize::MAX, |(index, _)| *index);
-            let next = overlaid.next_if(|(position, _)| *position <= member_index);
-            next.or_else(|| members.next()).map(|(_, row)| row)
-        })
-        .take(self.query.plan.limit.map_or(usize::MAX, |limit| limit as usize))
-    }
-
-    fn compute_result(&self) -> QueryResult {
-        let plan = &self.query.plan;
-        if let Output::Groups { .. } = plan.output {
-            let mut groups = self.groups.clone();
-            for entry in self
-                .pending
-                .values()
-                .filter(|entry| entry.row.as_ref().is_none_or(|row| row.has_pending_writes()))
-            {
-                entry.member.iter().for_each(|row| groups.count_row(plan, row, -1, true));
-                entry.row.iter().for_each(|row| groups.count_row(plan, row, 1, true));
-            }
-            return QueryResult {
-                rows: groups.into_rows(plan),
-                is_complete: self.members.is_exhaustive,
-            };
-        }
-        let limit = plan.limit.map_or(usize::MAX, |limit| limit as usize);
-        let mut rows =
-            Vec::with_capacity(limit.min(self.members.iter_rows().len() + self.pending.len()));
-        rows.extend(self.iter_shown_entries().cloned());
-        let is_full = rows.len() == limit
-            && rows.last().is_none_or(|row| self.members.is_inside_window(row.get_sort_key()));
-        QueryResult { rows, is_complete: self.members.is_exhaustive || is_full }
-    }
-
-    pub fn get_result(&mut self, log: &Log) -> Arc<QueryResult> {
-        self.rebuild_if_needed(log);
-        match &self.result {
-            Some(result) if !self.is_result_outdated => result.clone(),
-            _ => {
-                self.is_result_outdated = false;
-                let result = self.compute_result().share_with(self.result.as_ref());
-                self.result.insert(result).clone()
-            }
-        }
-    }
-}
-
-fn is_within_limit(row: &Row, last_row: Option<&Arc<Row>>) -> bool {
-    last_row.is_none_or(|last_row| row.get_sort_key() <= last_row.get_sort_key())
 }
