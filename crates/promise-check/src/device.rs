@@ -1,9 +1,9 @@
 //! Drives one `muster device` process, and logs every line that it is sent and prints.
 
 use std::collections::HashMap;
-use std::fs::{File, OpenOptions};
-use std::io::{BufRead, BufReader, Write};
-use std::path::Path;
+use std::fs::{self, File, OpenOptions};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
@@ -13,15 +13,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
-use crate::queries::{QUERY_NAMES, get_arguments};
-use crate::record::{Entry, get_time_ms};
+use crate::Arguments;
+use crate::fleet::Fleet;
+use crate::queries::{get_arguments, list_query_names};
+use crate::record::{Entry, SetEncoder, get_time_ms};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Output {
     log: File,
     /// The last result line of each query.
-    results: HashMap<String, Value>,
+    results: HashMap<String, Arc<Value>>,
+    encoder: SetEncoder,
 }
 
 impl Output {
@@ -39,30 +42,62 @@ struct Process {
 
 /// The process exits when its standard input closes, so it does not outlive this one.
 pub struct Device {
+    /// The device's index in the fleet.
+    pub index: usize,
+    /// The number of requests in the log.
+    pub request_count: u64,
     command: Command,
+    confirmed_path: PathBuf,
     process: Option<Process>,
     output: Arc<Mutex<Output>>,
-    request_count: u64,
+}
+
+pub fn get_log_path(output_directory: &Path, device_index: usize) -> PathBuf {
+    output_directory.join(format!("device{device_index}.jsonl"))
+}
+
+/// Opens a log for appending, without a last line that a kill truncated. Also returns the number of
+/// requests in it.
+fn open_log(path: &Path) -> Result<(File, u64)> {
+    let mut log = OpenOptions::new().create(true).read(true).append(true).open(path)?;
+    let mut bytes = Vec::new();
+    log.read_to_end(&mut bytes)?;
+    let byte_count = bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
+    log.set_len(byte_count as u64)?;
+    let lines = bytes[..byte_count].split(|&byte| byte == b'\n');
+    Ok((log, lines.filter(|line| line.starts_with(br#"{"sent""#)).count() as u64))
 }
 
 impl Device {
-    /// `store` is the store's file, and the logs are `log_prefix` with an extension.
+    /// Continues the device's store and log if they exist.
     pub fn start(
-        muster: &Path,
-        store: &Path,
-        log_prefix: &Path,
+        arguments: &Arguments,
+        fleet: &Fleet,
+        index: usize,
+        store_directory: &Path,
         urls: &[String],
-        token: &str,
     ) -> Result<Self> {
-        let mut command = Command::new(muster);
-        command.arg("device").arg("--store").arg(store).arg("--url").args(urls);
-        command.env("MUSTER_TOKEN", token).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let error_path = log_prefix.with_extension("log");
+        let member = fleet.devices.get(index).with_context(|| {
+            format!("no device {index}: the fleet has {} devices", fleet.devices.len())
+        })?;
+        let store_path = store_directory.join(format!("device{index}"));
+        let log_path = get_log_path(&arguments.output_directory, index);
+        let mut command = Command::new(&arguments.muster);
+        command.arg("device").arg("--store").arg(store_path).arg("--url").args(urls);
+        command.env("MUSTER_TOKEN", &member.token).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let error_path = log_path.with_extension("log");
         command.stderr(OpenOptions::new().create(true).append(true).open(error_path)?);
-        let log = File::create(log_prefix.with_extension("jsonl"))?;
-        let output = Arc::new(Mutex::new(Output { log, results: HashMap::new() }));
-        let mut device = Self { command, process: None, output, request_count: 0 };
-        device.restart()?;
+        let (log, request_count) = open_log(&log_path)?;
+        let output = Output { log, results: HashMap::new(), encoder: SetEncoder::default() };
+        let mut device = Self {
+            index,
+            request_count,
+            command,
+            confirmed_path: store_directory.join(format!("device{index}-confirmed")),
+            process: None,
+            output: Arc::new(Mutex::new(output)),
+        };
+        device.restart(false)?;
         Ok(device)
     }
 
@@ -76,9 +111,13 @@ impl Device {
         Ok(())
     }
 
-    pub fn restart(&mut self) -> Result<()> {
+    pub fn restart(&mut self, is_confirmed_file_deleted: bool) -> Result<()> {
         self.kill()?;
-        self.output.lock().unwrap().append_entry(&Entry::Started { time_ms: get_time_ms() })?;
+        let entry = Entry::Started { time_ms: get_time_ms(), is_confirmed_file_deleted };
+        self.output.lock().unwrap().append_entry(&entry)?;
+        if is_confirmed_file_deleted {
+            self.delete_confirmed_file()?;
+        }
         let mut child = self.command.spawn()?;
         let stdout = BufReader::new(child.stdout.take().context("no standard output")?);
         let (sender, replies) = sync_channel(4);
@@ -87,8 +126,20 @@ impl Device {
         self.process = Some(Process { child, reader, replies });
         // The reply tells the check which writes the store has.
         self.get_pending_write_count()?;
-        for name in QUERY_NAMES {
+        for name in list_query_names(self.index) {
             self.call(json!({"op": "subscribe", "query": name, "args": get_arguments(name)}))?;
+        }
+        Ok(())
+    }
+
+    fn delete_confirmed_file(&self) -> Result<()> {
+        for suffix in ["", "-wal"] {
+            let mut path = self.confirmed_path.clone().into_os_string();
+            path.push(suffix);
+            match fs::remove_file(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound && !suffix.is_empty() => {}
+                result => result?,
+            }
         }
         Ok(())
     }
@@ -117,7 +168,7 @@ impl Device {
         reply["status"]["pending_write_count"].as_u64().context("no pending_write_count")
     }
 
-    pub fn get_result(&self, query: &str) -> Value {
+    pub fn get_result(&self, query: &str) -> Arc<Value> {
         self.output.lock().unwrap().results.get(query).cloned().unwrap_or_default()
     }
 }
@@ -136,13 +187,15 @@ fn read_output(
         }
         let line: Value = serde_json::from_slice(&bytes)?;
         let mut output = output.lock().unwrap();
-        output.append_entry(&Entry::Received { time_ms: get_time_ms(), line: line.clone() })?;
+        let entry =
+            Entry::Received { time_ms: get_time_ms(), line: output.encoder.encode_line(&line) };
+        output.append_entry(&entry)?;
         if line.get("id").is_some() {
             replies.send(line)?;
         } else if let ("result", Some(query)) =
             (line["event"].as_str().unwrap_or_default(), line["query"].as_str())
         {
-            output.results.insert(query.to_owned(), line);
+            output.results.insert(query.to_owned(), Arc::new(line));
         }
     }
 }

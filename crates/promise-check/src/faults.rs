@@ -1,18 +1,21 @@
 //! The fault schedules. Node and link faults overlap with database faults.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use muster_cluster::DatabaseCluster;
 use rand::prelude::*;
 
+use crate::history::{History, connect_database};
 use crate::nodes::{Node, START_TIMEOUT};
-use crate::oracle::{CommitOrder, connect_database};
 use crate::proxy::{Mode, Proxy};
 use crate::record::get_time_ms;
 use crate::workload::sleep_between;
+
+const LOST_CHANGE_COUNT_MIN: i64 = 50;
+const OVERLOAD_DURATION: Duration = Duration::from_secs(12);
 
 #[derive(Clone, Copy, Debug)]
 enum NodeFault {
@@ -21,6 +24,8 @@ enum NodeFault {
     Pause,
     DeviceLinks(Mode),
     DatabaseLinks(Mode),
+    /// Affects every node.
+    Overload,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,20 +34,24 @@ enum DatabaseFault {
     PausePrimary,
     KillStandby,
     PauseStandby,
+    Restore,
 }
 
 /// Runs rounds of every fault in a seeded order, on one node or two at once, until `is_stopping`
 /// is set and one round is complete. Returns the number of faults, with every node ready.
 pub fn inject_node_faults(
     nodes: &mut [Node],
+    device_count: usize,
     seed: u64,
     is_stopping: &AtomicBool,
+    storm_count: &AtomicUsize,
 ) -> Result<usize> {
     use NodeFault::*;
     let mut random = StdRng::seed_from_u64(seed);
     let modes = [Mode::Cut, Mode::DropReplies, Mode::DropAll];
     let mut faults =
         [[Kill, Wipe, Pause], modes.map(DeviceLinks), modes.map(DatabaseLinks)].concat();
+    faults.push(Overload);
     let mut fault_count = 0;
     while fault_count < faults.len() || !is_stopping.load(Ordering::SeqCst) {
         let index = fault_count % faults.len();
@@ -50,18 +59,24 @@ pub fn inject_node_faults(
             faults.shuffle(&mut random);
         }
         let fault = faults[index];
+        fault_count += 1;
+        if let Overload = fault {
+            overload_nodes(nodes, device_count, storm_count)?;
+            continue;
+        }
         let node_count = random.random_range(1..=2);
         let targets = (0..nodes.len()).choose_multiple(&mut random, node_count);
-        println!("{:>7} ms: {fault:?} on nodes {targets:?}", get_time_ms());
+        println!("{} ms: {fault:?} on nodes {targets:?}", get_time_ms());
         for &target in &targets {
             let node = &mut nodes[target];
-            node.process.check_running()?;
+            node.restart_if_exited()?;
             match fault {
                 Kill => node.process.kill()?,
                 Wipe => node.process.wipe()?,
                 Pause => node.process.pause(),
                 DeviceLinks(mode) => node.device_proxy.set_mode(mode),
                 DatabaseLinks(mode) => node.database_proxies.iter().for_each(|p| p.set_mode(mode)),
+                Overload => unreachable!(),
             }
         }
         sleep_between(&mut random, 300..4_000);
@@ -73,7 +88,6 @@ pub fn inject_node_faults(
                 _ => list_proxies(node).for_each(|proxy| proxy.set_mode(Mode::Forward)),
             }
         }
-        fault_count += 1;
         sleep_between(&mut random, 500..3_000);
     }
     for node in nodes {
@@ -83,6 +97,42 @@ pub fn inject_node_faults(
     Ok(fault_count)
 }
 
+/// Restarts every node with limits far below the load and starts a reconnect storm. It lasts until
+/// the nodes have refused a connection, and for at least `OVERLOAD_DURATION`.
+fn overload_nodes(
+    nodes: &mut [Node],
+    device_count: usize,
+    storm_count: &AtomicUsize,
+) -> Result<()> {
+    println!("{} ms: Overload on every node", get_time_ms());
+    let limits = [
+        ("connection_count_max", (device_count * 2 / 3 / nodes.len()).max(1)),
+        ("opening_count_max", 1),
+        ("view_memory_mb", 1),
+        ("set_build_count", 1),
+        ("fetch_connection_count", 1),
+        ("push_connection_count", 1),
+        ("subject_mutations_per_s", 1),
+    ];
+    for node in nodes.iter_mut() {
+        node.restart_with_limits(&limits)?;
+    }
+    nodes.iter_mut().try_for_each(Node::wait_until_ready)?;
+    storm_count.fetch_add(1, Ordering::SeqCst);
+    let (start, mut refusal_count) = (Instant::now(), 0.0);
+    while refusal_count == 0.0 {
+        ensure!(start.elapsed() < START_TIMEOUT, "the limits {limits:?} overloaded no node");
+        sleep(OVERLOAD_DURATION);
+        let counts = nodes.iter().map(|node| node.read_metric("muster_refusals_total"));
+        refusal_count = counts.sum::<Result<f64>>()?;
+    }
+    println!("{} ms: the nodes refused {refusal_count} connections", get_time_ms());
+    for node in nodes {
+        node.restart_with_limits(&[])?;
+    }
+    Ok(())
+}
+
 fn list_proxies(node: &Node) -> impl Iterator<Item = &Proxy> {
     node.database_proxies.iter().chain([&node.device_proxy])
 }
@@ -90,28 +140,67 @@ fn list_proxies(node: &Node) -> impl Iterator<Item = &Proxy> {
 /// Runs every fault once, in a seeded order. Returns the number of faults, with the cluster healthy.
 pub fn inject_database_faults(
     database: &mut DatabaseCluster,
-    commit_order: &mut CommitOrder,
+    history: &History,
     seed: u64,
 ) -> Result<usize> {
     use DatabaseFault::*;
     let mut random = StdRng::seed_from_u64(seed);
-    let mut faults = [KillPrimary, PausePrimary, KillStandby, PauseStandby];
+    let mut faults = vec![Restore];
+    if database.get_member_count() > 1 {
+        faults.extend([KillPrimary, PausePrimary, KillStandby, PauseStandby]);
+    }
     faults.shuffle(&mut random);
-    for fault in faults {
+    for &fault in &faults {
         sleep_between(&mut random, 6_000..12_000);
         let primary = database.wait_until_healthy(START_TIMEOUT)?;
-        commit_order.read_wal(&mut connect_database(&database.get_psql(primary).get_url())?)?;
+        if fault == Restore {
+            restore_database(database, primary, history)?;
+            continue;
+        }
+        history.read_wal(&mut connect_database(&database.get_psql(primary).get_url())?)?;
         let is_failover = matches!(fault, KillPrimary | PausePrimary);
         let offset = if is_failover { 0 } else { random.random_range(1..3) };
         let member = (primary + offset) % database.get_member_count();
         let is_kill = matches!(fault, KillPrimary | KillStandby);
-        println!("{:>7} ms: {fault:?} on member {member}", get_time_ms());
+        println!("{} ms: {fault:?} on member {member}", get_time_ms());
         if is_kill { database.kill(member) } else { database.pause(member) }?;
         database.wait_for_primary(START_TIMEOUT)?;
         sleep(Duration::from_secs(5));
         if is_kill { database.restart(member) } else { database.resume(member) }?;
         database.wait_until_healthy(START_TIMEOUT)?;
-        println!("{:>7} ms: the database is healthy", get_time_ms());
+        println!("{} ms: the database is healthy", get_time_ms());
     }
     Ok(faults.len())
+}
+
+/// Takes a backup, and later replaces the whole database with it.
+fn restore_database(
+    database: &mut DatabaseCluster,
+    primary: usize,
+    history: &History,
+) -> Result<()> {
+    database.save_disk(primary)?;
+    // The restore must lose writes, also if a node fault delays them.
+    let url = database.get_psql(primary).get_url();
+    let mut client = connect_database(&url)?;
+    let sql = "SELECT count(*) FROM promise_check.history WHERE NOT is_dispatcher";
+    let mut count_changes = || Ok::<i64, postgres::Error>(client.query_one(sql, &[])?.get(0));
+    let (start, saved_count) = (Instant::now(), count_changes()?);
+    while count_changes()? < saved_count + LOST_CHANGE_COUNT_MIN {
+        ensure!(start.elapsed() < START_TIMEOUT, "the devices' writes stopped after the backup");
+        sleep(Duration::from_secs(1));
+    }
+    sleep(Duration::from_secs(5));
+    println!("{} ms: Restore on member {primary}", get_time_ms());
+    let mut indexes = 0..database.get_member_count();
+    history.save_before_restore(&url, || {
+        Ok(indexes.clone().try_for_each(|index| database.kill(index))?)
+    })?;
+    for index in indexes.clone() {
+        if index == primary { database.restore_old_disk(index) } else { database.wipe(index) }?;
+    }
+    indexes.try_for_each(|index| database.restart(index))?;
+    database.wait_until_healthy(START_TIMEOUT)?;
+    println!("{} ms: the database is healthy", get_time_ms());
+    Ok(())
 }

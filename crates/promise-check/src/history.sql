@@ -4,17 +4,24 @@ CREATE SCHEMA promise_check;
 CREATE TABLE promise_check.history (
     id            bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     xid           bigint NOT NULL,
+    -- With xid, this identifies the transaction, because a restored database reuses xids.
+    started_at_us bigint NOT NULL,
+    lsn           pg_lsn NOT NULL,
     "table"       text NOT NULL,
     is_dispatcher boolean NOT NULL,
     old           jsonb,
     new           jsonb
 );
 
+CREATE FUNCTION promise_check.get_start_time_us() RETURNS bigint
+RETURN (extract(epoch FROM now()) * 1000000)::bigint;
+
 CREATE FUNCTION promise_check.record_change() RETURNS trigger
 LANGUAGE plpgsql SET timezone = 'UTC' AS $$
 BEGIN
-    INSERT INTO promise_check.history (xid, "table", is_dispatcher, old, new)
-    VALUES (pg_current_xact_id()::text::bigint, TG_TABLE_NAME,
+    INSERT INTO promise_check.history (xid, started_at_us, lsn, "table", is_dispatcher, old, new)
+    VALUES (pg_current_xact_id()::text::bigint, promise_check.get_start_time_us(),
+            pg_current_wal_flush_lsn(), TG_TABLE_NAME,
             current_setting('application_name') = 'dispatcher', to_jsonb(OLD), to_jsonb(NEW));
     RETURN NULL;
 END;
@@ -24,9 +31,15 @@ DO $$
 DECLARE
     name text;
 BEGIN
-    FOREACH name IN ARRAY '{jobs,job_tasks,notes,part_usage,time_entries,depot_stock}'::text[] LOOP
+    FOREACH name IN ARRAY
+        '{jobs,job_tasks,notes,part_usage,time_entries,depot_stock,assets,service_history}'::text[]
+    LOOP
         EXECUTE format('CREATE TRIGGER record_change AFTER INSERT OR UPDATE OR DELETE ON %I
                         FOR EACH ROW EXECUTE FUNCTION promise_check.record_change()', name);
     END LOOP;
 END;
 $$;
+
+-- The dispatcher changes serial numbers only here, so no list of jobs depends on the change.
+CREATE TABLE promise_check.assets_without_jobs AS
+SELECT id, region_id FROM assets WHERE NOT EXISTS (SELECT FROM jobs WHERE asset_id = assets.id);

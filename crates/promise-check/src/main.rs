@@ -1,85 +1,86 @@
 //! Checks Muster's documented promises from outside. See `docs/promise-check.md`.
 
 mod check;
+mod cost;
 mod device;
+mod dispatcher;
 mod faults;
+mod fleet;
+mod history;
 mod nodes;
 mod oracle;
 mod proxy;
 mod queries;
 mod record;
+mod report;
+mod roles;
 mod run;
 mod workload;
 
 use std::path::PathBuf;
-use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Parser;
 
-use crate::check::{Report, check_database, check_device};
-use crate::record::{Entry, FORMAT_VERSION, Oracle};
-
 /// Run Wicklow devices under load and faults, and check what they show against PostgreSQL.
+///
+/// Without a command, one run on this machine is recorded and checked.
 #[derive(Parser)]
 struct Arguments {
     /// The `muster` binary.
-    #[arg(long)]
+    #[arg(long, global = true, default_value = "target/debug/muster")]
     muster: PathBuf,
     /// The Wicklow application.
-    #[arg(long, default_value = "examples/wicklow")]
+    #[arg(long, global = true, default_value = "examples/wicklow")]
     app: PathBuf,
     /// Receives the record and the logs.
-    #[arg(long, default_value = "target/promise-check")]
+    #[arg(long, global = true, default_value = "target/promise-check")]
     output_directory: PathBuf,
     /// Seeds the load and the faults.
-    #[arg(long, default_value_t = 1)]
+    #[arg(long, global = true, default_value_t = 1)]
     seed: u64,
     /// The number of device processes.
-    #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u8).range(1..=100))]
+    #[arg(long, global = true, default_value_t = 24, value_parser = clap::value_parser!(u8).range(1..=100))]
     devices: u8,
-    /// Use one database server, and no database faults.
+    /// Use one database server, whose only fault is a restore from a backup.
     #[arg(long)]
     quick: bool,
-    /// Check the record in the output directory instead of making a new one.
-    #[arg(long)]
-    check_only: bool,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write the database, the keys and `fleet.json` for a run on separate machines.
+    Prepare,
+    /// Run and record some of the fleet's devices. A second start continues their stores and logs.
+    Devices(roles::DeviceArguments),
+    /// Run the dispatcher, and record what the database commits in `database.json`.
+    Dispatcher(roles::DispatcherArguments),
+    /// Check the record in the output directory.
+    Check {
+        /// The largest difference between the clocks of the machines.
+        #[arg(long, default_value_t = 0)]
+        clock_tolerance_ms: u64,
+    },
 }
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    if !arguments.check_only {
-        run::record_run(&arguments)?;
-    }
-    let read_file = |name: &str| {
-        let path = arguments.output_directory.join(name);
-        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
-    };
-    let oracle: Oracle = serde_json::from_str(&read_file("oracle.json")?)?;
-    ensure!(oracle.version == FORMAT_VERSION, "unsupported record version {}", oracle.version);
-    let check_log = |index: usize| -> Result<Report> {
-        let log = read_file(&format!("device{index}.jsonl"))?;
-        let entries = log.lines().map(serde_json::from_str).collect::<Result<Vec<Entry>, _>>()?;
-        Ok(check_device(&oracle, index, &entries))
-    };
-    let mut report = check_database(&oracle);
-    let indexes: Vec<_> = (0..oracle.devices.len()).collect();
-    // Each thread holds a whole log in memory.
-    for batch in indexes.chunks(6) {
-        let reports = thread::scope(|scope| {
-            let handles: Vec<_> =
-                batch.iter().map(|&index| scope.spawn(move || check_log(index))).collect();
-            handles.into_iter().map(run::join_thread).collect::<Result<Vec<_>>>()
-        })?;
-        reports.into_iter().for_each(|other| report.merge(other));
-    }
-    for violation in &report.violations {
-        println!("violation of {:?}: {}", violation.promise, violation.description);
-    }
-    println!("{}", serde_json::to_string(&report.counts)?);
-    ensure!(report.violations.is_empty(), "{} violations", report.violations.len());
-    for name in ["writes_applied", "writes_rejected", "results_with_pending_writes"] {
-        ensure!(report.counts.get(name).is_some_and(|&count| count > 0), "the run has no {name}");
+    match &arguments.command {
+        Some(Command::Prepare) => return roles::prepare_run(&arguments),
+        Some(Command::Devices(role)) => return roles::run_devices(&arguments, role),
+        Some(Command::Dispatcher(role)) => return roles::run_dispatchers(&arguments, role),
+        Some(Command::Check { clock_tolerance_ms }) => {
+            report::check_record(&arguments, *clock_tolerance_ms)?;
+        }
+        None => {
+            let exits = run::record_run(&arguments)?;
+            exits.iter().for_each(|exit| println!("violation: {exit}"));
+            let report = report::check_record(&arguments, 0)?;
+            ensure!(exits.is_empty(), "nodes exited by themselves {} times", exits.len());
+            report::require_counts(&report, &["results_after_restore", "writes_lost_in_restore"])?;
+        }
     }
     println!("no violation");
     Ok(())

@@ -1,6 +1,7 @@
 //! Node processes, each behind a proxy for its devices and one for each database member.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,11 +11,15 @@ use muster_cluster::{PortReservation, ProcessOptions, SupervisedProcess};
 use crate::proxy::Proxy;
 
 pub const START_TIMEOUT: Duration = Duration::from_secs(180);
+const EXIT_COUNT_MAX: usize = 10;
 
 pub struct Node {
     pub process: SupervisedProcess,
     pub device_proxy: Proxy,
     pub database_proxies: Vec<Proxy>,
+    /// Describes each time that the node exited by itself.
+    pub exits: Vec<String>,
+    options: ProcessOptions,
     admin_port: PortReservation,
     _port: PortReservation,
 }
@@ -43,19 +48,73 @@ impl Node {
             ("MUSTER_ADMIN_LISTEN", format!("127.0.0.1:{}", admin_port.get_port())),
             ("MUSTER_PUBLIC_URL", format!("ws://127.0.0.1:{}", device_proxy.port)),
             ("MUSTER_DATA_DIRECTORY", directory.display().to_string()),
+            ("MUSTER_LIMITS__SET_ROW_COUNT", "1000".into()),
         ]
         .map(|(name, value)| (name.into(), value.into()))
         .into();
-        let process = SupervisedProcess::start(options)?;
-        Ok(Self { process, device_proxy, database_proxies, admin_port, _port: port })
+        let process = SupervisedProcess::start(options.clone())?;
+        Ok(Self {
+            process,
+            device_proxy,
+            database_proxies,
+            exits: Vec::new(),
+            options,
+            admin_port,
+            _port: port,
+        })
     }
 
     pub fn get_url(&self) -> String {
         format!("ws://127.0.0.1:{}", self.device_proxy.port)
     }
 
+    /// An exit is a violation, but the run continues so that it can find others.
+    pub fn restart_if_exited(&mut self) -> Result<()> {
+        if let Err(error) = self.process.check_running() {
+            let error = error.to_string();
+            let last_line = error.lines().last().unwrap_or_default();
+            self.exits.push(format!("{} exited by itself: {last_line}", self.options.name));
+            self.process.restart()?;
+        }
+        Ok(())
+    }
+
+    /// Kills the node and starts it with `limits`, each a key of `[limits]` and its value.
+    pub fn restart_with_limits(&mut self, limits: &[(&str, usize)]) -> Result<()> {
+        self.restart_if_exited()?;
+        self.process.kill()?;
+        let mut options = self.options.clone();
+        options.environment.extend(limits.iter().map(|(key, value)| {
+            (format!("MUSTER_LIMITS__{}", key.to_uppercase()).into(), value.to_string().into())
+        }));
+        self.process = SupervisedProcess::start(options)?;
+        Ok(())
+    }
+
+    fn get_admin_address(&self) -> SocketAddr {
+        SocketAddr::from((Ipv4Addr::LOCALHOST, self.admin_port.get_port()))
+    }
+
     pub fn wait_until_ready(&mut self) -> Result<()> {
-        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, self.admin_port.get_port()));
-        Ok(self.process.wait_until_ready(address, START_TIMEOUT)?)
+        while let Err(error) =
+            self.process.wait_until_ready(self.get_admin_address(), START_TIMEOUT)
+        {
+            if self.process.is_running() || self.exits.len() >= EXIT_COUNT_MAX {
+                return Err(error.into());
+            }
+            self.restart_if_exited()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the sum of the metrics whose names and labels start with `prefix`.
+    pub fn read_metric(&self, prefix: &str) -> Result<f64> {
+        let mut stream = TcpStream::connect(self.get_admin_address())?;
+        stream.set_read_timeout(Some(START_TIMEOUT))?;
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+        let mut response = String::new();
+        stream.read_to_string(&mut response)?;
+        let lines = response.lines().filter(|line| line.starts_with(prefix));
+        Ok(lines.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum())
     }
 }

@@ -1,77 +1,69 @@
 //! Computes each query's result after every commit, by replaying the history table into a second
 //! database in WAL order and running the query's own SQL there.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use muster_cluster::{ClusterOptions, DatabaseCluster, SeededDatabase};
-use postgres::{Client, NoTls, ToStatement};
 use serde_json::Value;
 
-use crate::queries::BoundQuery;
-use crate::record::{Change, Row, Timeline, Version, get_text, normalize_rows};
+use crate::fleet::FleetDevice;
+use crate::history::{connect_database, fetch_rows};
+use crate::queries::{BoundQuery, Scope};
+use crate::record::{Change, DatabaseRecord, Row, get_row_key, get_text};
 
-pub fn connect_database(url: &str) -> Result<Client> {
-    let mut client = Client::connect(url, NoTls)?;
-    client.batch_execute("SET timezone = 'UTC'")?;
-    Ok(client)
+/// A query's rows from `commit_index` until the next version, with spare rows beyond its LIMIT.
+pub struct Version {
+    pub commit_index: usize,
+    pub rows: Vec<Row>,
 }
 
-pub fn fetch_rows(client: &mut Client, sql: &(impl ToStatement + ?Sized)) -> Result<Vec<Row>> {
-    Ok(normalize_rows(&serde_json::from_str(client.query_one(sql, &[])?.get(0))?))
+/// A commit's change to one row of a large set. `row` is `None` if it left the set.
+pub struct Edit {
+    pub commit_index: usize,
+    pub key: String,
+    pub row: Option<Row>,
 }
 
-/// Invariant: `xids` has the transactions whose commit records precede `end_lsn`, in WAL order.
-pub struct CommitOrder {
-    end_lsn: String,
-    xids: Vec<u64>,
+/// Invariant: both lists are in commit order. A large set has only `edits`, and any other query
+/// only `versions`. Either starts with the seeded rows, at index 0.
+#[derive(Default)]
+pub struct Timeline {
+    pub limit: Option<usize>,
+    pub versions: Vec<Version>,
+    pub edits: Vec<Edit>,
 }
 
-impl CommitOrder {
-    pub fn start(primary: &mut Client) -> Result<Self> {
-        let end_lsn = primary.query_one("SELECT pg_current_wal_flush_lsn()::text", &[])?.get(0);
-        Ok(Self { end_lsn, xids: Vec::new() })
-    }
+/// What the devices' logs are checked against. `timelines` has one for each of the fleet's queries.
+pub struct Oracle {
+    pub devices: Vec<FleetDevice>,
+    pub timelines: Vec<Timeline>,
+    pub database: DatabaseRecord,
+    pub clock_tolerance_ms: u64,
+}
 
-    /// Call this before each failover, because the next primary may be a copy without older WAL.
-    pub fn read_wal(&mut self, primary: &mut Client) -> Result<()> {
-        // The commit of this message waits for a standby, so no failover loses the WAL before it.
-        let marker = "SELECT pg_logical_emit_message(true, 'promise_check', '')::text";
-        let end_lsn: String = primary.query_one(marker, &[])?.get(0);
-        let sql = "SELECT xid::text::bigint
-                   FROM pg_get_wal_records_info($1::text::pg_lsn, $2::text::pg_lsn)
-                   WHERE resource_manager = 'Transaction' AND record_type = 'COMMIT'
-                   ORDER BY start_lsn";
-        let rows = primary.query(sql, &[&self.end_lsn, &end_lsn])?;
-        self.xids.extend(rows.iter().map(|row| row.get::<_, i64>(0) as u64));
-        self.end_lsn = end_lsn;
-        Ok(())
-    }
-
-    pub fn read_history(&mut self, primary: &mut Client) -> Result<Vec<Change>> {
-        let sql = "SELECT to_json(h)::text FROM promise_check.history AS h ORDER BY id";
-        let rows = primary.query(sql, &[])?;
-        self.read_wal(primary)?;
-        let indexes: HashMap<u64, usize> = self.xids.iter().copied().zip(1..).collect();
-        let mut changes = Vec::new();
-        for row in rows {
-            let mut change: Change = serde_json::from_str(row.get(0))?;
-            let index = indexes.get(&change.xid);
-            change.commit_index =
-                *index.with_context(|| format!("xid {} has no commit", change.xid))?;
-            changes.push(change);
-        }
+/// Returns the changes in commit order, with the restore as the inverse of the lost ones.
+fn list_changes(record: &DatabaseRecord) -> Vec<Change> {
+    let mut changes = record.changes.clone();
+    if let Some(restore) = record.restore {
+        let lost = record.changes.iter().rev().filter(|change| change.is_lost).cloned();
+        let commit_index = restore.commit_index;
+        changes.extend(lost.map(|lost| Change {
+            commit_index,
+            old: lost.new,
+            new: lost.old,
+            ..lost
+        }));
         changes.sort_by_key(|change| change.commit_index);
-        Ok(changes)
     }
+    changes
 }
 
-/// `final_results` has each query's rows on the live primary, which the replay must reproduce.
+/// The replay must reproduce the final results of `record`.
 pub fn replay_history(
     seeded: &SeededDatabase,
-    changes: &[Change],
+    record: &DatabaseRecord,
     queries: &[BoundQuery],
-    final_results: Vec<Vec<Row>>,
 ) -> Result<Vec<Timeline>> {
     let database = DatabaseCluster::start(ClusterOptions::default(), Some(seeded))?;
     let mut client = connect_database(&database.get_url())?;
@@ -82,45 +74,88 @@ pub fn replay_history(
         owner_rows.iter().map(|row| (row.get(0), row.get(1))).collect();
     let mut statements = Vec::new();
     let mut timelines = Vec::new();
-    for (query, final_rows) in queries.iter().zip(final_results) {
-        let statement = client.prepare(&query.sql_with_spare_rows)?;
-        let versions =
-            vec![Version { commit_index: 0, rows: fetch_rows(&mut client, &statement)? }];
-        timelines.push(Timeline { limit: query.limit, versions, final_rows });
+    for query in queries {
+        let statement = client.prepare(&query.get_sql_with_spare_rows())?;
+        let rows = fetch_rows(&mut client, &statement)?;
+        let mut timeline = Timeline { limit: query.limit, ..Timeline::default() };
+        if query.is_large_set {
+            let create_edit =
+                |row| Edit { commit_index: 0, key: get_row_key(&row), row: Some(row) };
+            timeline.edits = rows.into_iter().map(create_edit).collect();
+        } else {
+            timeline.versions.push(Version { commit_index: 0, rows });
+        }
+        timelines.push(timeline);
         statements.push(statement);
     }
+    let changes = list_changes(record);
     for transaction in changes.chunk_by(|left, right| left.commit_index == right.commit_index) {
         client.batch_execute(&transaction.iter().map(format_change).collect::<String>())?;
-        let mut affected_indexes = HashSet::new();
-        for change in transaction {
-            for row in change.old.iter().chain(&change.new) {
-                let get_number = |column: &str| row.get(column).and_then(Value::as_i64);
-                if change.table == "jobs" {
-                    job_owners.insert(get_text(row, "id").to_owned(), get_number("technician_id"));
+        let commit_index = transaction[0].commit_index;
+        for (index, keys) in find_affected_queries(transaction, queries, &mut job_owners) {
+            let Timeline { versions, edits, .. } = &mut timelines[index];
+            if queries[index].is_large_set {
+                let rows = fetch_rows(&mut client, &queries[index].get_sql_for_keys(&keys))?;
+                let rows: HashMap<_, _> = rows.iter().map(|row| (get_row_key(row), row)).collect();
+                for key in keys {
+                    edits.push(Edit { commit_index, row: rows.get(&key).copied().cloned(), key });
                 }
-                let owner = job_owners.get(get_text(row, "job_id")).copied().flatten();
-                let authors = ["technician_id", "author_id", "created_by_id"].map(get_number);
-                let is_affected = |query: &BoundQuery| match query.technician_id {
-                    None => query.depot_id == get_number("depot_id"),
-                    id => id == owner || authors.contains(&id),
-                } && query.sql.contains(&change.table);
-                affected_indexes.extend((0..queries.len()).filter(|&i| is_affected(&queries[i])));
+                continue;
             }
-        }
-        for index in affected_indexes {
             let rows = fetch_rows(&mut client, &statements[index])?;
-            let versions = &mut timelines[index].versions;
             if versions.last().is_some_and(|version| version.rows != rows) {
-                versions.push(Version { commit_index: transaction[0].commit_index, rows });
+                versions.push(Version { commit_index, rows });
             }
         }
     }
-    for (timeline, query) in timelines.iter().zip(queries) {
-        let rows = timeline.versions.last().into_iter().flat_map(|version| &version.rows);
-        let is_equal = rows.take(query.limit.unwrap_or(usize::MAX)).eq(&timeline.final_rows);
-        ensure!(is_equal, "the replay differs from the primary for {}", query.sql);
+    for ((timeline, query), expected) in timelines.iter().zip(queries).zip(&record.final_results) {
+        let is_equal = match timeline.versions.last() {
+            Some(last) => last.rows.iter().take(query.limit.unwrap_or(usize::MAX)).eq(expected),
+            None => {
+                let mut rows: HashMap<_, _> = timeline
+                    .edits
+                    .iter()
+                    .map(|edit| (edit.key.clone(), edit.row.as_ref()))
+                    .collect();
+                rows.retain(|_, row| row.is_some());
+                rows == expected.iter().map(|row| (get_row_key(row), Some(row))).collect()
+            }
+        };
+        ensure!(is_equal, "the replay differs from the primary for {}", query.statement);
     }
     Ok(timelines)
+}
+
+/// Returns the indexes of the queries that `transaction` may change, each with the keys of the
+/// changed rows in its scope.
+fn find_affected_queries(
+    transaction: &[Change],
+    queries: &[BoundQuery],
+    job_owners: &mut HashMap<String, Option<i64>>,
+) -> BTreeMap<usize, Vec<String>> {
+    let mut affected: BTreeMap<usize, Vec<String>> = BTreeMap::new();
+    for change in transaction {
+        for row in change.old.iter().chain(&change.new) {
+            let get_number = |column: &str| row.get(column).and_then(Value::as_i64);
+            if change.table == "jobs" {
+                job_owners.insert(get_text(row, "id").to_owned(), get_number("technician_id"));
+            }
+            let owner = job_owners.get(get_text(row, "job_id")).copied().flatten();
+            let authors = ["technician_id", "author_id", "created_by_id"].map(get_number);
+            for (index, query) in queries.iter().enumerate() {
+                let is_in_scope = match query.scope {
+                    Scope::Technician(id) => Some(id) == owner || authors.contains(&Some(id)),
+                    Scope::Depot(id) => Some(id) == get_number("depot_id"),
+                    Scope::Region(id) => Some(id) == get_number("region_id"),
+                };
+                if is_in_scope && query.statement.contains(&change.table) {
+                    affected.entry(index).or_default().push(get_row_key(row));
+                }
+            }
+        }
+    }
+    affected.values_mut().for_each(Vec::dedup);
+    affected
 }
 
 fn format_change(change: &Change) -> String {

@@ -1,6 +1,7 @@
 //! The Wicklow queries that each device subscribes to, and their SQL with parameters bound.
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::record::Technician;
@@ -14,8 +15,28 @@ pub const UNASSIGNED_COUNT: &str = "depot_unassigned_job_count";
 pub const RECENT_NOTES: &str = "my_recent_notes";
 pub const RUNNING_TIMER: &str = "my_running_timer";
 pub const LOW_STOCK: &str = "parts_below_reorder_level";
+pub const DEPOT_JOBS: &str = "depot_open_jobs";
+pub const REGION_ASSETS: &str = "region_assets";
+const SERVICE_HISTORY: &str = "region_service_history";
+/// Derived from `REGION_ASSETS`.
+pub const ASSET_SEARCH: &str = "assets_by_text";
 
-pub const QUERY_NAMES: [&str; 16] = [
+/// These have more than `limits.set_row_count` rows, which a run sets to 1,000.
+pub const LARGE_SET_NAMES: [&str; 3] = [DEPOT_JOBS, REGION_ASSETS, SERVICE_HISTORY];
+
+/// No mutation writes directly to one of Wicklow's own large sets, so the check adds this one.
+pub const EXTRA_QUERIES: &str = "
+-- name: depot_open_jobs
+SELECT id, technician_id, status, priority FROM jobs
+WHERE depot_id = :auth_depot_id AND status IN ('unassigned', 'assigned', 'in_progress', 'on_hold')
+ORDER BY id;
+";
+
+/// The dispatcher adds this text to serial numbers and removes it again.
+pub const SERIAL_NUMBER_MARK: &str = "Q~7Z";
+const HISTORY_START: &str = "2026-10-01";
+
+const LIST_NAMES: [&str; 16] = [
     JOB_DETAILS,
     JOB_COUNTS,
     JOB_TASKS,
@@ -37,45 +58,98 @@ pub const QUERY_NAMES: [&str; 16] = [
 /// More than the spare rows of a device, which pending writes can move into a result.
 const SPARE_ROW_COUNT: usize = 40;
 
+/// Every third device also has the large sets.
+pub fn list_query_names(device_index: usize) -> Vec<&'static str> {
+    match device_index % 3 {
+        0 => [&LIST_NAMES[..], &LARGE_SET_NAMES, &[ASSET_SEARCH]].concat(),
+        _ => LIST_NAMES.into(),
+    }
+}
+
 pub fn get_arguments(query: &str) -> Value {
-    if query == CLAIMABLE_JOBS { json!({"skills": ["gas", "electrical"]}) } else { json!({}) }
+    match query {
+        CLAIMABLE_JOBS => json!({"skills": ["gas", "electrical"]}),
+        SERVICE_HISTORY => json!({"history_start": HISTORY_START}),
+        ASSET_SEARCH => json!({"pattern": format!("%{}%", SERIAL_NUMBER_MARK.to_lowercase())}),
+        _ => json!({}),
+    }
 }
 
-#[derive(PartialEq)]
+/// The claim that restricts a query.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    Technician(i64),
+    Depot(i64),
+    Region(i64),
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct BoundQuery {
-    /// Returns one JSON array as text.
-    pub sql: String,
-    pub sql_with_spare_rows: String,
+    /// Without its LIMIT.
+    pub statement: String,
     pub limit: Option<usize>,
-    /// The claim that restricts the query; the other is `None`.
-    pub technician_id: Option<i64>,
-    pub depot_id: Option<i64>,
+    pub is_large_set: bool,
+    pub scope: Scope,
 }
 
-/// Finds `name` in `source`, the text of `queries.sql`.
-pub fn bind_query(source: &str, name: &str, technician: Technician) -> Result<BoundQuery> {
+/// Each of these statements returns one JSON array as text.
+impl BoundQuery {
+    pub fn get_sql(&self) -> String {
+        self.format_sql(0, if self.is_large_set { "ORDER BY id" } else { "" })
+    }
+
+    pub fn get_sql_with_spare_rows(&self) -> String {
+        self.format_sql(SPARE_ROW_COUNT, "")
+    }
+
+    pub fn get_sql_for_keys(&self, keys: &[String]) -> String {
+        self.format_sql(0, &format!("WHERE id IN ('{}')", keys.join("', '")))
+    }
+
+    fn format_sql(&self, spare_row_count: usize, clause: &str) -> String {
+        let limit = self.limit.map_or("ALL".into(), |limit| (limit + spare_row_count).to_string());
+        format!(
+            "SELECT coalesce(json_agg(q), '[]')::text
+             FROM (SELECT * FROM ({} LIMIT {limit}) AS rows {clause}) AS q",
+            self.statement
+        )
+    }
+}
+
+fn find_statement(source: &str, name: &str) -> Result<String> {
     let header = format!("-- name: {name}");
     let lines = source.lines().skip_while(|line| *line != header);
     let text = lines.filter(|line| !line.starts_with("--")).collect::<Vec<_>>().join("\n");
     let (statement, _) = text.split_once(';').with_context(|| format!("no query {name}"))?;
-    let is_personal = statement.contains(":auth_technician_id");
-    let statement = statement
-        .replace(":auth_technician_id", &technician.id.to_string())
-        .replace(":auth_depot_id", &technician.depot_id.to_string())
-        .replace(":skills", "'{gas,electrical}'");
-    let wrap = |sql: &str| format!("SELECT coalesce(json_agg(q), '[]')::text FROM ({sql}) AS q");
-    let (limit, extended) = match statement.rsplit_once("LIMIT ") {
-        Some((body, limit)) => {
-            let limit: usize = limit.parse()?;
-            (Some(limit), format!("{body}LIMIT {}", limit + SPARE_ROW_COUNT))
-        }
-        None => (None, statement.clone()),
+    Ok(statement.to_owned())
+}
+
+/// Finds `name` in `source`, the text of `queries.sql`.
+pub fn bind_query(source: &str, name: &str, technician: Technician) -> Result<BoundQuery> {
+    let Technician { id, depot_id, region_id } = technician;
+    let mut statement = find_statement(source, name)?;
+    if name == ASSET_SEARCH {
+        let parent = find_statement(source, REGION_ASSETS)?;
+        statement = format!("WITH {REGION_ASSETS} AS ({parent}) {statement}");
+    }
+    let scope = if statement.contains(":auth_technician_id") {
+        Scope::Technician(id)
+    } else if statement.contains(":auth_depot_id") {
+        Scope::Depot(depot_id)
+    } else {
+        Scope::Region(region_id)
     };
-    Ok(BoundQuery {
-        sql: wrap(&statement),
-        sql_with_spare_rows: wrap(&extended),
-        limit,
-        technician_id: is_personal.then_some(technician.id),
-        depot_id: (!is_personal).then_some(technician.depot_id),
-    })
+    let statement = statement
+        .replace(":auth_technician_id", &id.to_string())
+        .replace(":auth_depot_id", &depot_id.to_string())
+        .replace(":auth_region_id", &region_id.to_string())
+        .replace(":skills", "'{gas,electrical}'")
+        .replace(":history_start", &format!("'{HISTORY_START}'"))
+        .replace(":pattern", &format!("'%{SERIAL_NUMBER_MARK}%'"));
+    let (statement, limit) = match statement.rsplit_once("LIMIT ") {
+        Some((body, limit)) => (body.to_owned(), Some(limit.parse()?)),
+        None => (statement, None),
+    };
+    Ok(BoundQuery { statement, limit, is_large_set: LARGE_SET_NAMES.contains(&name), scope })
 }

@@ -1,48 +1,69 @@
-//! The load: technicians who write what their screens allow, and a dispatcher who conflicts with them.
+//! The load of a device: a technician who writes what the screen allows.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
-use postgres::{Client, NoTls};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
 use crate::device::Device;
+use crate::fleet::is_steady;
 use crate::queries::*;
-use crate::record::{Acknowledgement, Technician, get_time_ms};
 
 pub fn sleep_between(random: &mut StdRng, range_ms: std::ops::Range<u64>) {
     sleep(Duration::from_millis(random.random_range(range_ms)));
 }
 
-/// Returns with the device running and online.
-pub fn drive_device(device: &mut Device, seed: u64, is_stopping: &AtomicBool) -> Result<()> {
-    let mut writer = Writer { random: StdRng::seed_from_u64(seed), clock_s: 0 };
+const STORM_BACKLOG: usize = 60;
+
+/// Returns with the device running and online. Whenever `storm_count` grows, the device reconnects
+/// at once with a backlog.
+pub fn drive_device(
+    device: &mut Device,
+    seed: u64,
+    is_stopping: &AtomicBool,
+    storm_count: &AtomicUsize,
+) -> Result<()> {
+    // A device that continues its log must not repeat its row ids.
+    let seeds = [seed, device.index as u64, device.request_count, 0].map(u64::to_le_bytes);
+    let mut writer = Writer { random: StdRng::from_seed(seeds.as_flattened().try_into()?) };
+    let first_action = if is_steady(device.index) { 12 } else { 0 };
+    let mut last_storm = 0;
     while !is_stopping.load(Ordering::SeqCst) {
-        match writer.random.random_range(0..100) {
-            0..3 => {
+        let storm = storm_count.load(Ordering::SeqCst);
+        if storm > last_storm {
+            last_storm = storm;
+            device.call(json!({"op": "set_online", "online": false}))?;
+            for _ in 0..STORM_BACKLOG {
+                device.call(writer.create_request(device))?;
+            }
+            device.call(json!({"op": "set_online", "online": true}))?;
+        }
+        match writer.random.random_range(first_action..200) {
+            0..6 => {
                 device.call(json!({"op": "set_online", "online": false}))?;
                 sleep_between(&mut writer.random, 500..6_000);
                 for _ in 0..writer.random.random_range(5..60) {
                     device.call(writer.create_request(device))?;
                 }
                 if writer.random.random_bool(0.3) {
-                    device.restart()?;
+                    device.restart(false)?;
                 }
                 device.call(json!({"op": "set_online", "online": true}))?;
                 if writer.random.random_bool(0.3) {
                     sleep_between(&mut writer.random, 0..300);
-                    device.restart()?;
+                    device.restart(false)?;
                 }
             }
-            3..5 => {
+            6..10 => {
                 device.send(writer.create_request(device))?;
                 sleep(Duration::from_micros(writer.random.random_range(0..8_000)));
-                device.restart()?;
+                device.restart(false)?;
             }
-            5..60 => drop(device.call(writer.create_request(device))?),
+            10..12 => device.restart(true)?,
+            12..122 => drop(device.call(writer.create_request(device))?),
             _ => drop(device.get_pending_write_count()?),
         }
         sleep_between(&mut writer.random, 20..700);
@@ -52,16 +73,14 @@ pub fn drive_device(device: &mut Device, seed: u64, is_stopping: &AtomicBool) ->
 
 struct Writer {
     random: StdRng,
-    /// Gives each write its own `occurred_at`, later than every seeded row.
-    clock_s: u32,
 }
 
 impl Writer {
+    /// Returns a request for the status if the screen allows no write.
     fn create_request(&mut self, device: &Device) -> Value {
-        loop {
-            if let Some((mutation, arguments)) = self.choose_write(device) {
-                return json!({"op": "mutate", "mutation": mutation, "args": arguments});
-            }
+        match (0..50).find_map(|_| self.choose_write(device)) {
+            Some((mutation, args)) => json!({"op": "mutate", "mutation": mutation, "args": args}),
+            None => json!({"op": "get_status"}),
         }
     }
 
@@ -87,9 +106,10 @@ impl Writer {
 
     /// Returns `None` if the screen has no row for the chosen mutation.
     fn choose_write(&mut self, device: &Device) -> Option<(&'static str, Value)> {
-        self.clock_s += 1;
-        let (hour, minute) = (self.clock_s / 3_600, self.clock_s / 60 % 60);
-        let time = format!("2027-01-07T{hour:02}:{minute:02}:{:02}Z", self.clock_s % 60);
+        // Each write has its own `occurred_at`, later than every seeded row.
+        let clock_s = device.request_count;
+        let (day, hour, minute) = (7 + clock_s / 86_400, clock_s / 3_600 % 24, clock_s / 60 % 60);
+        let time = format!("2027-01-{day:02}T{hour:02}:{minute:02}:{:02}Z", clock_s % 60);
         let (id, text) = (self.create_uuid(), format!("written at {time}"));
         let is_started = |job: &Value| job["status"] == "in_progress";
         let mut choose_job_id = |filter: &dyn Fn(&Value) -> bool| {
@@ -161,78 +181,5 @@ impl Writer {
                 }
             },
         })
-    }
-}
-
-/// Writes to the member at `url` whenever it is the primary. With one dispatcher per member, the
-/// load continues on a new primary while the old one is paused.
-pub fn run_dispatcher(
-    url: &str,
-    technicians: &[Technician],
-    seed: u64,
-    is_stopping: &AtomicBool,
-) -> Vec<Acknowledgement> {
-    let mut random = StdRng::seed_from_u64(seed);
-    let mut acknowledgements = Vec::new();
-    let url = format!("{url}?application_name=dispatcher&target_session_attrs=read-write");
-    while !is_stopping.load(Ordering::SeqCst) {
-        if let Ok(mut client) = Client::connect(&url, NoTls) {
-            while !is_stopping.load(Ordering::SeqCst) {
-                let statement = create_dispatcher_statement(&mut random, technicians);
-                let sql = format!("{statement} RETURNING pg_current_xact_id()::text::bigint");
-                // Deadlocks and lost connections are expected; only acknowledged commits count.
-                let Ok(rows) = client.query(&sql, &[]) else { break };
-                if let Some(row) = rows.first() {
-                    let xid = row.get::<_, i64>(0) as u64;
-                    acknowledgements.push(Acknowledgement { xid, time_ms: get_time_ms() });
-                }
-                sleep_between(&mut random, 10..150);
-            }
-        }
-        sleep_between(&mut random, 300..600);
-    }
-    acknowledgements
-}
-
-fn create_dispatcher_statement(random: &mut StdRng, technicians: &[Technician]) -> String {
-    let source = technicians[random.random_range(0..technicians.len())];
-    let colleagues = technicians.iter().filter(|other| other.depot_id == source.depot_id);
-    let target_id = colleagues.choose(random).unwrap_or(&source).id;
-    let (source_id, depot_id, salt) = (source.id, source.depot_id, random.random::<u32>());
-    let order = format!("ORDER BY md5(id::text || {salt})");
-    // The largest count empties a technician's list, which a device must then show.
-    let job_count = if random.random_bool(0.01) { 40 } else { random.random_range(1..3) };
-    let is_open =
-        format!("technician_id = {source_id} AND status IN ('assigned', 'in_progress', 'on_hold')");
-    let jobs = format!(
-        "{is_open} AND id IN (SELECT id FROM jobs WHERE {is_open} {order} LIMIT {job_count})"
-    );
-    match random.random_range(0..12) {
-        0..6 => format!(
-            "UPDATE jobs SET technician_id = {target_id}, status = 'assigned', hold_reason = NULL \
-             WHERE {jobs}"
-        ),
-        6 => format!(
-            "UPDATE jobs SET technician_id = NULL, status = 'unassigned', hold_reason = NULL \
-             WHERE {jobs}"
-        ),
-        7..9 => format!("UPDATE jobs SET priority = {} WHERE {jobs}", 1 + salt % 5),
-        9 => format!(
-            "UPDATE jobs SET technician_id = {target_id}, status = 'assigned' \
-             WHERE status = 'unassigned' AND id IN (SELECT id FROM jobs WHERE depot_id = {depot_id} \
-             AND status = 'unassigned' ORDER BY priority, due_at, id LIMIT 2)"
-        ),
-        10 => format!(
-            "UPDATE notes SET body = 'office {salt}', revision = revision + 1 WHERE id = \
-             (SELECT id FROM notes WHERE author_id = {source_id} ORDER BY created_at DESC \
-             OFFSET {} LIMIT 1)",
-            salt % 20
-        ),
-        _ => format!(
-            "UPDATE depot_stock SET quantity_on_hand = quantity_on_hand + 3 \
-             WHERE depot_id = {depot_id} AND part_id = (SELECT part_id FROM depot_stock \
-             WHERE depot_id = {depot_id} AND quantity_on_hand < reorder_level \
-             ORDER BY quantity_on_hand, part_id LIMIT 1)"
-        ),
     }
 }

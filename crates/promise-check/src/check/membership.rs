@@ -6,9 +6,10 @@ use std::ops::Range;
 use serde_json::Value;
 
 use super::Shown;
-use super::writes::{Assignment, Write, get_row_key};
+use super::writes::{Assignment, Write};
+use crate::oracle::Timeline;
 use crate::queries::{INCOMPLETE_JOBS, JOB_COUNTS, UNASSIGNED_COUNT};
-use crate::record::{Row, Timeline, get_text};
+use crate::record::{Row, get_row_key, get_text};
 
 /// The values that each column of each row has in any version of any of a device's queries.
 pub type CommittedValues<'a> = HashMap<(String, &'a str), Vec<&'a Value>>;
@@ -17,7 +18,8 @@ pub fn collect_values<'a>(timelines: impl Iterator<Item = &'a Timeline>) -> Comm
     let mut values = CommittedValues::new();
     for timeline in timelines {
         let mut previous_rows = HashMap::new();
-        for row in timeline.versions.iter().flat_map(|version| &version.rows) {
+        let set_rows = timeline.edits.iter().flat_map(|edit| &edit.row);
+        for row in timeline.versions.iter().flat_map(|version| &version.rows).chain(set_rows) {
             let key = get_row_key(row);
             if previous_rows.insert(key.clone(), row) != Some(row) {
                 for (column, value) in row {
@@ -64,7 +66,11 @@ impl<'a> Overlay<'a> {
         self.has_count_change
             || (self.query == INCOMPLETE_JOBS && self.has_completed_task)
             || self.parent_ids.contains(get_text(row, "job_id"))
-            || self.assignments.contains_key(get_row_key(row).as_str())
+            || self.has_write_to(&get_row_key(row))
+    }
+
+    pub fn has_write_to(&self, key: &str) -> bool {
+        self.assignments.contains_key(key)
     }
 
     /// Replays the assignments to one column. Returns `None` if the outcome is not specified.
@@ -81,7 +87,7 @@ impl<'a> Overlay<'a> {
     }
 
     /// `member` is the row's confirmed version. A non-member may come from any earlier result.
-    fn is_row_explained(
+    pub fn is_row_explained(
         &self,
         row: &Row,
         member: Option<&Row>,

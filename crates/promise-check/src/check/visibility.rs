@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::Shown;
-use super::writes::{Write, get_row_key};
+use super::writes::Write;
 use crate::queries::*;
-use crate::record::get_text;
+use crate::record::{Row, get_row_key, get_text};
 
 fn is_removal(write: &Write, query: &str) -> bool {
     match write.mutation.as_str() {
-        "close_job" => query.starts_with("my_open_job") || query == INCOMPLETE_JOBS,
+        "close_job" => {
+            query.starts_with("my_open_job") || [INCOMPLETE_JOBS, DEPOT_JOBS].contains(&query)
+        }
         "claim_job" => query == CLAIMABLE_JOBS,
         "delete_note" | "stop_timer" => true,
         _ => false,
@@ -18,12 +20,15 @@ fn is_removal(write: &Write, query: &str) -> bool {
 
 /// Describes a write in `pending` whose row is missing from a list that must gain it, or is still
 /// in a list that must lose it.
-pub fn find_invisible_write(query: &str, shown: &Shown, pending: &[Write]) -> Option<String> {
-    let keys: HashSet<_> = shown.rows.iter().map(get_row_key).collect();
+pub fn find_invisible_write(
+    query: &str,
+    has_key: &dyn Fn(&str) -> bool,
+    pending: &[Write],
+) -> Option<String> {
     let last_writes: HashMap<_, _> = pending.iter().map(|write| (write.get_key(), write)).collect();
     pending.iter().enumerate().find_map(|(index, write)| {
         let last_write = last_writes[write.get_key()];
-        let is_shown = keys.contains(write.get_key());
+        let is_shown = has_key(write.get_key());
         let later_count =
             pending[index..].iter().filter(|later| later.mutation == write.mutation).count();
         // The workload's clock advances, so a new row sorts first; 20 is the lowest LIMIT here.
@@ -42,18 +47,18 @@ pub fn find_invisible_write(query: &str, shown: &Shown, pending: &[Write]) -> Op
     })
 }
 
-/// Describes a row that left a list without LIMIT although `previous` showed a write to it that is
-/// still pending. `writes` has those sent before `shown`.
+/// Describes one of `removed_rows`, which left a list without LIMIT, if `previous` showed a write to
+/// it that is still pending. `writes` has those sent before `shown`.
 pub fn find_vanished_row(
     query: &str,
     previous: &Shown,
     shown: &Shown,
+    removed_rows: &[Row],
     writes: &[Write],
 ) -> Option<String> {
-    let keys: HashSet<_> = shown.rows.iter().map(get_row_key).collect();
     let pending = writes.get(shown.watermark..).unwrap_or_default();
     let retired = writes.get(previous.watermark..shown.watermark).unwrap_or_default();
-    previous.rows.iter().filter(|row| !keys.contains(&get_row_key(row))).find_map(|row| {
+    removed_rows.iter().find_map(|row| {
         let key = get_row_key(row);
         let write = pending
             .iter()
@@ -61,7 +66,7 @@ pub fn find_vanished_row(
         let is_related =
             |other: &Write| [key.as_str(), get_text(row, "job_id")].contains(&other.get_key());
         let is_removed = pending.iter().any(|other| is_related(other) && is_removal(other, query));
-        let is_rolled_back = retired.iter().any(|other| is_related(other) && other.is_rejected);
+        let is_rolled_back = retired.iter().any(|other| is_related(other) && other.is_rejected());
         (!is_removed && !is_rolled_back).then(|| {
             format!("row {key} vanished with write {}, {}, pending", write.id, write.mutation)
         })
@@ -70,8 +75,9 @@ pub fn find_vanished_row(
 
 /// Describes a difference between the open jobs and their counts or tasks, if all have one status.
 pub fn find_disagreement(results: &HashMap<&str, Shown>) -> Option<String> {
-    let jobs = results.get(JOB_DETAILS).filter(|jobs| jobs.status != "loading")?;
-    let get_peer = |query| results.get(query).filter(|peer| peer.status == jobs.status);
+    let jobs = results.get(JOB_DETAILS).filter(|jobs| jobs.is_confirmed)?;
+    let get_peer =
+        |query| results.get(query).filter(|peer| peer.status == jobs.status && peer.is_confirmed);
     let mut expected = BTreeMap::new();
     for job in &jobs.rows {
         *expected.entry(get_text(job, "status")).or_insert(0.0) += 1.0;

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{Promise, Report};
-use crate::record::{Change, Entry, Row, get_text, normalize_value};
+use crate::record::{Change, DatabaseRecord, Entry, Row, get_row_key, get_text, normalize_value};
 
 pub enum Assignment {
     Set(Value),
@@ -28,8 +28,12 @@ pub struct Write {
     pub arguments: Value,
     /// The first one is the mutation's main row.
     pub effects: Vec<Effect>,
-    pub is_rejected: bool,
+    /// When its rejection was first reported.
+    pub rejection_time_ms: Option<u64>,
+    /// Its commit in the final database.
     pub commit_index: Option<usize>,
+    /// Its commit before the restore, lost or not.
+    pub original_commit_index: Option<usize>,
 }
 
 impl Write {
@@ -37,16 +41,12 @@ impl Write {
         &self.effects[0].key
     }
 
+    pub fn is_rejected(&self) -> bool {
+        self.rejection_time_ms.is_some()
+    }
+
     pub fn is_job_write(&self) -> bool {
         self.mutation.ends_with("_job")
-    }
-}
-
-pub fn get_row_key(row: &Row) -> String {
-    match (row.get("id"), row.get("part_id").and_then(Value::as_f64)) {
-        (Some(Value::String(id)), _) => id.clone(),
-        (None, Some(part_id)) => format!("stock of part {part_id}"),
-        _ => String::new(),
     }
 }
 
@@ -124,11 +124,11 @@ pub fn collect_writes(entries: &[Entry], technician_id: i64, report: &mut Report
             Entry::Sent { request, .. } if request["op"] == "mutate" => {
                 unanswered = Some((index, request))
             }
-            Entry::Received { line, .. } if line["event"] == "rejection" => {
+            Entry::Received { line, time_ms } if line["event"] == "rejection" => {
                 let write = writes.iter_mut().find(|write| line["mutation_id"] == write.id);
                 // After SIGKILL, the rejection of a write without a reply precedes the status.
                 if let Some(write) = write {
-                    check_rejection(write, line, index, report);
+                    check_rejection(write, line, *time_ms, index, report);
                 }
             }
             Entry::Received { line, .. } if line["ok"] == true => {
@@ -146,15 +146,16 @@ pub fn collect_writes(entries: &[Entry], technician_id: i64, report: &mut Report
                         effects: list_effects(&mutation, &request["args"], technician_id),
                         mutation,
                         arguments: request["args"].clone(),
-                        is_rejected: false,
+                        rejection_time_ms: None,
+                        original_commit_index: None,
                         commit_index: None,
                     };
                     for entry in &entries[sent_index..index] {
-                        if let Entry::Received { line, .. } = entry
+                        if let Entry::Received { line, time_ms } = entry
                             && line["event"] == "rejection"
                             && line["mutation_id"] == last_id
                         {
-                            check_rejection(&mut write, line, index, report);
+                            check_rejection(&mut write, line, *time_ms, index, report);
                         }
                     }
                     writes.push(write);
@@ -170,8 +171,14 @@ pub fn collect_writes(entries: &[Entry], technician_id: i64, report: &mut Report
     writes
 }
 
-fn check_rejection(write: &mut Write, line: &Value, index: usize, report: &mut Report) {
-    write.is_rejected = true;
+fn check_rejection(
+    write: &mut Write,
+    line: &Value,
+    time_ms: u64,
+    index: usize,
+    report: &mut Report,
+) {
+    write.rejection_time_ms.get_or_insert(time_ms);
     let mut arguments = write.arguments.as_object().into_iter().flatten();
     let has_arguments = arguments
         .all(|(name, value)| normalize_value(&line["args"][name]) == normalize_value(value));
@@ -207,31 +214,51 @@ fn identify_mutation(change: &Change) -> Option<(&'static str, i64, &Row)> {
     Some((mutation, row.get(column)?.as_i64()?, row))
 }
 
-/// Requires the technician's committed changes to be the writes that were not rejected, one to one
-/// and in order, and sets their `commit_index`.
+/// Lists the changes of `changes` that are the main row of one of the technician's mutations.
+fn list_commits<'a>(
+    changes: impl Iterator<Item = &'a Change>,
+    technician_id: i64,
+) -> impl Iterator<Item = Commit<'a>> {
+    changes.filter_map(move |change| {
+        let (mutation, author_id, row) = identify_mutation(change)?;
+        (author_id == technician_id).then_some(Commit { mutation, row, index: change.commit_index })
+    })
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Commit<'a> {
+    mutation: &'static str,
+    row: &'a Row,
+    index: usize,
+}
+
+impl Commit<'_> {
+    fn is_effect_of(&self, write: &Write) -> bool {
+        let has_values =
+            write.effects[0].assignments.iter().all(|(column, assignment)| match assignment {
+                Assignment::Set(value) => {
+                    self.row.get(*column).map(normalize_value).as_ref() == Some(value)
+                }
+                _ => true,
+            });
+        self.mutation == write.mutation && get_row_key(self.row) == write.get_key() && has_values
+    }
+}
+
+/// Requires the technician's changes in the final database to be the writes that were not rejected,
+/// one to one and in order, and sets their `commit_index`.
 pub fn match_commits(
     writes: &mut [Write],
-    changes: &[Change],
+    database: &DatabaseRecord,
     technician_id: i64,
     report: &mut Report,
 ) {
-    let mut commits = changes.iter().filter_map(|change| {
-        let (mutation, author_id, row) = identify_mutation(change)?;
-        (author_id == technician_id).then_some((mutation, row, change.commit_index))
-    });
-    for write in writes.iter_mut().filter(|write| !write.is_rejected) {
+    let changes = database.changes.iter().filter(|change| !change.is_lost);
+    let mut commits = list_commits(changes, technician_id);
+    for write in writes.iter_mut().filter(|write| !write.is_rejected()) {
         let commit = commits.next();
-        write.commit_index = commit.and_then(|(mutation, row, commit_index)| {
-            let has_values =
-                write.effects[0].assignments.iter().all(|(column, assignment)| match assignment {
-                    Assignment::Set(value) => {
-                        row.get(*column).map(normalize_value).as_ref() == Some(value)
-                    }
-                    _ => true,
-                });
-            (mutation == write.mutation && get_row_key(row) == write.get_key() && has_values)
-                .then_some(commit_index)
-        });
+        write.commit_index =
+            commit.filter(|commit| commit.is_effect_of(write)).map(|commit| commit.index);
         if write.commit_index.is_none() {
             let Write { id, mutation, arguments, .. } = &write;
             let text = format!("write {id}, {mutation} {arguments}: the next commit is {commit:?}");
@@ -240,21 +267,66 @@ pub fn match_commits(
         report.add_count("writes_applied", 1);
     }
     if let Some(commit) = commits.next() {
-        report.add_violation(
-            Promise::ExactlyOnce,
-            0,
-            format!("no accepted write explains {commit:?}"),
-        );
+        let text = format!("no accepted write explains {commit:?}");
+        report.add_violation(Promise::ExactlyOnce, 0, text);
     }
-    for write in writes.iter().filter(|write| write.is_rejected) {
+}
+
+/// Requires the technician's changes that the restore lost to be the next writes in order, and sets
+/// the `original_commit_index` of every write that was committed before the restore.
+pub fn match_lost_commits(
+    writes: &mut [Write],
+    database: &DatabaseRecord,
+    technician_id: i64,
+    report: &mut Report,
+) {
+    let Some(restore) = database.restore else { return };
+    for write in writes.iter_mut() {
+        write.original_commit_index =
+            write.commit_index.filter(|&index| index < restore.commit_index);
+    }
+    let last_restored = writes.iter().rposition(|write| write.original_commit_index.is_some());
+    let mut later_writes = writes.iter_mut().skip(last_restored.map_or(0, |index| index + 1));
+    let lost_changes = database.changes.iter().filter(|change| change.is_lost);
+    for commit in list_commits(lost_changes, technician_id) {
+        // A replay can reject a write that the lost history accepted, and the reverse if the device
+        // had not learned of the rejection.
+        let is_rejected_before = |write: &Write| {
+            write.rejection_time_ms.is_some_and(|time_ms| time_ms < restore.time_ms)
+        };
+        match later_writes.find(|write| !is_rejected_before(write) && commit.is_effect_of(write)) {
+            Some(write) => write.original_commit_index = Some(commit.index),
+            None => {
+                let text = format!("no accepted write explains the lost {commit:?}");
+                return report.add_violation(Promise::ExactlyOnce, 0, text);
+            }
+        }
+        report.add_count("writes_lost_in_restore", 1);
+    }
+}
+
+/// Notes and parts are accepted on any job that exists, and the workload deletes no job.
+pub fn check_conflicts(writes: &[Write], database: &DatabaseRecord, report: &mut Report) {
+    for write in writes.iter().filter(|write| write.is_rejected()) {
         report.add_count("writes_rejected", 1);
-        // Notes and parts are accepted on any job that exists, and the workload deletes no job.
-        let is_job_missing = writes.iter().any(|other| {
-            other.is_rejected
-                && other.mutation == "create_follow_up_job"
-                && other.arguments["job_id"] == write.arguments["job_id"]
-        });
-        if ["create_note", "log_part"].contains(&write.mutation.as_str()) && !is_job_missing {
+        let job_id = &write.arguments["job_id"];
+        let is_creation_rejected = || {
+            writes.iter().any(|other| {
+                other.is_rejected()
+                    && other.mutation == "create_follow_up_job"
+                    && other.arguments["job_id"] == *job_id
+            })
+        };
+        // Another device's job exists again only after that device's replay.
+        let is_creation_lost = || {
+            let insertions =
+                database.changes.iter().filter(|change| change.is_lost && change.old.is_none());
+            insertions.flat_map(|change| &change.new).any(|row| row.get("id") == Some(job_id))
+        };
+        if ["create_note", "log_part"].contains(&write.mutation.as_str())
+            && !is_creation_rejected()
+            && !is_creation_lost()
+        {
             let text = format!("write {}, {}, had no conflict", write.id, write.mutation);
             report.add_violation(Promise::Rejection, write.sent_index, text);
         }

@@ -1,10 +1,15 @@
 //! A correct record passes, and each way of tampering with it is reported under the right promise.
 
+mod large_set;
+mod restore;
+
 use serde_json::{Value, json};
 
 use super::*;
+use crate::fleet::FleetDevice;
+use crate::oracle::{Timeline, Version};
 use crate::queries::{JOB_COUNTS, JOB_DETAILS};
-use crate::record::{Acknowledgement, Change, FORMAT_VERSION, Technician, Version};
+use crate::record::*;
 
 /// Each job is a pair of its id and its status.
 type Jobs = &'static [(&'static str, &'static str)];
@@ -33,38 +38,59 @@ fn create_start_request(job_id: &str) -> Entry {
     Entry::Sent { time_ms: 100, request }
 }
 
+fn create_start(time_ms: u64, is_confirmed_file_deleted: bool) -> Entry {
+    Entry::Started { time_ms, is_confirmed_file_deleted }
+}
+
+/// The dispatcher changes job c, and the device starts any other.
+fn create_change(commit_index: usize, id: &str) -> Change {
+    let row = json!({"id": id, "status": "in_progress", "technician_id": 1, "hold_reason": null});
+    Change {
+        commit_index,
+        is_lost: false,
+        transaction: TransactionId { xid: commit_index as u64, started_at_us: 0 },
+        table: "jobs".into(),
+        is_dispatcher: id == "c",
+        old: row.as_object().cloned(),
+        new: row.as_object().cloned(),
+    }
+}
+
+/// `versions` has the jobs after each commit.
+fn create_timeline(versions: &[Jobs]) -> Timeline {
+    let create_version = |(commit_index, jobs): (usize, &Jobs)| Version {
+        commit_index,
+        rows: normalize_rows(&format_jobs(jobs)),
+    };
+    Timeline {
+        versions: versions.iter().enumerate().map(create_version).collect(),
+        ..Timeline::default()
+    }
+}
+
 /// The dispatcher reassigns job c, and the device starts jobs a and b.
 fn create_record() -> (Oracle, Vec<Entry>) {
-    let create_change = |commit_index: usize, id: &str| {
-        let row =
-            json!({"id": id, "status": "in_progress", "technician_id": 1, "hold_reason": null});
-        let row = row.as_object().cloned();
-        let (xid, table, is_dispatcher) = (commit_index as u64, "jobs".into(), id == "c");
-        Change { commit_index, xid, table, is_dispatcher, old: row.clone(), new: row }
-    };
-    let versions = [SEEDED, REASSIGNED, STARTED, BOTH_STARTED].into_iter().enumerate();
-    let timeline = Timeline {
-        limit: None,
-        versions: versions
-            .map(|(commit_index, jobs)| Version {
-                commit_index,
-                rows: normalize_rows(&format_jobs(jobs)),
-            })
-            .collect(),
-        final_rows: normalize_rows(&format_jobs(BOTH_STARTED)),
-    };
+    let changes = vec![create_change(1, "c"), create_change(2, "a"), create_change(3, "b")];
     let oracle = Oracle {
-        version: FORMAT_VERSION,
-        devices: vec![DeviceOracle {
+        devices: vec![FleetDevice {
             technician: Technician { id: 1, depot_id: 1, region_id: 1 },
-            timeline_indexes: [(JOB_DETAILS.to_owned(), 0)].into(),
+            token: String::new(),
+            query_indexes: [(JOB_DETAILS.to_owned(), 0)].into(),
         }],
-        timelines: vec![timeline],
-        changes: vec![create_change(1, "c"), create_change(2, "a"), create_change(3, "b")],
-        acknowledgements: vec![Acknowledgement { xid: 1, time_ms: 50 }],
+        timelines: vec![create_timeline(&[SEEDED, REASSIGNED, STARTED, BOTH_STARTED])],
+        database: DatabaseRecord {
+            acknowledgements: vec![Acknowledgement {
+                transaction: changes[0].transaction,
+                time_ms: 50,
+            }],
+            changes,
+            restore: None,
+            final_results: vec![normalize_rows(&format_jobs(BOTH_STARTED))],
+        },
+        clock_tolerance_ms: 0,
     };
     let entries = vec![
-        Entry::Started { time_ms: 0 },
+        create_start(0, false),
         create_line(json!({"event": "connection", "connection": "connecting"})),
         create_line(json!({"event": "connection", "connection": "connected"})),
         create_result("current", 0, SEEDED),
@@ -109,7 +135,7 @@ fn lost_repeated_or_reordered_write_fails() {
     ];
     for tamper in tampers {
         assert!(
-            list_violations(|oracle, _| tamper(&mut oracle.changes))
+            list_violations(|oracle, _| tamper(&mut oracle.database.changes))
                 .contains(&Promise::ExactlyOnce)
         );
     }
@@ -126,7 +152,10 @@ fn rejection_of_an_applied_write_fails() {
 fn forgotten_write_or_lost_commit_fails() {
     let status = create_line(json!({"id": 3, "ok": true, "status": {"last_mutation_id": 1}}));
     assert_eq!(insert_entry(PENDING_INDEX, status), [Promise::Durable]);
-    assert_eq!(list_violations(|oracle, _| drop(oracle.changes.remove(0))), [Promise::Durable]);
+    assert_eq!(
+        list_violations(|oracle, _| drop(oracle.database.changes.remove(0))),
+        [Promise::Durable]
+    );
 }
 
 #[test]
@@ -167,7 +196,7 @@ fn wrong_status_fails() {
     let offline = create_line(json!({"event": "connection", "connection": "offline"}));
     assert_eq!(insert_entry(8, offline), [Promise::Status]);
     // The connection now begins after the reassignment, which the first result lacks.
-    let violations = list_violations(|_, entries| entries[0] = Entry::Started { time_ms: 60 });
+    let violations = list_violations(|_, entries| entries[0] = create_start(60, false));
     assert_eq!(violations, [Promise::Status]);
 }
 
@@ -177,6 +206,7 @@ fn count_that_differs_from_its_list_fails() {
         index: 0,
         status: "current".into(),
         is_complete: true,
+        is_confirmed: true,
         watermark: 0,
         rows: normalize_rows(&rows),
     };
@@ -189,4 +219,37 @@ fn count_that_differs_from_its_list_fails() {
 fn unsettled_query_fails() {
     let stale = create_result("stale", 2, BOTH_STARTED);
     assert_eq!(list_violations(|_, entries| entries.push(stale)), [Promise::Convergence]);
+}
+
+#[test]
+fn clock_tolerance_excuses_only_commits_within_it() {
+    for (clock_tolerance_ms, expected) in [(9, vec![Promise::Status]), (10, vec![])] {
+        let violations = list_violations(|oracle, entries| {
+            oracle.clock_tolerance_ms = clock_tolerance_ms;
+            entries[0] = create_start(60, false);
+        });
+        assert_eq!(violations, expected);
+    }
+}
+
+#[test]
+fn refused_query_must_keep_its_rows() {
+    assert_eq!(insert_entry(5, create_result("error", 0, REASSIGNED)), []);
+    assert_eq!(insert_entry(5, create_result("error", 0, &[])), [Promise::Membership]);
+}
+
+#[test]
+fn query_is_loading_again_only_without_the_confirmed_file() {
+    let restart_device = |is_confirmed_file_deleted, jobs| {
+        list_violations(|_, entries| {
+            let start = create_start(0, is_confirmed_file_deleted);
+            let results = [create_result("loading", 0, &[]), create_result("current", 0, jobs)];
+            let restart = [&[start], &entries[1..3], &results].concat();
+            entries.splice(5..5, restart);
+        })
+    };
+    assert_eq!(restart_device(true, REASSIGNED), []);
+    assert_eq!(restart_device(false, REASSIGNED), [Promise::Status]);
+    assert_eq!(restart_device(true, &[]), [Promise::Membership]);
+    assert_eq!(restart_device(true, SEEDED), [Promise::Monotonic]);
 }
