@@ -39,6 +39,7 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
             .collect(),
         stored_queries: HashSet::new(),
         confirmed: HashMap::new(),
+        separated_queries: HashSet::new(),
         connection_commit_index: 0,
         report,
     };
@@ -60,6 +61,7 @@ struct DeviceChecker<'a> {
     stored_queries: HashSet<&'a str>,
     /// Per query, across restarts: the lowest commit index that its last confirmed result can have.
     confirmed: HashMap<&'a str, usize>,
+    separated_queries: HashSet<&'static str>,
     /// A commit that was acknowledged before the current connection began.
     connection_commit_index: usize,
     report: Report,
@@ -142,7 +144,7 @@ impl<'a> DeviceChecker<'a> {
         pending: &[Write],
     ) -> Option<String> {
         let keys: HashSet<_> = shown.rows.iter().map(get_row_key).collect();
-        let has_key = |key: &str| match self.sets.get(query).filter(|_| shown.is_confirmed) {
+        let has_key = |key: &str| match self.sets.get(query) {
             Some(set) => set.rows.contains_key(key),
             None => keys.contains(key),
         };
@@ -158,6 +160,7 @@ impl<'a> DeviceChecker<'a> {
                 self.report.add_violation(Promise::Status, index, text);
             }
             if let Some(position) = saved.filter(|&position| position >= shown.watermark)
+                && shown.is_confirmed
                 && let Some(text) =
                     self.find_invisible_write(query, shown, &self.writes[position..=position])
             {
@@ -189,8 +192,8 @@ impl<'a> DeviceChecker<'a> {
         let mut findings = Vec::new();
         let removed_rows = self.read_rows(query, line, &shown, previous.as_ref(), &mut findings);
         if !shown.is_confirmed {
-            if is_complete || is_stored {
-                let text = "it is loading, but complete or confirmed before";
+            if is_complete || is_stored || !shown.rows.is_empty() {
+                let text = "it is loading, but has rows, is complete or was confirmed before";
                 findings.push((Promise::Status, text.into()));
             }
         } else {
@@ -215,7 +218,8 @@ impl<'a> DeviceChecker<'a> {
         }
         self.results.insert(query, shown);
         if line["is_last"] == true
-            && let Some(text) = visibility::find_disagreement(&self.results)
+            && let Some(text) =
+                visibility::find_disagreement(&self.results, &mut self.separated_queries)
         {
             self.report.add_violation(Promise::Agreement, index, text);
         }

@@ -73,25 +73,43 @@ pub fn find_vanished_row(
     })
 }
 
-/// Describes a difference between the open jobs and their counts or tasks, if all have one status.
-pub fn find_disagreement(results: &HashMap<&str, Shown>) -> Option<String> {
-    let jobs = results.get(JOB_DETAILS).filter(|jobs| jobs.is_confirmed)?;
-    let get_peer =
-        |query| results.get(query).filter(|peer| peer.status == jobs.status && peer.is_confirmed);
+/// Describes a difference between the open jobs and their counts or tasks, if they have one status.
+///
+/// A node may refuse one of two queries, and the other then advances alone. `separated_queries` has
+/// the counts or tasks from when only they or only the jobs are current, until both are again.
+pub fn find_disagreement(
+    results: &HashMap<&str, Shown>,
+    separated_queries: &mut HashSet<&'static str>,
+) -> Option<String> {
+    let jobs = results.get(JOB_DETAILS)?;
+    let [counts, tasks] = [JOB_COUNTS, JOB_TASKS].map(|query| {
+        let peer = results.get(query)?;
+        match [jobs, peer].map(|shown| shown.status == "current") {
+            [true, true] => drop(separated_queries.remove(query)),
+            [false, false] => {}
+            _ => drop(separated_queries.insert(query)),
+        }
+        let is_comparable = jobs.is_confirmed && peer.is_confirmed && peer.status == jobs.status;
+        (is_comparable && !separated_queries.contains(query)).then_some(peer)
+    });
+    (counts.and_then(|counts| compare_counts(jobs, counts)))
+        .or_else(|| find_orphan_task(jobs, tasks?))
+}
+
+fn compare_counts(jobs: &Shown, counts: &Shown) -> Option<String> {
     let mut expected = BTreeMap::new();
     for job in &jobs.rows {
         *expected.entry(get_text(job, "status")).or_insert(0.0) += 1.0;
     }
-    let counts: BTreeMap<_, _> = (get_peer(JOB_COUNTS)?.rows.iter())
+    let counts: BTreeMap<_, _> = (counts.rows.iter())
         .map(|row| (get_text(row, "status"), row["job_count"].as_f64().unwrap_or_default()))
         .collect();
-    if counts != expected {
-        return Some(format!("the counts are {counts:?}, and the list has {expected:?}"));
-    }
+    (counts != expected)
+        .then(|| format!("the counts are {counts:?}, and the list has {expected:?}"))
+}
+
+fn find_orphan_task(jobs: &Shown, tasks: &Shown) -> Option<String> {
     let job_ids: HashSet<_> = jobs.rows.iter().map(|job| get_text(job, "id")).collect();
-    let orphan = get_peer(JOB_TASKS)?
-        .rows
-        .iter()
-        .find(|task| !job_ids.contains(get_text(task, "job_id")))?;
+    let orphan = tasks.rows.iter().find(|task| !job_ids.contains(get_text(task, "job_id")))?;
     Some(format!("task {} is shown without job {}", orphan["id"], orphan["job_id"]))
 }

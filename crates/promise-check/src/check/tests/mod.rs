@@ -193,6 +193,7 @@ fn flickering_value_or_row_fails() {
 #[test]
 fn wrong_status_fails() {
     assert_eq!(insert_entry(4, create_result("loading", 0, &[])), [Promise::Status]);
+    assert_eq!(insert_entry(3, create_result("loading", 0, SEEDED)), [Promise::Status]);
     let offline = create_line(json!({"event": "connection", "connection": "offline"}));
     assert_eq!(insert_entry(8, offline), [Promise::Status]);
     // The connection now begins after the reassignment, which the first result lacks.
@@ -201,18 +202,30 @@ fn wrong_status_fails() {
 }
 
 #[test]
-fn count_that_differs_from_its_list_fails() {
-    let create_shown = |rows: Value| Shown {
+fn count_that_differs_from_its_list_fails_unless_one_advanced_alone() {
+    let create_shown = |status: &str, rows: Value| Shown {
         index: 0,
-        status: "current".into(),
+        status: status.into(),
         is_complete: true,
         is_confirmed: true,
         watermark: 0,
         rows: normalize_rows(&rows),
     };
-    let counts = create_shown(json!([{"status": "assigned", "job_count": 2}]));
-    let results = [(JOB_DETAILS, create_shown(format_jobs(SEEDED))), (JOB_COUNTS, counts)].into();
-    assert!(visibility::find_disagreement(&results).is_some());
+    let mut separated_queries = Default::default();
+    for (job_status, count_status, is_violation) in [
+        ("current", "current", true),
+        ("stale", "stale", true),
+        ("current", "stale", false),
+        ("stale", "stale", false),
+        ("current", "current", true),
+        ("stale", "stale", true),
+    ] {
+        let jobs = create_shown(job_status, format_jobs(SEEDED));
+        let counts = create_shown(count_status, json!([{"status": "assigned", "job_count": 2}]));
+        let results = [(JOB_DETAILS, jobs), (JOB_COUNTS, counts)].into();
+        let text = visibility::find_disagreement(&results, &mut separated_queries);
+        assert_eq!(text.is_some(), is_violation);
+    }
 }
 
 #[test]
