@@ -2,6 +2,7 @@
 //! database in WAL order and running the query's own SQL there.
 
 use std::collections::{BTreeMap, HashMap};
+use std::thread;
 
 use anyhow::{Result, ensure};
 use muster_cluster::{ClusterOptions, DatabaseCluster, SeededDatabase};
@@ -11,6 +12,9 @@ use crate::fleet::FleetDevice;
 use crate::history::{connect_database, fetch_rows};
 use crate::queries::{BoundQuery, Scope};
 use crate::record::{Change, DatabaseRecord, Row, get_row_key, get_text};
+use crate::run::join_thread;
+
+const QUERIES_PER_DATABASE: usize = 60;
 
 /// A query's rows from `commit_index` until the next version, with spare rows beyond its LIMIT.
 pub struct Version {
@@ -59,11 +63,32 @@ fn list_changes(record: &DatabaseRecord) -> Vec<Change> {
     changes
 }
 
-/// The replay must reproduce the final results of `record`.
+/// Returns the timeline of each of `queries`, which several databases share between them.
 pub fn replay_history(
     seeded: &SeededDatabase,
     record: &DatabaseRecord,
     queries: &[BoundQuery],
+) -> Result<Vec<Timeline>> {
+    let changes = &list_changes(record);
+    let parts =
+        queries.chunks(QUERIES_PER_DATABASE).zip(record.final_results.chunks(QUERIES_PER_DATABASE));
+    thread::scope(|scope| {
+        let handles: Vec<_> = parts
+            .map(|(queries, results)| {
+                scope.spawn(move || replay_changes(seeded, changes, queries, results))
+            })
+            .collect();
+        let timelines = handles.into_iter().map(join_thread).collect::<Result<Vec<_>>>()?;
+        Ok(timelines.into_iter().flatten().collect())
+    })
+}
+
+/// The replay must reproduce `final_results`.
+fn replay_changes(
+    seeded: &SeededDatabase,
+    changes: &[Change],
+    queries: &[BoundQuery],
+    final_results: &[Vec<Row>],
 ) -> Result<Vec<Timeline>> {
     let database = DatabaseCluster::start(ClusterOptions::default(), Some(seeded))?;
     let mut client = connect_database(&database.get_url())?;
@@ -88,7 +113,6 @@ pub fn replay_history(
         timelines.push(timeline);
         statements.push(statement);
     }
-    let changes = list_changes(record);
     for transaction in changes.chunk_by(|left, right| left.commit_index == right.commit_index) {
         client.batch_execute(&transaction.iter().map(format_change).collect::<String>())?;
         let commit_index = transaction[0].commit_index;
@@ -108,7 +132,7 @@ pub fn replay_history(
             }
         }
     }
-    for ((timeline, query), expected) in timelines.iter().zip(queries).zip(&record.final_results) {
+    for ((timeline, query), expected) in timelines.iter().zip(queries).zip(final_results) {
         let is_equal = match timeline.versions.last() {
             Some(last) => last.rows.iter().take(query.limit.unwrap_or(usize::MAX)).eq(expected),
             None => {
