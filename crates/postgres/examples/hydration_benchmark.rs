@@ -91,8 +91,9 @@ async fn main() -> Result<()> {
         let (engine, row_counts) =
             hydrate_fleet(&cluster.get_url(), &devices, arguments.concurrency).await?;
         let after = read_seconds(start);
-        let [wall, thread, process, database] =
-            std::array::from_fn(|index| 1e3 * (after[index] - before[index]) / devices.len() as f64);
+        let [wall, thread, process, database] = std::array::from_fn(|index| {
+            1e3 * (after[index] - before[index]) / devices.len() as f64
+        });
         if engines.is_empty() {
             for (name, row_count) in &row_counts {
                 eprintln!("{name}: {} rows per device", row_count / devices.len());
@@ -151,9 +152,9 @@ async fn hydrate_fleet(
         tokio::select! {
             Some(event) = events.recv() => engine.handle_stream_event(event),
             Some(fetch) = fetches.join_next() => {
-                let (id, name, result): (_, _, muster_views::FetchResult) = fetch?;
-                *row_counts.entry(name).or_default() += result.slices.iter().map(Vec::len).sum::<usize>();
-                engine.handle_fetch_result(id, Ok(result));
+                let (id, name, row_count, result) = fetch?;
+                *row_counts.entry(name).or_default() += row_count;
+                engine.handle_encoded_fetch(id, Ok(result));
             }
             () = tokio::time::sleep(Duration::from_millis(10)) => {}
         }
@@ -169,10 +170,13 @@ async fn hydrate_fleet(
         while let Some(output) = engine.poll_output() {
             match output {
                 Output::Fetch(request) => {
-                    let database = database.clone();
+                    let (database, encoder) =
+                        (database.clone(), engine.get_fetch_encoder(request.id));
                     fetches.spawn(async move {
                         let (id, name) = (request.id, request.plan.name.to_string());
-                        (id, name, database.fetch(request).await.expect("a fetch failed"))
+                        let result = database.fetch(request).await.expect("a fetch failed");
+                        let row_count: usize = result.slices.iter().map(Vec::len).sum();
+                        (id, name, row_count, encoder.encode_result(result))
                     });
                 }
                 Output::Barrier(number) => database.request_barrier(number),

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use muster_postgres::Database;
 use muster_protocol::{ServerMessage, SubscriptionId};
 use muster_views::{
-    Engine, EngineOptions, FetchError, FetchResult, Output, SetBuild, SetCommand, SetId,
+    EncodedFetch, Engine, EngineOptions, FetchError, Output, SetBuild, SetCommand, SetId,
     Statistics, StreamEvent,
 };
 use tokio::runtime::Handle;
@@ -130,7 +130,7 @@ impl EngineHandle {
 }
 
 enum FetchCompletion {
-    Rows(u64, Result<FetchResult, FetchError>),
+    Rows(u64, Result<EncodedFetch, FetchError>),
     Set(u64, Result<SetBuild, FetchError>),
 }
 
@@ -174,7 +174,7 @@ impl Driver {
             for completion in take_batch(fetch_result, &mut fetch_results) {
                 match completion {
                     FetchCompletion::Rows(id, result) => {
-                        self.engine.handle_fetch_result(id, result)
+                        self.engine.handle_encoded_fetch(id, result)
                     }
                     FetchCompletion::Set(id, result) => self.engine.handle_set_build(id, result),
                 }
@@ -297,10 +297,12 @@ impl Driver {
             Output::Fetch(request) => {
                 let (database, results) = (self.database.clone(), self.fetch_results.clone());
                 let fetch_seconds = self.metrics.fetch_seconds.clone();
+                let encoder = self.engine.get_fetch_encoder(request.id);
                 self.runtime.spawn(async move {
                     let (id, started_at) = (request.id, Instant::now());
                     let result = database.fetch(request).await;
                     fetch_seconds.observe(started_at.elapsed().as_secs_f64());
+                    let result = result.map(|result| encoder.encode_result(result));
                     let _ = results.send(FetchCompletion::Rows(id, result)).await;
                 });
             }

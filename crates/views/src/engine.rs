@@ -16,7 +16,8 @@ use crate::scheduler::Priority;
 use crate::session::Session;
 use crate::verdicts::{VerdictPlans, Verdicts};
 use crate::{
-    EngineOptions, FetchError, FetchRequest, FetchResult, SetBuild, SetCommand, SetId, StreamEvent,
+    EncodedFetch, EngineOptions, FetchEncoder, FetchError, FetchRequest, FetchResult, SetBuild,
+    SetCommand, SetId, StreamEvent,
 };
 
 /// Chosen by the driver, and never reused.
@@ -86,6 +87,17 @@ impl Engine {
     }
 
     pub fn handle_fetch_result(&mut self, id: u64, result: Result<FetchResult, FetchError>) {
+        let encoder = self.get_fetch_encoder(id);
+        self.handle_encoded_fetch(id, result.map(|result| encoder.encode_result(result)));
+    }
+
+    /// With [`Self::handle_encoded_fetch`], it splits [`Self::handle_fetch_result`] so that another
+    /// thread can do the part that depends on the number of rows.
+    pub fn get_fetch_encoder(&self, id: u64) -> FetchEncoder {
+        self.maintainer.get_fetch_encoder(id)
+    }
+
+    pub fn handle_encoded_fetch(&mut self, id: u64, result: Result<EncodedFetch, FetchError>) {
         self.maintainer.handle_fetch_result(id, result);
     }
 

@@ -20,7 +20,28 @@ pub(crate) struct JoinState {
     /// The root rows whose entries are outdated, by key; `None` for a removed row.
     outdated_roots: HashMap<Key, Option<KeyedRow>>,
     entries_by_root: HashMap<Key, KeyedRow>,
+    /// False until the first entries are evaluated. Until then every root row is outdated.
+    has_entries: bool,
     row_bytes: usize,
+}
+
+/// A row of one source, with the slices of other sources that it links to.
+pub(crate) struct SourceRow {
+    pub row: KeyedRow,
+    /// The dependent source, the link value and the values to look up.
+    lookups: Vec<(usize, Key, Vec<Value>)>,
+}
+
+impl SourceRow {
+    /// `buffer` is scratch space.
+    pub fn new(program: &Program, source: usize, values: &[Value], buffer: &mut Vec<u8>) -> Self {
+        let lookups = program.sources[source].dependents.iter().filter_map(|&dependent| {
+            let columns = &program.sources[dependent].provider_columns;
+            let link = create_link_key(values, columns)?;
+            Some((dependent, link, columns.iter().map(|&column| values[column].clone()).collect()))
+        });
+        Self { row: encode_source_row(program, source, values, buffer), lookups: lookups.collect() }
+    }
 }
 
 #[derive(Default)]
@@ -37,6 +58,7 @@ impl JoinState {
             unused_slices: Vec::new(),
             outdated_roots: HashMap::default(),
             entries_by_root: HashMap::default(),
+            has_entries: false,
             row_bytes: 0,
         }
     }
@@ -49,6 +71,7 @@ impl JoinState {
         self.unused_slices.clear();
         self.outdated_roots = HashMap::default();
         self.entries_by_root = HashMap::default();
+        self.has_entries = false;
         self.row_bytes = 0;
     }
 
@@ -65,46 +88,40 @@ impl JoinState {
             + self.entries_by_root.len() * ROOT_BYTES
     }
 
-    /// Returns the number of slices that the rows made the view request.
+    /// Adds `rows`, which are in key order, to the slice of `source` with the value `link`.
+    /// Returns the number of slices that they made the view request.
     pub fn add_rows(
         &mut self,
         program: &Program,
-        source: usize,
-        rows: &[impl AsRef<[Value]>],
+        (source, link): (usize, &[u8]),
+        rows: Vec<SourceRow>,
         events: &mut Vec<SliceEvent>,
     ) -> Result<usize, ViewError> {
-        let mut rows: Vec<(KeyedRow, &[Value])> = (rows.iter().map(AsRef::as_ref))
-            .map(|values| (encode_source_row(program, source, values), values))
-            .collect();
-        // In key order, each insertion into a sorted list is an append.
-        rows.sort_unstable_by(|left, right| left.0.get_key().cmp(right.0.get_key()));
-        let mut requested_count = 0;
-        for (row, values) in rows {
-            self.row_bytes += row.get_memory_bytes();
-            if let Some(slice) = self.find_own_slice(program, source, values) {
-                slice.rows.insert(row.clone());
-            }
+        if let Some(slice) = self.slices[source].get_mut(link) {
+            slice.rows.reserve_rows(if slice.rows.is_empty() { rows.len() } else { 0 });
+            rows.iter().for_each(|row| slice.rows.insert(row.row.clone()));
+        }
+        if !self.has_entries && source == program.anchor {
             for &dependent in &program.sources[source].dependents {
-                let access = &program.sources[dependent];
-                let Some(link) = create_link_key(values, &access.provider_columns) else {
-                    continue;
-                };
+                self.slices[dependent].reserve(rows.len());
+            }
+        }
+        let mut requested_count = 0;
+        for SourceRow { row, lookups } in rows {
+            self.row_bytes += row.get_memory_bytes();
+            for (dependent, link, lookup_values) in lookups {
                 let slice = self.slices[dependent].entry(link).or_insert_with_key(|link| {
                     requested_count += 1;
-                    let columns = access.provider_columns.iter();
-                    events.push(SliceEvent::Added {
-                        source: dependent,
-                        link: link.clone(),
-                        lookup_values: columns.map(|&column| values[column].clone()).collect(),
-                    });
+                    let link = link.clone();
+                    events.push(SliceEvent::Added { source: dependent, link, lookup_values });
                     Slice::default()
                 });
                 slice.provider_rows.insert(row.clone());
             }
             if source == 0 {
                 self.outdated_roots.insert(row.get_key().into(), Some(row));
-            } else {
-                self.mark_ancestors(program, source, values)?;
+            } else if self.has_entries {
+                self.mark_ancestors(program, source, &decode_row(row.get_row())?)?;
             }
         }
         Ok(requested_count)
@@ -116,7 +133,7 @@ impl JoinState {
         source: usize,
         values: &[Value],
     ) -> Result<(), ViewError> {
-        let row = encode_source_row(program, source, values);
+        let row = encode_source_row(program, source, values, &mut Vec::with_capacity(256));
         self.row_bytes = self.row_bytes.saturating_sub(row.get_memory_bytes());
         if source == 0 {
             self.outdated_roots.insert(row.get_key().into(), None);
@@ -171,6 +188,9 @@ impl JoinState {
         entries: &mut SortedRows,
     ) -> Result<bool, ViewError> {
         let (mut removed, mut added) = (Vec::new(), Vec::new());
+        if !std::mem::replace(&mut self.has_entries, true) {
+            self.entries_by_root.reserve(self.outdated_roots.len());
+        }
         for (key, root) in std::mem::take(&mut self.outdated_roots) {
             let entry = match root {
                 Some(root) => create_entry(self, program, parameters, &root)?,
@@ -242,13 +262,18 @@ impl JoinState {
 
 /// A source row keyed by its primary key and its lookup columns. A merging slice can be ahead of
 /// the others, so a row that moves between two slices is briefly in both.
-fn encode_source_row(program: &Program, source: usize, values: &[Value]) -> KeyedRow {
-    let mut bytes = Vec::with_capacity(256);
+fn encode_source_row(
+    program: &Program,
+    source: usize,
+    values: &[Value],
+    bytes: &mut Vec<u8>,
+) -> KeyedRow {
+    bytes.clear();
     let primary_key = &program.plan.sources[source].table.key;
     for &column in primary_key.iter().chain(&program.sources[source].lookup_columns) {
-        encode_value(&values[column], &mut bytes);
+        encode_value(&values[column], bytes);
     }
     let key_length = bytes.len();
-    values.iter().for_each(|value| encode_value(value, &mut bytes));
-    KeyedRow::new(key_length, &bytes)
+    values.iter().for_each(|value| encode_value(value, bytes));
+    KeyedRow::new(key_length, bytes)
 }

@@ -2,6 +2,7 @@
 
 mod barrier;
 mod buffer;
+mod encoder;
 mod engine;
 mod error;
 mod fetch;
@@ -25,6 +26,7 @@ mod verdicts;
 mod version;
 mod view;
 
+pub use encoder::{EncodedFetch, FetchEncoder};
 pub use engine::{Engine, Output, SessionId, Statistics};
 pub use fetch::*;
 pub use inspection::*;

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::barrier::Barriers;
 use crate::buffer::TransactionBuffer;
+use crate::encoder::{EncodedFetch, FetchEncoder, SliceEncoder};
 use crate::error::ViewError;
 use crate::registry::Registry;
 use crate::row::Key;
@@ -17,8 +18,8 @@ use crate::scheduler::{BatchKey, Priority, QueuedSlice};
 use crate::set_builds::SetBuilds;
 use crate::view::{Delivery, SliceState, ViewId};
 use crate::{
-    Change, EngineOptions, FetchError, FetchRequest, FetchResult, Relation, SetBuild, SliceRequest,
-    Snapshot, StreamEvent, Transaction,
+    Change, EngineOptions, FetchError, FetchRequest, Relation, SetBuild, SliceRequest, Snapshot,
+    StreamEvent, Transaction,
 };
 
 /// How often a snapshot is taken only to empty the transaction buffer.
@@ -47,6 +48,7 @@ pub(crate) struct Maintainer {
 }
 
 struct Batch {
+    encoder: FetchEncoder,
     key: BatchKey,
     slices: Vec<QueuedSlice>,
 }
@@ -205,7 +207,12 @@ impl Maintainer {
         }
     }
 
-    pub fn handle_fetch_result(&mut self, id: u64, result: Result<FetchResult, FetchError>) {
+    pub fn get_fetch_encoder(&self, id: u64) -> FetchEncoder {
+        let batch = self.fetches_in_flight.get(&id).and_then(Option::as_ref);
+        batch.map(|batch| batch.encoder.clone()).unwrap_or_default()
+    }
+
+    pub fn handle_fetch_result(&mut self, id: u64, result: Result<EncodedFetch, FetchError>) {
         let Some(batch) = self.fetches_in_flight.remove(&id) else { return };
         match (result, batch) {
             (Ok(result), batch) if self.position.is_some_and(|p| p.epoch == result.epoch) => {
@@ -226,7 +233,7 @@ impl Maintainer {
         }
     }
 
-    fn merge_batch(&mut self, batch: Batch, result: FetchResult, invisible: &[Arc<Transaction>]) {
+    fn merge_batch(&mut self, batch: Batch, result: EncodedFetch, invisible: &[Arc<Transaction>]) {
         let route = &mut self.registry.router.routes[batch.key.route];
         let (source, program) = (route.source, route.program.clone());
         let table = &program.plan.sources[source].table.name;
@@ -243,17 +250,19 @@ impl Maintainer {
                 _ => {}
             }
         }
-        let row_count = result.slices.iter().map(Vec::len).sum();
+        let row_count = result.slices.iter().map(|(row_count, _)| row_count).sum();
         self.registry.scheduler.record_result(batch.key.route, batch.slices.len(), row_count);
         let snapshot = Arc::new(result.snapshot);
         let row_count_max = self.options.view_row_count_max;
-        for (slice, rows) in batch.slices.iter().zip(&result.slices) {
+        for (slice, (row_count, rows)) in batch.slices.iter().zip(result.slices) {
             self.registry.update_view(slice.view, |view, events| {
-                if rows.len() > row_count_max {
+                if row_count > row_count_max {
                     return Err(ViewError::TooManyRows(row_count_max));
                 }
-                let is_truncated = batch.key.row_count == Some(rows.len());
-                view.install_slice((source, &slice.link), &snapshot, rows, is_truncated, events)?;
+                if program.large_sets.is_some_and(|limits| row_count > limits.row_count) {
+                    return Err(ViewError::Large);
+                }
+                view.install_slice((source, &slice.link), &snapshot, Some(rows?), events)?;
                 Ok(true)
             });
         }
@@ -293,7 +302,7 @@ impl Maintainer {
         self.registry.update_view(id, |view, events| {
             route = view.program.first_route;
             view.get_set().into_iter().for_each(|set| set.finish_build(&snapshot, build.digest));
-            view.install_slice((0, &[]), &snapshot, &[], false, events).map(|()| true)
+            view.install_slice((0, &[]), &snapshot, None, events).map(|()| true)
         });
         let priority = Priority::Normal;
         let key =
@@ -306,7 +315,7 @@ impl Maintainer {
         };
         self.merges.push_back((
             self.barriers.request(),
-            Batch { key, slices: vec![slice] },
+            Batch { encoder: FetchEncoder::default(), key, slices: vec![slice] },
             snapshot,
         ));
     }
@@ -404,7 +413,11 @@ impl Maintainer {
             let row_count_max = program.large_sets.map(|limits| limits.row_count);
             let row_limit = row_count_max.unwrap_or(self.options.view_row_count_max) + 1;
             request.row_limit = Some(key.row_count.map_or(row_limit, |count| count.min(row_limit)));
-            return Some(Batch { key, slices });
+            let anchors = request.slices.iter().filter(|_| key.is_anchor);
+            let parameters = anchors.map(|slice| slice.parameters.clone()).collect();
+            let encoder =
+                SliceEncoder { program, source, window_row_count: key.row_count, parameters };
+            return Some(Batch { encoder: FetchEncoder(Some(encoder.into())), key, slices });
         }
     }
 }

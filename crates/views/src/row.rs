@@ -40,6 +40,16 @@ impl KeyedRow {
 pub(crate) struct SortedRows(SmallVec<[KeyedRow; 2]>);
 
 impl SortedRows {
+    /// The keys of `rows` are distinct.
+    pub fn from_unsorted(mut rows: Vec<KeyedRow>) -> Self {
+        rows.sort_unstable_by(|left, right| left.get_key().cmp(right.get_key()));
+        Self(SmallVec::from_vec(rows))
+    }
+
+    pub fn reserve_rows(&mut self, row_count: usize) {
+        self.0.reserve_exact(row_count);
+    }
+
     pub fn insert(&mut self, row: KeyedRow) {
         match self.find(row.get_key()) {
             Ok(index) => self.0[index] = row,

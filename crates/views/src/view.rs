@@ -9,8 +9,9 @@ use std::sync::Arc;
 use muster_plan::{Value, encode_row};
 
 use crate::Snapshot;
+use crate::encoder::{EncodedRows, EncodedSlice};
 use crate::error::ViewError;
-use crate::join::JoinState;
+use crate::join::{JoinState, SourceRow};
 use crate::program::Program;
 use crate::row::{Key, SortedRows};
 use crate::set::{SetId, SetState, encode_set_entry};
@@ -172,33 +173,27 @@ impl View {
         }
     }
 
-    /// Gives a requested slice its rows. `is_truncated`: they are the first rows of a window.
+    /// Gives a requested slice its rows. Those of a large set are in the set store, so it has none.
     pub fn install_slice(
         &mut self,
         (source, link): (usize, &[u8]),
         snapshot: &Arc<Snapshot>,
-        rows: &[Vec<Value>],
-        is_truncated: bool,
+        slice: Option<EncodedSlice>,
         events: &mut Vec<SliceEvent>,
     ) -> Result<(), ViewError> {
         let Some(state @ SliceState::Requested) = self.get_slice_state(source, link) else {
             return Ok(());
         };
         *state = SliceState::Merging(snapshot.clone());
-        if self.program.large_sets.is_some_and(|limits| rows.len() > limits.row_count) {
-            return Err(ViewError::Large);
-        }
-        let (program, parameters) = (&*self.program, &*self.parameters);
-        if is_truncated && let Some(last) = rows.last() {
-            self.boundary = Some(program.create_root_sort_key(last, parameters)?.into());
-        }
-        if let Content::Join(join) = &mut self.content {
-            self.unready_slice_count += join.add_rows(program, source, rows, events)?;
-        } else {
-            let mut buffer = Vec::with_capacity(512);
-            let entries =
-                rows.iter().map(|row| program.create_table_entry(row, parameters, &mut buffer));
-            self.entries.replace_many(Vec::new(), entries.collect::<Result<_, _>>()?);
+        let Some(EncodedSlice { rows, boundary }) = slice else { return Ok(()) };
+        self.boundary = boundary.or(self.boundary.take());
+        match (rows, &mut self.content) {
+            (EncodedRows::Source(rows), Content::Join(join)) => {
+                self.unready_slice_count +=
+                    join.add_rows(&self.program, (source, link), rows, events)?;
+            }
+            (EncodedRows::Entries(entries), Content::Table) => self.entries = entries,
+            _ => unreachable!("the view's own program encoded the rows"),
         }
         Ok(())
     }
@@ -241,7 +236,8 @@ impl View {
                 return Ok(false);
             }
             if is_insertion {
-                self.unready_slice_count += join.add_rows(program, source, &[row], events)?;
+                let rows = vec![SourceRow::new(program, source, row, &mut Vec::with_capacity(256))];
+                self.unready_slice_count += join.add_rows(program, (source, link), rows, events)?;
             } else {
                 join.remove_row(program, source, row)?;
             }

@@ -1,0 +1,82 @@
+//! Turns fetched rows into the form in which views hold them.
+//!
+//! This needs no state of the engine, so a driver can run it on the thread that decoded the rows.
+
+use std::sync::Arc;
+
+use muster_plan::Value;
+
+use crate::error::ViewError;
+use crate::join::SourceRow;
+use crate::program::Program;
+use crate::row::SortedRows;
+use crate::{FetchResult, Snapshot};
+
+/// From [`crate::Engine::get_fetch_encoder`], for the result of one fetch.
+#[derive(Clone, Default)]
+pub struct FetchEncoder(pub(crate) Option<Arc<SliceEncoder>>);
+
+pub(crate) struct SliceEncoder {
+    pub program: Arc<Program>,
+    pub source: usize,
+    /// A slice with this many rows has only the first rows of a window.
+    pub window_row_count: Option<usize>,
+    /// By slice. Empty for a lookup, whose encoding reads no parameter.
+    pub parameters: Vec<Arc<[Value]>>,
+}
+
+pub struct EncodedFetch {
+    pub(crate) epoch: u64,
+    pub(crate) snapshot: Snapshot,
+    /// Each slice with its row count.
+    pub(crate) slices: Vec<(usize, Result<EncodedSlice, ViewError>)>,
+}
+
+pub(crate) enum EncodedRows {
+    Entries(SortedRows),
+    /// In key order.
+    Source(Vec<SourceRow>),
+}
+
+pub(crate) struct EncodedSlice {
+    pub rows: EncodedRows,
+    /// The sort key of the last row, if the fetch was limited to a window.
+    pub boundary: Option<Box<[u8]>>,
+}
+
+impl FetchEncoder {
+    pub fn encode_result(&self, result: FetchResult) -> EncodedFetch {
+        let mut buffer = Vec::new();
+        let slices = result.slices.into_iter().enumerate().filter_map(|(index, rows)| {
+            Some((rows.len(), self.0.as_ref()?.encode_slice(index, &rows, &mut buffer)))
+        });
+        EncodedFetch { slices: slices.collect(), epoch: result.epoch, snapshot: result.snapshot }
+    }
+}
+
+impl SliceEncoder {
+    fn encode_slice(
+        &self,
+        index: usize,
+        rows: &[Vec<Value>],
+        buffer: &mut Vec<u8>,
+    ) -> Result<EncodedSlice, ViewError> {
+        let program = &*self.program;
+        let parameters = self.parameters.get(index).map_or(&[][..], |parameters| parameters);
+        let last = rows.last().filter(|_| self.window_row_count == Some(rows.len()));
+        let boundary = last.map(|row| program.create_root_sort_key(row, parameters)).transpose()?;
+        let rows = if program.sources.len() == 1 {
+            let mut entries = Vec::with_capacity(rows.len());
+            for row in rows {
+                entries.push(program.create_table_entry(row, parameters, buffer)?);
+            }
+            EncodedRows::Entries(SortedRows::from_unsorted(entries))
+        } else {
+            let encode_row = |row: &Vec<Value>| SourceRow::new(program, self.source, row, buffer);
+            let mut rows: Vec<SourceRow> = rows.iter().map(encode_row).collect();
+            rows.sort_unstable_by(|left, right| left.row.get_key().cmp(right.row.get_key()));
+            EncodedRows::Source(rows)
+        };
+        Ok(EncodedSlice { rows, boundary: boundary.map(Vec::into_boxed_slice) })
+    }
+}
