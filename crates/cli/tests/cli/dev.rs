@@ -160,9 +160,13 @@ fn nodes_follow_an_automatic_failover_without_a_restart() {
     let sql = r"SELECT split_part(pg_read_file('postmaster.pid'), E'\n', 1)";
     kill_process(&cluster.run_sql(0, sql).unwrap());
 
+    // The server's other processes outlive its postmaster briefly, and can still confirm this write.
     write_note(&mut device, 900_001);
-    assert_ne!(cluster.run_sql(0, "SHOW port").unwrap(), old_port);
-    assert_eq!(cluster.run_sql(0, "SELECT count(*) FROM notes WHERE id >= 900000").unwrap(), "2");
+    wait_until("a standby is promoted", || {
+        cluster.run_sql(0, "SHOW port").is_some_and(|port| port != old_port)
+    });
+    write_note(&mut device, 900_002);
+    assert_eq!(cluster.run_sql(0, "SELECT count(*) FROM notes WHERE id >= 900000").unwrap(), "3");
     assert_eq!(cluster.read_description(), description);
 }
 

@@ -1,0 +1,67 @@
+# The code against the documentation of PostgreSQL, SQLite and JWT
+
+A reader who wrote none of the code listed what `postgres`, `plan`, `catalog`, the device store and the token checks assume.
+Each assumption was compared with the documented behaviour, as the reader (a model) knows it, and each doubt was settled by an
+experiment on a real server, or in the source of `jsonwebtoken`, `sqlparser`, `pgwire-replication` and `libsqlite3-sys`.
+The rows under "Agrees" that name no test or source rest on that reading alone.
+
+## Mismatches, all fixed with a test
+
+| Assumption | What really happens | Effect | Fix |
+|---|---|---|---|
+| A change to `muster.tables` reaches the node | Only while that table is published | After `ALTER PUBLICATION ... SET TABLE` or `SET (publish = 'insert')`, heartbeats continued and lists stayed `current` without changes | A logical message, which needs no publication |
+| `REPLICA IDENTITY FULL` only costs WAL | If another publication has a column list, PostgreSQL accepts it and then refuses every UPDATE and DELETE | A deployment stopped the application's writes | `EXPLAIN UPDATE` and `EXPLAIN DELETE` in the deployment |
+| Keys, NOT NULL and collations stay as compiled | They can be dropped without a change of type | Merged rows, a wrong `count(column)`, a wrong `NOT IN` | A fetch checks what its plan relies on |
+| A restore begins an epoch | `pg_dump` copies unlogged tables, and a restore into the running server keeps its start time | The epoch check of pushes passed | The epoch's key includes OIDs |
+| `textsend` gives a name's bytes | It converts to the client's encoding | DDL from a LATIN1 session could fail in the event trigger | `convert_to` |
+| An enum is at most one level inside a column's type | Domains and arrays nest | A renamed label was not noticed | A recursive lookup |
+| The session settings cover the database's defaults | `search_path` and `transaction_timeout` were missing | A function in `public` could replace a built-in one in a fetch; the timeout ended slot creation | Both are set |
+| `sslrootcert=system` only selects roots | In libpq it also implies `verify-full` | No verification | libpq's rule |
+| `sqlparser` and PostgreSQL agree on what both accept | Six forms differ (`catalog.md`) | Wrong values, and one hole in the access check | Refused |
+| A cast to a domain takes the domain's collation | An operand's own `COLLATE` stays on top | Wrong comparison | PostgreSQL's rule |
+| `max_page_count` limits new writes | It limits every statement | A full queue could not store verdicts, so it never shrank | The size is checked in `mutate` |
+| Damage gives `SQLITE_CORRUPT` or `SQLITE_NOTADB` | A header byte gives `SQLITE_READONLY` or a generic error | One bad byte in the confirmed file kept the whole store from opening | Those reset the file too |
+| `jsonwebtoken` validates keys | It checks neither size nor curve, and slices an Ed25519 key unchecked | RSA below 2,048 bits was accepted; a short key panicked; a key of another curve ended the search | Checked when a key is loaded |
+| `iss` is a string | The library also accepts an array | | Refused |
+| A key set without usable keys is an outage | The issuer has withdrawn them | A withdrawn key stayed valid | It withdraws all keys |
+
+The first version of the fix for NOT NULL failed every query on a column that became nullable. That would have broken old
+applications for weeks after a harmless migration, so a plan now lists the columns that its meaning depends on.
+
+## Differences that remain, and are documented
+
+| Difference | Why it stays |
+|---|---|
+| ICU4X always normalizes, and PostgreSQL only under `kk-true`. Combining marks out of canonical order can sort differently | ICU4X has no switch. Locales with `kk-true` are now accepted and are exact |
+| Muster's Unicode data can be newer or older than the server's ICU | Inherent in sorting on a device |
+| After an upgrade to PostgreSQL 18, a published table with a stored generated column refuses updates until `muster deploy` | The option that it needs does not exist before 18 |
+| A `mutate` that fails at the sync may be recovered after a crash | SQLite cannot tell what a failed sync wrote |
+| PostgreSQL on Windows refuses `client_connection_check_interval` | Not supported |
+
+## Agrees
+
+| Area | Checked |
+|---|---|
+| pgoutput | Tuple kinds, `K` and `O`, unchanged TOAST values, TRUNCATE, the partition's root, a start at a commit's own LSN. `pgwire-replication` never acknowledges by itself and asks for UTF8 (source) |
+| Snapshots | Top-level xids only, the statement's own snapshot, 32-bit comparison across wraparound (`stream.rs` tests) |
+| Standbys | The grammar of `synchronous_standby_names`, `sync_state`, the privilege for flush positions |
+| Slots | Copying, invalidation, `FAILOVER`, synchronized slots; a fast shutdown does not wait for a node |
+| Errors | The classes in `errcodes.txt` of 15, 16, 17 and 18 are all classified. `WHEN OTHERS` does not catch a cancellation |
+| Values | Binary formats, type modifiers, interval text under every `IntervalStyle`, operators and casts (differential tests) |
+| Catalogs | The locale columns of each version, deferrable and `WITHOUT OVERLAPS` keys, unvalidated constraints |
+| SQLite | WAL with an exclusive lock, `synchronous` outside transactions, `fullfsync`, `auto_vacuum` before the first table, the reset of a damaged file, temporary files on Android (source) |
+| JWT | The algorithm list, `none` and HMAC, `crit`, unknown header parameters, keys in the header, `aud`, `exp` and `nbf` with fractions, `use`, `key_ops`, duplicate claims (source) |
+
+## PostgreSQL 16 and 17
+
+| Version | Run | Result |
+|---|---|---|
+| 17.10 | The tests of `postgres`, `plan`, `catalog`, `cluster` and `cli` | Pass, after the fix below |
+| 16.14, a build without ICU | The tests of `postgres` and `cluster`, and the failover of `muster dev` | Pass, except three that create an ICU collation |
+| | Those of `plan`, with `"C"` in place of each ICU collation | Pass, except one about a Turkish locale |
+
+No build of 16 with ICU was available, so ICU on 16 is untested.
+
+`nodes_follow_an_automatic_failover_without_a_restart` failed on 17 in 10 of 10 runs. It killed the postmaster, wrote, and
+expected a new primary. The write was confirmed within 7 ms by the processes that outlive a postmaster, before any failover, and
+it survived. The same happens on 16 and 18. The test now also waits for the promotion and writes again.
