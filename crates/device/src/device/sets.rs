@@ -261,13 +261,21 @@ impl Device {
         next.apply_pending_writes(&mut self.overlay, &self.confirmed)?;
         let query = self.queries.get_mut(&id).ok_or(SetError::Mismatch)?;
         let is_unchanged = is_unchanged && next.pending.is_empty();
+        let previous =
+            query.confirmed.as_ref().filter(|old| old.binding.plan.id == binding.plan.id);
+        let is_held = previous.is_some_and(|previous| match &previous.set {
+            Some(shown) => next.must_hold(shown.iter_pending_keys()),
+            // The query has been a list until now.
+            None => self
+                .overlay
+                .get_result(id)
+                .is_some_and(|list| next.must_hold(list.rows.iter().map(|row| row.get_key()))),
+        });
+        if is_held {
+            query.is_current = false;
+            return Ok(Outcome::Finished);
+        }
         if let Some(shown) = query.confirmed.as_mut().and_then(|confirmed| confirmed.set.as_mut()) {
-            if shown.query.plan.id == binding.plan.id
-                && shown.must_hold(&next, &mut self.overlay, &self.confirmed)?
-            {
-                query.is_current = false;
-                return Ok(Outcome::Finished);
-            }
             next.continue_from(shown);
             if is_unchanged {
                 (next.rows, next.row_count) = (shown.rows.clone(), shown.row_count);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use muster_overlay::{Overlay, Progress, QueryResult, Row, StoredQuery};
 use muster_protocol::Digest;
 
@@ -97,42 +97,30 @@ impl ShownSet {
         store: &ConfirmedStore,
     ) -> Result<(), SetError> {
         if !self.format.faults.is_light() {
-            self.pending = self.compute_pending(overlay, store, self.query.progress)?;
+            self.pending = self.compute_pending(overlay, store)?;
         }
         Ok(())
     }
 
-    /// Whether `next` lacks a row of this set whose mutation `next` does not reflect: display rule 5.
-    pub fn must_hold(
-        &mut self,
-        next: &Self,
-        overlay: &mut Overlay,
-        store: &ConfirmedStore,
-    ) -> Result<bool, SetError> {
-        if self.pending.is_empty() {
-            return Ok(false);
-        }
-        let is_shown = |changes: &[PendingChange], set_key: &Vec<u8>| {
-            changes
-                .binary_search_by(|change| change.set_key.cmp(set_key))
-                .is_ok_and(|index| changes[index].row.is_some())
-        };
-        let still_pending = self.compute_pending(overlay, store, next.query.progress)?;
-        let mut protected =
-            still_pending.iter().filter(|change| is_shown(&self.pending, &change.set_key));
-        Ok(protected
-            .any(|change| change.row.is_some() && !is_shown(&next.pending, &change.set_key)))
+    /// The keys of the rows that are shown with pending writes.
+    pub fn iter_pending_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.pending.iter().filter(|change| change.row.is_some()).map(|change| &change.key[..])
+    }
+
+    /// Whether this new set lacks one of `shown_keys` although it does not reflect a mutation of
+    /// that row: display rule 5.
+    pub fn must_hold<'a>(&self, mut shown_keys: impl Iterator<Item = &'a [u8]>) -> bool {
+        let kept_keys = HashSet::from_iter(self.iter_pending_keys());
+        shown_keys.any(|key| self.written_entries.contains_key(key) && !kept_keys.contains(key))
     }
 
     fn compute_pending(
         &mut self,
         overlay: &mut Overlay,
         store: &ConfirmedStore,
-        progress: Progress,
     ) -> Result<Vec<PendingChange>, SetError> {
         let (mut entries, mut failure) = (std::mem::take(&mut self.written_entries), None);
-        let query = StoredQuery { progress, ..self.query.clone() };
-        let rows = overlay.get_pending_rows(&query, &mut |key| {
+        let rows = overlay.get_pending_rows(&self.query, &mut |key| {
             let read = || {
                 self.read_entry(store, key).unwrap_or_else(|error| failure.replace(error).and(None))
             };

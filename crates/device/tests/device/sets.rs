@@ -13,6 +13,13 @@ fn receive_set_message(script: &mut Script, message: SetMessage) {
 fn start_set(rows: &[Stock]) -> Script {
     let mut script = Script::start(&[]);
     script.subscribe("low_stock");
+    receive_pages(&mut script, rows);
+    assert_eq!(script.get_result("low_stock").status, QueryStatus::Loading);
+    receive_confirmation(&mut script, rows, 0);
+    script
+}
+
+fn receive_pages(script: &mut Script, rows: &[Stock]) {
     let (id, plan) =
         (script.subscriptions["low_stock"].id, CATALOG.find_query("low_stock").unwrap());
     let (mut items, mut chunk_digest) = (Vec::new(), Digest::new(false));
@@ -27,16 +34,13 @@ fn start_set(rows: &[Stock]) -> Script {
         row_count: rows.len() as u32,
     };
     receive_set_message(
-        &mut script,
+        script,
         SetMessage::Manifest { id, digest: compute_digest(rows), chunks: vec![chunk] },
     );
     receive_set_message(
-        &mut script,
+        script,
         SetMessage::Chunk { id, index: 0, mask: BucketMask::ALL, entries: compress_items(&items) },
     );
-    assert_eq!(script.get_result("low_stock").status, QueryStatus::Loading);
-    receive_confirmation(&mut script, rows, 0);
-    script
 }
 
 fn receive_delta(script: &mut Script, from: &[Stock], to: &[Stock], digest: Digest) {
@@ -126,6 +130,18 @@ fn a_confirmation_waits_for_an_earlier_checkpoint_that_is_held_with_a_new_list()
         Vec::from_iter(positions),
         [script.get_result("depots").position.unwrap(), position]
     );
+}
+
+#[test]
+fn the_first_confirmation_of_a_list_that_has_become_a_set_is_held_too() {
+    let mut script = Script::start(&[("low_stock", &[(1, 5), (2, 5)])]);
+    script.take_part(1);
+    receive_pages(&mut script, &[(2, 6)]);
+    receive_confirmation(&mut script, &[(2, 6)], 0);
+    assert_eq!(script.get_rows("low_stock"), [(1, 4), (2, 5)]);
+    script.receive_checkpoint(&[1], Vec::new(), &[]);
+    receive_confirmation(&mut script, &[(2, 6)], 1);
+    assert_eq!(script.get_rows("low_stock"), [(2, 6)]);
 }
 
 #[test]
