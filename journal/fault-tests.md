@@ -92,3 +92,14 @@ F12 failed once because the device did not push again. The test's proxy only sig
 to close, and the test then released the held messages. By the code, a connection that was in the
 middle of a poll could still deliver them, so the reply was not lost. `drop_connections` now returns
 after that poll has ended. The test and its assertions are unchanged.
+
+## A full disk on a node
+
+The test mounts a 12 MB tmpfs in a user namespace, with the node's sets and its log on it. A limit on file sizes would need no
+namespace, but fails no `mkdir` and gives another error than a full disk. It found three faults, one behind the other:
+
+| Fault | Cause |
+|---|---|
+| The node did not start | Creating the directory of the sets was required, although only a build needs it |
+| The node died at its first log line | When a log write fails, `tracing-subscriber` reports that with `eprintln!`, which panics on the same disk |
+| A set never recovered | Unused sets were evicted only above `set_disk_mb`, which a smaller disk never reaches |

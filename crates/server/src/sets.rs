@@ -81,7 +81,7 @@ impl Sets {
         };
         let (sender, mut batches) = mpsc::channel::<Vec<Vec<Value>>>(BATCH_COUNT_MAX);
         let (store, name, built_set) = (self.store.clone(), plan.name.clone(), set.clone());
-        let writing = run_blocking(move || {
+        let writing = run_blocking(&self.store, move || {
             let mut builder = store.start_build(built_set, build_id, plan, parameters)?;
             while let Some(rows) = batches.blocking_recv() {
                 builder.add_rows(&rows)?;
@@ -95,7 +95,7 @@ impl Sets {
         let result = async {
             let (scan, builder) = tokio::join!(database.scan(request, sender), writing);
             let (builder, scan) = (builder?, scan?);
-            let digest = run_blocking(move || builder.finish()).await?;
+            let digest = run_blocking(&self.store, move || builder.finish()).await?;
             Ok(SetBuild { epoch: scan.epoch, snapshot: scan.snapshot, digest })
         }
         .await;
@@ -114,6 +114,7 @@ impl Sets {
 }
 
 async fn run_blocking<T: Send + 'static>(
+    store: &SetStore,
     function: impl FnOnce() -> Result<T, SetError> + Send + 'static,
 ) -> Result<T, FetchError> {
     match spawn_blocking(function).await {
@@ -121,7 +122,10 @@ async fn run_blocking<T: Send + 'static>(
         Ok(Err(error @ (SetError::Superseded | SetError::Corrupt(_)))) => {
             Err(FetchError::Transient(error.to_string()))
         }
-        Ok(Err(error)) => Err(FetchError::Query(error.to_string())),
+        Ok(Err(error)) => {
+            store.record_failure(&error);
+            Err(FetchError::Query(error.to_string()))
+        }
         Err(error) => Err(FetchError::Transient(error.to_string())),
     }
 }

@@ -1,5 +1,6 @@
 //! The sets of one node, under a disk budget and a memory budget.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -54,6 +55,8 @@ struct Table {
     /// The newest build of each set that is being built.
     builds: HashMap<SetId, u64>,
     lost_sets: Vec<SetId>,
+    /// A write has found the disk full since the last maintenance.
+    is_disk_full: bool,
 }
 
 /// Names a delta or an answer to a sketch, so that it is encoded once for all devices.
@@ -80,7 +83,9 @@ impl SetStore {
         if temporary_directory.exists() {
             std::fs::remove_dir_all(&temporary_directory)?;
         }
-        std::fs::create_dir_all(&temporary_directory)?;
+        // On a full disk the node still serves lists, and a build creates the directory later.
+        std::fs::create_dir_all(&temporary_directory)
+            .or_else(|error| if is_disk_full(&error) { Ok(()) } else { Err(error) })?;
         let cache_size = options.memory_bytes_max / 8;
         let messages =
             Cache::with_weighter((cache_size / 4096) as usize, cache_size, MessageWeighter);
@@ -100,6 +105,13 @@ impl SetStore {
         }
     }
 
+    /// If `error` shows a full disk, the next maintenance evicts every unused set: the budget may be
+    /// above what the disk holds.
+    pub fn record_failure(&self, error: &SetError) {
+        self.0.table.lock().is_disk_full |=
+            matches!(error, SetError::Io(error) if is_disk_full(error));
+    }
+
     /// Blocks while it reads the set's files from an earlier run.
     pub fn start_build(
         &self,
@@ -109,6 +121,7 @@ impl SetStore {
         parameters: Arc<[Value]>,
     ) -> Result<SetBuilder, SetError> {
         self.check_build(&set, build_id)?;
+        std::fs::create_dir_all(self.get_temporary_directory())?;
         self.enforce_budgets()?;
         let open_files =
             || StoredSet::open(plan.clone(), &self.get_directory(&set)).ok().map(Arc::new);
@@ -128,7 +141,9 @@ impl SetStore {
     pub fn run_maintenance(&self) -> Vec<SetId> {
         let sets: Vec<_> = self.0.table.lock().sets.clone().into_iter().collect();
         for (set, stored) in sets {
-            match stored.compact(&self.get_temporary_directory()).and_then(|()| stored.save_log()) {
+            let saved =
+                stored.compact(&self.get_temporary_directory()).and_then(|()| stored.save_log());
+            match saved.inspect_err(|error| self.record_failure(error)) {
                 Ok(()) => {}
                 // A full disk costs only the mirror, as long as the log stays within its limit.
                 Err(SetError::Io(error)) if !stored.is_log_oversized() => {
@@ -137,7 +152,10 @@ impl SetStore {
                 Err(error) => self.discard_set(&set, &stored, &error),
             }
         }
-        if let Err(error) = self.enforce_budgets() {
+        let is_disk_full = std::mem::take(&mut self.0.table.lock().is_disk_full);
+        let evicted =
+            if is_disk_full { self.evict_sets(0).map(drop) } else { self.enforce_budgets() };
+        if let Err(error) = evicted {
             tracing::warn!(%error, "cannot evict large sets");
         }
         std::mem::take(&mut self.0.table.lock().lost_sets)
@@ -198,9 +216,18 @@ impl SetStore {
         }
     }
 
-    /// Deletes the least recently changed sets that no device follows until both budgets hold.
     pub(crate) fn enforce_budgets(&self) -> Result<(), SetError> {
-        let StoreOptions { directory, disk_bytes_max, memory_bytes_max } = &self.0.options;
+        let disk_bytes_max = self.0.options.disk_bytes_max;
+        if self.evict_sets(disk_bytes_max)? > disk_bytes_max {
+            return Err(SetError::OverBudget(disk_bytes_max));
+        }
+        Ok(())
+    }
+
+    /// Deletes the least recently changed sets that no device follows until `disk_bytes_max` and the
+    /// memory budget hold. Returns the bytes that remain on the disk.
+    fn evict_sets(&self, disk_bytes_max: u64) -> Result<u64, SetError> {
+        let StoreOptions { directory, memory_bytes_max, .. } = &self.0.options;
         let mut directories = Vec::new();
         for entry in std::fs::read_dir(directory)? {
             let path = entry?.path();
@@ -209,7 +236,7 @@ impl SetStore {
         directories.sort();
         let mut disk_bytes: u64 = directories.iter().map(|((_, size), _)| size).sum();
         for ((_, size), path) in directories {
-            let is_over_disk_budget = disk_bytes > *disk_bytes_max;
+            let is_over_disk_budget = disk_bytes > disk_bytes_max;
             if !is_over_disk_budget && self.get_statistics().memory_bytes <= *memory_bytes_max {
                 break;
             }
@@ -218,10 +245,7 @@ impl SetStore {
                 disk_bytes -= size;
             }
         }
-        if disk_bytes > *disk_bytes_max {
-            return Err(SetError::OverBudget(*disk_bytes_max));
-        }
-        Ok(())
+        Ok(disk_bytes)
     }
 
     /// Returns whether nothing uses the directory now.
@@ -257,6 +281,10 @@ impl Table {
     fn check_build(&self, set: &SetId, build_id: u64) -> Result<(), SetError> {
         if self.builds.get(set) == Some(&build_id) { Ok(()) } else { Err(SetError::Superseded) }
     }
+}
+
+fn is_disk_full(error: &std::io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 /// The last modification and the total size of a directory's files. Files may vanish meanwhile.

@@ -4,11 +4,11 @@ use muster_protocol::{ClientMessage, ServerMessage, SetRequest};
 
 use crate::harness::*;
 
-const PARTS: &str = "parts_catalogue";
+pub const PARTS: &str = "parts_catalogue";
 const HISTORY: &str = "region_service_history";
 
 /// Parts 1 to `part_count`, of about 400 incompressible bytes each.
-fn start_cluster(node_count: usize, part_count: u64) -> Cluster {
+pub fn start_cluster(node_count: usize, part_count: u64) -> Cluster {
     let mut cluster = Cluster::start(0);
     cluster.run_sql(&format!(
         "INSERT INTO parts (id, sku, name, manufacturer, unit, list_price, supplier_cost, description)

@@ -12,6 +12,7 @@ mod generate;
 mod harness;
 mod node_access;
 mod node_benchmark;
+mod node_full_disk;
 mod node_isolation;
 mod node_limits;
 mod node_operations;

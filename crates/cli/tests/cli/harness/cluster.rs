@@ -121,6 +121,11 @@ impl Deployment {
 
     /// Returns when the node is ready. It advertises its proxy, unless `configure` changes that.
     pub fn add_node(&mut self, configure: impl FnOnce(&mut Config)) {
+        self.add_wrapped_node(&[], configure);
+    }
+
+    /// Like `add_node`, with the node's command line as the last arguments of `wrapper`.
+    pub fn add_wrapped_node(&mut self, wrapper: &[&str], configure: impl FnOnce(&mut Config)) {
         let ports = [(); 2].map(|()| PortReservation::reserve().unwrap());
         let [listen, admin_listen] =
             ports.each_ref().map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port.get_port())));
@@ -133,9 +138,11 @@ impl Deployment {
         configure(&mut config);
         let config_path = self.get_path(&format!("{name}.toml"));
         std::fs::write(&config_path, config.to_toml().unwrap()).unwrap();
+        let words =
+            [wrapper, &[MUSTER, "serve", "--config", config_path.to_str().unwrap()]].concat();
         let process = SupervisedProcess::start(ProcessOptions {
-            program: MUSTER.into(),
-            arguments: vec!["serve".into(), "--config".into(), config_path.clone().into()],
+            program: words[0].into(),
+            arguments: words[1..].iter().map(Into::into).collect(),
             log_path: self.get_path(&format!("{name}.log")),
             data_directory: config.data_directory.clone(),
             name,
