@@ -324,7 +324,8 @@ impl Engine {
         if !barriers.is_released(state.barrier) {
             return;
         }
-        let (checkpoint, deadline) = state.poll_checkpoint(position, now, &self.options, registry);
+        let (checkpoint, deadline) =
+            state.poll_checkpoint(position, (now, self.timers.len()), &self.options, registry);
         if let Some(checkpoint) = checkpoint {
             self.outputs.push_back(Output::Send(session, ServerMessage::Checkpoint(checkpoint)));
         }

@@ -11,6 +11,7 @@ mod join;
 mod join_entry;
 mod maintainer;
 mod options;
+mod pacing;
 mod prefetch;
 mod program;
 mod registry;

@@ -21,6 +21,10 @@ pub struct EngineOptions {
     /// The interval while the device's backlog is undecided. Each checkpoint makes the device
     /// replay all of it.
     pub backlog_checkpoint_interval: Duration,
+    /// In a storm every commit changes views that a whole depot shares. The checkpoints that carry
+    /// nothing else are this far apart on the node as a whole, up to a device's maximum interval.
+    pub shared_checkpoint_spacing: Duration,
+    pub shared_checkpoint_interval_max: Duration,
     /// How long a checkpoint waits for a view that the device already shows, and how long a
     /// connection's first checkpoint waits for the device's backlog.
     pub checkpoint_timeout: Duration,
@@ -64,6 +68,8 @@ impl Default for EngineOptions {
             checkpoint_interval: Duration::from_millis(150),
             checkpoint_burst: 4,
             backlog_checkpoint_interval: Duration::from_secs(2),
+            shared_checkpoint_spacing: Duration::from_micros(400),
+            shared_checkpoint_interval_max: Duration::from_secs(1),
             checkpoint_timeout: Duration::from_secs(1),
             first_hydration_timeout: Duration::from_millis(250),
             large_sets: None,

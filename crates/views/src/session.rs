@@ -9,12 +9,13 @@ use muster_protocol::{
     Checkpoint, Digest, MembershipUpdate, Position, ServerMessage, SubscriptionId,
 };
 
+use crate::pacing::{News, Pacer};
 use crate::registry::Registry;
 use crate::retention::Retention;
 use crate::scheduler::Priority;
 use crate::verdicts::Verdicts;
 use crate::version::Version;
-use crate::view::ViewId;
+use crate::view::{View, ViewId};
 use crate::{EngineOptions, SessionId, SetCommand, SetTarget, SubscriptionState, ViewName};
 
 pub(crate) struct Session {
@@ -28,11 +29,9 @@ pub(crate) struct Session {
     /// For each unacknowledged checkpoint, the versions that it replaced. The device may still
     /// resume from them.
     unacknowledged: VecDeque<Vec<(ViewId, Arc<Version>)>>,
-    last_sent_at: Option<Duration>,
+    pacer: Pacer,
     /// Since when a checkpoint has been waiting for a view or for the backlog.
     waiting_since: Option<Duration>,
-    /// The time at which the checkpoints so far would have been sent without bursts.
-    paced_until: Duration,
 }
 
 struct Subscription {
@@ -72,9 +71,8 @@ impl Session {
             subscriptions: Vec::new(),
             sets: Vec::new(),
             unacknowledged: VecDeque::new(),
-            last_sent_at: None,
+            pacer: Pacer::default(),
             waiting_since: None,
-            paced_until: Duration::ZERO,
         }
     }
 
@@ -146,7 +144,7 @@ impl Session {
 
     /// A query that a connected device adds is one that its user has just opened.
     pub fn get_priority(&self) -> Priority {
-        if self.last_sent_at.is_some() { Priority::Urgent } else { self.verdicts.get_priority() }
+        if self.pacer.has_sent() { Priority::Urgent } else { self.verdicts.get_priority() }
     }
 
     pub fn handle_summary(&mut self, id: SubscriptionId, short_hashes: Vec<u32>) {
@@ -187,7 +185,7 @@ impl Session {
     pub fn poll_checkpoint(
         &mut self,
         position: Position,
-        now: Duration,
+        (now, waiting_count): (Duration, usize),
         options: &EngineOptions,
         registry: &mut Registry,
     ) -> (Option<Checkpoint>, Option<Duration>) {
@@ -204,14 +202,8 @@ impl Session {
             return (Some(checkpoint), Some(now));
         }
 
-        let paced_at = match self.last_sent_at {
-            Some(time) if !self.verdicts.is_backlog_decided() => {
-                time + options.backlog_checkpoint_interval
-            }
-            _ => self
-                .paced_until
-                .saturating_sub(options.checkpoint_interval * options.checkpoint_burst),
-        };
+        let paced_at =
+            self.pacer.get_due_time(self.classify_news(registry), waiting_count, options);
         if now < paced_at && !self.is_urgent(registry) {
             return (None, Some(paced_at));
         }
@@ -227,10 +219,7 @@ impl Session {
         }
         let checkpoint = self.create_checkpoint(position, &is_ready, &rejection_version, registry);
         if checkpoint.is_some() {
-            self.last_sent_at = Some(now);
-            self.paced_until = self.paced_until.max(now) + options.checkpoint_interval;
-            self.paced_until = (self.paced_until)
-                .min(now + options.checkpoint_interval * (options.checkpoint_burst + 1));
+            self.pacer.record_checkpoint(now, options);
             if is_ready.iter().all(|&is_ready| is_ready) {
                 self.waiting_since = None;
             }
@@ -247,7 +236,7 @@ impl Session {
         registry: &mut Registry,
     ) {
         if self.sets.is_empty()
-            || self.last_sent_at.is_none()
+            || !self.pacer.has_sent()
             || self.verdicts.refresh(registry).is_none()
             || self.verdicts.has_changes()
         {
@@ -283,9 +272,7 @@ impl Session {
     ) -> Vec<SubscriptionState> {
         let inspect_subscription = |subscription: &Subscription| {
             let view = registry.get_view(subscription.view)?;
-            let is_sent = !subscription.is_behind
-                && !view.has_changes()
-                && view.versions.get_latest().is_some_and(|v| subscription.has_version(v));
+            let is_sent = !subscription.is_behind && subscription.has_latest(view);
             let waiting_for = match subscription.base {
                 _ if !is_barrier_released => Some("the change stream to reach its connection"),
                 _ if !view.is_ready() => Some("rows from the database"),
@@ -308,6 +295,23 @@ impl Session {
         states
     }
 
+    fn classify_news(&self, registry: &mut Registry) -> News {
+        const PRIVATE_SUBSCRIBER_COUNT_MAX: usize = 4;
+        let has_private_change = |subscription: &Subscription| {
+            registry.get_subscribers(subscription.view).len() <= PRIVATE_SUBSCRIBER_COUNT_MAX
+                && registry
+                    .get_view(subscription.view)
+                    .is_some_and(|view| !subscription.has_latest(view))
+        };
+        if !self.verdicts.is_backlog_decided() {
+            News::DuringBacklog
+        } else if self.subscriptions.iter().any(has_private_change) {
+            News::Private
+        } else {
+            News::Shared
+        }
+    }
+
     /// Whether the user is waiting for this checkpoint, so that pacing does not apply.
     fn is_urgent(&self, registry: &mut Registry) -> bool {
         (self.verdicts.has_changes() && self.verdicts.is_backlog_decided())
@@ -316,7 +320,7 @@ impl Session {
 
     /// How long the checkpoint waits for what is missing, so that the lists move together.
     fn get_timeout(&self, is_ready: &[bool], options: &EngineOptions) -> Option<Duration> {
-        if self.last_sent_at.is_none() && !self.verdicts.is_backlog_decided() {
+        if !self.pacer.has_sent() && !self.verdicts.is_backlog_decided() {
             return Some(options.checkpoint_timeout);
         }
         let has_confirmed = self.subscriptions.iter().any(|subscription| subscription.is_confirmed);
@@ -349,7 +353,7 @@ impl Session {
         let has_news = self.subscriptions.iter().zip(&versions).any(|(subscription, version)| {
             version.as_ref().is_some_and(|v| subscription.is_behind || !subscription.has_version(v))
         });
-        if self.last_sent_at.is_some() && !has_news && !self.verdicts.has_changes() {
+        if self.pacer.has_sent() && !has_news && !self.verdicts.has_changes() {
             return None;
         }
         let (sequences, rejections) = self.verdicts.take_changes(rejection_version);
@@ -382,7 +386,7 @@ impl Session {
         for (subscription, &is_ready) in self.subscriptions.iter().zip(is_ready) {
             if !is_ready
                 && matches!(subscription.base, Base::Version(_))
-                && (subscription.is_confirmed || self.last_sent_at.is_none())
+                && (subscription.is_confirmed || !self.pacer.has_sent())
                 && let Some(view) = registry.get_view(subscription.view)
             {
                 tables.extend(view.program.plan.sources.iter().map(|s| s.table.name.clone()));
@@ -421,6 +425,10 @@ impl Subscription {
     fn is_ready(&self, registry: &mut Registry) -> bool {
         !matches!(self.base, Base::Digest(_) | Base::SummaryRequested)
             && registry.get_view(self.view).is_some_and(|view| view.is_ready())
+    }
+
+    fn has_latest(&self, view: &View) -> bool {
+        !view.has_changes() && view.versions.get_latest().is_some_and(|v| self.has_version(v))
     }
 
     fn has_version(&self, version: &Version) -> bool {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use muster_plan::Value;
 use muster_protocol::{ErrorCode, MembershipChange, ServerMessage};
 use muster_views::EngineOptions;
 
@@ -105,4 +106,28 @@ fn a_device_gets_few_checkpoints_while_its_backlog_is_undecided() {
     let sessions = script.take_checkpoints().into_iter().map(|(session, _)| session);
     let (others, backlogged): (Vec<_>, Vec<_>) = sessions.partition(|session| *session == 1);
     assert_eq!((others.len(), backlogged.len()), (30, 3));
+}
+
+#[test]
+fn a_busy_node_delays_shared_changes_and_not_private_ones() {
+    let mut script = Script::new(EngineOptions::default());
+    (0..3000).for_each(|session| script.connect(session, 1));
+    script.engine.subscribe(0, 1, script.plan.clone(), vec![Value::Int(2)], None);
+    let mut count_checkpoints = |region| {
+        let mut counts = [0; 2];
+        for _ in 0..50 {
+            script.move_site(script.sites.len() as i64, 1);
+            script.move_site(script.sites.len() as i64, region);
+            script.run_for(SECOND / 10);
+            for (session, _) in script.take_checkpoints() {
+                script.engine.handle_acknowledgement(session);
+                counts[0] += usize::from(session == 0);
+                counts[1] += usize::from(session == 2999);
+            }
+        }
+        counts
+    };
+    count_checkpoints(1);
+    let [private_count, shared_count] = count_checkpoints(2);
+    assert!(private_count >= 33 && shared_count == 5, "{private_count} and {shared_count} in 5 s");
 }
