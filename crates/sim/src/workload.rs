@@ -71,11 +71,20 @@ pub struct Server {
     pub views: Views,
     /// The `[limits]` table of each node's configuration.
     pub limits: toml::Table,
+    /// Overrides settings of the PostgreSQL servers.
+    pub database_settings: std::collections::BTreeMap<String, String>,
 }
 
 impl Default for Server {
     fn default() -> Self {
-        Self { nodes: 1, shards: 1, standbys: None, views: Views::Warm, limits: toml::Table::new() }
+        Self {
+            nodes: 1,
+            shards: 1,
+            standbys: None,
+            views: Views::Warm,
+            limits: toml::Table::new(),
+            database_settings: Default::default(),
+        }
     }
 }
 

@@ -116,6 +116,7 @@ impl Database {
     ) -> Result<Self> {
         let options = ClusterOptions {
             standby_count: workload.get_standby_count() as usize,
+            settings: workload.server.database_settings.clone().into_iter().collect(),
             failover: if workload.has_database_fault() {
                 Failover::Automatic
             } else {
