@@ -11,6 +11,7 @@ use muster_protocol::{DeviceId, Digest, Position, ServerMessage, StreamState, Su
 
 use crate::error::ViewError;
 use crate::maintainer::Maintainer;
+use crate::pacing::Activity;
 use crate::registry::Failure;
 use crate::scheduler::Priority;
 use crate::session::Session;
@@ -60,6 +61,7 @@ pub struct Engine {
     /// Sessions with the barrier that their first checkpoint follows, in barrier order.
     opening_sessions: VecDeque<(u64, SessionId)>,
     timers: BinaryHeap<Reverse<(Duration, SessionId)>>,
+    activity: Activity,
     next_set_round_at: Duration,
     outputs: VecDeque<Output>,
 }
@@ -74,6 +76,7 @@ impl Engine {
             sessions: HashMap::default(),
             opening_sessions: VecDeque::new(),
             timers: BinaryHeap::new(),
+            activity: Activity::default(),
             next_set_round_at: Duration::ZERO,
             outputs: VecDeque::new(),
         }
@@ -212,6 +215,7 @@ impl Engine {
     /// Turns the inputs so far into outputs. `now` is monotonic.
     pub fn advance(&mut self, now: Duration) {
         self.maintainer.registry.now = now;
+        self.activity.advance(now, &self.options);
         self.maintainer.registry.flush();
         self.report_failures();
         while let Some(request) = self.maintainer.poll_fetch(now) {
@@ -325,7 +329,7 @@ impl Engine {
             return;
         }
         let (checkpoint, deadline) =
-            state.poll_checkpoint(position, (now, self.timers.len()), &self.options, registry);
+            state.poll_checkpoint(position, now, &mut self.activity, &self.options, registry);
         if let Some(checkpoint) = checkpoint {
             self.outputs.push_back(Output::Send(session, ServerMessage::Checkpoint(checkpoint)));
         }

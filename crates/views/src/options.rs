@@ -21,8 +21,8 @@ pub struct EngineOptions {
     /// The interval while the device's backlog is undecided. Each checkpoint makes the device
     /// replay all of it.
     pub backlog_checkpoint_interval: Duration,
-    /// In a storm every commit changes views that a whole depot shares. The checkpoints that carry
-    /// nothing else are this far apart on the node as a whole, up to a device's maximum interval.
+    /// In a storm every commit changes views that a whole depot shares. Each active session
+    /// adds this much to the interval of the checkpoints that carry nothing else, up to a maximum.
     pub shared_checkpoint_spacing: Duration,
     pub shared_checkpoint_interval_max: Duration,
     /// How long a checkpoint waits for a view that the device already shows, and how long a

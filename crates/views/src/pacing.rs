@@ -15,6 +15,30 @@ pub(crate) enum News {
     Shared,
 }
 
+/// Counts the sessions of a node that got a checkpoint in this period and in the one before.
+#[derive(Default)]
+pub(crate) struct Activity {
+    period_start: Duration,
+    session_counts: [u32; 2],
+}
+
+impl Activity {
+    /// Up to this many active sessions, shared changes are not delayed.
+    const FREE_SESSION_COUNT: u32 = 500;
+
+    pub fn advance(&mut self, now: Duration, options: &EngineOptions) {
+        if now >= self.period_start + options.shared_checkpoint_interval_max {
+            *self = Self { period_start: now, session_counts: [0, self.session_counts[0]] };
+        }
+    }
+
+    fn get_shared_interval(&self, options: &EngineOptions) -> Duration {
+        let [current, previous] = self.session_counts;
+        let excess = current.max(previous).saturating_sub(Self::FREE_SESSION_COUNT);
+        (options.shared_checkpoint_spacing * excess).min(options.shared_checkpoint_interval_max)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Pacer {
     last_sent_at: Option<Duration>,
@@ -27,26 +51,31 @@ impl Pacer {
         self.last_sent_at.is_some()
     }
 
-    /// `waiting_count` is the number of the node's sessions whose checkpoints are delayed.
     pub fn get_due_time(
         &self,
         news: News,
-        waiting_count: usize,
+        activity: &Activity,
         options: &EngineOptions,
     ) -> Duration {
         let Some(last_sent_at) = self.last_sent_at else { return Duration::ZERO };
         let interval = match news {
             News::DuringBacklog => options.backlog_checkpoint_interval,
             News::Private => Duration::ZERO,
-            News::Shared => (options.shared_checkpoint_spacing * waiting_count as u32)
-                .min(options.shared_checkpoint_interval_max),
+            News::Shared => activity.get_shared_interval(options),
         };
         let burst_duration = options.checkpoint_interval * options.checkpoint_burst;
         self.paced_until.saturating_sub(burst_duration).max(last_sent_at + interval)
     }
 
-    pub fn record_checkpoint(&mut self, now: Duration, options: &EngineOptions) {
-        self.last_sent_at = Some(now);
+    pub fn record_checkpoint(
+        &mut self,
+        now: Duration,
+        activity: &mut Activity,
+        options: &EngineOptions,
+    ) {
+        if self.last_sent_at.replace(now).is_none_or(|time| time < activity.period_start) {
+            activity.session_counts[0] += 1;
+        }
         self.paced_until = (self.paced_until.max(now) + options.checkpoint_interval)
             .min(now + options.checkpoint_interval * (options.checkpoint_burst + 1));
     }

@@ -9,7 +9,7 @@ use muster_protocol::{
     Checkpoint, Digest, MembershipUpdate, Position, ServerMessage, SubscriptionId,
 };
 
-use crate::pacing::{News, Pacer};
+use crate::pacing::{Activity, News, Pacer};
 use crate::registry::Registry;
 use crate::retention::Retention;
 use crate::scheduler::Priority;
@@ -185,7 +185,8 @@ impl Session {
     pub fn poll_checkpoint(
         &mut self,
         position: Position,
-        (now, waiting_count): (Duration, usize),
+        now: Duration,
+        activity: &mut Activity,
         options: &EngineOptions,
         registry: &mut Registry,
     ) -> (Option<Checkpoint>, Option<Duration>) {
@@ -202,8 +203,7 @@ impl Session {
             return (Some(checkpoint), Some(now));
         }
 
-        let paced_at =
-            self.pacer.get_due_time(self.classify_news(registry), waiting_count, options);
+        let paced_at = self.pacer.get_due_time(self.classify_news(registry), activity, options);
         if now < paced_at && !self.is_urgent(registry) {
             return (None, Some(paced_at));
         }
@@ -219,7 +219,7 @@ impl Session {
         }
         let checkpoint = self.create_checkpoint(position, &is_ready, &rejection_version, registry);
         if checkpoint.is_some() {
-            self.pacer.record_checkpoint(now, options);
+            self.pacer.record_checkpoint(now, activity, options);
             if is_ready.iter().all(|&is_ready| is_ready) {
                 self.waiting_since = None;
             }
