@@ -1,9 +1,9 @@
 # The code against the documentation of PostgreSQL, SQLite and JWT
 
 A reader who wrote none of the code listed what `postgres`, `plan`, `catalog`, the device store and the token checks assume.
-Each assumption was compared with the documented behaviour, as the reader (a model) knows it, and each doubt was settled by an
-experiment on a real server, or in the source of `jsonwebtoken`, `sqlparser`, `pgwire-replication` and `libsqlite3-sys`.
-The rows under "Agrees" that name no test or source rest on that reading alone.
+The reader was a model. It used the manuals of PostgreSQL 15 and SQLite 3.40, experiments on PostgreSQL 15 to 18, and the source
+of `jsonwebtoken`, `sqlparser`, `pgwire-replication` and `libsqlite3-sys`. It did not open the RFCs or the manuals of PostgreSQL 16
+to 18, so what rests on those alone rests on its knowledge of them.
 
 ## Mismatches, all fixed with a test
 
@@ -16,6 +16,7 @@ The rows under "Agrees" that name no test or source rest on that reading alone.
 | `textsend` gives a name's bytes | It converts to the client's encoding | DDL from a LATIN1 session could fail in the event trigger | `convert_to` |
 | An enum is at most one level inside a column's type | Domains and arrays nest | A renamed label was not noticed | A recursive lookup |
 | The session settings cover the database's defaults | `search_path` and `transaction_timeout` were missing | A function in `public` could replace a built-in one in a fetch; the timeout ended slot creation | Both are set |
+| A constraint's name is unique in its schema | Only in its table, and `SET CONSTRAINTS` acts on every match | A deferred constraint became immediate, and a valid write was rejected | Such a name stays deferred until the mutation's end |
 | `sslrootcert=system` only selects roots | In libpq it also implies `verify-full` | No verification | libpq's rule |
 | `sqlparser` and PostgreSQL agree on what both accept | Six forms differ (`catalog.md`) | Wrong values, and one hole in the access check | Refused |
 | A cast to a domain takes the domain's collation | An operand's own `COLLATE` stays on top | Wrong comparison | PostgreSQL's rule |
@@ -25,8 +26,10 @@ The rows under "Agrees" that name no test or source rest on that reading alone.
 | `iss` is a string | The library also accepts an array | | Refused |
 | A key set without usable keys is an outage | The issuer has withdrawn them | A withdrawn key stayed valid | It withdraws all keys |
 
-The first version of the fix for NOT NULL failed every query on a column that became nullable. That would have broken old
-applications for weeks after a harmless migration, so a plan now lists the columns that its meaning depends on.
+The eight new tests of the stream, the schema and the store were run on the code before the fixes, and each failed there.
+
+Failing every query on a column that became nullable would be simpler. It would break old applications for weeks after a
+harmless migration, so a plan lists the columns that its meaning depends on.
 
 ## Differences that remain, and are documented
 

@@ -77,6 +77,12 @@ A reader who wrote none of them compared each change with the test that it repla
 | Node faults prefer busy nodes, and every device reconnects in the `node_*` workloads | Yes. The `stream_leader_*` workloads still hit the devices that stayed online. |
 | `small.toml` has large sets | Yes. The rows of those queries were never logged, so no comparison is lost. |
 | Beyond 32 pending writes, unchanged results are checked at every 16th write | No: a write that was shown up to 15 writes late passed. Taken back, with a test. |
+| The deterministic simulation exempted a late push after a restore | No. The exemption is removed, with the fault. |
+| The simulated application no longer reports its link | Stricter: settle times include the backoff. `reported_outage.toml` keeps the old case. |
+| A light device's final position is that of its last checkpoint | Yes. Only a logged checkpoint that names the subscription advances it. |
+| F29 holds its download at chunks 130 and 330 instead of 100 and 250 | Yes. Chunks are a quarter smaller, so these are the same bytes. |
+| The promise check does not compare two lists from when only one is `current` until both are | Yes, for what is promised: a refused query delays no other. |
+| The promise check requires a `loading` result to be empty, and no longer to show pending inserts | Different: it now checks that a query without a membership shows nothing, and so not P3 for such a query. |
 
 ## Not covered
 

@@ -52,7 +52,9 @@ BEGIN
            string_agg(format('%s.%I', connamespace::regnamespace, conname), ', ')
                FILTER (WHERE NOT condeferred AND has_schema_privilege(connamespace, 'USAGE'))
     INTO has_deferred_constraints, immediate_constraints
-    FROM pg_constraint WHERE condeferrable;
+    -- SET CONSTRAINTS acts on every constraint of a name, so a name stays deferred if one of them is.
+    FROM (SELECT connamespace, conname, bool_or(condeferred) AS condeferred
+          FROM pg_constraint WHERE condeferrable GROUP BY connamespace, conname) AS names;
 
     -- Every node takes these in ascending order before any row lock, so pushes cannot deadlock.
     PERFORM pg_advisory_xact_lock(lock_key) FROM unnest(lock_keys) AS lock_key;

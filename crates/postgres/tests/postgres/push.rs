@@ -183,7 +183,8 @@ async fn deferred_constraint_is_checked_at_the_end_of_each_mutation() {
     let schema = format!(
         "{SCHEMA} INSERT INTO items VALUES (1);
          ALTER TABLE items ADD FOREIGN KEY (owner) REFERENCES items DEFERRABLE INITIALLY DEFERRED,
-                           ADD UNIQUE (quantity) DEFERRABLE INITIALLY IMMEDIATE"
+                           ADD UNIQUE (quantity) DEFERRABLE INITIALLY IMMEDIATE;
+         CREATE TABLE other (id integer CONSTRAINT items_owner_fkey UNIQUE DEFERRABLE)"
     );
     let mutations = "
 -- name: add_pair

@@ -85,6 +85,20 @@ async fn generated_column_that_no_query_reads_leaves_the_table_writable() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn deployment_never_makes_a_table_of_another_publication_read_only() {
+    let server = TestDatabase::start();
+    server.run_sql(&format!(
+        "{SCHEMA} ALTER TABLE items ADD twice int GENERATED ALWAYS AS (2 * id) STORED;
+        CREATE PUBLICATION other FOR ALL TABLES"
+    ));
+    let catalog = compile(&server.get_url(), QUERIES, "").await;
+    let result = deploy_catalog(&mut connect(&server.get_url()).await.unwrap(), &catalog).await;
+    // From 18 on, a full replica identity includes the generated columns, which `other` omits.
+    assert_eq!(result.is_err(), server.get_major_version() >= 18, "{result:?}");
+    server.run_sql("UPDATE items SET quantity = 1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn unsafe_setting_is_refused_with_its_fix() {
     for (setting, fix) in [
         (("wal_level", "replica"), "wal_level = logical"),
