@@ -23,6 +23,7 @@ mod session;
 mod set;
 mod set_builds;
 mod stream;
+mod subscription;
 mod verdicts;
 mod version;
 mod view;

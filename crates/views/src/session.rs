@@ -5,17 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_plan::QualifiedName;
-use muster_protocol::{
-    Checkpoint, Digest, MembershipUpdate, Position, ServerMessage, SubscriptionId,
-};
+use muster_protocol::{Checkpoint, Digest, Position, ServerMessage, SubscriptionId};
 
 use crate::pacing::{Activity, News, Pacer};
 use crate::registry::Registry;
 use crate::retention::Retention;
 use crate::scheduler::Priority;
+use crate::subscription::{Base, Subscription};
 use crate::verdicts::Verdicts;
 use crate::version::Version;
-use crate::view::{View, ViewId};
+use crate::view::ViewId;
 use crate::{EngineOptions, SessionId, SetCommand, SetTarget, SubscriptionState, ViewName};
 
 pub(crate) struct Session {
@@ -34,32 +33,12 @@ pub(crate) struct Session {
     waiting_since: Option<Duration>,
 }
 
-struct Subscription {
-    id: SubscriptionId,
-    view: ViewId,
-    base: Base,
-    /// A checkpoint of this connection has named it.
-    is_confirmed: bool,
-    /// The last checkpoint did not name it.
-    is_behind: bool,
-}
-
 struct SetSubscription {
     id: SubscriptionId,
     view: ViewId,
     initial_digest: Option<Digest>,
     /// The set's round and the sequences of the last target.
     last_target: Option<(u64, Vec<u64>)>,
-}
-
-/// What the device has of a view.
-enum Base {
-    Absent,
-    /// A membership that the view has not been compared with yet.
-    Digest(Digest),
-    SummaryRequested,
-    Summary(Vec<u32>),
-    Version(Arc<Version>),
 }
 
 impl Session {
@@ -418,42 +397,5 @@ impl Session {
         self.subscriptions.iter_mut().for_each(|subscription| subscription.is_behind = true);
         self.unacknowledged.push_back(Vec::new());
         Some(Checkpoint { position, sequences, rejections, updates, unchanged: Vec::new() })
-    }
-}
-
-impl Subscription {
-    fn is_ready(&self, registry: &mut Registry) -> bool {
-        !matches!(self.base, Base::Digest(_) | Base::SummaryRequested)
-            && registry.get_view(self.view).is_some_and(|view| view.is_ready())
-    }
-
-    fn has_latest(&self, view: &View) -> bool {
-        !view.has_changes() && view.versions.get_latest().is_some_and(|v| self.has_version(v))
-    }
-
-    fn has_version(&self, version: &Version) -> bool {
-        matches!(&self.base, Base::Version(base) if base.digest == version.digest)
-    }
-
-    /// `version` is the latest version of the subscription's view.
-    fn create_update(&self, version: &Version, registry: &mut Registry) -> MembershipUpdate {
-        let change = match &self.base {
-            Base::Version(base) => registry.create_delta(self.view, base, version),
-            Base::Summary(short_hashes) => Some(version.create_reconciliation(short_hashes)),
-            Base::Absent | Base::Digest(_) | Base::SummaryRequested => None,
-        };
-        MembershipUpdate {
-            id: self.id,
-            change: change.unwrap_or_else(|| version.create_replacement()),
-            is_exhaustive: version.is_exhaustive,
-            digest: version.digest,
-        }
-    }
-
-    fn release(self, session: SessionId, registry: &mut Registry, retention: Retention) {
-        if let Base::Version(version) = self.base {
-            registry.retain_version(self.view, version);
-        }
-        registry.unsubscribe(session, self.view, retention);
     }
 }
