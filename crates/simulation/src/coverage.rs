@@ -60,6 +60,9 @@ define_branches! {
     SetDelta,
     SetConfirmation,
     SetShownWithPendingWrite,
+    SetOfSeveralPages,
+    DerivedFromSet,
+    Revoked,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -10,10 +10,11 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use muster_device::{
     Action, Config, Device, Event, JsonObject, Output, Request, StorageLimits, Time,
 };
-use muster_plan::{Catalog, Name};
-use muster_reference::application::{USER_COUNT, get_catalog};
+use muster_plan::Name;
+use muster_reference::application::USER_COUNT;
 use rand::Rng;
 
+use crate::catalog::{get_catalog, list_query_names, list_subscribed_names};
 use crate::checker::{Observed, Write};
 use crate::world::{Step, World};
 use crate::{Branch, Promise, Violation};
@@ -51,7 +52,7 @@ pub(crate) fn create_token(user_id: i64) -> String {
 
 impl World {
     pub fn add_device(&mut self, index: usize) -> Step {
-        let names = get_catalog().queries.iter().map(|plan| plan.name.clone());
+        let names = list_query_names(self.profile.large_sets.is_some()).into_iter();
         let query_names =
             names.filter(|_| self.rng.random_bool(self.profile.subscription_probability)).collect();
         let user_id = if self.rng.random_bool(0.7) { 1 } else { USER_COUNT };
@@ -83,7 +84,7 @@ impl World {
                 .map(|offset| format!("{URL_PREFIX}{}", (first_node + offset) % self.nodes.len()))
                 .collect(),
             token: Some(create_token(self.devices[index].user_id)),
-            catalog: Some(Catalog::clone(get_catalog())),
+            catalog: Some(get_catalog().clone()),
             is_online: !self.devices[index].is_offline,
             seed: self.rng.random(),
             storage: StorageLimits::default(),
@@ -99,11 +100,8 @@ impl World {
         (device.device_id, device.core) = (core.get_device_id().0, Some(core));
         let names = device.query_names.clone();
         self.drive_device(index, |core, now| {
-            for name in names {
-                core.handle_request(
-                    Request::Subscribe { name: name.to_string(), arguments: JsonObject::new() },
-                    now,
-                );
+            for name in names.iter().flat_map(|name| list_subscribed_names(name)) {
+                core.handle_request(Request::Subscribe { name, arguments: JsonObject::new() }, now);
             }
         })
     }

@@ -1,6 +1,7 @@
 //! Runs the shipped device and view cores over a simulated clock, network and database, injects
 //! faults, heals them, and checks the promises. A seed determines the whole history.
 
+mod catalog;
 mod checker;
 mod coverage;
 mod database;

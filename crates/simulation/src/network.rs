@@ -37,7 +37,7 @@ pub(crate) struct Connection {
     pub drops_to_device: bool,
     /// The opening of the store that dialled, and the id that it chose.
     opening: u64,
-    id: ConnectionId,
+    pub id: ConnectionId,
     last_arrival_at_node: Duration,
     last_arrival_at_device: Duration,
 }

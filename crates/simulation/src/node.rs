@@ -6,12 +6,13 @@ use muster_plan::Value;
 use muster_protocol::{
     ClientMessage, ErrorCode, ServerMessage, Subscription, WireError, decode_client_frame,
 };
-use muster_reference::application::{USER_COUNT, get_catalog};
+use muster_reference::application::USER_COUNT;
 use muster_sets::SetStore;
 use muster_views::{Engine, EngineOptions, Output};
 use rand::Rng;
 
 use crate::Branch;
+use crate::catalog::get_catalog;
 use crate::device::{SUBJECT, create_token};
 use crate::stream::Stream;
 use crate::world::{Step, World};

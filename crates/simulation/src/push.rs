@@ -7,9 +7,9 @@ use muster_protocol::{
     ErrorCode, Push, PushReply, PushedMutation, ServerMessage, StreamCursor, StreamId,
 };
 use muster_reference::Database;
-use muster_reference::application::get_catalog;
 
 use crate::Branch;
+use crate::catalog::get_catalog;
 use crate::database::{Commit, Decision, Verdict, Work};
 use crate::device::SUBJECT;
 use crate::node::create_wire_error;

@@ -101,6 +101,9 @@ impl World {
         {
             self.trace(format_args!("connection {index} to device: {message:?}"));
             self.coverage.record(match message {
+                SetMessage::Manifest { chunks, .. } if chunks.len() > 1 => {
+                    Branch::SetOfSeveralPages
+                }
                 SetMessage::Manifest { .. } => Branch::SetManifest,
                 SetMessage::Chunk { mask: BucketMask::ALL, .. } => Branch::SetChunk,
                 SetMessage::Chunk { .. } => Branch::SetChunkInPart,

@@ -4,13 +4,17 @@ use std::time::Duration;
 
 use muster_device::{JsonObject, Request};
 use muster_plan::Output;
-use muster_reference::application::{USER_COUNT, change_random_row, create_mutation, get_catalog};
+use muster_protocol::{ErrorCode, ServerMessage, encode_server_frame};
+use muster_reference::application::{USER_COUNT, change_random_row, create_mutation};
 use muster_views::LargeSetOptions;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+use crate::Branch;
+use crate::catalog::{list_query_names, list_subscribed_names};
 use crate::database::Work;
 use crate::device::create_token;
+use crate::node::create_wire_error;
 use crate::world::{Step, World};
 
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +29,7 @@ enum Action {
     CrashDevice,
     CorruptDevice,
     BackUpOrRestoreDevice,
+    RevokeDevice,
     CrashNode,
     InterruptStream,
     FailOver,
@@ -32,7 +37,7 @@ enum Action {
 }
 
 /// Each action with its weight and the share of histories that have it.
-const ACTIONS: [(Action, u32, f64); 14] = [
+const ACTIONS: [(Action, u32, f64); 15] = [
     (Action::Write, 40, 1.0),
     (Action::Dispatch, 25, 0.9),
     (Action::ToggleSubscription, 6, 0.7),
@@ -43,6 +48,7 @@ const ACTIONS: [(Action, u32, f64); 14] = [
     (Action::CrashDevice, 3, 0.5),
     (Action::CorruptDevice, 2, 0.1),
     (Action::BackUpOrRestoreDevice, 4, 0.15),
+    (Action::RevokeDevice, 1, 0.1),
     (Action::CrashNode, 3, 0.4),
     (Action::InterruptStream, 3, 0.4),
     (Action::FailOver, 5, 0.5),
@@ -139,6 +145,7 @@ impl World {
             Action::CrashDevice => self.crash_device(device),
             Action::CorruptDevice => self.corrupt_confirmed_file(device),
             Action::BackUpOrRestoreDevice => self.back_up_or_restore_device(device),
+            Action::RevokeDevice => self.revoke_device(device),
             Action::CrashNode => self.crash_node(node),
             Action::InterruptStream => self.interrupt_stream(node),
             Action::FailOver => self.isolate_primary(),
@@ -202,25 +209,35 @@ impl World {
     }
 
     fn toggle_subscription(&mut self, device: usize) -> Step {
-        let name = get_catalog()
-            .queries
-            .choose(&mut self.rng)
-            .expect("the catalog has queries")
-            .name
-            .clone();
+        let names = list_query_names(self.profile.large_sets.is_some());
+        let name = names.choose(&mut self.rng).expect("the catalog has queries");
         let state = &mut self.devices[device];
-        if state.query_names.remove(&name) {
-            state.observed.handle_unsubscription(&name);
-            return self.send_request(
-                device,
-                Request::Unsubscribe { name: name.to_string(), arguments: JsonObject::new() },
-            );
+        let was_subscribed = state.query_names.remove(name);
+        if was_subscribed {
+            state.observed.handle_unsubscription(name);
+        } else {
+            state.query_names.insert(name.clone());
         }
-        state.query_names.insert(name.clone());
-        self.send_request(
-            device,
-            Request::Subscribe { name: name.to_string(), arguments: JsonObject::new() },
-        )
+        for name in list_subscribed_names(name) {
+            let arguments = JsonObject::new();
+            let request = match was_subscribed {
+                true => Request::Unsubscribe { name, arguments },
+                false => Request::Subscribe { name, arguments },
+            };
+            self.send_request(device, request)?;
+        }
+        Ok(())
+    }
+
+    /// The revocation is undone before the device connects again.
+    fn revoke_device(&mut self, device: usize) -> Step {
+        let Some(index) = self.devices[device].connection else { return Ok(()) };
+        self.trace(format_args!("device {device} is revoked"));
+        self.coverage.record(Branch::Revoked);
+        self.devices[device].observed.expect_wipe();
+        let (id, error) = (self.connections[index].id, create_wire_error(ErrorCode::Revoked));
+        let frame = encode_server_frame(&[ServerMessage::Close { error, urls: Vec::new() }]);
+        self.drive_device(device, |core, now| core.handle_frame(id, &frame, now))
     }
 
     /// Resets the connection, or makes one direction or both lose everything from now on.

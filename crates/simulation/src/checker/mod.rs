@@ -1,5 +1,6 @@
 //! Checks what nodes send and devices show against the reference database.
 
+mod derived;
 mod messages;
 mod observed;
 mod oracle;

@@ -8,9 +8,9 @@ use muster_device::{
 };
 use muster_plan::{MutationPlan, Name, QueryPlan, Value, bind_parameters, parse_arguments};
 use muster_protocol::{Position, StreamCursor};
-use muster_reference::application::get_catalog;
 
 use super::ensure;
+use crate::catalog::{DERIVED_QUERY, WIDE_QUERY, get_catalog};
 use crate::world::{Step, World};
 use crate::{Branch, Promise, Violation};
 
@@ -34,6 +34,8 @@ pub(crate) struct Shown {
     pub write_count: usize,
     /// False after a restart or an unsubscription, until the query shows a result again.
     pub is_live: bool,
+    /// The device may have been revoked since, so the next result need not continue this one.
+    may_be_wiped: bool,
 }
 
 #[derive(Default)]
@@ -44,6 +46,7 @@ pub(crate) struct Observed {
     /// Not counting the confirmations of large sets.
     pub checkpoint_count: u64,
     pub(super) shown: BTreeMap<Name, Shown>,
+    pub(super) derived_result: Option<Arc<QueryResult>>,
     /// Every write that the application was told is rejected, before a restore too.
     pub(super) reported_cursors: Vec<StreamCursor>,
 
@@ -72,9 +75,15 @@ impl Observed {
     pub fn handle_restart(&mut self) {
         self.shown.values_mut().for_each(|shown| shown.is_live = false);
         self.unacknowledged_ids.clear();
+        self.derived_result = None;
+    }
+
+    pub fn expect_wipe(&mut self) {
+        self.shown.values_mut().for_each(|shown| shown.may_be_wiped = true);
     }
 
     pub fn handle_unsubscription(&mut self, name: &Name) {
+        self.derived_result.take_if(|_| &**name == WIDE_QUERY);
         self.shown.entry(name.clone()).and_modify(|shown| shown.is_live = false);
     }
 
@@ -136,6 +145,7 @@ impl World {
                         self.record_result(device, change.result)?;
                     }
                     self.check_unchanged_results(device, &mut changed_names)?;
+                    self.check_derived_result(device)?;
                 }
                 Output::Event(Event::Rejection(report)) => self.check_rejection(device, &report)?,
                 Output::Event(Event::Replay { .. }) => self.coverage.record(Branch::Replay),
@@ -193,6 +203,11 @@ impl World {
 
     fn record_result(&mut self, device: usize, result: Arc<QueryResult>) -> Step {
         let (name, observed) = (result.name.clone(), &mut self.devices[device].observed);
+        if &*name == DERIVED_QUERY {
+            let is_subscribed = observed.shown.get(WIDE_QUERY).is_some_and(|parent| parent.is_live);
+            observed.derived_result = is_subscribed.then_some(result);
+            return Ok(());
+        }
         let shown = Shown {
             plan: get_catalog().find_query(&name).expect("the workload uses the catalog"),
             position: result.position,
@@ -200,6 +215,7 @@ impl World {
             result,
             write_count: observed.writes.len(),
             is_live: true,
+            may_be_wiped: false,
         };
         let previous = observed.shown.insert(name.clone(), shown.clone());
         self.trace(format_args!("device {device} shows {shown}"));
@@ -213,7 +229,9 @@ impl World {
             Branch::SetShownWithPendingWrite,
         );
         self.check_result(device, &shown)?;
-        previous.map_or(Ok(()), |previous| self.check_continuity(device, &previous, &shown))
+        previous
+            .filter(|previous| !previous.may_be_wiped)
+            .map_or(Ok(()), |previous| self.check_continuity(device, &previous, &shown))
     }
 }
 
@@ -223,7 +241,14 @@ impl std::fmt::Display for Shown {
             .result
             .rows
             .iter()
-            .map(|row| (row.get_values(), row.has_pending_writes()))
+            .map(|row| {
+                (
+                    Vec::from_iter(
+                        row.get_values().iter().filter(|value| !matches!(value, Value::Text(_))),
+                    ),
+                    row.has_pending_writes(),
+                )
+            })
             .collect();
         let Self { position, watermark, write_count, .. } = self;
         write!(
