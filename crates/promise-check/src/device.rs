@@ -127,9 +127,14 @@ impl Device {
         // The reply tells the check which writes the store has.
         self.get_pending_write_count()?;
         for name in list_query_names(self.index) {
-            self.call(json!({"op": "subscribe", "query": name, "args": get_arguments(name)}))?;
+            self.set_subscribed(name, true)?;
         }
         Ok(())
+    }
+
+    pub fn set_subscribed(&mut self, query: &str, is_subscribed: bool) -> Result<()> {
+        let operation = if is_subscribed { "subscribe" } else { "unsubscribe" };
+        self.call(json!({"op": operation, "query": query, "args": get_arguments(query)})).map(drop)
     }
 
     fn delete_confirmed_file(&self) -> Result<()> {

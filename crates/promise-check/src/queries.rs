@@ -15,6 +15,9 @@ pub const UNASSIGNED_COUNT: &str = "depot_unassigned_job_count";
 pub const RECENT_NOTES: &str = "my_recent_notes";
 pub const RUNNING_TIMER: &str = "my_running_timer";
 pub const LOW_STOCK: &str = "parts_below_reorder_level";
+pub const SCHEDULE: &str = "my_schedule_for_day";
+pub const DUE_JOBS: &str = "my_jobs_due_by_end_of_day";
+pub const JOBS_AT_RISK: &str = "depot_jobs_at_risk";
 pub const DEPOT_JOBS: &str = "depot_open_jobs";
 pub const REGION_ASSETS: &str = "region_assets";
 const SERVICE_HISTORY: &str = "region_service_history";
@@ -34,7 +37,6 @@ ORDER BY id;
 
 /// The dispatcher adds this text to serial numbers and removes it again.
 pub const SERIAL_NUMBER_MARK: &str = "Q~7Z";
-const HISTORY_START: &str = "2026-10-01";
 
 const LIST_NAMES: [&str; 16] = [
     JOB_DETAILS,
@@ -55,21 +57,40 @@ const LIST_NAMES: [&str; 16] = [
     "my_profile",
 ];
 
+const PARAMETER_LIST_NAMES: [&str; 7] = [
+    "my_timesheet_for_week",
+    SCHEDULE,
+    DUE_JOBS,
+    "depot_stock_to_count",
+    "depot_technicians_by_name",
+    "depot_sites_by_name",
+    JOBS_AT_RISK,
+];
+
 /// More than the spare rows of a device, which pending writes can move into a result.
 const SPARE_ROW_COUNT: usize = 40;
 
-/// Every third device also has the large sets.
+/// Every third device also has the large sets, and another third has the lists with parameters.
 pub fn list_query_names(device_index: usize) -> Vec<&'static str> {
     match device_index % 3 {
         0 => [&LIST_NAMES[..], &LARGE_SET_NAMES, &[ASSET_SEARCH]].concat(),
+        1 => [&LIST_NAMES[..], &PARAMETER_LIST_NAMES].concat(),
         _ => LIST_NAMES.into(),
     }
 }
 
 pub fn get_arguments(query: &str) -> Value {
+    const START_TIME: &str = "2027-01-06T00:00:00Z";
+    const END_TIME: &str = "2027-01-08T00:00:00Z";
     match query {
         CLAIMABLE_JOBS => json!({"skills": ["gas", "electrical"]}),
-        SERVICE_HISTORY => json!({"history_start": HISTORY_START}),
+        SERVICE_HISTORY => json!({"history_start": "2026-10-01"}),
+        "my_timesheet_for_week" => json!({"week_start": START_TIME, "week_end": END_TIME}),
+        SCHEDULE => json!({"day_start": START_TIME, "day_end": END_TIME}),
+        DUE_JOBS => json!({"day_end": END_TIME}),
+        "depot_stock_to_count" => json!({"counted_before": START_TIME}),
+        "depot_sites_by_name" => json!({"name_start": "m"}),
+        JOBS_AT_RISK => json!({"week_end": END_TIME}),
         ASSET_SEARCH => json!({"pattern": format!("%{}%", SERIAL_NUMBER_MARK.to_lowercase())}),
         _ => json!({}),
     }
@@ -133,20 +154,22 @@ pub fn bind_query(source: &str, name: &str, technician: Technician) -> Result<Bo
         let parent = find_statement(source, REGION_ASSETS)?;
         statement = format!("WITH {REGION_ASSETS} AS ({parent}) {statement}");
     }
-    let scope = if statement.contains(":auth_technician_id") {
+    let scope = if statement.contains("= :auth_technician_id") {
         Scope::Technician(id)
     } else if statement.contains(":auth_depot_id") {
         Scope::Depot(depot_id)
     } else {
         Scope::Region(region_id)
     };
-    let statement = statement
+    let mut statement = statement
         .replace(":auth_technician_id", &id.to_string())
         .replace(":auth_depot_id", &depot_id.to_string())
         .replace(":auth_region_id", &region_id.to_string())
-        .replace(":skills", "'{gas,electrical}'")
-        .replace(":history_start", &format!("'{HISTORY_START}'"))
-        .replace(":pattern", &format!("'%{SERIAL_NUMBER_MARK}%'"));
+        .replace(":skills", "'{gas,electrical}'");
+    for (parameter, value) in get_arguments(name).as_object().into_iter().flatten() {
+        let literal = format!("'{}'", value.as_str().unwrap_or_default());
+        statement = statement.replace(&format!(":{parameter}"), &literal);
+    }
     let (statement, limit) = match statement.rsplit_once("LIMIT ") {
         Some((body, limit)) => (body.to_owned(), Some(limit.parse()?)),
         None => (statement, None),

@@ -64,6 +64,16 @@ pub fn drive_device(
             }
             10..12 => device.restart(true)?,
             12..122 => drop(device.call(writer.create_request(device))?),
+            122..128 => {
+                let names = list_query_names(device.index);
+                let query = names[writer.random.random_range(0..names.len())];
+                device.set_subscribed(query, false)?;
+                for _ in 0..writer.random.random_range(0..6) {
+                    device.call(writer.create_request(device))?;
+                    sleep_between(&mut writer.random, 0..500);
+                }
+                device.set_subscribed(query, true)?;
+            }
             _ => drop(device.get_pending_write_count()?),
         }
         sleep_between(&mut writer.random, 20..700);

@@ -41,6 +41,7 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
         confirmed: HashMap::new(),
         separated_queries: HashSet::new(),
         connection_commit_index: 0,
+        rejection_count: 0,
         report,
     };
     checker.check_entries(entries);
@@ -64,6 +65,7 @@ struct DeviceChecker<'a> {
     separated_queries: HashSet<&'static str>,
     /// A commit that was acknowledged before the current connection began.
     connection_commit_index: usize,
+    rejection_count: u64,
     report: Report,
 }
 
@@ -77,25 +79,31 @@ impl<'a> DeviceChecker<'a> {
         // time of the lines after its reply.
         let (mut sent_time_ms, mut earliest_time_ms) = (0, 0);
         let mut is_connected = false;
-        let mut results_before_kill = HashMap::new();
+        // The last result of each query from before a kill, or before it was unsubscribed.
+        let mut closed_results = HashMap::new();
+        let mut removed_query = None;
         for (index, entry) in entries.iter().enumerate() {
             match entry {
                 Entry::Started { time_ms, is_confirmed_file_deleted } => {
-                    (earliest_time_ms, is_connected) = (*time_ms, false);
-                    results_before_kill.extend(self.results.drain());
+                    (earliest_time_ms, is_connected, removed_query) = (*time_ms, false, None);
+                    closed_results.extend(self.results.drain());
                     self.report.add_count("device_kills", usize::from(index > 0));
                     if *is_confirmed_file_deleted {
-                        results_before_kill.clear();
+                        closed_results.clear();
                         self.stored_queries.clear();
                         self.report.add_count("confirmed_files_deleted", 1);
                     }
                 }
-                Entry::Sent { time_ms, .. } => sent_time_ms = *time_ms,
+                Entry::Sent { time_ms, request } => {
+                    sent_time_ms = *time_ms;
+                    removed_query =
+                        request["query"].as_str().filter(|_| request["op"] == "unsubscribe");
+                }
                 Entry::Received { line, .. } => {
                     match (line["event"].as_str(), line["query"].as_str()) {
                         (Some("result"), Some(query)) => {
                             let previous =
-                                self.results.remove(query).or(results_before_kill.remove(query));
+                                self.results.remove(query).or(closed_results.remove(query));
                             self.check_result(query, line, index, previous);
                         }
                         (Some("connection"), _) => {
@@ -107,9 +115,13 @@ impl<'a> DeviceChecker<'a> {
                         (Some("replay"), _) => self.check_replay(line, index),
                         (None, _) => {
                             earliest_time_ms = sent_time_ms;
-                            let error = line["status"]["last_error"].as_str().unwrap_or_default();
-                            let is_throttled = error.ends_with("mutations per second");
-                            self.report.add_count("statuses_throttled", usize::from(is_throttled));
+                            if let Some(query) = removed_query.take() {
+                                closed_results.extend(self.results.remove_entry(query));
+                                let peers = visibility::list_compared_peers(query);
+                                self.separated_queries.extend(peers);
+                                self.report.add_count("unsubscriptions", 1);
+                            }
+                            self.check_status(&line["status"], index);
                             self.check_screen(index, is_connected);
                         }
                         _ => {}
@@ -126,6 +138,19 @@ impl<'a> DeviceChecker<'a> {
         let indexes = earlier.filter_map(|other| self.commit_indexes.get(&other.transaction));
         self.connection_commit_index = indexes.copied().max().unwrap_or(0);
         self.report.add_count("connection_attempts", 1);
+    }
+
+    /// The workload acknowledges no rejection, so the device must keep every report.
+    fn check_status(&mut self, status: &Value, index: usize) {
+        let error = status["last_error"].as_str().unwrap_or_default();
+        let is_throttled = error.ends_with("mutations per second");
+        self.report.add_count("statuses_throttled", usize::from(is_throttled));
+        let Some(count) = status["rejection_count"].as_u64() else { return };
+        if count < self.rejection_count {
+            let text = format!("{count} rejection reports remain of {}", self.rejection_count);
+            self.report.add_violation(Promise::Rejection, index, text);
+        }
+        self.rejection_count = count;
     }
 
     /// A replay means that the database has lost a write which it had confirmed to the device.
@@ -218,8 +243,11 @@ impl<'a> DeviceChecker<'a> {
         }
         self.results.insert(query, shown);
         if line["is_last"] == true
-            && let Some(text) =
-                visibility::find_disagreement(&self.results, &mut self.separated_queries)
+            && let Some(text) = visibility::find_disagreement(
+                &self.results,
+                &mut self.separated_queries,
+                &mut self.report,
+            )
         {
             self.report.add_violation(Promise::Agreement, index, text);
         }

@@ -2,18 +2,22 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use super::Shown;
 use super::writes::Write;
+use super::{Report, Shown};
 use crate::queries::*;
 use crate::record::{Row, get_row_key, get_text};
 
 fn is_removal(write: &Write, query: &str) -> bool {
     match write.mutation.as_str() {
         "close_job" => {
-            query.starts_with("my_open_job") || [INCOMPLETE_JOBS, DEPOT_JOBS].contains(&query)
+            query.starts_with("my_open_job")
+                || [INCOMPLETE_JOBS, DEPOT_JOBS, DUE_JOBS, JOBS_AT_RISK].contains(&query)
         }
         "claim_job" => query == CLAIMABLE_JOBS,
-        "delete_note" | "stop_timer" => true,
+        "start_job" => query == JOBS_AT_RISK,
+        "hold_job" => query == SCHEDULE,
+        "stop_timer" => query == RUNNING_TIMER,
+        "delete_note" => true,
         _ => false,
     }
 }
@@ -80,6 +84,7 @@ pub fn find_vanished_row(
 pub fn find_disagreement(
     results: &HashMap<&str, Shown>,
     separated_queries: &mut HashSet<&'static str>,
+    report: &mut Report,
 ) -> Option<String> {
     let jobs = results.get(JOB_DETAILS)?;
     let [counts, tasks] = [JOB_COUNTS, JOB_TASKS].map(|query| {
@@ -90,10 +95,18 @@ pub fn find_disagreement(
             _ => drop(separated_queries.insert(query)),
         }
         let is_comparable = jobs.is_confirmed && peer.is_confirmed && peer.status == jobs.status;
-        (is_comparable && !separated_queries.contains(query)).then_some(peer)
+        let is_separated = separated_queries.contains(query);
+        let name = if is_separated { "agreements_suspended" } else { "agreements_checked" };
+        report.add_count(name, usize::from(is_comparable));
+        (is_comparable && !is_separated).then_some(peer)
     });
     (counts.and_then(|counts| compare_counts(jobs, counts)))
         .or_else(|| find_orphan_task(jobs, tasks?))
+}
+
+/// Returns the counts or tasks that fall behind the jobs, or the reverse, without `query`.
+pub fn list_compared_peers(query: &str) -> impl Iterator<Item = &'static str> {
+    [JOB_COUNTS, JOB_TASKS].into_iter().filter(move |&peer| query == peer || query == JOB_DETAILS)
 }
 
 fn compare_counts(jobs: &Shown, counts: &Shown) -> Option<String> {

@@ -223,7 +223,8 @@ fn count_that_differs_from_its_list_fails_unless_one_advanced_alone() {
         let jobs = create_shown(job_status, format_jobs(SEEDED));
         let counts = create_shown(count_status, json!([{"status": "assigned", "job_count": 2}]));
         let results = [(JOB_DETAILS, jobs), (JOB_COUNTS, counts)].into();
-        let text = visibility::find_disagreement(&results, &mut separated_queries);
+        let text =
+            visibility::find_disagreement(&results, &mut separated_queries, &mut Report::default());
         assert_eq!(text.is_some(), is_violation);
     }
 }
@@ -265,4 +266,26 @@ fn query_is_loading_again_only_without_the_confirmed_file() {
     assert_eq!(restart_device(false, REASSIGNED), [Promise::Status]);
     assert_eq!(restart_device(true, &[]), [Promise::Membership]);
     assert_eq!(restart_device(true, SEEDED), [Promise::Monotonic]);
+}
+
+#[test]
+fn query_keeps_its_rows_while_it_is_unsubscribed() {
+    let resubscribe = |result| {
+        list_violations(|_, entries| {
+            let request = json!({"op": "unsubscribe", "query": JOB_DETAILS});
+            let reply = create_line(json!({"id": 9, "ok": true}));
+            entries.splice(5..5, [Entry::Sent { time_ms: 100, request }, reply, result]);
+        })
+    };
+    assert_eq!(resubscribe(create_result("stale", 0, REASSIGNED)), []);
+    assert_eq!(resubscribe(create_result("stale", 0, SEEDED)), [Promise::Monotonic]);
+    assert_eq!(resubscribe(create_result("loading", 0, &[])), [Promise::Status]);
+}
+
+#[test]
+fn forgotten_rejection_report_fails() {
+    let create_status =
+        |count| create_line(json!({"id": 9, "ok": true, "status": {"rejection_count": count}}));
+    let violations = list_violations(|_, entries| entries.extend([1, 0].map(create_status)));
+    assert_eq!(violations, [Promise::Rejection]);
 }
