@@ -349,7 +349,8 @@ impl<'a> DeviceChecker<'a> {
             "current" => monotonic_start.max(self.connection_commit_index),
             _ => monotonic_start,
         };
-        let (overlay, timeline) = (Overlay::new(query, pending), self.get_timeline(query));
+        let (overlay, timeline) =
+            (Overlay::new(query, pending, &self.committed), self.get_timeline(query));
         let ranges = self.list_commit_ranges(shown.watermark);
         let find_from = |start: usize| {
             let ranges = ranges.iter().map(|range| range.start.max(start)..range.end);

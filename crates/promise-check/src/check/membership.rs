@@ -33,29 +33,33 @@ pub fn collect_values<'a>(timelines: impl Iterator<Item = &'a Timeline>) -> Comm
 
 /// The pending writes of one result, indexed by row.
 pub struct Overlay<'a> {
-    query: &'a str,
     assignments: HashMap<&'a str, Vec<&'a (&'static str, Assignment)>>,
     /// Jobs whose child rows may enter or leave the query.
     parent_ids: HashSet<&'a str>,
-    has_completed_task: bool,
+    /// Jobs that may leave the query because a task is completed.
+    completed_job_ids: HashSet<&'a str>,
     has_count_change: bool,
 }
 
 impl<'a> Overlay<'a> {
-    pub fn new(query: &'a str, writes: &'a [Write]) -> Self {
+    pub fn new(query: &'a str, writes: &'a [Write], committed: &CommittedValues<'a>) -> Self {
         let mut assignments: HashMap<_, Vec<_>> = HashMap::new();
         for effect in writes.iter().flat_map(|write| &write.effects) {
             assignments.entry(effect.key.as_str()).or_default().extend(&effect.assignments);
         }
         let job_writes = || writes.iter().filter(|write| write.is_job_write());
         Self {
-            query,
             assignments,
             parent_ids: match query.starts_with("my_open_job_") {
                 true => job_writes().map(Write::get_key).collect(),
                 false => HashSet::new(),
             },
-            has_completed_task: writes.iter().any(|write| write.mutation == "complete_task"),
+            // A task that was never committed belongs to a job that a pending write created.
+            completed_job_ids: (writes.iter())
+                .filter(|write| query == INCOMPLETE_JOBS && write.mutation == "complete_task")
+                .filter_map(|write| committed.get(&(write.get_key().to_owned(), "job_id")))
+                .filter_map(|job_ids| job_ids[0].as_str())
+                .collect(),
             has_count_change: [JOB_COUNTS, UNASSIGNED_COUNT].contains(&query)
                 && job_writes().next().is_some(),
         }
@@ -64,7 +68,7 @@ impl<'a> Overlay<'a> {
     /// Whether pending writes may add, remove, move or change `row`.
     fn is_affected(&self, row: &Row) -> bool {
         self.has_count_change
-            || (self.query == INCOMPLETE_JOBS && self.has_completed_task)
+            || self.completed_job_ids.contains(get_text(row, "id"))
             || self.parent_ids.contains(get_text(row, "job_id"))
             || self.has_write_to(&get_row_key(row))
     }
