@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use muster_plan::{QueryPlan, Value};
-use muster_protocol::{Digest, SetKeyEncoder};
+use muster_protocol::{ChunkInfo, Digest, SetKeyEncoder, decode_items};
 use muster_views::{SetId, SetRecord, SetRecordWriter, encode_set_entry};
 
 use crate::pack::PackWriter;
-use crate::state::{KeyedEntry, StateReader};
+use crate::state::StateReader;
 use crate::stored_set::StoredSet;
 use crate::{SetError, SetStore};
 
@@ -34,7 +35,6 @@ struct Comparison {
     stored: Arc<StoredSet>,
     old_digest: Digest,
     reader: StateReader,
-    next_old: Option<KeyedEntry>,
     records: SetRecordWriter,
     size_max: u64,
 }
@@ -64,7 +64,8 @@ impl SetBuilder {
     /// Rows have the source's columns and arrive in the order of [`SetKeyEncoder::get_field_order`].
     pub fn add_rows(&mut self, rows: &[Vec<Value>]) -> Result<(), SetError> {
         self.store.check_build(&self.set, self.build_id)?;
-        let key_columns = &self.plan.sources[0].table.key;
+        let plan = self.plan.clone();
+        let key_columns = &plan.sources[0].table.key;
         let mut key = Vec::with_capacity(key_columns.len());
         for row in rows {
             key.clear();
@@ -72,10 +73,9 @@ impl SetBuilder {
             let set_key = self.keys.encode_values(&key)?;
             self.entry.clear();
             encode_set_entry(&self.plan, row, &self.parameters, &mut self.entry)?;
-            self.writer.add_entry(&set_key, &self.entry)?;
-            self.comparison.take_if(|comparison| {
-                comparison.add_entry(&self.plan, Some((&set_key, &self.entry))).is_err()
-            });
+            if self.writer.extend_chunk(&set_key, &self.entry)? {
+                self.end_chunk()?;
+            }
         }
         if self.writer.get_file_size() >= self.checked_size + BUDGET_CHECK_SIZE {
             self.checked_size = self.writer.get_file_size();
@@ -84,8 +84,20 @@ impl SetBuilder {
         Ok(())
     }
 
+    fn end_chunk(&mut self) -> Result<(), SetError> {
+        let mut compressed = None;
+        if let Some(chunk) = self.writer.get_open_chunk() {
+            self.comparison.take_if(|comparison| {
+                let result = comparison.add_chunk(&self.plan, &self.keys, chunk);
+                result.map(|bytes| compressed = bytes).is_err()
+            });
+        }
+        self.writer.end_chunk(compressed)
+    }
+
     /// Call it only after the whole scan has succeeded.
-    pub fn finish(self) -> Result<Digest, SetError> {
+    pub fn finish(mut self) -> Result<Digest, SetError> {
+        self.end_chunk()?;
         let pack = self.writer.finish()?;
         let digest = pack.0.index.digest;
         let difference =
@@ -97,20 +109,31 @@ impl SetBuilder {
 
 impl Comparison {
     fn new(stored: Arc<StoredSet>) -> Result<Self, SetError> {
-        let (mut reader, _, old_digest) = stored.read_head()?;
+        let (reader, _, old_digest) = stored.read_head()?;
         let size_max = stored.content.lock().get_log_size_max();
-        let (next_old, records) = (reader.read_entry()?, SetRecordWriter::new(old_digest));
-        Ok(Self { stored, old_digest, reader, next_old, records, size_max })
+        Ok(Self { stored, old_digest, reader, records: SetRecordWriter::new(old_digest), size_max })
+    }
+
+    /// Returns the chunk's compressed entries if the old files have them.
+    fn add_chunk(
+        &mut self,
+        plan: &QueryPlan,
+        keys: &SetKeyEncoder,
+        (info, items): (ChunkInfo, &[u8]),
+    ) -> Result<Option<Bytes>, SetError> {
+        let compressed = self.reader.skip_equal_chunk(&info)?;
+        if compressed.is_none() {
+            for entry in decode_items(items)? {
+                self.add_entry(plan, Some((&keys.encode_entry(plan, entry)?, entry)))?;
+            }
+        }
+        Ok(compressed)
     }
 
     /// `None` marks the end of the scan. Fails if the old files are corrupt or too different.
     fn add_entry(&mut self, plan: &QueryPlan, new: Option<(&[u8], &[u8])>) -> Result<(), SetError> {
         let mut same_key_entry = None;
-        while let Some((key, old)) = self
-            .next_old
-            .take_if(|(key, _)| new.is_none_or(|(new_key, _)| key.as_slice() <= new_key))
-        {
-            self.next_old = self.reader.read_entry()?;
+        while let Some((key, old)) = self.reader.read_entry(new.map(|(key, _)| key))? {
             if new.is_some_and(|(new_key, _)| key == new_key) {
                 same_key_entry = Some(old);
             } else {

@@ -112,6 +112,11 @@ impl PackWriter {
     }
 
     pub fn add_entry(&mut self, set_key: &[u8], entry: &[u8]) -> Result<(), SetError> {
+        if self.extend_chunk(set_key, entry)? { self.end_chunk(None) } else { Ok(()) }
+    }
+
+    /// Returns whether the caller must end the chunk.
+    pub fn extend_chunk(&mut self, set_key: &[u8], entry: &[u8]) -> Result<bool, SetError> {
         if set_key <= self.last_key.as_slice() {
             return Err(SetError::Query("the rows are not in primary key order".into()));
         }
@@ -120,15 +125,22 @@ impl PackWriter {
         self.chunk_digest.add_entry(entry);
         self.chunk_row_count += 1;
         self.index.entry_byte_count += entry.len() as u64;
-        if is_chunk_boundary(set_key, entry, self.items.len()) {
-            self.end_chunk()?;
-        }
-        Ok(())
+        Ok(is_chunk_boundary(set_key, entry, self.items.len()))
+    }
+
+    /// The chunk that is not ended yet, and its items, unless it is empty.
+    pub fn get_open_chunk(&self) -> Option<(ChunkInfo, &[u8])> {
+        let info = ChunkInfo {
+            last_key: Bytes::copy_from_slice(&self.last_key),
+            hash: get_chunk_hash(self.chunk_digest),
+            row_count: self.chunk_row_count,
+        };
+        (info.row_count > 0).then_some((info, &self.items))
     }
 
     /// The caller moves the file into place, or drops the path to delete it.
     pub fn finish(mut self) -> Result<(Pack, TempPath), SetError> {
-        self.end_chunk()?;
+        self.end_chunk(None)?;
         let index = postcard::to_allocvec(&self.index)?;
         self.output.write_all(&index)?;
         let trailer = [index.len() as u64, xxh3_64_with_seed(&index, FORMAT_VERSION)];
@@ -138,11 +150,10 @@ impl PackWriter {
         Ok((Pack { file, index: self.index }, path))
     }
 
-    fn end_chunk(&mut self) -> Result<(), SetError> {
-        if self.chunk_row_count == 0 {
-            return Ok(());
-        }
-        let compressed = compress_items(&self.items);
+    /// `compressed` is computed unless the caller has it.
+    pub fn end_chunk(&mut self, compressed: Option<Bytes>) -> Result<(), SetError> {
+        let Some((info, items)) = self.get_open_chunk() else { return Ok(()) };
+        let compressed = compressed.unwrap_or_else(|| compress_items(items));
         self.items.clear();
         self.output.write_all(&compressed)?;
         self.index.locations.push(ChunkLocation {
@@ -153,11 +164,8 @@ impl PackWriter {
         self.file_size += compressed.len() as u64;
         let digest = std::mem::replace(&mut self.chunk_digest, Digest::new(false));
         self.index.digest.add_digest(digest);
-        self.index.chunks.push(ChunkInfo {
-            last_key: Bytes::copy_from_slice(&self.last_key),
-            hash: get_chunk_hash(digest),
-            row_count: std::mem::take(&mut self.chunk_row_count),
-        });
+        self.index.chunks.push(info);
+        self.chunk_row_count = 0;
         Ok(())
     }
 }

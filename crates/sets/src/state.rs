@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use muster_plan::QueryPlan;
-use muster_protocol::{EntryChange, SetKeyEncoder, apply_patch, decode_chunk, decode_items};
+use muster_protocol::{
+    ChunkInfo, EntryChange, SetKeyEncoder, apply_patch, decode_chunk, decode_items,
+};
 use muster_views::SetRecord;
 
 use crate::SetError;
@@ -47,19 +49,36 @@ impl StateReader {
         Ok(Self { plan, keys, pack, next_chunk: 0, chunk, changes })
     }
 
-    pub fn read_entry(&mut self) -> Result<Option<KeyedEntry>, SetError> {
+    /// Skips the next entries and returns them compressed, if they are exactly the chunk `info`.
+    pub fn skip_equal_chunk(&mut self, info: &ChunkInfo) -> Result<Option<Bytes>, SetError> {
+        if self.chunk.peek().is_some()
+            || self.pack.index.chunks.get(self.next_chunk) != Some(info)
+            || self.changes.peek().is_some_and(|(key, _)| key[..] <= info.last_key[..])
+        {
+            return Ok(None);
+        }
+        self.next_chunk += 1;
+        self.pack.read_chunk(self.next_chunk - 1).map(Some)
+    }
+
+    /// The next entry, unless its set key is above `key_max`.
+    pub fn read_entry(&mut self, key_max: Option<&[u8]>) -> Result<Option<KeyedEntry>, SetError> {
+        let is_in_range = |key: &[u8]| key_max.is_none_or(|key_max| key <= key_max);
         loop {
-            if self.chunk.peek().is_none() && self.next_chunk < self.pack.index.chunks.len() {
+            let (read_chunks, unread_chunks) = self.pack.index.chunks.split_at(self.next_chunk);
+            let has_read_range = (read_chunks.last().zip(key_max))
+                .is_some_and(|(chunk, key_max)| key_max <= chunk.last_key);
+            if self.chunk.peek().is_none() && !unread_chunks.is_empty() && !has_read_range {
                 self.chunk = read_keyed_chunk(&self.plan, &self.keys, &self.pack, self.next_chunk)?
                     .into_iter()
                     .peekable();
                 self.next_chunk += 1;
             }
             let next_key = self.chunk.peek().map(|(key, _)| key);
-            let Some((key, changes)) =
-                self.changes.next_if(|(key, _)| next_key.is_none_or(|next_key| key <= next_key))
-            else {
-                return Ok(self.chunk.next());
+            let Some((key, changes)) = self.changes.next_if(|(key, _)| {
+                is_in_range(key) && next_key.is_none_or(|next_key| key <= next_key)
+            }) else {
+                return Ok(self.chunk.next_if(|(key, _)| is_in_range(key)));
             };
             let mut entry = self.chunk.next_if(|(other, _)| *other == key).map(|(_, entry)| entry);
             for change in changes {

@@ -122,7 +122,7 @@ impl StoredSet {
         drop(content);
         let (mut reader, state, digest) = self.read_head()?;
         let mut writer = PackWriter::create(temporary_directory)?;
-        while let Some((set_key, entry)) = reader.read_entry()? {
+        while let Some((set_key, entry)) = reader.read_entry(None)? {
             writer.add_entry(&set_key, &entry)?;
         }
         let (pack, path) = writer.finish()?;
