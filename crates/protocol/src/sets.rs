@@ -214,7 +214,7 @@ pub fn decode_items<'a, Item: Deserialize<'a>>(
     Ok(decoded)
 }
 
-fn decompress_items(compressed: &[u8]) -> Result<Bytes, FrameError> {
+pub fn decompress_items(compressed: &[u8]) -> Result<Bytes, FrameError> {
     let items = decompress(compressed, SET_MESSAGE_SIZE_MAX + 1).map_err(to_frame_error)?;
     if items.len() > SET_MESSAGE_SIZE_MAX {
         return Err(FrameError::TooLarge { size_max: SET_MESSAGE_SIZE_MAX });

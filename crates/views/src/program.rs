@@ -81,12 +81,10 @@ impl Program {
                 })
             });
         let large_sets = large_sets.filter(|_| {
-            // A device reads a large set in the order of its keys.
             sources.len() == 1
                 && !crate::verdicts::is_verdict_plan(&plan)
                 && plan.limit.is_none()
                 && matches!(plan.output, Output::Rows { .. })
-                && plan.order == muster_protocol::SetKeyEncoder::new(&plan).get_field_order()
         });
         let root_order = plan.order.iter().map(|key| match plan.fields[key.index].expr {
             Expr::Column(ColumnRef { source: 0, column }) => {

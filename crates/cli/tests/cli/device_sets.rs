@@ -233,6 +233,45 @@ fn derived_queries_equal_their_sql_and_open_offline() {
 }
 
 #[test]
+fn searches_equal_their_sql_as_segments_are_added_replaced_and_damaged() {
+    const SEARCH: &str = "parts_by_text";
+    let cluster = start_cluster(1, 8000);
+    let mut device = cluster.start_device(1, &[PARTS]);
+    let check_searches = |device: &mut DeviceProcess| {
+        for pattern in ["%u-7999", "%ÉCROU 50%", "%97_ mm", "%ELBOW with a very long name, 3%"] {
+            let arguments = json!({"pattern": pattern});
+            device.subscribe(SEARCH, arguments.clone());
+            device.wait_until("the search has finished", |device, _| {
+                device.get_result(SEARCH)["status"] != "loading"
+            });
+            let expected = json!({"rows": cluster.run_query(SEARCH, &arguments, &json!({}))});
+            assert_eq!(read_ids(device.get_result(SEARCH)), read_ids(&expected), "{pattern}");
+            device.unsubscribe(SEARCH);
+        }
+    };
+    for step in [8000, 900, 700, 450, 50] {
+        cluster.run_sql(&format!(
+            "UPDATE parts SET name = 'Elbow with a very long name, ' || id WHERE id % {step} = 1"
+        ));
+        cluster.wait_until_settled(&mut device);
+        device.wait_until("the index is complete", |_, status| {
+            status["has_background_work"] == false
+        });
+        check_searches(&mut device);
+    }
+    device.stop();
+    let file = rusqlite::Connection::open(device.options.get_confirmed_path()).unwrap();
+    let sql = "SELECT count(*), (SELECT count(DISTINCT document_id / 1024) FROM pages WHERE document_id > 0) FROM segments";
+    let (stored_count, used_count): (i64, i64) =
+        file.query_row(sql, [], |row| row.try_into()).unwrap();
+    assert!(stored_count == used_count && used_count > 0, "{stored_count}, {used_count} used");
+    file.execute("UPDATE segment_blocks SET slices = zeroblob(length(slices))", []).unwrap();
+    drop(file);
+    device.restart(false);
+    check_searches(&mut device);
+}
+
+#[test]
 fn pending_writes_show_in_pages_lookups_and_derived_queries_until_the_set_confirms_them() {
     const SEARCH: &str = "parts_by_text";
     let mut cluster = start_cluster(1, 3000);
@@ -276,6 +315,63 @@ fn pending_writes_show_in_pages_lookups_and_derived_queries_until_the_set_confir
         [vec![2000], vec![50, 2000], vec![2000]]
     );
     assert_eq!(device.get_history(PARTS, start, read_row_count), [3000, 2999]);
+}
+
+#[test]
+fn a_query_in_another_order_than_its_key_is_a_set_whose_pages_equal_its_sql() {
+    const QUERY: &str = "parts_by_name";
+    const SELECT: &str = "SELECT id, name, list_price, description FROM parts";
+    const ORDER: &str = "ORDER BY name DESC, list_price, id";
+    const RENAME: &str = "UPDATE parts SET name = :name WHERE id = :id;";
+    let mut cluster = start_cluster(1, 5000);
+    cluster.deploy_extra_definitions(
+        &format!("-- name: {QUERY}\n-- access: public\n{SELECT} {ORDER};"),
+        &format!("-- name: rename_part\n-- access: public\n{RENAME}"),
+    );
+    let mut options = cluster.get_device_options(1);
+    options.extra_arguments = vec!["--result-row-count-max=4500".into()];
+    let mut device = DeviceProcess::start(options);
+    device.subscribe(QUERY, json!({}));
+    // `writes` are pending on the device, and rolled back in the database.
+    let check_order = |device: &mut DeviceProcess, writes: &str| {
+        let ids =
+            cluster.run_sql(&format!("BEGIN; {writes} SELECT id FROM parts {ORDER}; ROLLBACK"));
+        let expected: Vec<u64> = ids.lines().filter_map(|id| id.parse().ok()).collect();
+        device.wait_until("the result has the first rows", |device, _| {
+            let result = device.get_result(QUERY);
+            let count = if expected.len() > 4500 { 100 } else { expected.len() };
+            result["revision"].is_number()
+                && read_row_count(result) == expected.len() as u64
+                && read_ids(result) == expected[..count]
+        });
+        let pages = (0..expected.len() + 700).step_by(700).flat_map(|offset| {
+            let request = json!({"op": "get_page", "query": QUERY, "offset": offset, "limit": 700});
+            read_ids(&device.request(request))
+        });
+        assert_eq!(pages.collect::<Vec<_>>(), expected);
+    };
+    check_order(&mut device, "");
+    cluster.run_sql(
+        "UPDATE parts SET name = 'zinc ' || id % 40 WHERE id % 7 = 0;
+         UPDATE parts SET description = '' WHERE id % 5 = 0;
+         DELETE FROM parts WHERE id % 333 = 0 OR id BETWEEN 1000 AND 1200",
+    );
+    check_order(&mut device, "");
+
+    device.set_online(false);
+    let mut writes = String::new();
+    for (id, name) in [(7, "A"), (8, "zz"), (9, "Pump"), (2000, "Pump seal 46 mm")] {
+        device.mutate("rename_part", json!({"id": id, "name": name}));
+        writes += &RENAME.replace(":name", &format!("'{name}'")).replace(":id", &id.to_string());
+    }
+    check_order(&mut device, &writes);
+    device.restart(false);
+    check_order(&mut device, &writes);
+
+    device.set_online(true);
+    device.wait_until("the writes are decided", |_, status| status["pending_write_count"] == 0);
+    cluster.run_sql("DELETE FROM parts WHERE id > 4000");
+    check_order(&mut device, "");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use muster_plan::{MutationPlan, QualifiedName, Value, encode_row};
 
 use super::Device;
 use crate::query::{Query, create_query_key};
-use crate::sets::{SetError, SetFormat, ShownSet, WorkingSet, sum_digests};
+use crate::sets::{Pages, SetError, SetFormat, ShownSet, WorkingSet, count_rows, sum_digests};
 use crate::store::{ConfirmedStore, QueryRecord};
 use crate::{Error, JsonObject, PAGE_ROW_COUNT_MAX, QueryId, Response, Row, RowPage};
 
@@ -58,12 +58,15 @@ impl Device {
         };
         let Some(record) = record.filter(is_whole) else { return Ok(None) };
         let format = SetFormat::new(&record.binding.plan, self.faults);
-        let mut set = ShownSet::new(
-            format,
-            &record.binding,
-            record.get_progress(),
-            stored.shown_pages.into(),
-        );
+        let order_pages = format.has_order().then(|| Pages::from(stored.shown_order_pages));
+        if order_pages
+            .as_ref()
+            .is_some_and(|pages| count_rows(pages) != count_rows(&stored.shown_pages))
+        {
+            return Ok(None);
+        }
+        let pages = (stored.shown_pages.into(), order_pages);
+        let mut set = ShownSet::new(format, &record.binding, record.get_progress(), pages);
         set.apply_pending_writes(&mut self.overlay, &self.confirmed)?;
         set.update_rows(&self.confirmed, self.storage_limits.result_row_count_max)?;
         Ok(Some(set))

@@ -246,6 +246,14 @@ impl Device {
         {
             pages = shown.pages.clone();
         }
+        let mut order_pages = None;
+        if let Some(working) = query.working_set.as_mut().filter(|_| format.has_order()) {
+            let shown = query.confirmed.as_ref().and_then(|confirmed| confirmed.set.as_ref());
+            order_pages = working.advance_order(&mut self.confirmed, shown, &pages)?;
+            if order_pages.is_none() {
+                return Ok(Outcome::Unfinished);
+            }
+        }
         if self.advance_scans(id, &format, &pages)? {
             return Ok(Outcome::Unfinished);
         }
@@ -256,7 +264,7 @@ impl Device {
             format,
             &binding,
             Progress { watermark, rolled_back_id: watermark, ordinal },
-            pages,
+            (pages, order_pages),
         );
         next.apply_pending_writes(&mut self.overlay, &self.confirmed)?;
         let query = self.queries.get_mut(&id).ok_or(SetError::Mismatch)?;

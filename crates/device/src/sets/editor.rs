@@ -46,10 +46,10 @@ impl<'a> PageEditor<'a> {
             document: None,
         };
         if let Some(page) = page {
-            let (data_id, edits) = store.load_edits(page.id)?;
-            editor.entries = store.read_edited_page(page, data_id, &edits)?;
+            let data = store.load_edits(page.id)?;
+            editor.entries = store.read_selected_entries(page, &data, |_| true)?;
             (editor.digest, editor.checksum) = (page.digest, page.checksum);
-            (editor.data_id, editor.edits) = (Some(data_id), edits);
+            (editor.data_id, editor.edits) = (Some(data.0), data.1);
             editor.document =
                 definition.and_then(|index| Some((index, page.get_document(index.id)?)));
         }

@@ -13,14 +13,14 @@ use muster_plan::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A page has most short n-grams of its field's vocabulary, so long patterns need long ones.
-const GRAM_LENGTHS: [usize; 3] = [3, 6, 12];
+const GRAM_LENGTHS: [usize; 5] = [3, 6, 12, 18, 24];
 /// The bits of a filter per term. A value is looked up alone, and an n-gram with its neighbours.
 const EQUALITY_PROBE_COUNT: u64 = 8;
 const TEXT_PROBE_COUNT: u64 = 2;
 /// The most n-grams of one text that a lookup tests.
-const GRAM_COUNT_MAX: usize = 32;
+const GRAM_COUNT_MAX: usize = 24;
 /// The stored filters are rebuilt when it changes.
-const TERM_VERSION: u64 = 1;
+const TERM_VERSION: u64 = 2;
 
 /// A field of the parent's entries, and how it is searched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -194,7 +194,14 @@ impl Lookup {
         match self {
             Self::Equal(index, value) => get_field(entry, *index) == value,
             Self::Contains(index, part) => {
-                read_folded_text(entry, *index).windows(part.len()).any(|window| window == part)
+                let contains = |text: &[u8]| {
+                    text.windows(part.len()).any(|window| window.eq_ignore_ascii_case(part))
+                };
+                // The encoding of a text is a tag, perhaps a length, and its bytes.
+                match get_field(entry, *index) {
+                    [_, bytes @ ..] if bytes.is_ascii() => contains(bytes),
+                    _ => contains(&read_folded_text(entry, *index)),
+                }
             }
             Self::All(parts) => parts.iter().all(|part| part.may_match(entry)),
             Self::Any(parts) => parts.iter().any(|part| part.may_match(entry)),

@@ -8,6 +8,7 @@ mod editor;
 mod index;
 #[cfg(feature = "test-faults")]
 mod light;
+mod order;
 mod page;
 mod reconciliation;
 mod scan;

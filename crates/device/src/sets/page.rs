@@ -46,10 +46,14 @@ impl Page {
     }
 }
 
-pub(crate) fn compute_digest(entries: &[Bytes]) -> Digest {
+pub(crate) fn compute_digest(entries: &[impl AsRef<[u8]>]) -> Digest {
     let mut digest = Digest::new(false);
-    entries.iter().for_each(|entry| digest.add_entry(entry));
+    entries.iter().for_each(|entry| digest.add_entry(entry.as_ref()));
     digest
+}
+
+pub(crate) fn count_rows(pages: &[Arc<Page>]) -> u64 {
+    pages.iter().map(|page| page.row_count).sum()
 }
 
 /// The digest of the set that has these pages.
@@ -69,6 +73,8 @@ pub(crate) struct SetFormat {
     pub keys: SetKeyEncoder,
     pub faults: Faults,
     columns: Arc<[(Name, Type)]>,
+    /// The entries are those of the set's order pages.
+    is_order: bool,
 }
 
 impl SetFormat {
@@ -78,10 +84,23 @@ impl SetFormat {
             keys: SetKeyEncoder::new(plan),
             faults,
             columns: plan.get_output_columns().into(),
+            is_order: false,
         }
     }
 
+    /// Whether the result is in another order than the pages.
+    pub fn has_order(&self) -> bool {
+        self.plan.order != self.keys.get_field_order()
+    }
+
+    pub fn to_order_format(&self) -> Self {
+        Self { is_order: true, faults: Faults::default(), ..self.clone() }
+    }
+
     pub fn get_key(&self, entry: &[u8]) -> Result<Vec<u8>, SetError> {
+        if self.is_order {
+            return Ok(super::order::split_order_entry(entry)?.0.to_vec());
+        }
         Ok(self.keys.encode_entry(&self.plan, entry)?)
     }
 

@@ -10,7 +10,7 @@ use muster_protocol::{
 };
 
 use super::editor::{PageEditor, write_page};
-use super::{IndexDefinition, SetError, WorkingSet, compute_digest};
+use super::{IndexDefinition, SetError, WorkingSet, compute_digest, count_rows};
 use crate::DownloadProgress;
 use crate::store::ConfirmedStore;
 
@@ -150,8 +150,7 @@ impl WorkingSet {
             return Ok(Comparison::Equal);
         }
         if pages.is_empty()
-            || pages.iter().map(|page| page.row_count).sum::<u64>()
-                > COMPARED_ROW_COUNT_MAX + u64::from(chunk.row_count)
+            || count_rows(pages) > COMPARED_ROW_COUNT_MAX + u64::from(chunk.row_count)
         {
             return Ok(Comparison::Different(None));
         }

@@ -75,13 +75,12 @@ impl Scan {
     pub fn advance(&mut self, store: &ConfirmedStore) -> Result<(), SetError> {
         const KNOWN_MATCH_COUNT_MAX: usize = 1000;
         let mut has_read = false;
-        while !has_read && let Some(page) = self.pages.get(self.next_index) {
-            self.next_index += 1;
-            if let Some(filter) = &mut self.filter
-                && !filter.may_match(store, page)?
-            {
-                continue;
+        while !has_read {
+            if let Some(filter) = &mut self.filter {
+                self.next_index = filter.find_candidate(store, &self.pages, self.next_index)?;
             }
+            let Some(page) = self.pages.get(self.next_index) else { break };
+            self.next_index += 1;
             let known_matches = self.previous_pages.remove(&page.digest);
             has_read = known_matches.is_none();
             let matches = known_matches.map_or_else(|| self.read_matches(store, page), Ok)?;
@@ -100,8 +99,9 @@ impl Scan {
 
     fn read_matches(&self, store: &ConfirmedStore, page: &Page) -> Result<Vec<Match>, SetError> {
         let mut matches = Vec::new();
-        for entry in store.read_page(page)?.iter().filter(|entry| self.lookup.may_match(entry)) {
-            let row = self.format.decode_row(entry)?;
+        let may_match = |entry: &[u8]| self.lookup.may_match(entry);
+        for entry in store.read_selected_entries(page, &store.load_edits(page.id)?, may_match)? {
+            let row = self.format.decode_row(&entry)?;
             matches.extend(self.query.project_row(&row).map(|projected| (row, projected)));
         }
         Ok(matches)

@@ -103,21 +103,41 @@ impl PageFilter {
         })
     }
 
-    pub fn may_match(&mut self, store: &ConfirmedStore, page: &Page) -> Result<bool, SetError> {
-        let Some(id) = page.get_document(self.index_id) else { return Ok(true) };
-        let Some((segment, slots)) = self.segments.get_mut(&(id / SLOT_COUNT_MAX)) else {
-            return Ok(true);
-        };
-        let slots = match slots {
-            Some(slots) => slots,
-            None => {
-                let mut all_slots = vec![u8::MAX; segment.width];
-                segment.narrow_slots(store, &self.search, &mut all_slots)?;
-                slots.insert(all_slots)
+    /// The index of the first of `pages` from `start` on that may match, or else their count.
+    pub fn find_candidate(
+        &mut self,
+        store: &ConfirmedStore,
+        pages: &[Arc<Page>],
+        start: usize,
+    ) -> Result<usize, SetError> {
+        let mut index = start;
+        while let Some(page) = pages.get(index) {
+            let segment_id = page.get_document(self.index_id).map(|id| id / SLOT_COUNT_MAX);
+            let Some((segment, slots)) = segment_id.and_then(|id| self.segments.get_mut(&id))
+            else {
+                break;
+            };
+            let slots = match slots {
+                Some(slots) => slots,
+                None => {
+                    let mut all_slots = vec![u8::MAX; segment.width];
+                    segment.narrow_slots(store, &self.search, &mut all_slots)?;
+                    slots.insert(all_slots)
+                }
+            };
+            // Neighbours are mostly in one segment. A short loop lets their cache misses overlap.
+            let is_excluded = |page: &&Arc<Page>| {
+                let slot =
+                    page.get_document(self.index_id).map(|id| id - segment.id * SLOT_COUNT_MAX);
+                let slot = slot.and_then(|slot| usize::try_from(slot).ok()).unwrap_or(usize::MAX);
+                slots.get(slot / 8).is_some_and(|bits| bits >> (slot % 8) & 1 == 0)
+            };
+            match pages[index..].iter().take_while(is_excluded).count() {
+                0 => break,
+                count => index += count,
             }
-        };
-        let slot = (id % SLOT_COUNT_MAX) as usize;
-        Ok(slots.get(slot / 8).is_none_or(|bits| bits >> (slot % 8) & 1 == 1))
+        }
+        Ok(index)
     }
 }
 

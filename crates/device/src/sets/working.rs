@@ -8,6 +8,7 @@ use bytes::Bytes;
 use muster_protocol::{Digest, EntryChange, apply_patch, decode_changes};
 
 use super::editor::PageEditor;
+use super::order::OrderBuilder;
 use super::reconciliation::Reconciliation;
 use super::{IndexDefinition, Indexer, Page, Pages, SetError, SetFormat, sum_digests};
 use crate::store::{ConfirmedStore, SetId};
@@ -16,6 +17,8 @@ use crate::store::{ConfirmedStore, SetId};
 const BUFFER_SIZE_MAX: usize = 8 << 20;
 /// The memory of a buffered change beyond its own bytes.
 const CHANGE_OVERHEAD_SIZE: usize = 200;
+/// Bounds a task whose changes are all for one page, such as rows with new keys.
+const TASK_CHANGE_COUNT_MAX: usize = 1000;
 
 /// Invariant: `pages` equals the store's working pages of the set.
 pub(crate) struct WorkingSet {
@@ -32,6 +35,8 @@ pub(crate) struct WorkingSet {
     /// `pages`, shared, until they change.
     snapshot: Option<Pages>,
     pub(super) indexer: Indexer,
+    /// Of the snapshot that is being confirmed.
+    pub(super) order: Option<Box<OrderBuilder>>,
 }
 
 impl WorkingSet {
@@ -54,6 +59,7 @@ impl WorkingSet {
             buffer_size: 0,
             snapshot: None,
             indexer: Indexer::default(),
+            order: None,
         }
     }
 
@@ -85,20 +91,26 @@ impl WorkingSet {
         if self.digest != Some(base) {
             return Err(SetError::Mismatch);
         }
-        let changes = decode_changes(changes)?;
-        for change in changes.into_iter().filter(|_| !self.format.faults.is_light()) {
-            let (key, size) = match &change {
-                EntryChange::Put(entry) => (self.format.get_key(entry)?, entry.len()),
-                EntryChange::Patch { key, patch } => {
-                    (self.format.keys.encode_entry_key(key)?, patch.len())
+        let is_light = self.format.faults.is_light();
+        for change in decode_changes(changes)?.into_iter().filter(|_| !is_light) {
+            let key = match &change {
+                EntryChange::Put(entry) => self.format.get_key(entry)?,
+                EntryChange::Patch { key, .. } | EntryChange::Delete(key) => {
+                    self.format.keys.encode_entry_key(key)?
                 }
-                EntryChange::Delete(key) => (self.format.keys.encode_entry_key(key)?, 0),
             };
-            self.buffer_size += size + CHANGE_OVERHEAD_SIZE;
-            self.buffer.entry(key).or_insert_with(|| Vec::with_capacity(1)).push(change);
+            self.buffer_change(key, change);
         }
         self.digest = Some(digest);
         Ok(())
+    }
+
+    pub(super) fn buffer_change(&mut self, set_key: Vec<u8>, change: EntryChange) {
+        let (EntryChange::Put(bytes)
+        | EntryChange::Patch { patch: bytes, .. }
+        | EntryChange::Delete(bytes)) = &change;
+        self.buffer_size += bytes.len() + CHANGE_OVERHEAD_SIZE;
+        self.buffer.entry(set_key).or_insert_with(|| Vec::with_capacity(1)).push(change);
     }
 
     /// Replaces the first page that has buffered changes.
@@ -116,9 +128,9 @@ impl WorkingSet {
         let is_in_page = |key: &Vec<u8>| {
             index == last_index || page.as_ref().is_some_and(|page| *key <= page.last_key)
         };
-        while let Some(buffered) =
-            self.buffer.first_entry().filter(|buffered| is_in_page(buffered.key()))
-        {
+        for _ in 0..TASK_CHANGE_COUNT_MAX {
+            let first = self.buffer.first_entry();
+            let Some(buffered) = first.filter(|buffered| is_in_page(buffered.key())) else { break };
             let (key, changes) = buffered.remove_entry();
             editor.change_entry(&key, |old| {
                 changes.into_iter().try_fold(old, apply_change).ok_or(SetError::Mismatch)
@@ -128,7 +140,9 @@ impl WorkingSet {
         self.replace_pages(store, index..index + usize::from(page.is_some()), pages)?;
         if self.buffer.is_empty() {
             self.buffer_size = 0;
-            self.save_digest(store)?;
+            if self.digest.is_some() {
+                self.save_digest(store)?;
+            }
         }
         Ok(())
     }

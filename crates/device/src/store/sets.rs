@@ -3,12 +3,13 @@
 //! Changes to working pages are batched in transactions without an fsync: a power loss takes back
 //! whole batches, which are downloaded again. A confirmation is durable like any checkpoint.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use muster_plan::DefinitionId;
-use muster_protocol::{Digest, apply_patch, decode_chunk, decode_items};
+use muster_protocol::{Digest, apply_patch, decode_items, decompress_items};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +41,7 @@ pub(super) const MIGRATION: &str = "
         WHEN NOT EXISTS (SELECT 1 FROM set_pages WHERE page_id = old.page_id)
         BEGIN INSERT OR IGNORE INTO unused_pages VALUES (old.page_id); END;
     CREATE TRIGGER release_set AFTER DELETE ON sets
-        BEGIN DELETE FROM set_pages WHERE set_id = old.id; END;
+        BEGIN DELETE FROM set_pages WHERE set_id IN (old.id, -old.id); END;
 ";
 
 /// A change at an index of a page's entries.
@@ -61,7 +62,7 @@ pub(crate) enum PageData {
     },
 }
 
-/// A row of the `sets` table.
+/// A row of the `sets` table. Its negation names the order pages of that set.
 pub(crate) type SetId = i64;
 
 pub(crate) struct SetRecord {
@@ -70,6 +71,7 @@ pub(crate) struct SetRecord {
     pub working_digest: Option<Digest>,
     pub shown_pages: Vec<Arc<Page>>,
     pub working_pages: Vec<Arc<Page>>,
+    pub shown_order_pages: Vec<Arc<Page>>,
 }
 
 impl ConfirmedStore {
@@ -115,6 +117,21 @@ impl ConfirmedStore {
         let Some((id, plan_id, working_digest)): Option<(_, _, Option<_>)> = row else {
             return Ok(None);
         };
+        let [shown_pages, working_pages] = self.load_pages(id)?;
+        let [shown_order_pages, _] = self.load_pages(-id)?;
+        let working_digest = working_digest.map(Digest);
+        Ok(Some(SetRecord {
+            id,
+            plan_id: DefinitionId(plan_id),
+            working_digest,
+            shown_pages,
+            working_pages,
+            shown_order_pages,
+        }))
+    }
+
+    /// The shown pages and the working pages.
+    fn load_pages(&self, id: SetId) -> Result<[Vec<Arc<Page>>; 2], Error> {
         let mut statement = self.connection.prepare_cached(
             "SELECT id, first_key, last_key, digest, row_count, checksum, index_id, is_shown, is_working, document_id
              FROM set_pages JOIN pages ON id = page_id WHERE set_id = ?",
@@ -141,14 +158,15 @@ impl ConfirmedStore {
                 return Err(Error::from_corruption("the pages of a large set overlap"));
             }
         }
-        let working_digest = working_digest.map(Digest);
-        Ok(Some(SetRecord {
-            id,
-            plan_id: DefinitionId(plan_id),
-            working_digest,
-            shown_pages,
-            working_pages,
-        }))
+        Ok([shown_pages, working_pages])
+    }
+
+    /// Starts the working pages of a set again, as its shown pages or else as none.
+    pub fn reset_working_pages(&mut self, id: SetId, from_shown: bool) -> Result<(), Error> {
+        let sql = "DELETE FROM set_pages WHERE set_id = ? AND NOT is_shown";
+        self.has_unused_space |= self.execute_in_batch(sql, [id])? > 0;
+        let sql = "UPDATE set_pages SET is_working = ?2 WHERE set_id = ?1 AND is_working <> ?2";
+        self.execute_in_batch(sql, (id, from_shown)).map(drop)
     }
 
     /// Starts the working pages of `key` again, as those of the newest other set of the same plan.
@@ -165,9 +183,8 @@ impl ConfirmedStore {
         let id = find_id("SELECT id FROM sets WHERE key = ? AND ? IS NULL", None)?;
         batch.execute("INSERT INTO sets VALUES (?, ?, ?, NULL) ON CONFLICT DO UPDATE SET plan_id = ?3, working_digest = NULL", (id, key, plan_id.0))?;
         let id = id.unwrap_or(batch.last_insert_rowid());
-        batch.execute("DELETE FROM set_pages WHERE set_id = ? AND NOT is_shown", [id])?;
-        batch.execute("UPDATE set_pages SET is_working = 0 WHERE set_id = ?", [id])?;
-        batch.execute(
+        [id, -id].into_iter().try_for_each(|id| self.reset_working_pages(id, false))?;
+        self.execute_in_batch(
             "INSERT INTO set_pages SELECT ?, page_id, 0, 1 FROM set_pages WHERE set_id = ? AND is_working
              ON CONFLICT DO UPDATE SET is_working = 1",
             (id, donor_id),
@@ -240,27 +257,33 @@ impl ConfirmedStore {
 
     /// The entries, verified against the page's digest.
     pub fn read_page(&self, page: &Page) -> Result<Vec<Bytes>, SetError> {
-        let (data_id, edits) = self.load_edits(page.id)?;
-        self.read_edited_page(page, data_id, &edits)
+        self.read_selected_entries(page, &self.load_edits(page.id)?, |_| true)
     }
 
-    /// `data_id` and `edits` are from [`Self::load_edits`].
-    pub fn read_edited_page(
+    /// The second argument is from [`Self::load_edits`].
+    pub fn read_selected_entries(
         &self,
         page: &Page,
-        data_id: PageId,
-        edits: &[u8],
+        (data_id, edits): &(PageId, Vec<u8>),
+        is_selected: impl Fn(&[u8]) -> bool,
     ) -> Result<Vec<Bytes>, SetError> {
         let mut statement =
             self.connection.prepare_cached("SELECT entries FROM page_data WHERE id = ?")?;
-        let decode = |row: &rusqlite::Row| {
-            Ok(row.get_ref(0)?.as_blob().ok().and_then(|blob| decode_entries(blob, edits)))
+        let decompress = |row: &rusqlite::Row| {
+            Ok(row.get_ref(0)?.as_blob().ok().and_then(|blob| decompress_items(blob).ok()))
         };
-        let entries = statement.query_row([data_id], decode).optional()?.flatten();
-        let is_intact = |entries: &Vec<Bytes>| {
+        let items = statement.query_row([data_id], decompress).optional()?.flatten();
+        let items = items.ok_or(SetError::DamagedPage(page.id))?;
+        let is_intact = |entries: &Vec<Cow<[u8]>>| {
             entries.len() as u64 == page.row_count && compute_digest(entries) == page.digest
         };
-        entries.filter(is_intact).ok_or(SetError::DamagedPage(page.id))
+        let entries = decode_entries(&items, edits).filter(is_intact);
+        let entries = entries.ok_or(SetError::DamagedPage(page.id))?.into_iter();
+        let convert = |entry| match entry {
+            Cow::Borrowed(entry) => items.slice_ref(entry),
+            Cow::Owned(entry) => entry.into(),
+        };
+        Ok(entries.filter(|entry| is_selected(entry)).map(convert).collect())
     }
 
     /// Makes the working pages the shown ones, in place of any earlier membership of `key`.
@@ -278,7 +301,7 @@ impl ConfirmedStore {
             self.connection.execute_batch("BEGIN")?;
         }
         self.save_working_digest(set_id, digest)?;
-        let changed = "set_id = ? AND is_shown <> is_working";
+        let changed = "set_id IN (?1, -?1) AND is_shown <> is_working";
         let sql = format!(
             "DELETE FROM set_pages INDEXED BY set_pages_changed WHERE {changed} AND is_shown"
         );
@@ -337,12 +360,13 @@ impl ConfirmedStore {
     }
 }
 
-fn decode_entries(compressed: &[u8], edits: &[u8]) -> Option<Vec<Bytes>> {
-    let mut entries = decode_chunk(compressed).ok()?;
+/// A borrowed entry is a part of `items`.
+fn decode_entries<'a>(items: &'a [u8], edits: &[u8]) -> Option<Vec<Cow<'a, [u8]>>> {
+    let mut entries: Vec<_> = decode_items(items).ok()?.into_iter().map(Cow::Borrowed).collect();
     for edit in decode_items(edits).ok()? {
         match edit {
             PageEdit::Insert(index, entry) if index <= entries.len() => {
-                entries.insert(index, Bytes::copy_from_slice(entry))
+                entries.insert(index, entry.to_vec().into())
             }
             PageEdit::Patch(index, patch) if index < entries.len() => {
                 entries[index] = apply_patch(&entries[index], patch).ok()?.into()

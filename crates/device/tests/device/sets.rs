@@ -161,7 +161,8 @@ fn replaced_pages_and_expired_sets_are_deleted() {
         receive_delta(&mut script, &from, &to, compute_digest(&to));
         receive_confirmation(&mut script, &to, 0);
     }
-    assert_eq!(count_rows(&mut script), [1, 1, 1]);
+    // An edited page, and the order page of `low_stock`.
+    assert_eq!(count_rows(&mut script), [2, 2, 1]);
     script.config.is_online = false;
     script.reopen(&["low_stock"]);
     assert_eq!(script.get_rows("low_stock"), [(1, 5), (2, 5)]);

@@ -107,9 +107,17 @@ impl Deployment {
 
     /// Deploys Wicklow with further mutations, and waits until a new device would get them.
     pub fn deploy_extra_mutations(&mut self, mutations_sql: &str) {
+        self.deploy_extra_definitions("", mutations_sql);
+    }
+
+    pub fn deploy_extra_definitions(&mut self, queries_sql: &str, mutations_sql: &str) {
         let directory = self.get_path("application");
         std::fs::create_dir_all(&directory).unwrap();
-        std::fs::write(directory.join("queries.sql"), WICKLOW_QUERIES_SQL).unwrap();
+        std::fs::write(
+            directory.join("queries.sql"),
+            format!("{WICKLOW_QUERIES_SQL}\n{queries_sql}"),
+        )
+        .unwrap();
         std::fs::write(
             directory.join("mutations.sql"),
             format!("{WICKLOW_MUTATIONS_SQL}\n{mutations_sql}"),
