@@ -80,7 +80,8 @@ fn build_sdk() -> anyhow::Result<()> {
     let module = root.join("target/web").join(WASM_TARGET).join("wasm/muster_wasm.wasm");
     let mut command = Command::new(install_wasm_bindgen()?);
     command
-        .args(["--target", "web", "--remove-name-section", "--out-dir"])
+        .args(["--target", "web", "--remove-name-section", "--omit-default-module-path"])
+        .arg("--out-dir")
         .arg(root.join("sdks/web/wasm/dist"));
     run_command(command.arg(module))?;
     run_npm(&["run", "build", "--workspace", SDK_WORKSPACE])

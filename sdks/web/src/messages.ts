@@ -90,7 +90,7 @@ export type OwnerMessage =
       readonly state: Partial<SharedState>;
     };
 
-/** The one message from a tab to its own worker. The only reply is an `ErrorFields`. */
+/** A tab sends this to its own worker, and then the compiled module. The only reply is an `ErrorFields`. */
 export interface WorkerOptions {
   readonly name: string;
   readonly version: string;

@@ -43,6 +43,15 @@ async function runWorker(
   worker.onerror = (event) =>
     onError({ code: 'worker_failed', message: event.message || 'the worker could not be loaded' });
   worker.postMessage(options);
+  // The module is compiled while the worker starts and acquires its files.
+  const moduleUrl = new URL('../wasm/dist/muster_wasm_bg.wasm', import.meta.url);
+  WebAssembly.compileStreaming(fetch(moduleUrl)).then(
+    (module) => worker.postMessage(module),
+    (error: unknown) => {
+      const message = `${moduleUrl} could not be loaded: ${String(error)}`;
+      if (!signal.aborted) onError({ code: 'worker_failed', message });
+    },
+  );
   await waitForAbort(signal);
   worker.terminate();
 }

@@ -222,6 +222,50 @@ test('opening fails instead of using memory when OPFS fails', async ({
   expect(await getOpenError(page, owner.options)).toBe('storage_unavailable');
 });
 
+test('an exhausted quota refuses writes, loses none, and only delays a download', async ({
+  owner,
+  cluster,
+}) => {
+  const ROW_COUNT = 100_000;
+  await owner.insertReadings(ROW_COUNT);
+  const page = await owner.openList();
+  await waitUntilSettled(page);
+  const { origin } = new URL(page.url());
+  const session = await page.context().newCDPSession(page);
+  const { usage } = await session.send('Storage.getUsageAndQuota', { origin });
+  await session.send('Storage.overrideQuotaForOrigin', { origin, quotaSize: usage + (1 << 20) });
+  await page.evaluate(() => void window.waitForResult('all_readings', {}, 'current'));
+  await page.waitForFunction(() => window.client.getStatus().lastError?.includes('full'));
+
+  await setOnline(page, false);
+  const { savedCount, code } = await page.evaluate(
+    async (firstId) => {
+      for (let savedCount = 0; ; savedCount++) {
+        try {
+          await window.mutate('create_item', {
+            id: firstId + savedCount,
+            title: 'x'.repeat(50_000),
+          });
+        } catch (error) {
+          return { savedCount, code: (error as { code: string }).code };
+        }
+      }
+    },
+    owner.id * 1000 + 10,
+  );
+  expect(code).toBe('store_full');
+
+  await session.send('Storage.overrideQuotaForOrigin', { origin });
+  await page.reload();
+  await reopenClient(page, { ...owner.options, isOnline: true });
+  await page.evaluate(() => window.renderList());
+  await waitUntilSettled(page);
+  const items = await cluster.runSql('SELECT id FROM items WHERE owner_id = $1', owner.id);
+  expect(items).toHaveLength(owner.itemIds.length + savedCount);
+  const result = await page.evaluate(() => window.waitForResult('all_readings', {}, 'current'));
+  expect(result.rowCount).toBe(ROW_COUNT);
+});
+
 test('a large set reports progress, and is read by page, key and derived query', async ({
   owner,
 }) => {

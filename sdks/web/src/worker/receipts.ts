@@ -1,13 +1,9 @@
+import type { AccessHandle } from './files.js';
+
 /** A record is the key of a request and the id of its mutation, padded with spaces. */
 const RECORD_SIZE = 96;
 const RECORD_COUNT = 16_384;
-const FILE_NAME = 'receipts-v1';
-
-interface AccessHandle {
-  read(buffer: Uint8Array, options: { at: number }): number;
-  write(buffer: Uint8Array, options: { at: number }): number;
-  getSize(): number;
-}
+export const RECEIPTS_FILE_NAME = 'receipts-v1';
 
 /**
  * Maps the last writes to their requests, so that a request that is sent again after its owner's
@@ -20,16 +16,7 @@ export class Receipts {
   /** The records of earlier owners, which are read at the first retry. */
   private mutationIds: Map<string, number> | undefined;
 
-  private constructor(private readonly file: AccessHandle) {}
-
-  static async open(directoryName: string): Promise<Receipts> {
-    const root = await navigator.storage.getDirectory();
-    const directory = await root.getDirectoryHandle(directoryName, { create: true });
-    const file = (await directory.getFileHandle(FILE_NAME, { create: true })) as unknown as {
-      createSyncAccessHandle(): Promise<AccessHandle>;
-    };
-    return new Receipts(await file.createSyncAccessHandle());
-  }
+  constructor(private readonly file: AccessHandle) {}
 
   writeRecord(requestKey: string, mutationId: number): void {
     const record = new TextEncoder().encode(`${requestKey} ${mutationId}`.padEnd(RECORD_SIZE));

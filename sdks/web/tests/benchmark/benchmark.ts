@@ -5,11 +5,12 @@ import { once } from 'node:events';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
 
-import { expect, type Page } from '@playwright/test';
+import { expect } from '@playwright/test';
 
 import type { ClientOptions } from '@muster/web';
 import { createTemporaryDirectory, MUSTER_PROGRAM, removeDirectory } from '../support/cluster.ts';
 import { test } from '../support/owner.ts';
+import type { Tablet } from '../support/tablet.ts';
 
 const LIST_ROW_COUNT = 200;
 const WRITE_COUNT = 500;
@@ -23,6 +24,8 @@ type Samples = Record<string, number[]>;
 interface Subject {
   /** Starts offline or online, and returns the time until the list is shown. */
   reopen(isOnline: boolean): Promise<number>;
+  /** Ends the process, with the code that it has compiled. */
+  restart(): Promise<unknown>;
   /** The time of each write until the list shows it. */
   write(ids: number[]): Promise<number[]>;
   /** The time until no write is pending. */
@@ -32,8 +35,17 @@ interface Subject {
   close(): Promise<unknown>;
 }
 
-function createWebSubject(page: Page, options: ClientOptions): Subject {
+async function createWebSubject(
+  tablet: Tablet,
+  pageUrl: string,
+  options: ClientOptions,
+): Promise<Subject> {
+  let page = await tablet.openTab(pageUrl);
   return {
+    async restart() {
+      await tablet.closeBrowser();
+      page = await tablet.openTab(pageUrl);
+    },
     async reopen(isOnline) {
       await page.reload();
       return page.evaluate(
@@ -74,7 +86,7 @@ function createWebSubject(page: Page, options: ClientOptions): Subject {
       expect(rowCount).toBe(SET_ROW_COUNT);
       return time;
     },
-    close: () => page.close(),
+    close: () => tablet.closeBrowser(),
   };
 }
 
@@ -106,6 +118,7 @@ function createNativeSubject({ urls, token }: ClientOptions): Subject {
   };
   const createSubscribe = (query: string) => ({ op: 'subscribe', query });
   return {
+    restart: stopDevice,
     async reopen(isOnline) {
       await stopDevice();
       device = startDevice(isOnline);
@@ -141,7 +154,9 @@ async function runRound(subject: Subject, itemIds: number[], samples: Samples): 
   const ids = Array.from({ length: WRITE_COUNT }, (_, index) => itemIds[index % itemIds.length]!);
   addSamples('write to screen', ...(await subject.write(ids)));
   for (let index = 0; index < 5; index++) {
+    await subject.restart();
     addSamples(`open with ${WRITE_COUNT} pending writes`, await subject.reopen(false));
+    addSamples('the same after a reload', await subject.reopen(false));
   }
   addSamples(`reconnect with ${WRITE_COUNT} writes`, await subject.reconnect());
   addSamples(`download of ${SET_ROW_COUNT} rows`, await subject.download());
@@ -168,7 +183,7 @@ test('benchmark', async ({ owner, cluster, tablet, pageUrl }) => {
   const samples: Record<'web' | 'native', Samples> = { web: {}, native: {} };
   for (let round = 0; round < ROUND_COUNT; round++) {
     const options = { ...owner.options, name: `round-${round}` };
-    await runRound(createWebSubject(await tablet.openTab(pageUrl), options), itemIds, samples.web);
+    await runRound(await createWebSubject(tablet, pageUrl, options), itemIds, samples.web);
     await runRound(createNativeSubject(options), itemIds, samples.native);
   }
   const expectedSum = String((2 * ROUND_COUNT + 1) * WRITE_COUNT);

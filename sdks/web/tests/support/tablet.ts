@@ -47,8 +47,13 @@ export class Tablet {
     this.context = undefined;
   }
 
-  async stop(): Promise<void> {
+  async closeBrowser(): Promise<void> {
     await this.context?.close();
+    this.context = undefined;
+  }
+
+  async stop(): Promise<void> {
+    await this.closeBrowser();
     this.network.stop();
     removeDirectory(this.profileDirectory);
   }

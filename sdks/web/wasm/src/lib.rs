@@ -2,6 +2,8 @@
 
 #![cfg(target_arch = "wasm32")]
 
+mod file;
+mod file_system;
 mod results;
 
 use std::time::Duration;
@@ -13,15 +15,10 @@ use muster_device::{
 use muster_plan::Catalog;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
-use sqlite_wasm_rs::WasmOsCallback;
-use sqlite_wasm_vfs::sahpool::{self, OpfsSAHPoolCfgBuilder};
 use wasm_bindgen::prelude::*;
 
+use crate::file_system::FileSystem;
 use crate::results::{format_change, format_rows};
-
-/// Each of the device's two databases needs a file for itself, its WAL and a rollback journal.
-/// Every further file would slow each opening.
-const FILE_COUNT: usize = 6;
 
 #[wasm_bindgen(typescript_custom_section)]
 const SOCKET_INTERFACE: &str = "export interface Socket {
@@ -54,22 +51,10 @@ struct Options {
     is_online: bool,
 }
 
-/// Makes `directory` of the origin private file system SQLite's default VFS.
-#[wasm_bindgen(js_name = installFileSystem)]
-pub async fn install_file_system(directory: &str) -> Result<FileSystem, JsError> {
-    std::panic::set_hook(Box::new(|info| wasm_bindgen::throw_str(&info.to_string())));
-    let config = OpfsSAHPoolCfgBuilder::new().directory(directory).initial_capacity(FILE_COUNT);
-    sahpool::install::<WasmOsCallback>(&config.build(), true).await?;
-    Ok(FileSystem(()))
-}
-
-/// Proves that OPFS is SQLite's default VFS. Until then the default is in memory.
-#[wasm_bindgen]
-pub struct FileSystem(());
-
 #[wasm_bindgen]
 pub struct WasmDevice {
     device: Device,
+    file_system: FileSystem,
     adapter: JsonAdapter,
     refusals: Vec<Json>,
 }
@@ -79,7 +64,7 @@ impl WasmDevice {
     /// `options` is JSON, and `seed` is 32 random bytes. Throws an object with `code` and `message`.
     #[wasm_bindgen(constructor)]
     pub fn open(
-        _file_system: &FileSystem,
+        file_system: FileSystem,
         options: &str,
         catalog: Option<String>,
         seed: &[u8],
@@ -88,7 +73,7 @@ impl WasmDevice {
             let error = json!({"code": error.get_code(), "message": error.to_string()});
             js_sys::JSON::parse(&error.to_string()).unwrap_or_else(|exception| exception)
         })?;
-        Ok(Self { device, adapter: JsonAdapter::default(), refusals: Vec::new() })
+        Ok(Self { device, file_system, adapter: JsonAdapter::default(), refusals: Vec::new() })
     }
 
     #[wasm_bindgen(js_name = handleRequest)]
@@ -139,6 +124,7 @@ impl WasmDevice {
     /// A JSON array of the adapter's lines, except that results have the forms of `results.rs`.
     #[wasm_bindgen(js_name = takeOutputs)]
     pub fn take_outputs(&mut self) -> String {
+        self.file_system.write_buffers();
         let mut lines = std::mem::take(&mut self.refusals);
         while let Some(output) = self.device.poll_output() {
             match &output {

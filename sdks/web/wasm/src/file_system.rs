@@ -1,0 +1,138 @@
+//! SQLite's VFS over a fixed set of files, which the worker acquires while the module compiles.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use sqlite_wasm_rs::WasmOsCallback;
+use sqlite_wasm_rs::vfs::{
+    AccessMode, LockLevel, OpenOptions, OpenRequest, OpenedFile, SQLiteIoMethods, SQLiteVfs,
+    SyncOptions, VfsError, VfsErrorCode, VfsFile, VfsResult, VfsStore, register_vfs,
+};
+use wasm_bindgen::prelude::*;
+use web_sys::FileSystemSyncAccessHandle;
+
+use crate::file::File;
+
+/// The device's confirmed data. A failed write to its queue must stay failed, so that is unbuffered.
+const BUFFERED_PREFIX: &str = "store-confirmed";
+
+/// Proves that OPFS is SQLite's default VFS. Until then the default is in memory.
+///
+/// An empty file counts as missing, as it does in SQLite's Unix VFS.
+#[wasm_bindgen]
+#[derive(Clone)]
+pub struct FileSystem(BTreeMap<String, Rc<RefCell<File>>>);
+
+#[wasm_bindgen]
+impl FileSystem {
+    /// `handles` belong to the files `names`, in the same order.
+    #[wasm_bindgen(constructor)]
+    pub fn install(
+        names: Vec<String>,
+        handles: Vec<FileSystemSyncAccessHandle>,
+    ) -> Result<FileSystem, JsError> {
+        std::panic::set_hook(Box::new(|info| wasm_bindgen::throw_str(&info.to_string())));
+        let files = names.into_iter().zip(handles).map(|(name, handle)| {
+            let file = File::new(handle, name.starts_with(BUFFERED_PREFIX));
+            (name, Rc::new(RefCell::new(file)))
+        });
+        let file_system = Self(files.collect());
+        // SAFETY: the module has one thread, and all callbacks are the library's defaults.
+        #[allow(unsafe_code)]
+        let registration = unsafe { register_vfs::<Self, Self>("opfs", file_system.clone(), true) };
+        registration?.into_raw();
+        Ok(file_system)
+    }
+
+    /// Makes the unflushed transactions survive the tab. SQLite gets an error at its next flush.
+    pub(crate) fn write_buffers(&self) {
+        for file in self.0.values() {
+            file.borrow_mut().write_buffer().ok();
+        }
+    }
+
+    fn get_file(&self, name: &str) -> VfsResult<&Rc<RefCell<File>>> {
+        self.0.get(name).ok_or_else(|| {
+            VfsError::new(VfsErrorCode::CantOpen, format!("no file {name:?} is acquired").into())
+        })
+    }
+}
+
+impl SQLiteIoMethods for FileSystem {
+    type Store = Self;
+}
+
+impl SQLiteVfs<Self> for FileSystem {
+    type Os = WasmOsCallback;
+
+    fn os(_: &Self) -> &WasmOsCallback {
+        &WasmOsCallback
+    }
+}
+
+impl VfsStore for FileSystem {
+    type File = OpenFile;
+    type AppData = Self;
+
+    /// SQLite is built to keep its temporary files, which have no name, in memory.
+    fn open_file(data: &Self, request: OpenRequest<'_>) -> VfsResult<OpenedFile<OpenFile>> {
+        let file = data.get_file(request.filename.map_or("", |name| name.path()))?.clone();
+        Ok(OpenedFile { file: OpenFile(file), access: request.options.access() })
+    }
+
+    fn close_file(_: &Self, _: Option<&str>, file: OpenFile, _: OpenOptions) -> VfsResult<()> {
+        file.0.borrow_mut().write_buffer()
+    }
+
+    fn access(data: &Self, name: &str, _: AccessMode) -> VfsResult<bool> {
+        data.0.get(name).map_or(Ok(false), |file| Ok(file.borrow().get_size()? > 0))
+    }
+
+    fn full_pathname(_: &Self, name: &str) -> VfsResult<String> {
+        Ok(name.into())
+    }
+
+    fn delete_file(data: &Self, name: &str, _: bool) -> VfsResult<()> {
+        let mut file = data.get_file(name)?.borrow_mut();
+        file.truncate(0)?;
+        file.flush()
+    }
+}
+
+/// It needs no locks: an access handle excludes other workers, and a database has one connection.
+pub struct OpenFile(Rc<RefCell<File>>);
+
+impl VfsFile for OpenFile {
+    fn read(&mut self, bytes: &mut [u8], offset: u64) -> VfsResult<usize> {
+        self.0.borrow().read(bytes, offset)
+    }
+
+    fn write(&mut self, bytes: &[u8], offset: u64) -> VfsResult<()> {
+        self.0.borrow_mut().write(bytes, offset)
+    }
+
+    fn truncate(&mut self, size: u64) -> VfsResult<()> {
+        self.0.borrow_mut().truncate(size)
+    }
+
+    fn sync(&mut self, _: SyncOptions) -> VfsResult<()> {
+        self.0.borrow_mut().flush()
+    }
+
+    fn size(&self) -> VfsResult<u64> {
+        self.0.borrow().get_size()
+    }
+
+    fn lock(&mut self, _: LockLevel) -> VfsResult<()> {
+        Ok(())
+    }
+
+    fn unlock(&mut self, _: LockLevel) -> VfsResult<()> {
+        Ok(())
+    }
+
+    fn check_reserved_lock(&self) -> VfsResult<bool> {
+        Ok(false)
+    }
+}
