@@ -86,6 +86,27 @@ fn invalid_token_is_refused_with_its_cause() {
     RawConnection::open(&cluster.nodes[0], create_hello(&token, Vec::new())).receive_checkpoint();
 }
 
+/// `issuer.json` has public keys and tokens that OpenSSL signed, with and without a `kid`.
+#[test]
+fn tokens_of_another_implementation_are_verified_unless_their_key_is_weak() {
+    let issuer: Json = serde_json::from_str(include_str!("../fixtures/issuer.json")).unwrap();
+    let mut cluster = Cluster::start(0);
+    let jwks_path = cluster.get_path("issuer.json");
+    std::fs::write(&jwks_path, issuer.to_string()).unwrap();
+    cluster.add_node(|config| {
+        config.auth.jwks_file = Some(jwks_path);
+        config.auth.algorithms =
+            ["RS256", "PS256", "ES256", "ES384"].map(|name| name.parse().unwrap()).into();
+    });
+    let open = |token: &Json| {
+        RawConnection::open(&cluster.nodes[0], create_hello(token.as_str().unwrap(), Vec::new()))
+    };
+    for token in issuer["accepted"].as_array().unwrap() {
+        open(token).receive_checkpoint();
+    }
+    assert_contains(&open(&issuer["refused"][0]).receive_close().message, "no key of the issuer");
+}
+
 /// Serves the keys in `document` as a JWKS, or status 503 while it is `None`.
 fn start_issuer(document: Arc<Mutex<Option<Vec<Json>>>>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
