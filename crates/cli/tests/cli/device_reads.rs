@@ -4,12 +4,12 @@ use muster_protocol::{ClientMessage, ServerMessage};
 
 use crate::harness::*;
 
+const COUNTS: &str = "my_open_job_counts_by_status";
 const TASKS: &str = "my_open_job_tasks";
 const INCOMPLETE_JOBS: &str = "my_jobs_with_incomplete_tasks";
 
 #[test]
 fn closing_a_job_offline_changes_every_list_in_one_notification() {
-    const COUNTS: &str = "my_open_job_counts_by_status";
     let cluster = Cluster::start(1);
     let mut device = cluster.start_device(1, &[OPEN_JOBS, CLOSED_JOBS, TASKS, COUNTS]);
     device.set_online(false);
@@ -21,6 +21,27 @@ fn closing_a_job_offline_changes_every_list_in_one_notification() {
     assert_eq!(device.get_numbers(CLOSED_JOBS), [1]);
     assert_eq!(device.get_numbers(TASKS), [201, 202, 301, 302]);
     assert_eq!(device.get_result(COUNTS)["rows"], json!([{"status": "assigned", "job_count": 2}]));
+}
+
+#[test]
+fn h7_a_job_whose_site_and_tasks_the_node_lacks_enters_every_list_in_one_notification() {
+    let cluster = Cluster::start(1);
+    cluster.run_sql("UPDATE jobs SET site_id = 4, asset_id = 4 WHERE id = make_id(6)");
+    let mut device = cluster.start_device(1, &[OPEN_JOBS, JOB_DETAILS, TASKS, COUNTS]);
+    let start = device.events.len();
+    cluster.run_with_table_locked("sites", || {
+        cluster.reassign_job(6, 1);
+        cluster.wait_for_sql("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted", "t");
+    });
+    cluster.wait_until_settled(&mut device);
+    let has_job = |event: &Json| match event["query"].as_str() {
+        Some(COUNTS) => event["rows"].to_string().contains(r#""job_count":3"#),
+        _ => event["rows"].to_string().contains(&make_id(6)),
+    };
+    let notifications = device.events[start..].split_inclusive(|event| event["is_last"] == true);
+    let mut counts =
+        notifications.map(|events| events.iter().filter(|event| has_job(event)).count());
+    assert_eq!(counts.find(|&count| count > 0), Some(4));
 }
 
 #[test]
