@@ -63,6 +63,7 @@ define_branches! {
     SetOfSeveralPages,
     DerivedFromSet,
     Revoked,
+    ViewsPrefetched,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -87,6 +87,20 @@ impl World {
         Ok(())
     }
 
+    /// Makes `node` keep the views of a connected device warm.
+    pub fn prefetch_views(&mut self, device: usize, node: usize) -> Step {
+        let Some(index) = self.devices[device].connection else { return Ok(()) };
+        let engine = self.nodes[self.connections[index].node].engine.as_mut();
+        let views =
+            engine.and_then(|engine| engine.list_session_views(index as u64)).unwrap_or_default();
+        self.trace(format_args!("node {node} prefetches {} views of device {device}", views.len()));
+        self.coverage.record_if(
+            !views.is_empty() && node != self.connections[index].node,
+            Branch::ViewsPrefetched,
+        );
+        self.drive_node(node, |engine| views.iter().for_each(|view| _ = engine.prefetch_view(view)))
+    }
+
     fn get_connections(&self, node: usize) -> Vec<usize> {
         (0..self.connections.len())
             .filter(|&index| {

@@ -30,6 +30,7 @@ enum Action {
     CorruptDevice,
     BackUpOrRestoreDevice,
     RevokeDevice,
+    PrefetchViews,
     CrashNode,
     InterruptStream,
     FailOver,
@@ -37,7 +38,7 @@ enum Action {
 }
 
 /// Each action with its weight and the share of histories that have it.
-const ACTIONS: [(Action, u32, f64); 15] = [
+const ACTIONS: [(Action, u32, f64); 16] = [
     (Action::Write, 40, 1.0),
     (Action::Dispatch, 25, 0.9),
     (Action::ToggleSubscription, 6, 0.7),
@@ -49,6 +50,7 @@ const ACTIONS: [(Action, u32, f64); 15] = [
     (Action::CorruptDevice, 2, 0.1),
     (Action::BackUpOrRestoreDevice, 4, 0.15),
     (Action::RevokeDevice, 1, 0.1),
+    (Action::PrefetchViews, 6, 0.4),
     (Action::CrashNode, 3, 0.4),
     (Action::InterruptStream, 3, 0.4),
     (Action::FailOver, 5, 0.5),
@@ -146,6 +148,7 @@ impl World {
             Action::CorruptDevice => self.corrupt_confirmed_file(device),
             Action::BackUpOrRestoreDevice => self.back_up_or_restore_device(device),
             Action::RevokeDevice => self.revoke_device(device),
+            Action::PrefetchViews => self.prefetch_views(device, node),
             Action::CrashNode => self.crash_node(node),
             Action::InterruptStream => self.interrupt_stream(node),
             Action::FailOver => self.isolate_primary(),
