@@ -52,7 +52,7 @@ with the shipped store and sender, on thresholds of a few rows.
 
 | Found by | Promise | History | Cause and fix |
 |---|---|---|---|
-| The overload run, then a scripted test | P5 | A checkpoint with a new list is held for a pending write. A set's confirmation at a later position is applied. The hold times out, and the list starts behind the set | A confirmation waited only for the verdicts of a held checkpoint. It now also waits for the hold's timeout, or for a later checkpoint: at most 1 s |
+| The overload run, then a scripted test | P5 | A checkpoint with a new list is held for a pending write. A set's confirmation at a later position is applied. The hold times out, and the list starts behind the set | A confirmation waited only for the verdicts of a held checkpoint. It now also waits for the hold's timeout, or for a later checkpoint: at most 1 s. Without that, 3 of 2,000 histories fail |
 | 272 of the first 1,500 histories with sets | P1, P4 | A device has more rejections or write streams than a list may hold. It stays connected and never gets a checkpoint again | The node reads both through ordinary views, which have the form of a large set. Above the threshold they failed as too large and were subscribed again as lists, for ever. They are now exempt. With the default limits this took 10,000 rejections, 2 MB of them, or 10,000 openings of a store with a write |
 | Seed 1003417 of 20,000 | P3 | A list grows into a set. Its first confirmation removes a row that has a pending write | Only a confirmation that replaced a set was ever held |
 | Seeds 1001630 and 1005074 | P3 | An insert is rejected while an edit of its row is pending. A list keeps the row until the edit is decided; a set dropped it | The set's hold asked whether the old pages would show the row at the new watermark. Both now have the rule of the lists: the row is shown, and is written after the new watermark |

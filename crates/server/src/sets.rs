@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use muster_plan::{QueryPlan, Value};
 use muster_postgres::Database;
-use muster_protocol::{ErrorCode, ServerMessage, SetKeyEncoder, SetRequest, SubscriptionId};
+use muster_protocol::{ErrorCode, ServerMessage, SetRequest, SubscriptionId};
 use muster_sets::{SetError, SetSender, SetStore, StoreOptions};
-use muster_views::{FetchError, FetchRequest, SetBuild, SetId, SetTarget, SliceRequest};
+use muster_views::{FetchError, FetchRequest, SetBuild, SetId, SetTarget};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 
@@ -67,18 +67,7 @@ impl Sets {
         are_lists_waiting: impl Fn() -> bool + Send + 'static,
     ) -> Result<SetBuild, FetchError> {
         let _permit = self.build_permits.acquire().await;
-        let request = FetchRequest {
-            id: build_id,
-            plan: plan.clone(),
-            source: 0,
-            lookup_columns: Vec::new(),
-            order: SetKeyEncoder::new(&plan).get_field_order(),
-            row_limit: None,
-            slices: vec![SliceRequest {
-                parameters: parameters.clone(),
-                lookup_values: Vec::new(),
-            }],
-        };
+        let request = FetchRequest::for_set_build(build_id, plan.clone(), parameters.clone());
         let (sender, mut batches) = mpsc::channel::<Vec<Vec<Value>>>(BATCH_COUNT_MAX);
         let (store, name, built_set) = (self.store.clone(), plan.name.clone(), set.clone());
         let writing = run_blocking(&self.store, move || {

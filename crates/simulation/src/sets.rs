@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use muster_plan::{QueryPlan, Value};
-use muster_protocol::{BucketMask, ServerMessage, SetKeyEncoder, SetMessage};
+use muster_protocol::{BucketMask, ServerMessage, SetMessage};
 use muster_sets::{SetSender, SetStore, StoreOptions};
-use muster_views::{FetchError, FetchRequest, SetBuild, SetCommand, SetId, SliceRequest};
+use muster_views::{FetchError, FetchRequest, SetBuild, SetCommand, SetId};
 use rand::Rng;
 
 use crate::Branch;
@@ -50,18 +50,7 @@ impl World {
         plan: Arc<QueryPlan>,
         parameters: Arc<[Value]>,
     ) {
-        let request = FetchRequest {
-            id,
-            plan: plan.clone(),
-            source: 0,
-            lookup_columns: Vec::new(),
-            order: SetKeyEncoder::new(&plan).get_field_order(),
-            row_limit: None,
-            slices: vec![SliceRequest {
-                parameters: parameters.clone(),
-                lookup_values: Vec::new(),
-            }],
-        };
+        let request = FetchRequest::for_set_build(id, plan.clone(), parameters.clone());
         self.start_fetch(node, request, move |engine, scan| {
             let result = scan.and_then(|scan| {
                 let builder = store.start_build(set.clone(), id, plan, parameters);

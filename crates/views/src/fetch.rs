@@ -24,6 +24,21 @@ pub struct FetchRequest {
     pub slices: Vec<SliceRequest>,
 }
 
+impl FetchRequest {
+    /// The scan of a [`crate::SetCommand::Build`]: every row, in the order of the set's keys.
+    pub fn for_set_build(id: u64, plan: Arc<QueryPlan>, parameters: Arc<[Value]>) -> Self {
+        Self {
+            id,
+            order: muster_protocol::SetKeyEncoder::new(&plan).get_field_order(),
+            plan,
+            source: 0,
+            lookup_columns: Vec::new(),
+            row_limit: None,
+            slices: vec![SliceRequest { parameters, lookup_values: Vec::new() }],
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct SliceRequest {
     /// Every parameter of the plan.
