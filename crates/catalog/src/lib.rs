@@ -17,6 +17,7 @@ mod mutation;
 mod query;
 mod schema;
 mod schema_loader;
+mod set_statement;
 mod source;
 mod syntax;
 
@@ -26,6 +27,7 @@ pub use diagnostic::{Diagnostic, Severity};
 pub use generate::{Language, NameCollision, generate_code};
 pub use schema::*;
 pub use schema_loader::load_schema;
+pub use set_statement::{SetStatement, create_set_statement};
 pub use source::{
     DefinitionSource, RewrittenSql, TokenError, rewrite_parameters, split_definitions,
 };

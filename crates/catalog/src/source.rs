@@ -104,7 +104,7 @@ pub(crate) fn split_file(sql: &str) -> (String, Vec<DefinitionSource>) {
 }
 
 /// Returns the tokens up to the first error, each with its byte range.
-fn tokenize(sql: &str) -> (Vec<(TokenWithSpan, Range<usize>)>, Option<TokenError>) {
+pub(crate) fn tokenize(sql: &str) -> (Vec<(TokenWithSpan, Range<usize>)>, Option<TokenError>) {
     let mut tokens = Vec::new();
     let result =
         Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location_into_buf(&mut tokens);

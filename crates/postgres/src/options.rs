@@ -16,6 +16,8 @@ pub struct Options {
     /// The mutations that share a savepoint. When one fails, those before it run again, so 1 is
     /// better if many are rejected at random (journal/push-throughput.md).
     pub push_savepoint_interval: usize,
+    /// Independent calls of one mutation run as one statement. TODO
+    pub has_set_based_pushes: bool,
     /// Long backlogs run one transaction at a time while the change stream lags this much, because
     /// writes that outrun it only make every device's lists older.
     pub push_stream_lag_max: Duration,
@@ -52,6 +54,7 @@ impl Options {
             push_connection_count: 8,
             push_transaction_size_max: 512,
             push_savepoint_interval: 8,
+            has_set_based_pushes: true,
             push_stream_lag_max: Duration::from_millis(500),
             has_pipelined_commits: false,
             queued_mutation_count_max: 500_000,

@@ -3,6 +3,8 @@
 //!
 //! `cargo run --release -p muster-postgres --example push_benchmark -- --help`
 
+mod usage;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -17,6 +19,8 @@ use muster_protocol::{DeviceId, StreamId};
 use muster_views::StreamEvent;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+
+use self::usage::{CpuTimes, sample_waits};
 
 #[derive(Parser)]
 struct Arguments {
@@ -47,6 +51,10 @@ struct Arguments {
     /// The mutations that share a savepoint.
     #[arg(long, default_value_t = Options::new("").push_savepoint_interval)]
     savepoint_interval: usize,
+    /// This many of the nodes run every mutation singly, and the others use set-based statements.
+    /// With half of them, both methods are timed under the same noise.
+    #[arg(long, default_value_t = 0)]
+    loop_nodes: usize,
     /// Make the depot the contention key, instead of the device.
     #[arg(long)]
     contend_by_depot: bool,
@@ -100,14 +108,18 @@ async fn main() -> Result<()> {
     client.batch_execute(sql).await?;
 
     let (mut nodes, mut drains) = (Vec::new(), Vec::new());
-    for _ in 0..arguments.nodes {
+    let get_method = |index| if index < arguments.loop_nodes { "loop" } else { "sets" };
+    for index in 0..arguments.nodes {
+        let url = cluster.get_url();
+        let separator = if url.contains('?') { '&' } else { '?' };
         let options = Options {
             push_connection_count: arguments.connections,
             push_transaction_size_max: arguments.transaction_size,
             push_savepoint_interval: arguments.savepoint_interval,
+            has_set_based_pushes: index >= arguments.loop_nodes,
             has_pipelined_commits: arguments.pipelined_commits,
             push_stream_lag_max: Duration::from_millis(arguments.lag_ms_max),
-            ..Options::new(&cluster.get_url())
+            ..Options::new(&format!("{url}{separator}application_name={}", get_method(index)))
         };
         let (database, mut events) = Database::open(options).await?;
         events.recv().await;
@@ -125,7 +137,12 @@ async fn main() -> Result<()> {
     let start_lsn: String =
         client.query_one("SELECT pg_current_wal_lsn()::text", &[]).await?.get(0);
     let lengths = Vec::from_iter(requests.iter().map(|request| request.mutations.len()));
+    let mut method_counts = BTreeMap::<_, usize>::new();
+    for (index, length) in lengths.iter().enumerate() {
+        *method_counts.entry(get_method(index % nodes.len())).or_default() += length;
+    }
     eprintln!("pushing {mutation_count} mutations");
+    let start_cpu_times = CpuTimes::read(&client).await?;
     let (start_time, start_cpu_seconds) = (Instant::now(), cluster.get_cpu_seconds());
     let pushes = requests.into_iter().enumerate().map(|(index, request)| {
         let delay = arguments.rate.map_or(0.0, |rate| index as f64 / rate);
@@ -144,6 +161,7 @@ async fn main() -> Result<()> {
     try_join_all(drains).await?;
     let stream_seconds = start_time.elapsed().as_secs_f64();
     let cpu_seconds = cluster.get_cpu_seconds() - start_cpu_seconds;
+    let cpu_times = CpuTimes::read(&client).await?;
 
     let (mut latencies, retry_counts): (Vec<_>, Vec<usize>) = results.into_iter().unzip();
     let short_latencies = latencies.iter().zip(lengths).filter(|&(_, length)| length <= 16);
@@ -169,6 +187,11 @@ async fn main() -> Result<()> {
         row.get::<_, i64>(1),
         retry_counts.iter().sum::<usize>(),
     );
+    let stages = cpu_times.sum_by_stage(&start_cpu_times).into_iter().map(|(stage, time)| {
+        let count = method_counts.get(stage).unwrap_or(&mutation_count);
+        format!("{stage} {:.1}", 1e6 * time.as_secs_f64() / *count as f64)
+    });
+    println!("primary's us per mutation: {}", Vec::from_iter(stages).join(", "));
     let sample_count: usize = waits.values().sum();
     let shares = (waits.iter().filter(|&(_, count)| 50 * count >= sample_count))
         .map(|(event, count)| format!("{event} {}%", 100 * count / sample_count));
@@ -180,19 +203,6 @@ async fn request_barriers(nodes: &[Database]) {
     for number in 1.. {
         nodes.iter().for_each(|database| database.request_barrier(number));
         tokio::time::sleep(Duration::from_micros(500)).await;
-    }
-}
-
-/// Counts what the pushes are waiting for, until it is cancelled.
-async fn sample_waits(client: &Client, counts: &mut BTreeMap<String, usize>) -> Result<()> {
-    let sql = "SELECT coalesce(wait_event, 'CPU') FROM pg_stat_activity
-               WHERE state = 'active' AND query LIKE 'CALL muster.push%'";
-    let statement = client.prepare(sql).await?;
-    loop {
-        for row in client.query(&statement, &[]).await? {
-            *counts.entry(row.get(0)).or_default() += 1;
-        }
-        tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
 

@@ -18,14 +18,16 @@ LANGUAGE sql IMMUTABLE RETURN CASE
         '57', '58', '72', 'F0', 'HV', 'XX') THEN state
 END;
 
--- Applies pushes in order. The first seven arrays have an element per push, and the others one per
--- mutation, except `arguments`, which has every mutation's values after its argument offset. A
--- mutation with a code is rejected without being run; one without an id is a tombstone.
+-- Advances the stream of each push, then runs the mutations in order. The first seven arrays have an
+-- element per push, and the others one per mutation, except `arguments`, which has every mutation's
+-- values after its argument offset. A mutation with a code is rejected without being run; one without
+-- an id is a tombstone. One with a set length above 1 begins that many calls of one definition.
 -- A status is `committed`, `behind` or `previous_behind`, with the sequence of that stream.
 CREATE OR REPLACE FUNCTION muster.apply_pushes(
     subjects text[], device_ids uuid[], stream_ids uuid[], previous_stream_ids uuid[],
     previous_sequences bigint[], first_sequences bigint[], mutation_counts integer[],
-    mutation_ids bigint[], argument_offsets integer[], arguments text[], codes text[],
+    push_indexes integer[], mutation_sequences bigint[], mutation_ids bigint[],
+    set_lengths integer[], argument_offsets integer[], arguments text[], codes text[],
     reasons text[], lock_keys bigint[], savepoint_interval integer,
     OUT statuses text[], OUT sequences bigint[])
 LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
@@ -36,12 +38,14 @@ DECLARE
     first_sequence bigint;
     last_sequence bigint;
     decided_sequence bigint;
-    mutation_offset integer := 0;
-    mutation_index integer;
+    -- Per push, the last sequence that must not run; NULL if all run.
+    skipped_sequences bigint[];
+    mutation_count integer := cardinality(mutation_ids);
+    mutation_index integer := 1;
+    step_length integer;
     run_start integer;
     run_end integer;
     failed_index integer := 0;
-    push_end integer;
     rejection_code text;
     rejection_reason text;
     is_applied boolean;
@@ -95,76 +99,103 @@ BEGIN
         END IF;
         sequences[push_index] := decided_sequence;
 
+        IF statuses[push_index] <> 'committed' THEN
+            skipped_sequences[push_index] := last_sequence;
+        ELSIF decided_sequence >= first_sequence THEN
+            skipped_sequences[push_index] := decided_sequence;
+        END IF;
         IF statuses[push_index] = 'committed' AND decided_sequence < last_sequence THEN
             sequences[push_index] := last_sequence;
             UPDATE muster.write_streams SET sequence = last_sequence, updated_at = now()
             WHERE subject = push_subject AND device_id = push_device_id
               AND stream_id = push_stream_id AND sequence < last_sequence;
-            mutation_index := mutation_offset + decided_sequence - first_sequence + 2;
-            push_end := mutation_offset + mutation_counts[push_index];
-
-            -- A run of mutations shares a savepoint. A failure of its first mutation is a rejection.
-            -- After any other, the mutations before it run again and it starts the next run.
-            WHILE mutation_index <= push_end LOOP
-                rejection_code := codes[mutation_index];
-                rejection_reason := reasons[mutation_index];
-                IF rejection_code IS NULL THEN
-                    run_start := mutation_index;
-                    run_end := CASE WHEN failed_index > run_start THEN failed_index - 1
-                                    ELSE least(push_end, run_start + savepoint_interval - 1) END;
-                    BEGIN
-                        LOOP
-                            is_applied := mutation_ids[mutation_index] IS NULL OR muster.run_mutation(
-                                mutation_ids[mutation_index], arguments,
-                                argument_offsets[mutation_index]);
-                            -- Check what the mutation's own commit would, then restore the modes.
-                            IF has_deferred_constraints THEN
-                                SET CONSTRAINTS ALL IMMEDIATE;
-                                SET CONSTRAINTS ALL DEFERRED;
-                                IF immediate_constraints IS NOT NULL THEN
-                                    EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', immediate_constraints);
-                                END IF;
-                            END IF;
-                            mutation_index := mutation_index + 1;
-                            EXIT WHEN mutation_index > run_end OR codes[mutation_index] IS NOT NULL;
-                        END LOOP;
-                    EXCEPTION WHEN OTHERS OR assert_failure THEN
-                        IF muster.get_rejection_code(SQLSTATE) IS NULL THEN
-                            RAISE;
-                        ELSIF mutation_index > run_start THEN
-                            failed_index := mutation_index;
-                            mutation_index := run_start;
-                        ELSE
-                            rejection_code := muster.get_rejection_code(SQLSTATE);
-                            -- Not the detail, which can quote columns that the device may not read.
-                            rejection_reason := left(SQLERRM, 1000);
-                        END IF;
-                    END;
-                END IF;
-                CONTINUE WHEN rejection_code IS NULL;
-                INSERT INTO muster.rejections
-                SELECT push_subject, push_device_id, push_stream_id,
-                       last_sequence - (push_end - mutation_index), rejection_code, rejection_reason,
-                       m.name, jsonb_object(m.parameter_names, arguments[
-                           argument_offsets[mutation_index] + 1 :
-                           argument_offsets[mutation_index] + cardinality(m.parameter_names)])
-                FROM (SELECT) AS one_row
-                LEFT JOIN muster.mutations AS m ON m.id = mutation_ids[mutation_index];
-                mutation_index := mutation_index + 1;
-            END LOOP;
         END IF;
-        mutation_offset := mutation_offset + mutation_counts[push_index];
+    END LOOP;
+
+    -- Mutations that must not run become tombstones, and no set may include one.
+    IF skipped_sequences IS NOT NULL THEN
+        FOR index IN 1 .. mutation_count LOOP
+            set_lengths[index] := 1;
+            IF mutation_sequences[index] <= skipped_sequences[push_indexes[index]] THEN
+                mutation_ids[index] := NULL;
+                codes[index] := NULL;
+            END IF;
+        END LOOP;
+    END IF;
+
+    -- A step is one mutation or one set, and a run of steps shares a savepoint. After a failure, the
+    -- steps before it run again and it starts the next run. A set that fails runs as single
+    -- mutations, so only a single mutation at the start of a run is ever rejected.
+    WHILE mutation_index <= mutation_count LOOP
+        rejection_code := codes[mutation_index];
+        rejection_reason := reasons[mutation_index];
+        IF rejection_code IS NULL THEN
+            run_start := mutation_index;
+            run_end := CASE WHEN failed_index > run_start THEN failed_index - 1
+                            ELSE least(mutation_count, run_start + savepoint_interval - 1) END;
+            BEGIN
+                LOOP
+                    step_length := set_lengths[mutation_index];
+                    IF step_length > 1 AND NOT muster.run_mutation_set(
+                        mutation_ids[mutation_index], arguments,
+                        argument_offsets[mutation_index : mutation_index + step_length - 1])
+                    THEN
+                        step_length := 1;
+                    END IF;
+                    is_applied := step_length > 1 OR mutation_ids[mutation_index] IS NULL
+                        OR muster.run_mutation(
+                            mutation_ids[mutation_index], arguments, argument_offsets[mutation_index]);
+                    -- Check what the mutation's own commit would, then restore the modes.
+                    IF has_deferred_constraints THEN
+                        SET CONSTRAINTS ALL IMMEDIATE;
+                        SET CONSTRAINTS ALL DEFERRED;
+                        IF immediate_constraints IS NOT NULL THEN
+                            EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', immediate_constraints);
+                        END IF;
+                    END IF;
+                    mutation_index := mutation_index + step_length;
+                    EXIT WHEN mutation_index > run_end OR codes[mutation_index] IS NOT NULL;
+                END LOOP;
+            EXCEPTION
+            WHEN lock_not_available OR deadlock_detected THEN
+                RAISE;
+            WHEN OTHERS OR assert_failure THEN
+                IF step_length = 1 AND muster.get_rejection_code(SQLSTATE) IS NULL THEN
+                    RAISE;
+                ELSIF step_length > 1 OR mutation_index > run_start THEN
+                    set_lengths[mutation_index] := 1;
+                    failed_index := mutation_index;
+                    mutation_index := run_start;
+                ELSE
+                    rejection_code := muster.get_rejection_code(SQLSTATE);
+                    -- Not the detail, which can quote columns that the device may not read.
+                    rejection_reason := left(SQLERRM, 1000);
+                END IF;
+            END;
+        END IF;
+        CONTINUE WHEN rejection_code IS NULL;
+        INSERT INTO muster.rejections
+        SELECT subjects[push_index], device_ids[push_index], stream_ids[push_index],
+               mutation_sequences[mutation_index], rejection_code, rejection_reason, m.name,
+               jsonb_object(m.parameter_names, arguments[
+                   argument_offsets[mutation_index] + 1 :
+                   argument_offsets[mutation_index] + cardinality(m.parameter_names)])
+        FROM (SELECT push_indexes[mutation_index] AS push_index) AS push
+        LEFT JOIN muster.mutations AS m ON m.id = mutation_ids[mutation_index];
+        mutation_index := mutation_index + 1;
     END LOOP;
 END $$;
 
 -- Commits by itself: an implicit transaction would wait for the client's Sync message, with its
 -- locks held and no timeout running.
 CREATE OR REPLACE PROCEDURE muster.push(
-    text[], uuid[], uuid[], uuid[], bigint[], bigint[], integer[], bigint[], integer[], text[],
-    text[], text[], bigint[], integer, OUT statuses text[], OUT sequences bigint[])
+    text[], uuid[], uuid[], uuid[], bigint[], bigint[], integer[], integer[], bigint[], bigint[],
+    integer[], integer[], text[], text[], text[], bigint[], integer,
+    OUT statuses text[], OUT sequences bigint[])
 LANGUAGE plpgsql AS $$
 BEGIN
     SELECT * INTO statuses, sequences
-    FROM muster.apply_pushes($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14);
+    FROM muster.apply_pushes(
+        $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17);
     COMMIT;
 END $$;

@@ -2,19 +2,23 @@
 
 use std::ops::Range;
 
+use foldhash::HashSet;
 use muster_protocol::{StreamCursor, StreamId};
 use tokio_postgres::types::ToSql;
 use uuid::Uuid;
 
 use super::functions::get_mutation_id;
 use super::locks::LockKey;
-use super::queue::Group;
+use super::queue::{Group, Job};
 use super::{Mutation, PushOutcome, PushRequest};
 use crate::Options;
 use crate::error::Error;
 use crate::pool::Session;
 
-const PARAMETERS_SQL: &str = "$1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14";
+/// The failure of one call makes its whole set run again singly.
+const SET_LENGTH_MAX: usize = 64;
+const PARAMETERS_SQL: &str =
+    "$1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17";
 
 /// The pushes of one transaction, as the parallel arrays that `apply_pushes.sql` describes.
 #[derive(Default)]
@@ -26,7 +30,10 @@ pub(super) struct Batch {
     previous_sequences: Vec<i64>,
     first_sequences: Vec<i64>,
     mutation_counts: Vec<i32>,
+    push_indexes: Vec<i32>,
+    mutation_sequences: Vec<i64>,
     mutation_ids: Vec<Option<i64>>,
+    set_lengths: Vec<i32>,
     argument_offsets: Vec<i32>,
     arguments: Vec<Option<String>>,
     codes: Vec<Option<String>>,
@@ -47,9 +54,42 @@ impl Batch {
             ..Self::default()
         };
         for job in &group.jobs {
+            let start = batch.codes.len();
             batch.add_push(&job.request, job.range.clone());
+            if options.has_set_based_pushes {
+                batch.mark_sets(job, start);
+            }
         }
         batch
+    }
+
+    /// Makes sets of `job`'s mutations, which begin at index `start` of the batch. A set has
+    /// consecutive calls of one definition with equal claims that update or delete different rows.
+    fn mark_sets(&mut self, job: &Job, start: usize) {
+        let (mut set_start, mut row_keys) = (start, HashSet::default());
+        for (index, request_index) in (start..).zip(job.range.clone()) {
+            let Mutation::Run { plan, .. } = &job.request.mutations[request_index] else { continue };
+            let list_keys = || job.locks.list_row_keys(request_index..request_index + 1);
+            let list_claims = |index: usize| {
+                let arguments = &self.arguments[self.argument_offsets[index] as usize..];
+                let pairs = plan.parameters.iter().zip(arguments);
+                pairs.filter(|(parameter, _)| parameter.is_claim).map(|(_, argument)| argument)
+            };
+            let set_length = self.set_lengths[set_start] as usize;
+            if set_start + set_length == index
+                && set_length < SET_LENGTH_MAX
+                && self.mutation_ids[set_start] == self.mutation_ids[index]
+                && [set_start, index].iter().all(|&index| self.codes[index].is_none())
+                && list_claims(set_start).eq(list_claims(index))
+                && !list_keys().any(|key| row_keys.contains(&key))
+            {
+                self.set_lengths[set_start] += 1;
+            } else {
+                set_start = index;
+                row_keys.clear();
+            }
+            row_keys.extend(list_keys());
+        }
     }
 
     /// Adds the mutations of `request` with the indexes in `range`.
@@ -64,8 +104,11 @@ impl Batch {
         self.previous_sequences.push(previous.sequence.try_into().unwrap_or(i64::MAX));
         self.first_sequences.push(request.first_sequence as i64 + range.start as i64);
         self.mutation_counts.push(range.len() as i32);
-        for mutation in &request.mutations[range] {
-            self.add_mutation(mutation);
+        for index in range {
+            self.push_indexes.push(self.subjects.len() as i32);
+            self.mutation_sequences.push(request.first_sequence as i64 + index as i64);
+            self.set_lengths.push(1);
+            self.add_mutation(&request.mutations[index]);
         }
     }
 
@@ -101,7 +144,7 @@ impl Batch {
 
     /// Commits the batch and returns the outcome of each push.
     pub async fn apply(&self, session: &mut Session) -> Result<Vec<PushOutcome>, Error> {
-        let parameters: [&(dyn ToSql + Sync); 14] = [
+        let parameters: [&(dyn ToSql + Sync); 17] = [
             &self.subjects,
             &self.device_ids,
             &self.stream_ids,
@@ -109,7 +152,10 @@ impl Batch {
             &self.previous_sequences,
             &self.first_sequences,
             &self.mutation_counts,
+            &self.push_indexes,
+            &self.mutation_sequences,
             &self.mutation_ids,
+            &self.set_lengths,
             &self.argument_offsets,
             &self.arguments,
             &self.codes,

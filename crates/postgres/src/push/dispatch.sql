@@ -1,4 +1,5 @@
--- muster.run_mutation calls the function of any deployed mutation.
+-- muster.run_mutation calls the function of any deployed mutation, and muster.run_mutation_set its
+-- set-based function. The latter returns false, and changes nothing, if the calls must run singly.
 DO $$
 BEGIN
     EXECUTE format(
@@ -9,6 +10,18 @@ BEGIN
                (SELECT string_agg(format('IF mutation_id = %L::bigint THEN RETURN %s; END IF;',
                                          id, call_sql), E'\n') FROM muster.mutations),
                ' RAISE undefined_function USING MESSAGE = ''the mutation is not deployed''; END'));
+    EXECUTE format(
+        'CREATE OR REPLACE FUNCTION muster.run_mutation_set(
+             mutation_id bigint, arguments text[], argument_offsets integer[])
+         RETURNS boolean LANGUAGE plpgsql AS %L',
+        concat('BEGIN ',
+               (SELECT string_agg(format(
+                    'IF mutation_id = %L::bigint THEN RETURN %s(arguments, argument_offsets); END IF;',
+                    id, name_sql), E'\n')
+                FROM muster.mutations,
+                     concat('muster.mutation_set_', lpad(to_hex(id), 16, '0')) AS name_sql
+                WHERE to_regproc(name_sql) IS NOT NULL),
+               ' RETURN false; END'));
 END $$;
 
 -- The statements find their tables as they did when they were checked, whatever a node's role.

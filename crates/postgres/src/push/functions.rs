@@ -1,6 +1,9 @@
 //! Generates the PL/pgSQL that runs a catalog's mutations.
 
-use muster_plan::{Catalog, MutationPlan, quote_literal};
+use std::collections::BTreeSet;
+
+use muster_catalog::create_set_statement;
+use muster_plan::{Action, Catalog, MutationPlan, quote_literal};
 
 use crate::fetch::join;
 
@@ -12,7 +15,7 @@ pub(super) fn get_mutation_id(plan: &MutationPlan) -> i64 {
 /// The SQL that creates a function for each mutation of `catalog`, and the functions that call
 /// those of every deployed catalog.
 pub(crate) fn create_push_sql(catalog: &Catalog) -> String {
-    let mut sql = String::new();
+    let mut sql = include_str!("independence.sql").to_owned();
     for plan in &catalog.mutations {
         let id = get_mutation_id(plan);
         let function_name = format!("muster.mutation_{id:016x}");
@@ -28,6 +31,7 @@ pub(crate) fn create_push_sql(catalog: &Catalog) -> String {
             quote_literal(&plan.name),
             quote_literal(&format!("{function_name}({arguments})")),
         );
+        sql.extend(create_set_function(plan, &format!("muster.mutation_set_{id:016x}")));
     }
     sql + include_str!("dispatch.sql") + include_str!("apply_pushes.sql")
 }
@@ -52,4 +56,59 @@ fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String 
         join(&plan.parameters, |parameter| parameter.value_type.strip_modifier().to_sql()),
         quote_literal(&body)
     )
+}
+
+/// The function runs each statement once for all calls, whose arguments follow the offsets `$2` in
+/// the array `$1` and whose claims are equal. A call affects at most one row, because its arguments
+/// give the primary key, so the total proves that each affected exactly one and no two the same.
+/// Returns `None` if the text of the statements lets one call read what another writes.
+fn create_set_function(plan: &MutationPlan, function_name: &str) -> Option<String> {
+    let (mut claims, mut columns) = (String::new(), Vec::new());
+    for (parameter, number) in plan.parameters.iter().zip(1..) {
+        let value_type = parameter.value_type.strip_modifier().to_sql();
+        if parameter.is_claim {
+            claims += &format!(" muster_{number} {value_type} := $1[$2[1] + {number}]::{value_type};");
+        } else {
+            columns.push(format!("$1[muster_offset + {number}]::{value_type} AS muster_{number}"));
+        }
+    }
+    let columns = columns.join(", ");
+    // OFFSET keeps the planner from repeating a cast at each use of its column.
+    let source =
+        format!("(SELECT {columns} FROM unnest($2) AS muster_offset OFFSET 0) AS muster_arguments");
+    let (mut statements, mut words) = (String::new(), Vec::new());
+    for statement in &plan.statements {
+        let rewritten = create_set_statement(&statement.sql, &plan.parameters, &source)?;
+        statements += &format!(
+            "{}\n;\nGET DIAGNOSTICS muster_row_count = ROW_COUNT;\n\
+             IF muster_row_count <> cardinality($2) THEN RAISE no_data_found; END IF;\n",
+            rewritten.sql
+        );
+        words.extend(rewritten.words);
+    }
+    let targets = Vec::from_iter(plan.statements.iter().map(|own| &own.rows[0].table.name));
+    if targets.iter().any(|table| words.iter().filter(|word| ***word == *table.name).count() != 1) {
+        return None;
+    }
+    let events = join(&plan.statements, |statement| match statement.action {
+        Action::Insert => "4".to_owned(),
+        Action::Delete => "8".to_owned(),
+        Action::Update => "16".to_owned(),
+    });
+    // The lock keeps triggers and constraints from being added after the check.
+    let body = format!(
+        "#variable_conflict use_column\nDECLARE muster_row_count bigint;{claims}\nBEGIN\n\
+         LOCK {} IN ROW EXCLUSIVE MODE;\n\
+         IF NOT muster.are_calls_independent(ARRAY[{events}], ARRAY[{}]::name[], {}) THEN \
+             RETURN false; \
+         END IF;\n{statements}RETURN true;\nEND",
+        join(&targets, |table| format!("ONLY {}", table.to_sql())),
+        join(BTreeSet::from_iter(&words), |word| quote_literal(word)),
+        join(&targets, |table| format!("{}::regclass", quote_literal(&table.to_sql()))),
+    );
+    Some(format!(
+        "CREATE OR REPLACE FUNCTION {function_name}(text[], integer[]) RETURNS boolean \
+         LANGUAGE plpgsql AS {};\n\n",
+        quote_literal(&body)
+    ))
 }

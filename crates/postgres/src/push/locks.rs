@@ -36,9 +36,14 @@ impl LockSet {
 
     /// The keys of the mutations with the indexes in `range`, possibly with repetitions.
     pub fn list_keys(&self, range: Range<usize>) -> impl Iterator<Item = LockKey> {
+        self.list_row_keys(range).chain([self.contention_key])
+    }
+
+    /// Like [`Self::list_keys`], without the contention key.
+    pub fn list_row_keys(&self, range: Range<usize>) -> impl Iterator<Item = LockKey> {
         let rows =
             &self.rows[self.count_rows_before(range.start)..self.count_rows_before(range.end)];
-        rows.iter().map(|&(_, key)| key).chain([self.contention_key])
+        rows.iter().map(|&(_, key)| key)
     }
 
     /// Shortens `range` to at most [`KEY_COUNT_MAX`] keys, but to no less than one mutation.

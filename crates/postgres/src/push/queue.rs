@@ -22,7 +22,7 @@ type DeviceKey = (Arc<str>, DeviceId);
 
 pub(super) struct Job {
     pub request: PushRequest,
-    locks: LockSet,
+    pub locks: LockSet,
     reply: oneshot::Sender<PushOutcome>,
     arrival_number: u64,
     /// The mutations of the next transaction. Those before it are decided.
