@@ -12,8 +12,8 @@ use tokio_postgres::Client;
 use crate::connection::Connector;
 use crate::fetch::Fetcher;
 use crate::pool::{Primary, Session};
-use crate::push::Pusher;
 use crate::schema::read_database_id;
+use crate::push::{Pusher, read_key_count_max};
 use crate::settings::check_initial_settings;
 use crate::stream::ChangeStream;
 use crate::{Error, Options, PushOutcome, PushRequest, load_catalogs, migrate};
@@ -54,6 +54,7 @@ impl Database {
         migrate(client).await?;
         let (catalog_sender, catalogs) = watch::channel(load_catalogs(client).await?);
         let database_id = read_database_id(client).await?;
+        let key_count_max = read_key_count_max(client).await?;
         let epoch = Session::new(candidate.connection, "").await?.epoch;
         let (primary_sender, primary) = watch::channel(Primary {
             endpoint: candidate.endpoint,
@@ -65,7 +66,7 @@ impl Database {
             ChangeStream::start(connector.clone(), &options, primary_sender, catalog_sender);
         let fetcher = Fetcher::new(connector.clone(), primary.clone(), &options);
         let pusher =
-            Pusher::start(connector.clone(), primary.clone(), stream.get_handle(), &options);
+            Pusher::start(connector.clone(), primary.clone(), stream.get_handle(), &options, key_count_max);
         let inner = Inner { connector, primary, catalogs, stream, fetcher, pusher };
         Ok((Self { inner: Arc::new(inner) }, events))
     }

@@ -16,7 +16,10 @@ pub struct Options {
     /// The mutations that share a savepoint. When one fails, those before it run again, so 1 is
     /// better if many are rejected at random (journal/push-throughput.md).
     pub push_savepoint_interval: usize,
-    /// Independent calls of one mutation run as one statement. TODO
+    /// Consecutive calls of one mutation run as one statement if they cannot observe one another.
+    /// `false` runs each singly, with the plan of the statement as it was written. That is not the
+    /// default because it takes more of the primary's CPU (journal/push-throughput.md). Use it if
+    /// PostgreSQL plans a rewritten statement badly, or if most runs of calls contain a rejection.
     pub has_set_based_pushes: bool,
     /// Long backlogs run one transaction at a time while the change stream lags this much, because
     /// writes that outrun it only make every device's lists older.

@@ -126,6 +126,8 @@ pub struct Limits {
     pub push_connection_count: usize,
     /// See `muster_postgres::Options::has_pipelined_commits`.
     pub pipelined_commits: bool,
+    /// See `muster_postgres::Options::has_set_based_pushes`.
+    pub set_based_pushes: bool,
     /// The limits of one token subject on one node. A rate allows a burst of 20 seconds' worth.
     pub subject_connection_count_max: usize,
     /// A subject whose views take more is suspended while the node is above `view_memory_mb`.
@@ -156,6 +158,7 @@ impl Default for Limits {
             fetch_connection_count: 8,
             push_connection_count: 8,
             pipelined_commits: false,
+            set_based_pushes: true,
             subject_connection_count_max: 32,
             subject_view_memory_mb: 256,
             subject_set_count_max: 32,

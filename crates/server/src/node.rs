@@ -112,6 +112,7 @@ impl Node {
         options.scan_connection_count = config.limits.set_build_count;
         options.push_stream_lag_max = Duration::from_millis(config.limits.stream_lag_ms_max);
         options.has_pipelined_commits = config.limits.pipelined_commits;
+        options.has_set_based_pushes = config.limits.set_based_pushes;
         options.push_connection_count = config.limits.push_connection_count;
         #[cfg(feature = "test-faults")]
         {

@@ -3,16 +3,21 @@
 use std::ops::Range;
 
 use muster_plan::{Action, RowScope, Statement, Value, encode_equality_key};
+use tokio_postgres::Client;
 
 use super::{Mutation, PushRequest};
+use crate::error::Error;
 
 /// A hash of a row's table and primary key, or a contention key. It is equal on every node, and is
 /// the key of a PostgreSQL advisory lock. A collision only makes two transactions take turns.
 pub(super) type LockKey = i64;
 
-/// The most keys of one transaction. PostgreSQL's lock table has 64 entries per connection by
-/// default, and pushes use a third of a node's connections.
-pub(super) const KEY_COUNT_MAX: usize = 192;
+/// The most keys of one transaction. PostgreSQL's lock table has `max_locks_per_transaction` entries
+/// per connection, and pushes use a third of a node's connections.
+pub(crate) async fn read_key_count_max(client: &Client) -> Result<usize, Error> {
+    let sql = "SELECT 3 * current_setting('max_locks_per_transaction')::bigint";
+    Ok(client.query_one(sql, &[]).await?.get::<_, i64>(0) as usize)
+}
 
 pub(super) struct LockSet {
     contention_key: LockKey,
@@ -46,9 +51,9 @@ impl LockSet {
         rows.iter().map(|&(_, key)| key)
     }
 
-    /// Shortens `range` to at most [`KEY_COUNT_MAX`] keys, but to no less than one mutation.
-    pub fn limit_range(&self, range: Range<usize>) -> Range<usize> {
-        match self.rows.get(self.count_rows_before(range.start) + KEY_COUNT_MAX - 1) {
+    /// Shortens `range` to at most `key_count_max` keys, but to no less than one mutation.
+    pub fn limit_range(&self, range: Range<usize>, key_count_max: usize) -> Range<usize> {
+        match self.rows.get(self.count_rows_before(range.start) + key_count_max - 1) {
             Some(&(index, _)) => range.start..range.end.min(index.max(range.start + 1)),
             None => range,
         }

@@ -15,7 +15,8 @@ use tokio::task::JoinSet;
 
 use self::batch::Batch;
 pub(crate) use self::functions::create_push_sql;
-use self::queue::{Job, Queue};
+pub(crate) use self::locks::read_key_count_max;
+use self::queue::{GroupLimits, Job, Queue};
 use crate::Options;
 use crate::connection::Connector;
 use crate::pool::{Pool, Primary, Session};
@@ -88,6 +89,7 @@ impl Pusher {
         primary: watch::Receiver<Primary>,
         stream: StreamHandle,
         options: &Options,
+        key_count_max: usize,
     ) -> Self {
         let worker_count = options.push_connection_count.max(1);
         let commit_mode = if options.has_pipelined_commits { "off" } else { "on" };
@@ -97,7 +99,7 @@ impl Pusher {
             primary: primary.clone(),
             pool: Pool::new(connector, primary, worker_count, STATEMENT_TIMEOUT, &settings),
             stream,
-            queue: Mutex::new(Queue::new(options.push_transaction_size_max)),
+            queue: Mutex::new(Queue::new(GroupLimits { group_count_max: worker_count, size_max: options.push_transaction_size_max.max(1), key_count_max })),
             work_available: Notify::new(),
         });
         let workers = (0..worker_count).map(|_| run_worker(shared.clone())).collect();
