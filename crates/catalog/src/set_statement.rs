@@ -56,7 +56,8 @@ pub fn create_set_statement(
                     (is_values_row, text) = (true, String::new());
                 }
                 let keywords = [Keyword::IN, Keyword::ANY, Keyword::SOME];
-                if keywords.contains(&previous_keyword) && get_keyword(index + 1) == Keyword::SELECT {
+                if keywords.contains(&previous_keyword) && get_keyword(index + 1) == Keyword::SELECT
+                {
                     in_subquery_depth.get_or_insert(depth);
                 }
                 depth += 1;
@@ -116,7 +117,10 @@ mod tests {
     #[test]
     fn source_joins_each_kind_of_statement() {
         for (sql, expected) in [
-            ("insert into t (x) values (($1), '$2')", "insert into t (x) select ( p1), '$2' from a"),
+            (
+                "insert into t (x) values (($1), '$2')",
+                "insert into t (x) select ( p1), '$2' from a",
+            ),
             ("insert into t select $1 * 2", "insert into t select p1 * 2 from a"),
             (
                 "insert into t select $1 on conflict (x) where y do nothing",

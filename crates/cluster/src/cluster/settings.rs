@@ -37,6 +37,8 @@ pub(super) fn get_cluster_settings(
         ("work_mem", "16MB"),
         ("random_page_cost", "1.1"),
         ("max_connections", "500"),
+        ("max_locks_per_transaction", "256"),
+        ("wal_compression", "lz4"),
         ("hot_standby_feedback", "on"),
         ("wal_retrieve_retry_interval", "250ms"),
     ]);

@@ -68,7 +68,9 @@ impl Batch {
     fn mark_sets(&mut self, job: &Job, start: usize) {
         let (mut set_start, mut row_keys) = (start, HashSet::default());
         for (index, request_index) in (start..).zip(job.range.clone()) {
-            let Mutation::Run { plan, .. } = &job.request.mutations[request_index] else { continue };
+            let Mutation::Run { plan, .. } = &job.request.mutations[request_index] else {
+                continue;
+            };
             let list_keys = || job.locks.list_row_keys(request_index..request_index + 1);
             let list_claims = |index: usize| {
                 let arguments = &self.arguments[self.argument_offsets[index] as usize..];

@@ -67,7 +67,8 @@ fn create_set_function(plan: &MutationPlan, function_name: &str) -> Option<Strin
     for (parameter, number) in plan.parameters.iter().zip(1..) {
         let value_type = parameter.value_type.strip_modifier().to_sql();
         if parameter.is_claim {
-            claims += &format!(" muster_{number} {value_type} := $1[$2[1] + {number}]::{value_type};");
+            claims +=
+                &format!(" muster_{number} {value_type} := $1[$2[1] + {number}]::{value_type};");
         } else {
             columns.push(format!("$1[muster_offset + {number}]::{value_type} AS muster_{number}"));
         }

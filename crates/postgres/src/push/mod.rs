@@ -99,7 +99,11 @@ impl Pusher {
             primary: primary.clone(),
             pool: Pool::new(connector, primary, worker_count, STATEMENT_TIMEOUT, &settings),
             stream,
-            queue: Mutex::new(Queue::new(GroupLimits { group_count_max: worker_count, size_max: options.push_transaction_size_max.max(1), key_count_max })),
+            queue: Mutex::new(Queue::new(GroupLimits {
+                group_count_max: worker_count,
+                size_max: options.push_transaction_size_max.max(1),
+                key_count_max,
+            })),
             work_available: Notify::new(),
         });
         let workers = (0..worker_count).map(|_| run_worker(shared.clone())).collect();

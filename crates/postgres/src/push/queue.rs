@@ -239,7 +239,12 @@ impl Queue {
 
 /// Narrows a server's error down to one mutation, so that it delays neither other devices nor the
 /// mutations before it.
-fn handle_error(job: &mut Job, error: &Error, is_shared: bool, limits: GroupLimits) -> Option<PushOutcome> {
+fn handle_error(
+    job: &mut Job,
+    error: &Error,
+    is_shared: bool,
+    limits: GroupLimits,
+) -> Option<PushOutcome> {
     job.is_isolated = true;
     match error.get_code() {
         Some(_) if is_shared => None,

@@ -5,6 +5,7 @@ mod failover;
 mod fetch;
 mod proxy;
 mod push;
+mod push_sets;
 mod schema;
 mod slots;
 mod stream;
