@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use muster_plan::{Catalog, Value};
 use muster_protocol::DatabaseId;
 use muster_views::{FetchError, FetchRequest, FetchResult, StreamEvent};
@@ -12,10 +13,10 @@ use tokio_postgres::Client;
 use crate::connection::Connector;
 use crate::fetch::Fetcher;
 use crate::pool::{Primary, Session};
-use crate::schema::read_database_id;
 use crate::push::{Pusher, read_key_count_max};
+use crate::schema::read_database_id;
 use crate::settings::check_initial_settings;
-use crate::stream::ChangeStream;
+use crate::stream::{ChangeStream, Relay};
 use crate::{Error, Options, PushOutcome, PushRequest, load_catalogs, migrate};
 
 #[derive(Clone, Debug, Default)]
@@ -48,6 +49,7 @@ impl Database {
     /// is `Reset`. The stream reconnects by itself.
     pub async fn open(options: Options) -> Result<(Self, mpsc::Receiver<StreamEvent>), Error> {
         let connector = Arc::new(Connector::parse(&options.url)?);
+        let relay = OptionFuture::from(options.relay_address.map(Relay::bind)).await.transpose()?;
         let mut candidate = connector.find_primary().await?;
         let client = &mut candidate.connection.client;
         check_initial_settings(client, connector.endpoints.len()).await?;
@@ -63,10 +65,15 @@ impl Database {
             generation: 0,
         });
         let (stream, events) =
-            ChangeStream::start(connector.clone(), &options, primary_sender, catalog_sender);
+            ChangeStream::start(connector.clone(), &options, relay, primary_sender, catalog_sender);
         let fetcher = Fetcher::new(connector.clone(), primary.clone(), &options);
-        let pusher =
-            Pusher::start(connector.clone(), primary.clone(), stream.get_handle(), &options, key_count_max);
+        let pusher = Pusher::start(
+            connector.clone(),
+            primary.clone(),
+            stream.get_handle(),
+            &options,
+            key_count_max,
+        );
         let inner = Inner { connector, primary, catalogs, stream, fetcher, pusher };
         Ok((Self { inner: Arc::new(inner) }, events))
     }

@@ -1,5 +1,6 @@
 //! The configuration of a [`crate::Database`].
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -35,6 +36,8 @@ pub struct Options {
     /// The memory that one transaction's decoded rows may take. Beyond it, the transaction's
     /// largest tables are reported as `Change::Invalidate`.
     pub transaction_bytes_max: usize,
+    /// With an address, the nodes of a shard share one replication slot, which one of them relays.
+    pub relay_address: Option<SocketAddr>,
     /// Another node's replication slot is dropped after it has been unused for this long.
     pub abandoned_slot_timeout: Duration,
     #[cfg(feature = "test-faults")]
@@ -62,6 +65,7 @@ impl Options {
             has_pipelined_commits: false,
             queued_mutation_count_max: 500_000,
             transaction_bytes_max: 256 << 20,
+            relay_address: None,
             abandoned_slot_timeout: Duration::from_secs(120),
             #[cfg(feature = "test-faults")]
             faults: Faults::default(),

@@ -20,6 +20,9 @@ pub struct Config {
     pub public_url: Option<String>,
     /// The address for metrics and health checks. It has no encryption or authentication.
     pub admin_listen: Option<SocketAddr>,
+    /// The address at which the other nodes reach this one. See
+    /// `muster_postgres::Options::relay_address`.
+    pub relay_listen: Option<SocketAddr>,
     /// Holds caches only; the node rebuilds them if they are lost.
     pub data_directory: Option<PathBuf>,
     /// Allows plaintext on an address other than loopback.
@@ -190,11 +193,12 @@ pub enum ConfigError {
 
 impl Config {
     /// The top-level keys. Other `MUSTER_*` variables belong to other commands.
-    const KEYS: [&str; 10] = [
+    const KEYS: [&str; 11] = [
         "database_url",
         "listen",
         "public_url",
         "admin_listen",
+        "relay_listen",
         "data_directory",
         "is_behind_tls_proxy",
         "tls",

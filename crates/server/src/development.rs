@@ -109,6 +109,7 @@ impl DevelopmentCredentials {
             listen,
             public_url: None,
             admin_listen: None,
+            relay_listen: None,
             data_directory: None,
             is_behind_tls_proxy: false,
             tls: has_tls.then(|| TlsConfig {

@@ -3,6 +3,8 @@
 //!
 //! `cargo run --release -p muster-postgres --example push_benchmark -- --help`
 
+mod freshness;
+mod standby;
 mod usage;
 
 use std::collections::BTreeMap;
@@ -16,11 +18,12 @@ use muster_cluster::{ClusterOptions, DatabaseCluster, SeedOptions, seed_database
 use muster_plan::{Catalog, Value};
 use muster_postgres::{Client, Database, Mutation, Options, PushOutcome, PushRequest};
 use muster_protocol::{DeviceId, StreamId};
-use muster_views::StreamEvent;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+use tokio_util::sync::CancellationToken;
 
-use self::usage::{CpuTimes, sample_waits};
+use self::freshness::{Freshness, measure_freshness};
+use self::usage::{CpuTimes, read_own_cpu_time, sample_waits};
 
 #[derive(Parser)]
 struct Arguments {
@@ -64,9 +67,18 @@ struct Arguments {
     /// Do not wait for each commit's flush.
     #[arg(long)]
     pipelined_commits: bool,
-    /// Request barriers continuously, as a node does in a storm.
+    /// Each node requests a barrier at this interval, and times its return.
+    #[arg(long, default_value_t = 50)]
+    barrier_interval_ms: u64,
+    /// The first node relays its replication slot to the others.
     #[arg(long)]
-    barriers: bool,
+    relay: bool,
+    /// The first node takes no pushes, and its connections close after this time.
+    #[arg(long)]
+    kill_after_ms: Option<u64>,
+    /// Adds this to the round trip between the primary and the standby.
+    #[arg(long)]
+    standby_delay_ms: Option<u64>,
     /// A server setting, as NAME=VALUE.
     #[arg(long = "set")]
     settings: Vec<String>,
@@ -106,8 +118,14 @@ async fn main() -> Result<()> {
         SELECT pg_prewarm(oid) FROM pg_class
         WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'i'); CHECKPOINT";
     client.batch_execute(sql).await?;
+    if let Some(delay_ms) = arguments.standby_delay_ms {
+        standby::delay_standby(&cluster, Duration::from_millis(delay_ms)).await?;
+        // The standby reconnects, and this commit waits for it.
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        client.batch_execute("SELECT pg_logical_emit_message(true, 'connected', '')").await?;
+    }
 
-    let (mut nodes, mut drains) = (Vec::new(), Vec::new());
+    let (mut nodes, mut receivers) = (Vec::new(), Vec::new());
     let get_method = |index| if index < arguments.loop_nodes { "loop" } else { "sets" };
     for index in 0..arguments.nodes {
         let url = cluster.get_url();
@@ -117,6 +135,7 @@ async fn main() -> Result<()> {
             push_transaction_size_max: arguments.transaction_size,
             push_savepoint_interval: arguments.savepoint_interval,
             has_set_based_pushes: index >= arguments.loop_nodes,
+            relay_address: arguments.relay.then(|| ([127, 0, 0, 1], 0).into()),
             has_pipelined_commits: arguments.pipelined_commits,
             push_stream_lag_max: Duration::from_millis(arguments.lag_ms_max),
             ..Options::new(&format!("{url}{separator}application_name={}", get_method(index)))
@@ -124,14 +143,25 @@ async fn main() -> Result<()> {
         let (database, mut events) = Database::open(options).await?;
         events.recv().await;
         nodes.push(database);
-        drains.push(tokio::spawn(async move {
-            while let Some(event) = events.recv().await {
-                if matches!(event, StreamEvent::Transaction(t) if t.barrier == Some(u64::MAX)) {
-                    return;
-                }
-            }
-        }));
+        receivers.push(events);
     }
+    let sql = "SELECT FROM pg_replication_slots WHERE slot_type = 'logical'";
+    while arguments.relay && client.query(sql, &[]).await?.len() > 1 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    if let Some(delay_ms) = arguments.kill_after_ms {
+        let database = nodes.remove(0);
+        receivers.remove(0);
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            drop(database);
+        });
+    }
+    let (stop, interval) =
+        (CancellationToken::new(), Duration::from_millis(arguments.barrier_interval_ms));
+    let probes = Vec::from_iter(nodes.iter().zip(receivers).map(|(database, events)| {
+        tokio::spawn(measure_freshness(database.clone(), events, interval, stop.clone()))
+    }));
 
     let mutation_count: usize = requests.iter().map(|request| request.mutations.len()).sum();
     let start_lsn: String =
@@ -143,6 +173,7 @@ async fn main() -> Result<()> {
     }
     eprintln!("pushing {mutation_count} mutations");
     let start_cpu_times = CpuTimes::read(&client).await?;
+    let start_node_time = read_own_cpu_time()?;
     let (start_time, start_cpu_seconds) = (Instant::now(), cluster.get_cpu_seconds());
     let pushes = requests.into_iter().enumerate().map(|(index, request)| {
         let delay = arguments.rate.map_or(0.0, |rate| index as f64 / rate);
@@ -152,15 +183,15 @@ async fn main() -> Result<()> {
     let mut waits = BTreeMap::new();
     let results = tokio::select! {
         results = try_join_all(pushes) => results?,
-        () = request_barriers(&nodes), if arguments.barriers => unreachable!(),
         result = sample_waits(&client, &mut waits) => return result,
     };
     let results: Vec<_> = results.into_iter().collect::<Result<_>>()?;
     let push_seconds = start_time.elapsed().as_secs_f64();
-    nodes.iter().for_each(|database| database.request_barrier(u64::MAX));
-    try_join_all(drains).await?;
+    stop.cancel();
+    let freshness = Freshness::merge(try_join_all(probes).await?);
     let stream_seconds = start_time.elapsed().as_secs_f64();
     let cpu_seconds = cluster.get_cpu_seconds() - start_cpu_seconds;
+    let node_time = read_own_cpu_time()?.saturating_sub(start_node_time);
     let cpu_times = CpuTimes::read(&client).await?;
 
     let (mut latencies, retry_counts): (Vec<_>, Vec<usize>) = results.into_iter().unzip();
@@ -192,18 +223,15 @@ async fn main() -> Result<()> {
         format!("{stage} {:.1}", 1e6 * time.as_secs_f64() / *count as f64)
     });
     println!("primary's us per mutation: {}", Vec::from_iter(stages).join(", "));
+    println!(
+        "nodes: {:.1} us per mutation, {freshness}",
+        1e6 * node_time.as_secs_f64() / mutation_count as f64
+    );
     let sample_count: usize = waits.values().sum();
     let shares = (waits.iter().filter(|&(_, count)| 50 * count >= sample_count))
         .map(|(event, count)| format!("{event} {}%", 100 * count / sample_count));
     println!("time of the pushes: {}", Vec::from_iter(shares).join(", "));
     Ok(())
-}
-
-async fn request_barriers(nodes: &[Database]) {
-    for number in 1.. {
-        nodes.iter().for_each(|database| database.request_barrier(number));
-        tokio::time::sleep(Duration::from_micros(500)).await;
-    }
 }
 
 /// Returns the time from `arrival_time` until the backlog was committed, and the retries.

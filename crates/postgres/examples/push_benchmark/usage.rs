@@ -1,6 +1,7 @@
 //! What the primary's processes spend their time on.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -23,8 +24,7 @@ impl CpuTimes {
         );
         let read_process = |row: &tokio_postgres::Row| {
             let process_id: i32 = row.get(0);
-            let text = std::fs::read_to_string(format!("/proc/{process_id}/schedstat")).ok()?;
-            let time = Duration::from_nanos(text.split(' ').next()?.parse().ok()?);
+            let time = read_cpu_time(Path::new(&format!("/proc/{process_id}")))?;
             Some((process_id, (row.get(1), time)))
         };
         Ok(Self(client.query(&sql, &[]).await?.iter().filter_map(read_process).collect()))
@@ -39,6 +39,18 @@ impl CpuTimes {
         }
         sums
     }
+}
+
+fn read_cpu_time(task_directory: &Path) -> Option<Duration> {
+    let text = std::fs::read_to_string(task_directory.join("schedstat")).ok()?;
+    Some(Duration::from_nanos(text.split(' ').next()?.parse().ok()?))
+}
+
+/// The CPU time of this process's running threads.
+pub fn read_own_cpu_time() -> Result<Duration> {
+    Ok(std::fs::read_dir("/proc/self/task")?
+        .filter_map(|task| read_cpu_time(&task.ok()?.path()))
+        .sum())
 }
 
 /// Counts what the pushes are waiting for, until it is cancelled.

@@ -90,6 +90,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT USAGE ON SCHEMA muster TO {role}"),
         format!("GRANT SELECT ON ALL TABLES IN SCHEMA muster TO {role}"),
         format!("GRANT INSERT, UPDATE ON muster.write_streams TO {role}"),
+        format!("GRANT INSERT, UPDATE, DELETE ON muster.relays TO {role}"),
         format!("GRANT INSERT ON muster.rejections TO {role}"),
         format!("GRANT INSERT, UPDATE, DELETE ON muster.nodes, muster.view_hints TO {role}"),
         format!(

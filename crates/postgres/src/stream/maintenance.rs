@@ -31,10 +31,9 @@ const STATE_SQL: &str = "
 pub(super) async fn run_maintenance(
     context: Arc<Context>,
     mut session: Session,
-    slot_name: String,
 ) -> Result<Infallible, Error> {
     loop {
-        let round = run_round(&context, &mut session, &slot_name);
+        let round = run_round(&context, &mut session);
         match run_with_timeout("stream maintenance", CONTROL_TIMEOUT, round).await {
             // The stream itself is intact, and a lost connection fails the next round.
             Err(error)
@@ -48,14 +47,19 @@ pub(super) async fn run_maintenance(
     }
 }
 
-async fn run_round(context: &Context, session: &mut Session, slot_name: &str) -> Result<(), Error> {
+async fn run_round(context: &Context, session: &mut Session) -> Result<(), Error> {
     let snapshot = take_snapshot(session).await?;
     context.progress.lock().unwrap().handle_snapshot(&snapshot);
 
     let statement = session.prepare(STATE_SQL).await?;
     let client = session.get_client();
+    let slot = context.get_slot();
+    let slot_name = slot.as_ref().map_or("", |slot| &slot.name);
     let row = client.query_one(&statement, &[&slot_name]).await?;
-    if !row.get::<_, bool>(0) {
+    // The reader handles the end of a relay, and drops the node's own slot when it joins one.
+    if !row.get::<_, bool>(0)
+        && context.get_slot().is_some_and(|now| now.is_own && now.name == slot_name)
+    {
         return Err(Error::Interrupted(format!("replication slot {slot_name} is not active")));
     }
     if row.get::<_, i64>(2).cast_unsigned() != session.epoch {

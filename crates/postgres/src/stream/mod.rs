@@ -1,4 +1,4 @@
-//! The change stream: one replication slot per node, followed across restarts and failovers.
+//! The change stream: a replication slot, followed across restarts and failovers.
 //!
 //! A *replication session* lasts as long as its connections to one primary. Within it, the reader
 //! decodes transactions, the gate releases those that are durable, the barrier writer commits
@@ -10,8 +10,11 @@ mod gate;
 mod maintenance;
 mod output;
 mod pgoutput;
+mod reader;
+mod relay;
 mod session;
 mod slot;
+mod source;
 mod types;
 
 use std::num::NonZeroU32;
@@ -28,7 +31,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::barrier::LagMeter;
 use self::output::{Output, Progress};
+pub(crate) use self::relay::Relay;
 use self::session::Follower;
+use self::slot::Slot;
 pub(crate) use self::slot::drop_unused_slots;
 use crate::Options;
 use crate::connection::Connector;
@@ -38,6 +43,8 @@ use crate::pool::Primary;
 const EVENT_COUNT_MAX: usize = 256;
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
+/// The time that subscribers have to copy the slot of a node that stops.
+const HANDOVER_DELAY: Duration = Duration::from_secs(1);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the tasks of the stream share.
@@ -51,6 +58,8 @@ struct Context {
     primary: watch::Sender<Primary>,
     catalogs: watch::Sender<Vec<Arc<Catalog>>>,
     progress: Mutex<Progress>,
+    slot: Mutex<Option<Slot>>,
+    relay: Option<Arc<Relay>>,
     /// From the start of a barrier's commit to its release.
     release_lag: Mutex<LagMeter>,
     /// From the end of a barrier's commit until the reader has it. This excludes the disks and the
@@ -59,6 +68,15 @@ struct Context {
 }
 
 impl Context {
+    fn get_slot(&self) -> Option<Slot> {
+        self.slot.lock().unwrap().clone()
+    }
+
+    /// Returns the previous slot.
+    fn set_slot(&self, slot: Slot) -> Option<Slot> {
+        self.slot.lock().unwrap().replace(slot)
+    }
+
     /// Commits a barrier soon, whether or not a new number was requested.
     fn request_heartbeat(&self) {
         self.barrier_number.send_modify(|_| {});
@@ -93,6 +111,7 @@ impl ChangeStream {
     pub fn start(
         connector: Arc<Connector>,
         options: &Options,
+        relay: Option<Relay>,
         primary: watch::Sender<Primary>,
         catalogs: watch::Sender<Vec<Arc<Catalog>>>,
     ) -> (Self, mpsc::Receiver<StreamEvent>) {
@@ -105,6 +124,8 @@ impl ChangeStream {
             primary,
             catalogs,
             progress: Mutex::new(Progress::new()),
+            slot: Mutex::default(),
+            relay: relay.map(Arc::new),
             release_lag: Mutex::default(),
             decoding_lag: Mutex::default(),
         });
@@ -166,7 +187,10 @@ async fn follow_primary(
         }
     })
     .await;
-    let Some(slot_name) = follower.slot_name else { return };
+    let Some(Slot { name: slot_name, is_own: true }) = context.get_slot() else { return };
+    if context.relay.as_ref().is_some_and(|relay| relay.get_held_lsn().is_some()) {
+        tokio::time::sleep(HANDOVER_DELAY).await;
+    }
     let endpoint = context.primary.borrow().endpoint.clone();
     let result = run_with_timeout("dropping the replication slot", CLOSE_TIMEOUT, async {
         slot::drop_own_slot(&context.connector.open(&endpoint).await?.client, &slot_name).await

@@ -70,6 +70,11 @@ pub(super) fn parse_message(mut bytes: &[u8]) -> Option<Message<'_>> {
     })
 }
 
+/// The id of the table that `bytes` describes, if it is a relation message.
+pub(super) fn get_described_relation(bytes: &[u8]) -> Option<u32> {
+    bytes.strip_prefix(b"R")?.try_get_u32().ok()
+}
+
 fn parse_relation(input: &mut &[u8]) -> Option<RelationMessage> {
     let name = QualifiedName::new(parse_string(input)?, parse_string(input)?);
     let _replica_identity = input.try_get_u8().ok()?;

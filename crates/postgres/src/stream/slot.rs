@@ -33,13 +33,23 @@ const SLOTS_SQL: &str = "(
     FROM pg_replication_slots AS s
     WHERE database = current_database() AND slot_name ~ '^muster_[0-9a-f]{16}$') AS slots";
 
+/// The slot that a node reads, directly or through its owner's relay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Slot {
+    pub name: String,
+    pub is_own: bool,
+}
+
 pub(super) fn create_slot_name() -> String {
     format!("muster_{:016x}", rand::random::<u64>())
 }
 
 /// Whether the slot can send the transaction whose commit record starts at `lsn`.
-pub(super) async fn can_resume(client: &Client, name: &str, lsn: u64) -> Result<bool, Error> {
-    release_own_slot(client, name).await?;
+pub(super) async fn can_resume(client: &Client, slot: &Slot, lsn: u64) -> Result<bool, Error> {
+    let Slot { name, is_own } = slot;
+    if *is_own {
+        release_own_slot(client, name).await?;
+    }
     let sql = format!(
         "SELECT FROM {SLOTS_SQL} WHERE name = $1 AND is_valid
          AND confirmed_flush_lsn <= $2 AND $2 < pg_current_wal_flush_lsn()"

@@ -5,6 +5,7 @@ use muster_plan::Catalog;
 use muster_postgres::{Options, PushOutcome, connect};
 use muster_views::StreamEvent;
 
+use crate::relay::{HAS_ONE_ACTIVE_SLOT, create_relay_options};
 use crate::support::*;
 
 /// The first version whose slots survive a failover.
@@ -233,5 +234,39 @@ async fn automatic_failover_keeps_the_stream_where_slots_survive() {
         assert_eq!(node.receive_summaries().await, [format!("write_streams, items +{sequence}")]);
         fixture.cluster.restart(fixture.primary).unwrap();
         fixture.primary = fixture.cluster.wait_until_healthy(TIMEOUT).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscriber_resumes_after_a_restart_and_never_releases_an_unreplicated_commit() {
+    let mut fixture = ClusterFixture::start(Failover::Manual).await;
+    let options = create_relay_options(&fixture.cluster.get_url());
+    let mut nodes = [Node::start(options.clone()).await, Node::start(options).await];
+    fixture.wait_for_sql(0, HAS_ONE_ACTIVE_SLOT);
+    fixture.cluster.kill(0).unwrap();
+    fixture.cluster.restart(0).unwrap();
+    for node in &mut nodes {
+        assert!(wait_for_new_epoch(node).await);
+    }
+    fixture.wait_for_sql(0, HAS_ONE_ACTIVE_SLOT);
+    fixture.run_sql(0, "INSERT INTO items VALUES (1)");
+    for node in &mut nodes {
+        assert_eq!(node.receive_summaries().await, ["items +1"]);
+    }
+
+    fixture.disconnect_standby(2);
+    fixture.disconnect_standby(1);
+    fixture.run_sql(0, "SET synchronous_commit = local; INSERT INTO items VALUES (2)");
+    for node in &mut nodes {
+        node.wait_for_interruption().await;
+    }
+    fixture.replace_primary(1);
+    for node in &mut nodes {
+        wait_for_new_epoch(node).await;
+    }
+    fixture.wait_for_sql(1, HAS_ONE_ACTIVE_SLOT);
+    fixture.run_sql(1, "INSERT INTO items VALUES (3)");
+    for node in &mut nodes {
+        assert_eq!(node.receive_summaries().await.last().unwrap(), "items +3");
     }
 }

@@ -6,6 +6,7 @@ mod fetch;
 mod proxy;
 mod push;
 mod push_sets;
+mod relay;
 mod schema;
 mod slots;
 mod stream;

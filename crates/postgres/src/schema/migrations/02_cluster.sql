@@ -38,6 +38,20 @@ CREATE UNLOGGED TABLE muster.node_replies (
     PRIMARY KEY (request_id, url)
 );
 
+-- The replication slots that nodes offer to relay. Reading this table reveals no secret, but a role
+-- that can write to it can read and forge the change stream of the nodes that use relays.
+CREATE UNLOGGED TABLE muster.relays (
+    slot_name   text PRIMARY KEY,
+    address     text NOT NULL,
+    certificate bytea NOT NULL,
+    token_hash  bytea NOT NULL,  -- authenticates the slot's node to other relays
+    offered_at  timestamptz NOT NULL
+);
+
+CREATE VIEW muster.live_relays AS
+SELECT * FROM muster.relays
+WHERE slot_name IN (SELECT slot_name FROM pg_replication_slots WHERE active);
+
 -- Access and upgrades -----------------------------------------------------------------------------
 
 CREATE TABLE muster.revocations (

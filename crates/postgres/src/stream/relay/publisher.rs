@@ -1,0 +1,202 @@
+//! Offering this node's slot to the others, and looking for an older offer.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
+use tokio::net::TcpStream;
+use tokio::sync::{broadcast, mpsc};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Relay;
+use super::subscription::subscribe_to_oldest;
+use super::wire::{Token, create_acceptor, encode_event};
+use crate::error::{Error, run_with_timeout};
+use crate::settings::SlotKind;
+use crate::stream::pgoutput::get_described_relation;
+use crate::stream::source::{Event, Source, Upstream};
+
+/// A chunk ends with a commit or at this size. A subscriber that falls behind by more than
+/// `CHUNK_COUNT_MAX` is disconnected, so it never delays this node.
+const CHUNK_BYTES: usize = 16 << 10;
+const CHUNK_COUNT_MAX: usize = 4096;
+const CONNECTION_COUNT_MAX: usize = 256;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+/// The delay before another attempt, after one that found a relay or failed.
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+const OFFER_SQL: &str = "
+    WITH deletion AS (DELETE FROM muster.relays WHERE slot_name <> $1
+                      AND slot_name NOT IN (SELECT slot_name FROM muster.live_relays))
+    INSERT INTO muster.relays VALUES ($1, $2, $3, sha256($4), now())
+    ON CONFLICT (slot_name) DO UPDATE
+    SET address = $2, certificate = $3, token_hash = sha256($4), offered_at = now()";
+const TOKEN_SQL: &str = "SELECT FROM muster.live_relays WHERE token_hash = sha256($1)";
+
+/// Lasts as long as one replication connection, and has a key of its own. A subscriber that finds
+/// its certificate on the primary therefore reads that very connection.
+pub(in crate::stream) struct Publisher {
+    shared: Arc<Shared>,
+    chunk: Vec<u8>,
+    candidates: mpsc::Receiver<Source>,
+    _task: AbortOnDropHandle<()>,
+}
+
+struct Shared {
+    upstream: Arc<Upstream>,
+    relay: Arc<Relay>,
+    chunks: broadcast::Sender<Bytes>,
+    /// The encoded description of each table, which the server sends only once.
+    relations: Mutex<BTreeMap<u32, Vec<u8>>>,
+}
+
+impl Publisher {
+    /// Returns `None` if the node has no relay, or if the slot would not survive the node.
+    pub fn start(upstream: &Arc<Upstream>, slot_name: &str) -> Option<Self> {
+        let relay = upstream.context.relay.clone()?;
+        if upstream.slot_kind == SlotKind::Temporary {
+            tracing::warn!("relay_listen has no effect while max_slot_wal_keep_size is -1");
+            return None;
+        }
+        relay.renew_holds();
+        let chunks = broadcast::Sender::new(CHUNK_COUNT_MAX);
+        let shared = Arc::new(Shared {
+            upstream: upstream.clone(),
+            relay,
+            chunks,
+            relations: Mutex::default(),
+        });
+        let (sender, candidates) = mpsc::channel(1);
+        let offer = shared.clone().offer_slot(slot_name.to_owned(), sender);
+        let task = tokio::spawn(async {
+            let Err(error) = offer.await;
+            tracing::warn!(%error, "cannot offer the replication slot to other nodes");
+        });
+        Some(Self { shared, chunk: Vec::new(), candidates, _task: AbortOnDropHandle::new(task) })
+    }
+
+    pub fn publish_event(&mut self, event: &Event) {
+        let start = self.chunk.len();
+        encode_event(event, &mut self.chunk);
+        if let Event::Data(data) = event
+            && let Some(relation_id) = get_described_relation(data)
+        {
+            self.shared.relations.lock().unwrap().insert(relation_id, self.chunk[start..].to_vec());
+        }
+        if matches!(event, Event::Commit { .. }) || self.chunk.len() >= CHUNK_BYTES {
+            let _ = self.shared.chunks.send(std::mem::take(&mut self.chunk).into());
+        }
+    }
+
+    /// A node that has subscribers keeps its slot.
+    pub fn has_subscribers(&self) -> bool {
+        self.shared.relay.get_held_lsn().is_some()
+    }
+
+    /// A subscription to an older offer.
+    pub fn take_candidate(&mut self) -> Option<Source> {
+        self.candidates.try_recv().ok()
+    }
+}
+
+impl Shared {
+    async fn offer_slot(
+        self: Arc<Self>,
+        slot_name: String,
+        candidates: mpsc::Sender<Source>,
+    ) -> Result<Infallible, Error> {
+        let ((acceptor, certificate), token) = (create_acceptor()?, rand::random::<Token>());
+        let address = self.relay.listener.local_addr()?.to_string();
+        let client = self.upstream.control.get_client();
+        client.execute(OFFER_SQL, &[&slot_name, &address, &&*certificate, &&token[..]]).await?;
+        let search = async {
+            loop {
+                let subscribe = subscribe_to_oldest(&self.upstream, &slot_name, &token);
+                let result = match self.relay.get_held_lsn() {
+                    None => run_with_timeout("subscribing", CONNECT_TIMEOUT, subscribe).await,
+                    Some(_) => Ok(None),
+                };
+                let delay = if let Ok(None) = result { SEARCH_INTERVAL } else { RETRY_DELAY };
+                match result {
+                    Ok(Some(source)) => drop(candidates.try_send(source)),
+                    Ok(None) => {}
+                    Err(error) => tracing::warn!(%error, "cannot read another node's slot"),
+                }
+                tokio::time::sleep(delay).await;
+            }
+        };
+        tokio::select! {
+            result = search => result,
+            result = self.accept_subscribers(acceptor) => result,
+        }
+    }
+
+    async fn accept_subscribers(
+        self: &Arc<Self>,
+        acceptor: TlsAcceptor,
+    ) -> Result<Infallible, Error> {
+        let mut connections = JoinSet::new();
+        loop {
+            tokio::select! {
+                Some(Ok(Err(error))) = connections.join_next() => {
+                    tracing::debug!(%error, "a connection to the relay has ended");
+                }
+                accepted = self.relay.listener.accept(), if connections.len() < CONNECTION_COUNT_MAX => {
+                    connections.spawn(self.clone().serve_subscriber(accepted?.0, acceptor.clone()));
+                }
+            }
+        }
+    }
+
+    async fn serve_subscriber(
+        self: Arc<Self>,
+        socket: TcpStream,
+        acceptor: TlsAcceptor,
+    ) -> Result<Infallible, Error> {
+        let authenticate = async {
+            socket.set_nodelay(true)?;
+            let (mut socket, mut token) = (acceptor.accept(socket).await?, Token::default());
+            socket.read_exact(&mut token).await?;
+            let client = self.upstream.control.get_client();
+            if client.query_opt(TOKEN_SQL, &[&&token[..]]).await?.is_none() {
+                return Err(Error::Interrupted("the subscriber's token is unknown".into()));
+            }
+            let node_id = socket.read_u64().await?;
+            self.relay.set_hold(node_id, socket.read_u64().await?);
+            Ok((socket, node_id))
+        };
+        let (socket, node_id) =
+            run_with_timeout("authenticating", CONNECT_TIMEOUT, authenticate).await?;
+        let (mut reader, writer) = tokio::io::split(socket);
+        // In this order, each table is described here or by a later chunk.
+        let mut chunks = self.chunks.subscribe();
+        let relations = Vec::from_iter(self.relations.lock().unwrap().values().flatten().copied());
+        let write_chunks = async {
+            let mut writer = BufWriter::with_capacity(CHUNK_BYTES, writer);
+            writer.write_all(&relations).await?;
+            loop {
+                writer.write_all(&chunks.recv().await.map_err(std::io::Error::other)?).await?;
+                if chunks.is_empty() {
+                    writer.flush().await?;
+                }
+            }
+        };
+        let read_acknowledgements = async {
+            loop {
+                let read = reader.read_u64();
+                let lsn = run_with_timeout("an acknowledgement", super::HOLD_TIMEOUT, read).await?;
+                self.relay.set_hold(node_id, lsn);
+            }
+        };
+        tokio::select! {
+            result = write_chunks => result,
+            result = read_acknowledgements => result,
+        }
+    }
+}

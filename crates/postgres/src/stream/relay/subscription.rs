@@ -1,0 +1,80 @@
+//! Reading another node's slot.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use rustls::pki_types::ServerName;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio_rustls::client::TlsStream;
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+
+use super::wire::{SERVER_NAME, Token, create_connector, decode_event};
+use crate::error::{Error, run_with_timeout};
+use crate::stream::slot::Slot;
+use crate::stream::source::{Event, Source, Transport, Upstream};
+
+/// This node's own heartbeats return every second. The rest of the gate's timeout is for changing
+/// to a slot of its own.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+const OLDER_OFFER_SQL: &str = "
+    SELECT slot_name, address, certificate FROM muster.live_relays
+    WHERE (offered_at, slot_name) < (SELECT offered_at, slot_name FROM muster.relays WHERE slot_name = $1)
+    ORDER BY offered_at, slot_name LIMIT 1";
+
+pub(in crate::stream) struct Subscription {
+    pub slot: Slot,
+    frames: FramedRead<TlsStream<TcpStream>, LengthDelimitedCodec>,
+    acknowledged_lsn: u64,
+}
+
+/// Subscribes to the oldest offer if it is not that of `own_slot_name`, and reads up to a commit.
+pub(super) async fn subscribe_to_oldest(
+    upstream: &Arc<Upstream>,
+    own_slot_name: &str,
+    token: &Token,
+) -> Result<Option<Source>, Error> {
+    let client = upstream.control.get_client();
+    let Some(row) = client.query_opt(OLDER_OFFER_SQL, &[&own_slot_name]).await? else {
+        return Ok(None);
+    };
+    let address: SocketAddr = row.get::<_, &str>(1).parse().map_err(std::io::Error::other)?;
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    let name = ServerName::try_from(SERVER_NAME).expect("the name is valid");
+    let mut socket = create_connector(row.get(2))?.connect(name, socket).await?;
+    let acknowledged_lsn = upstream.context.progress.lock().unwrap().acknowledged_lsn;
+    let numbers = [upstream.context.node_id, acknowledged_lsn].map(u64::to_be_bytes);
+    socket.write_all(&[token, numbers.as_flattened()].concat()).await?;
+    socket.flush().await?;
+    let codec = LengthDelimitedCodec::builder().max_frame_length(u32::MAX as usize).new_codec();
+    let frames = FramedRead::with_capacity(socket, codec, READ_BUFFER_BYTES);
+    let slot = Slot { name: row.get(0), is_own: false };
+    let subscription = Box::new(Subscription { slot, frames, acknowledged_lsn });
+    let mut source = Source::new(upstream.clone(), Transport::Relay(subscription));
+    // The rows of this transaction may be incomplete, but its commit is the server's.
+    source.read_transaction().await?;
+    Ok(Some(source))
+}
+
+impl Subscription {
+    pub async fn read_event(&mut self) -> Result<Event, Error> {
+        let read = async { self.frames.next().await.transpose() };
+        let frame = run_with_timeout("reading from the relay", SILENCE_TIMEOUT, read).await?;
+        (frame.and_then(|frame| decode_event(frame.freeze())))
+            .ok_or_else(|| Error::Interrupted("the relay's stream has ended".into()))
+    }
+
+    /// A failure shows in the next read.
+    pub async fn acknowledge_wal(&mut self, lsn: u64) {
+        if std::mem::replace(&mut self.acknowledged_lsn, lsn) != lsn {
+            let socket = self.frames.get_mut();
+            let write = async { socket.write_u64(lsn).await.and(socket.flush().await) };
+            let _ = tokio::time::timeout(SILENCE_TIMEOUT, write).await;
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Where a node reads transactions: its own replication slot, or another node's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pgwire_replication::{Lsn, ReplicationClient, ReplicationEvent};
+
+use super::Context;
+use super::barrier::{self, Barrier};
+use super::decoder::Decoder;
+use super::output::{Commit, DecodedTransaction};
+use super::relay::{Publisher, Subscription};
+use super::slot::{self, Slot};
+use crate::error::{Error, run_with_timeout};
+use crate::pool::{CONTROL_TIMEOUT, DISABLE_TRANSACTION_TIMEOUT_SQL, Primary, Session};
+use crate::schema::{INVALIDATION_PREFIX, PUBLICATION};
+use crate::settings::SlotKind;
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+/// The server ends the walsender of a paused or unreachable node, which frees a temporary slot.
+const REPLICATION_SETTINGS: &str = "-c wal_sender_timeout=15s -c statement_timeout=0 \
+    -c lock_timeout=0 -c idle_session_timeout=0 -c client_connection_check_interval=1s";
+
+/// The parts of a transaction, in the server's order.
+pub(super) enum Event {
+    /// A message of pgoutput.
+    Data(Bytes),
+    Barrier(Bytes),
+    Invalidation(Bytes),
+    Commit {
+        commit: Commit,
+        end_lsn: u64,
+    },
+}
+
+/// A replication connection whose socket closes when it is dropped.
+pub(super) struct Replication {
+    pub client: ReplicationClient,
+    xid: u32,
+}
+
+impl Drop for Replication {
+    fn drop(&mut self) {
+        self.client.abort();
+    }
+}
+
+impl Replication {
+    async fn start(&mut self) -> Result<(), Error> {
+        self.client.start().await?;
+        run_with_timeout("starting replication", CONTROL_TIMEOUT, self.client.wait_started()).await
+    }
+
+    async fn read_event(&mut self) -> Result<Event, Error> {
+        let create_end_error = || Error::Interrupted("the replication stream has ended".into());
+        loop {
+            match self.client.recv().await?.ok_or_else(create_end_error)? {
+                ReplicationEvent::Begin { xid, .. } => self.xid = xid,
+                ReplicationEvent::XLogData { data, .. } => return Ok(Event::Data(data)),
+                ReplicationEvent::Message { transactional: true, prefix, content, .. } => {
+                    match prefix.as_str() {
+                        barrier::MESSAGE_PREFIX => return Ok(Event::Barrier(content)),
+                        INVALIDATION_PREFIX => return Ok(Event::Invalidation(content)),
+                        _ => {}
+                    }
+                }
+                ReplicationEvent::Commit { lsn, end_lsn, commit_time_micros } => {
+                    let commit =
+                        Commit { lsn: lsn.0, xid: self.xid, time_microseconds: commit_time_micros };
+                    return Ok(Event::Commit { commit, end_lsn: end_lsn.0 });
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// What the sources of one replication session share.
+pub(super) struct Upstream {
+    pub context: Arc<Context>,
+    pub control: Session,
+    pub primary: Primary,
+    pub slot_kind: SlotKind,
+}
+
+impl Upstream {
+    /// Streams from `commit` on, which the source returns first. Returns `None` if the slot that the
+    /// node last read cannot send it. Another node's slot is copied.
+    pub async fn resume_source(self: &Arc<Self>, commit: Commit) -> Result<Option<Source>, Error> {
+        let client = self.control.get_client();
+        let Some(slot) = self.context.get_slot() else { return Ok(None) };
+        if !slot::can_resume(client, &slot, commit.lsn).await? {
+            return Ok(None);
+        }
+        let name = if slot.is_own { slot.name.clone() } else { slot::create_slot_name() };
+        let mut replication = self.connect_replication(&name, commit.lsn).await?;
+        if !slot.is_own {
+            let source = Some(slot.name);
+            slot::create_slot(client, &mut replication.client, &name, self.slot_kind, source)
+                .await?;
+        }
+        self.start_source(replication, name).await.map(Some)
+    }
+
+    pub async fn connect_replication(
+        &self,
+        slot_name: &str,
+        start_lsn: u64,
+    ) -> Result<Replication, Error> {
+        let Primary { endpoint, epoch, .. } = &self.primary;
+        let config = (self.context.connector)
+            .create_replication_config(endpoint, slot_name, PUBLICATION)
+            .with_start_lsn(Lsn(start_lsn))
+            .with_ack_lsn(Lsn(0))
+            .with_status_interval(STATUS_INTERVAL)
+            .with_wakeup_interval(STATUS_INTERVAL)
+            .with_buffer_size(1024)
+            .with_binary(true)
+            .with_options(REPLICATION_SETTINGS);
+        let client = ReplicationClient::connect_gated(config).await?;
+        let mut replication = Replication { client, xid: 0 };
+        let disable = replication.client.simple_query(DISABLE_TRANSACTION_TIMEOUT_SQL);
+        run_with_timeout("connecting for replication", CONTROL_TIMEOUT, disable).await?;
+        let sql = format!("SELECT WHERE muster.get_epoch() = {epoch}");
+        let query = replication.client.simple_query(&sql);
+        if run_with_timeout("connecting for replication", CONTROL_TIMEOUT, query).await?.is_empty()
+        {
+            return Err(Error::Interrupted(format!("{endpoint} has restarted")));
+        }
+        Ok(replication)
+    }
+
+    /// Streams from this node's slot `name`, and records it as the one to resume from.
+    pub async fn start_source(
+        self: &Arc<Self>,
+        mut replication: Replication,
+        name: String,
+    ) -> Result<Source, Error> {
+        replication.start().await?;
+        let publisher = Publisher::start(self, &name);
+        self.context.set_slot(Slot { name, is_own: true });
+        Ok(Source::new(self.clone(), Transport::Slot(replication, publisher)))
+    }
+}
+
+pub(super) enum Transport {
+    /// With a publisher if this node relays the slot.
+    Slot(Replication, Option<Publisher>),
+    Relay(Box<Subscription>),
+}
+
+/// Every source of a primary has the same transactions in the same order, none known to be durable.
+pub(super) struct Source {
+    upstream: Arc<Upstream>,
+    pub transport: Transport,
+    decoder: Decoder,
+    /// That of the last transaction read.
+    pub last_commit: Option<Commit>,
+}
+
+impl Source {
+    pub fn new(upstream: Arc<Upstream>, transport: Transport) -> Self {
+        let decoder = Decoder::new(upstream.context.options.transaction_bytes_max);
+        Self { upstream, transport, decoder, last_commit: None }
+    }
+
+    /// The source is unusable after an error, or after this future is cancelled.
+    pub async fn read_transaction(&mut self) -> Result<DecodedTransaction, Error> {
+        let Upstream { context, control, .. } = &*self.upstream;
+        let mut barrier = None;
+        let (commit, end_lsn) = loop {
+            let event = match &mut self.transport {
+                Transport::Relay(subscription) => subscription.read_event().await?,
+                Transport::Slot(replication, publisher) => {
+                    let event = replication.read_event().await?;
+                    publisher.iter_mut().for_each(|publisher| publisher.publish_event(&event));
+                    event
+                }
+            };
+            match event {
+                Event::Data(data) => {
+                    self.decoder.handle_message(&data, control.get_client()).await?
+                }
+                Event::Barrier(content) => {
+                    barrier =
+                        Barrier::decode(&content).filter(|own| own.node_id == context.node_id);
+                }
+                Event::Invalidation(content) => self.decoder.handle_invalidation(&content),
+                Event::Commit { commit, end_lsn } => break (commit, end_lsn),
+            }
+        };
+        self.last_commit = Some(commit);
+        let (changes, size_bytes) = self.decoder.finish_transaction();
+        Ok(DecodedTransaction { commit, end_lsn, changes, size_bytes, barrier })
+    }
+
+    /// Lets the slot advance to what this node, and each node that it relays to, no longer needs.
+    pub async fn acknowledge_wal(&mut self) {
+        let context = &self.upstream.context;
+        let lsn = context.progress.lock().unwrap().acknowledged_lsn;
+        match &mut self.transport {
+            Transport::Relay(subscription) => subscription.acknowledge_wal(lsn).await,
+            Transport::Slot(replication, _) => {
+                let held_lsn = context.relay.as_ref().and_then(|relay| relay.get_held_lsn());
+                replication.client.update_applied_lsn(Lsn(lsn.min(held_lsn.unwrap_or(lsn))));
+            }
+        }
+    }
+}
