@@ -109,3 +109,7 @@ namespace, but fails no `mkdir` and gives another error than a full disk. It fou
 | The node did not start | Creating the directory of the sets was required, although only a build needs it |
 | The node died at its first log line | When a log write fails, `tracing-subscriber` reports that with `eprintln!`, which panics on the same disk |
 | A set never recovered | Unused sets were evicted only above `set_disk_mb`, which a smaller disk never reaches |
+
+The same test of a device found no loss. One limit remains: a store that was closed cleanly has no `-wal` files, and cannot be
+opened on a file system without free inodes. Keeping them needs `SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE`, after which a copy of the
+main file alone could lack saved writes.

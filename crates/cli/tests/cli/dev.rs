@@ -82,6 +82,7 @@ impl DevelopmentCluster {
             store_path: self.get_path(&format!("{technician_id}.store")),
             urls: vec![description["nodes"][0]["url"].as_str().unwrap().to_owned()],
             token: Some(String::from_utf8(token.stdout).unwrap().trim().to_owned()),
+            wrapper: Vec::new(),
             extra_arguments: Vec::from_iter(
                 certificate.map(|path| format!("--root-certificate={path}")),
             ),

@@ -133,7 +133,7 @@ impl Deployment {
     }
 
     /// Like `add_node`, with the node's command line as the last arguments of `wrapper`.
-    pub fn add_wrapped_node(&mut self, wrapper: &[&str], configure: impl FnOnce(&mut Config)) {
+    pub fn add_wrapped_node(&mut self, wrapper: &[String], configure: impl FnOnce(&mut Config)) {
         let ports = [(); 2].map(|()| PortReservation::reserve().unwrap());
         let [listen, admin_listen] =
             ports.each_ref().map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port.get_port())));
@@ -146,10 +146,13 @@ impl Deployment {
         configure(&mut config);
         let config_path = self.get_path(&format!("{name}.toml"));
         std::fs::write(&config_path, config.to_toml().unwrap()).unwrap();
-        let words =
-            [wrapper, &[MUSTER, "serve", "--config", config_path.to_str().unwrap()]].concat();
+        let words = [
+            wrapper,
+            &[MUSTER, "serve", "--config", config_path.to_str().unwrap()].map(str::to_owned),
+        ]
+        .concat();
         let process = SupervisedProcess::start(ProcessOptions {
-            program: words[0].into(),
+            program: words[0].clone().into(),
             arguments: words[1..].iter().map(Into::into).collect(),
             log_path: self.get_path(&format!("{name}.log")),
             data_directory: config.data_directory.clone(),
@@ -227,6 +230,7 @@ impl Deployment {
             urls: self.nodes.iter().map(Node::get_url).collect(),
             token: Some(self.create_token(technician_id, json!({}))),
             extra_arguments: Vec::new(),
+            wrapper: Vec::new(),
         }
     }
 

@@ -16,6 +16,8 @@ pub struct DeviceOptions {
     pub urls: Vec<String>,
     pub token: Option<String>,
     pub extra_arguments: Vec<String>,
+    /// A command that runs the command line in its last arguments.
+    pub wrapper: Vec<String>,
 }
 
 /// It has at most one subscription per query name. Dropping it kills the process.
@@ -31,8 +33,14 @@ pub struct DeviceProcess {
 
 impl DeviceOptions {
     pub fn create_command(&self) -> Command {
-        let mut command = Command::new(MUSTER);
-        command.args(["device", "--store"]).arg(&self.store_path).arg("--url").args(&self.urls);
+        let mut words = self.wrapper.iter().map(String::as_str).chain([MUSTER]);
+        let mut command = Command::new(words.next().unwrap());
+        command
+            .args(words)
+            .args(["device", "--store"])
+            .arg(&self.store_path)
+            .arg("--url")
+            .args(&self.urls);
         command
             .args(self.token.iter().flat_map(|token| ["--token", token]))
             .args(&self.extra_arguments);

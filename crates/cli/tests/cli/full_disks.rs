@@ -1,0 +1,176 @@
+//! A node or a device on a file system that is full.
+
+use std::fs;
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use crate::device_sets::{PARTS, start_cluster};
+use crate::harness::*;
+
+/// A tmpfs of 12 MB in a user namespace, which needs no privilege. It ends with this process.
+struct SmallDisk {
+    /// The path for the commands that `get_wrapper` runs.
+    mount_point: PathBuf,
+    /// The path for this process.
+    outer_path: PathBuf,
+    holder: Child,
+}
+
+impl SmallDisk {
+    /// `None` if the system does not allow user namespaces.
+    fn mount(cluster: &Cluster) -> Option<Self> {
+        let mount_point = cluster.get_path("disk");
+        fs::create_dir(&mount_point).unwrap();
+        let script = r#"mount -t tmpfs -o size=12m,nr_inodes=32 tmpfs "$0" && echo && exec cat"#;
+        let mut command = Command::new("unshare");
+        command
+            .args(["--user", "--map-root-user", "--mount", "sh", "-c", script])
+            .arg(&mount_point);
+        let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let is_mounted = BufReader::new(holder.stdout.as_mut().unwrap()).lines().next().is_some();
+        let outer_path = format!("/proc/{}/root{}", holder.id(), mount_point.display()).into();
+        Some(Self { mount_point, outer_path, holder }).filter(|_| is_mounted)
+    }
+
+    fn get_wrapper(&self) -> Vec<String> {
+        let target = format!("--target={}", self.holder.id());
+        ["nsenter", &target, "--user", "--mount", "--preserve-credentials"]
+            .map(str::to_owned)
+            .into()
+    }
+
+    fn get_filler_path(&self) -> PathBuf {
+        self.outer_path.join("filler")
+    }
+
+    /// Uses up the blocks, with a file in `get_filler_path`.
+    fn fill(&self) {
+        fs::create_dir(self.get_filler_path()).unwrap();
+        let error = fs::write(self.get_filler_path().join("base"), vec![1; 13 << 20]).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::StorageFull);
+    }
+
+    fn free(&self) {
+        fs::remove_dir_all(self.get_filler_path()).unwrap();
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        let _ = self.holder.kill().and_then(|()| self.holder.wait());
+    }
+}
+
+fn write_note(device: &mut DeviceProcess, number: u64) {
+    device.create_note(number, 1, "With a full disk");
+    device.wait_until("the note is confirmed", |device, status| {
+        status["pending_write_count"] == 0 && device.get_result(NOTES)["status"] == "current"
+    });
+}
+
+fn wait_for_disk_error(device: &mut DeviceProcess) {
+    device.wait_until("the set has failed", |device, _| {
+        device.get_result(PARTS)["status"] == "error"
+    });
+    assert_contains(&device.get_result(PARTS)["message"].to_string(), "No space left");
+}
+
+#[test]
+fn a_node_serves_lists_on_a_full_disk_and_its_sets_recover_when_there_is_space() {
+    let mut cluster = start_cluster(0, 8000);
+    let Some(disk) = SmallDisk::mount(&cluster) else { return eprintln!("skipped: no mount") };
+    fs::write(disk.outer_path.join("log"), "").unwrap();
+    disk.fill();
+    // Without inodes, tmpfs refuses a directory, as other file systems do without blocks.
+    let empty_paths =
+        Vec::from_iter((0..32).map(|number| disk.outer_path.join(number.to_string())));
+    assert!(empty_paths.iter().any(|path| fs::write(path, "").is_err()));
+    let (mut wrapper, log_path) = (disk.get_wrapper(), disk.mount_point.join("log"));
+    wrapper.extend(
+        ["sh", "-c", r#"exec "$@" 2>>"$0""#, log_path.to_str().unwrap()].map(str::to_owned),
+    );
+    cluster.add_wrapped_node(&wrapper, |config| {
+        config.data_directory = Some(disk.mount_point.clone());
+        config.limits.set_row_count = 100;
+    });
+    let mut device = cluster.start_device(1, &[NOTES]);
+    device.subscribe(PARTS, json!({}));
+    wait_for_disk_error(&mut device);
+    write_note(&mut device, 1);
+
+    // The disk stays full, but of a set that nobody uses, which the node must evict by itself.
+    empty_paths.iter().for_each(|path| _ = fs::remove_file(path));
+    fs::create_dir_all(disk.outer_path.join("sets")).unwrap();
+    fs::rename(disk.get_filler_path(), disk.outer_path.join("sets/unused")).unwrap();
+    cluster.wait_until_settled(&mut device);
+
+    // Small changes are served from memory.
+    disk.fill();
+    cluster.run_sql("UPDATE parts SET list_price = 0 WHERE id % 7 = 0");
+    cluster.wait_until_settled(&mut device);
+
+    // These outgrow the log, and the new set is larger than the space that the old one frees.
+    cluster.run_sql(
+        "UPDATE parts SET description = description || (
+             SELECT string_agg(encode(sha256(int8send(-id * 10 - i)), 'base64'), '') FROM generate_series(1, 9) AS i)",
+    );
+    wait_for_disk_error(&mut device);
+    write_note(&mut device, 2);
+    assert_eq!(device.get_result(PARTS)["row_count"], 8000);
+    disk.free();
+    cluster.wait_until_settled(&mut device);
+    cluster.nodes[0].process.check_running().unwrap();
+}
+
+#[test]
+fn a_device_on_a_full_disk_refuses_writes_keeps_its_lists_and_recovers() {
+    let cluster = start_cluster(1, 3000);
+    let Some(disk) = SmallDisk::mount(&cluster) else { return eprintln!("skipped: no mount") };
+    let mut device = DeviceProcess::start(DeviceOptions {
+        store_path: disk.mount_point.join("store"),
+        wrapper: disk.get_wrapper(),
+        ..cluster.get_device_options(1)
+    });
+    [OPEN_JOBS, NOTES, PARTS].iter().for_each(|query| device.subscribe(query, json!({})));
+    cluster.wait_until_settled(&mut device);
+    let (start, mut saved_count) = (device.events.len(), 0);
+
+    // A killed process leaves its logs, and one that stops removes them.
+    for end_process in [DeviceProcess::kill, DeviceProcess::stop] {
+        device.set_online(false);
+        device.create_note(saved_count, 1, "Before the disk is full");
+        saved_count += 1;
+        disk.fill();
+        let error = loop {
+            let arguments = get_note_arguments(saved_count, 1, &"x".repeat(4000));
+            let response = device
+                .try_request(json!({"op": "mutate", "mutation": "create_note", "args": arguments}));
+            match response["ok"] == true {
+                true => saved_count += 1,
+                false => break response["error"].clone(),
+            }
+        };
+        assert_eq!(error["code"], "store_full", "{error}");
+        cluster.run_sql(
+            "UPDATE parts SET list_price = list_price + 1, description = reverse(description)",
+        );
+        device.set_online(true);
+        cluster.wait_for_sql("SELECT count(*) FROM notes", &saved_count.to_string());
+        device.wait_until("the device reports the disk", |_, status| {
+            status["last_error"].to_string().contains("full")
+        });
+
+        end_process(&mut device);
+        disk.free();
+        disk.fill();
+        device.restart(true);
+        assert_eq!(device.get_result(PARTS)["row_count"], 3000);
+        disk.free();
+        cluster.wait_until_settled(&mut device);
+    }
+    assert_eq!(device.get_history(OPEN_JOBS, start, read_numbers), [[1, 2, 3]]);
+    assert_eq!(device.get_history(PARTS, start, |result| result["row_count"].clone()), [3000]);
+    assert!(device.get_history(NOTES, start, |result| read_numbers(result).len()).is_sorted());
+    assert_eq!(cluster.run_sql("SELECT count(*) FROM notes"), saved_count.to_string());
+}
