@@ -113,3 +113,8 @@ namespace, but fails no `mkdir` and gives another error than a full disk. It fou
 The same test of a device found no loss. One limit remains: a store that was closed cleanly has no `-wal` files, and cannot be
 opened on a file system without free inodes. Keeping them needs `SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE`, after which a copy of the
 main file alone could lack saved writes.
+
+## The search for a primary behind a silent host
+
+On separate machines, nodes found a promoted standby 6.5 s after its promotion when the old primary was silent. A search asked
+each host once and then waited up to 10 s for the silent one. It now asks the standbys again every 250 ms during that wait.

@@ -1,5 +1,6 @@
 //! Connection URLs, TLS, and finding the primary among several hosts.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -18,6 +19,7 @@ use crate::error::{Error, run_with_timeout};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the other hosts may take to answer after one has claimed to be the primary.
 const PROBE_GRACE_PERIOD: Duration = Duration::from_millis(250);
+const STANDBY_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const DEFAULT_PORT: u16 = 5432;
 const APPLICATION_NAME: &str = "muster";
 
@@ -131,29 +133,40 @@ impl Connector {
         self.tls.clone().with_sni_hostname(&endpoint.host)
     }
 
-    /// Asks every host. A deposed primary may still answer, so the highest timeline wins.
+    /// Asks every host. A deposed primary may still answer, so the highest timeline wins. While a
+    /// host is silent the standbys are asked again, because one of them may be replacing it.
     pub async fn find_primary(&self) -> Result<Candidate, Error> {
-        let mut probes: FuturesUnordered<_> = (self.endpoints.iter())
-            .map(|endpoint| async move { (endpoint, self.probe(endpoint).await) })
-            .collect();
+        let probe_after = |index: usize, delay: Duration| async move {
+            tokio::time::sleep(delay).await;
+            (index, self.probe(&self.endpoints[index]).await)
+        };
+        let mut probes: FuturesUnordered<_> =
+            (0..self.endpoints.len()).map(|index| probe_after(index, Duration::ZERO)).collect();
         let mut best: Option<Candidate> = None;
-        let mut failures = Vec::new();
+        let mut answers = BTreeMap::new();
         let mut deadline = Instant::now() + 3 * CONNECT_TIMEOUT;
-        while let Ok(Some((endpoint, result))) =
-            tokio::time::timeout_at(deadline, probes.next()).await
+        while answers.len() < self.endpoints.len()
+            && let Ok(Some((index, result))) =
+                tokio::time::timeout_at(deadline, probes.next()).await
         {
-            match result {
+            let endpoint = &self.endpoints[index];
+            let answer = match result {
                 Ok(Some(candidate)) => {
                     deadline = deadline.min(Instant::now() + PROBE_GRACE_PERIOD);
                     if best.as_ref().is_none_or(|best| candidate.timeline > best.timeline) {
                         best = Some(candidate);
                     }
+                    format!("{endpoint} is a primary")
                 }
-                Ok(None) => failures.push(format!("{endpoint} is a standby")),
-                Err(error) => failures.push(format!("{endpoint}: {error}")),
-            }
+                Ok(None) => {
+                    probes.push(probe_after(index, STANDBY_PROBE_INTERVAL));
+                    format!("{endpoint} is a standby")
+                }
+                Err(error) => format!("{endpoint}: {error}"),
+            };
+            answers.insert(index, answer);
         }
-        best.ok_or_else(|| Error::NoPrimary(failures.join("; ")))
+        best.ok_or_else(|| Error::NoPrimary(Vec::from_iter(answers.into_values()).join("; ")))
     }
 
     /// Returns `None` for a standby.

@@ -90,6 +90,18 @@ async fn one_standby_down_stalls_nothing_and_two_stall_the_stream() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn search_that_waits_for_a_silent_primary_finds_a_standby_that_is_promoted_meanwhile() {
+    let mut fixture = ClusterFixture::start(Failover::Manual).await;
+    fixture.cluster.pause(0).unwrap();
+    let url = fixture.cluster.get_url();
+    let search = tokio::spawn(async move { connect(&url).await });
+    // The standbys answer the first round meanwhile.
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    fixture.run_sql(1, "SELECT pg_promote()");
+    search.await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn pipelined_commit_is_released_only_when_a_standby_has_it() {
     let mut fixture = ClusterFixture::start(Failover::Manual).await;
     let options = Options::new(&fixture.cluster.get_url());
