@@ -18,6 +18,8 @@ pub struct EngineOptions {
     /// The average interval between one device's checkpoints, after a burst of `checkpoint_burst`.
     pub checkpoint_interval: Duration,
     pub checkpoint_burst: u32,
+    /// The longest wait of a change to a view that few devices have, once the burst is used up.
+    pub private_checkpoint_interval: Duration,
     /// The interval while the device's backlog is undecided. Each checkpoint makes the device
     /// replay all of it.
     pub backlog_checkpoint_interval: Duration,
@@ -67,6 +69,7 @@ impl Default for EngineOptions {
             unacknowledged_count_max: 4,
             checkpoint_interval: Duration::from_millis(150),
             checkpoint_burst: 4,
+            private_checkpoint_interval: Duration::from_millis(20),
             backlog_checkpoint_interval: Duration::from_secs(2),
             shared_checkpoint_spacing: Duration::from_micros(400),
             shared_checkpoint_interval_max: Duration::from_secs(1),

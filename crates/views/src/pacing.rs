@@ -58,13 +58,14 @@ impl Pacer {
         options: &EngineOptions,
     ) -> Duration {
         let Some(last_sent_at) = self.last_sent_at else { return Duration::ZERO };
-        let interval = match news {
-            News::DuringBacklog => options.backlog_checkpoint_interval,
-            News::Private => Duration::ZERO,
-            News::Shared => activity.get_shared_interval(options),
-        };
         let burst_duration = options.checkpoint_interval * options.checkpoint_burst;
-        self.paced_until.saturating_sub(burst_duration).max(last_sent_at + interval)
+        let paced_at = self.paced_until.saturating_sub(burst_duration);
+        match news {
+            News::DuringBacklog => paced_at.max(last_sent_at + options.backlog_checkpoint_interval),
+            // In a busy depot, shared changes keep the burst used up.
+            News::Private => paced_at.min(last_sent_at + options.private_checkpoint_interval),
+            News::Shared => paced_at.max(last_sent_at + activity.get_shared_interval(options)),
+        }
     }
 
     pub fn record_checkpoint(
@@ -78,5 +79,20 @@ impl Pacer {
         }
         self.paced_until = (self.paced_until.max(now) + options.checkpoint_interval)
             .min(now + options.checkpoint_interval * (options.checkpoint_burst + 1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn private_change_does_not_wait_for_the_burst_that_shared_changes_used() {
+        let (options, now) = (EngineOptions::default(), Duration::from_secs(10));
+        let (mut pacer, mut activity) = (Pacer::default(), Activity::default());
+        (0..10).for_each(|_| pacer.record_checkpoint(now, &mut activity, &options));
+        let get_delay = |news| pacer.get_due_time(news, &activity, &options) - now;
+        assert_eq!(get_delay(News::Shared), options.checkpoint_interval);
+        assert_eq!(get_delay(News::Private), options.private_checkpoint_interval);
     }
 }
