@@ -69,6 +69,8 @@ pub struct Server {
     pub shards: u32,
     pub standbys: Option<u32>,
     pub views: Views,
+    /// The nodes of a shard share one replication slot.
+    pub has_relay: bool,
     /// The `[limits]` table of each node's configuration.
     pub limits: toml::Table,
     /// Overrides settings of the PostgreSQL servers.
@@ -82,6 +84,7 @@ impl Default for Server {
             shards: 1,
             standbys: None,
             views: Views::Warm,
+            has_relay: false,
             limits: toml::Table::new(),
             database_settings: Default::default(),
         }

@@ -200,10 +200,11 @@ async fn node_keeps_its_slot_while_the_relay_has_another_certificate() {
     fixture.wait_for_sql(HAS_ONE_ACTIVE_SLOT).await;
 }
 
-#[tokio::test]
-async fn unspecified_relay_address_is_refused() {
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_on_every_address_offers_the_one_that_the_database_sees() {
+    let fixture = Fixture::start().await;
     let relay_address = Some(([0, 0, 0, 0], 0).into());
-    let options = Options { relay_address, ..Options::new("postgres://user@127.0.0.1/unused") };
-    let error = muster_postgres::Database::open(options).await.err().unwrap();
-    assert!(error.to_string().contains("the address is unspecified"), "{error}");
+    let options = Options { relay_address, ..Options::new(&fixture.server.get_url()) };
+    let _relay = Node::start(options).await;
+    fixture.wait_for_sql("(SELECT address LIKE '127.0.0.1:%' FROM muster.relays)").await;
 }

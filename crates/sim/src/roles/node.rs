@@ -65,6 +65,7 @@ pub async fn run_node(arguments: NodeArguments, shutdown: impl Future<Output = (
     let mut config = credentials.create_config(database_url, arguments.listen, true);
     config.public_url = arguments.public_url;
     config.admin_listen = arguments.admin_listen;
+    config.relay_listen = workload.server.has_relay.then(|| (arguments.listen.ip(), 0).into());
     config.data_directory = Some(arguments.data_directory);
     config.limits = workload.server.limits.try_into().context("invalid server.limits")?;
     config.routing.affinity_claim = simulation.affinity_claim;

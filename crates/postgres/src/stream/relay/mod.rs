@@ -34,14 +34,10 @@ pub(crate) struct Relay {
 
 impl Relay {
     pub async fn bind(address: SocketAddr) -> Result<Self, Error> {
-        let refuse = |reason: &dyn std::fmt::Display| Error::Setting {
-            problem: format!("cannot relay the change stream on {address}: {reason}"),
+        let listener = TcpListener::bind(address).await.map_err(|error| Error::Setting {
+            problem: format!("cannot relay the change stream on {address}: {error}"),
             fix: "set relay_listen to a free port of an address that the other nodes reach".into(),
-        };
-        if address.ip().is_unspecified() {
-            return Err(refuse(&"the address is unspecified"));
-        }
-        let listener = TcpListener::bind(address).await.map_err(|error| refuse(&error))?;
+        })?;
         Ok(Self { listener, holds: Mutex::default() })
     }
 

@@ -37,6 +37,8 @@ const OFFER_SQL: &str = "
     INSERT INTO muster.relays VALUES ($1, $2, $3, sha256($4), now())
     ON CONFLICT (slot_name) DO UPDATE
     SET address = $2, certificate = $3, token_hash = sha256($4), offered_at = now()";
+/// A Unix socket has no address.
+const OWN_ADDRESS_SQL: &str = "SELECT coalesce(inet_client_addr(), '127.0.0.1')";
 const TOKEN_SQL: &str = "SELECT FROM muster.live_relays WHERE token_hash = sha256($1)";
 
 /// Lasts as long as one replication connection, and has a key of its own. A subscriber that finds
@@ -112,8 +114,12 @@ impl Shared {
         candidates: mpsc::Sender<Source>,
     ) -> Result<Infallible, Error> {
         let ((acceptor, certificate), token) = (create_acceptor()?, rand::random::<Token>());
-        let address = self.relay.listener.local_addr()?.to_string();
         let client = self.upstream.control.get_client();
+        let mut address = self.relay.listener.local_addr()?;
+        if address.ip().is_unspecified() {
+            address.set_ip(client.query_one(OWN_ADDRESS_SQL, &[]).await?.get(0));
+        }
+        let address = address.to_string();
         client.execute(OFFER_SQL, &[&slot_name, &address, &&*certificate, &&token[..]]).await?;
         let search = async {
             loop {
