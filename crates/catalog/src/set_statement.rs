@@ -52,8 +52,8 @@ pub fn create_set_statement(
                 text = format!(" muster_{number}");
             }
             (Token::LParen | Token::LBracket, _) => {
-                if depth == 0 && previous_keyword == Keyword::VALUES {
-                    (is_values_row, text) = (true, String::new());
+                if depth == 0 && is_values_row {
+                    text.clear();
                 }
                 let keywords = [Keyword::IN, Keyword::ANY, Keyword::SOME];
                 if keywords.contains(&previous_keyword) && get_keyword(index + 1) == Keyword::SELECT
@@ -70,14 +70,20 @@ pub fn create_set_statement(
                 }
             }
             (_, Keyword::OVER | Keyword::DEFAULT) => return None,
-            _ if depth > 0 || follows_period => {}
+            _ if depth > 0 || follows_period || previous_keyword == Keyword::AS => {}
             (Token::Mul, _) if get_token(index - 1) == Some(&Token::Comma) => return None,
             (Token::Mul, _) if matches!(previous_keyword, Keyword::SELECT | Keyword::ALL) => {
                 return None;
             }
             (_, Keyword::DISTINCT) if previous_keyword == Keyword::SELECT => return None,
             (_, Keyword::GROUP | Keyword::ORDER | Keyword::LIMIT | Keyword::FETCH) => return None,
-            (_, Keyword::VALUES) => text = "select".to_owned(),
+            // VALUES is not reserved, so it can also name a table or a column.
+            (_, Keyword::VALUES)
+                if previous_keyword != Keyword::INTO
+                    && get_token(index + 1) == Some(&Token::LParen) =>
+            {
+                (is_values_row, text) = (true, "select".to_owned());
+            }
             (_, keyword) if keyword == source_keyword && previous_keyword != Keyword::DISTINCT => {
                 // A comma would hide `source` from the ON conditions.
                 text = pending_source.take().map_or(text, |source| source + "cross join");
@@ -121,6 +127,7 @@ mod tests {
                 "insert into t (x) values (($1), '$2')",
                 "insert into t (x) select ( p1), '$2' from a",
             ),
+            ("insert into values (x) values ($1)", "insert into values (x) select p1 from a"),
             ("insert into t select $1 * 2", "insert into t select p1 * 2 from a"),
             (
                 "insert into t select $1 on conflict (x) where y do nothing",

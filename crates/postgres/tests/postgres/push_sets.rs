@@ -188,3 +188,23 @@ async fn trigger_that_is_added_after_the_deployment_sees_one_row_at_a_time() {
     push_all(&node, 5, [5, 6].map(create_add).into()).await;
     assert!(has_rows_of_one_statement(&fixture, "items", "id > 4"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keyword_that_is_a_name_does_not_change_a_set_based_statement() {
+    let schema =
+        format!("{SCHEMA} CREATE TABLE readings (id integer PRIMARY KEY, values integer);");
+    let mutations = "
+        -- name: add_reading
+        -- access: public
+        INSERT INTO readings SELECT :id AS on, 0 AS values;
+        -- name: set_reading
+        -- access: public
+        UPDATE readings SET values = :id WHERE id = :id AND values IN (0, 1);";
+    let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
+    let node = fixture.start_node().await;
+    let calls = [("add_reading", 1), ("add_reading", 2), ("set_reading", 1), ("set_reading", 2)];
+    let calls = calls.map(|(name, id)| create_mutation(&fixture.catalog, name, &[("id", id)]));
+    push_all(&node, 1, calls.into()).await;
+    assert_eq!(fixture.run_sql("SELECT sum(values) FROM readings"), "3");
+    assert!(has_rows_of_one_statement(&fixture, "readings", "true"));
+}
