@@ -238,7 +238,9 @@ fn searches_equal_their_sql_as_segments_are_added_replaced_and_damaged() {
     let cluster = start_cluster(1, 8000);
     let mut device = cluster.start_device(1, &[PARTS]);
     let check_searches = |device: &mut DeviceProcess| {
-        for pattern in ["%u-7999", "%ÉCROU 50%", "%97_ mm", "%ELBOW with a very long name, 3%"] {
+        for pattern in
+            ["%u-7999", "%ÉCROU 50%", "%Écrou 51%", "%97_ mm", "%ELBOW with a very long name, 3%"]
+        {
             let arguments = json!({"pattern": pattern});
             device.subscribe(SEARCH, arguments.clone());
             device.wait_until("the search has finished", |device, _| {

@@ -19,8 +19,8 @@ const EQUALITY_PROBE_COUNT: u64 = 8;
 const TEXT_PROBE_COUNT: u64 = 2;
 /// The most n-grams of one text that a lookup tests.
 const GRAM_COUNT_MAX: usize = 24;
-/// The stored filters are rebuilt when it changes.
-const TERM_VERSION: u64 = 2;
+/// The stored filters are rebuilt when it changes, as it does with the case mappings.
+const TERM_VERSION: u64 = 3 << 8 | char::UNICODE_VERSION.0 as u64;
 
 /// A field of the parent's entries, and how it is searched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -166,10 +166,7 @@ impl Lookup {
                 Self::Equal(index, encode_row(&[value]))
             }
             (_, Some((IndexedField::Text(index), Value::Text(pattern)))) => {
-                // Case mapping outside ASCII depends on the locale, so only ASCII runs are searched.
-                let runs = pattern.split(|character: char| {
-                    matches!(character, '%' | '_' | '\\') || !character.is_ascii()
-                });
+                let runs = pattern.split(['%', '_', '\\']);
                 Self::All(
                     runs.filter(|run| !run.is_empty())
                         .map(|run| Self::Contains(index, fold_text(run)))
@@ -263,10 +260,10 @@ fn read_folded_text(entry: &[u8], index: usize) -> Vec<u8> {
     }
 }
 
-/// Lower case, with every form of `i` that some locale maps to or from ASCII made equal.
+/// Lower case as ILIKE has it, except that sigma does not depend on its position in a word.
 fn fold_text(text: &str) -> Vec<u8> {
     match text.is_ascii() {
         true => text.to_ascii_lowercase().into(),
-        false => text.to_lowercase().replace('\u{307}', "").replace('ı', "i").into(),
+        false => text.to_lowercase().replace('ς', "σ").into(),
     }
 }
