@@ -114,6 +114,8 @@ pub struct Limits {
     /// device (journal/warm-views.md).
     pub warm_views: bool,
     pub view_row_count_max: usize,
+    /// A query whose rows take more memory fails, unless it can be a large set.
+    pub view_size_mb: usize,
     /// A single-table query with more rows, or more than 2 MB, is a large set. With 0, none is.
     pub set_row_count: usize,
     /// The disk and the memory of the large sets.
@@ -152,6 +154,7 @@ impl Default for Limits {
             view_memory_mb: 4096,
             warm_views: true,
             view_row_count_max: 2_000_000,
+            view_size_mb: 64,
             set_row_count: 10_000,
             set_disk_mb: 32_768,
             set_memory_mb: 1024,
@@ -272,6 +275,7 @@ impl Config {
             ("view_memory_mb", limits.view_memory_mb, 1),
             ("subject_view_memory_mb", limits.subject_view_memory_mb, 1),
             ("view_row_count_max", limits.view_row_count_max, 1),
+            ("view_size_mb", limits.view_size_mb, 1),
             ("push_memory_mb", limits.push_memory_mb, 16),
             ("fetch_connection_count", limits.fetch_connection_count, 1),
             ("push_connection_count", limits.push_connection_count, 1),

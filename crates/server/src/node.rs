@@ -61,6 +61,7 @@ impl Node {
         let options = EngineOptions {
             memory_bytes_max: limits.view_memory_mb << 20,
             view_row_count_max: limits.view_row_count_max,
+            view_byte_count_max: limits.view_size_mb << 20,
             fetch_count_max: limits.fetch_connection_count,
             large_sets: (limits.set_row_count > 0).then(|| LargeSetOptions {
                 row_count: limits.set_row_count,

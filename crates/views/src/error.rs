@@ -7,8 +7,13 @@ use muster_protocol::{ErrorCode, WireError};
 pub(crate) enum ViewError {
     #[error("{0}")]
     Query(String),
-    #[error("the query reads more than {0} rows; add a filter or a LIMIT")]
+    #[error("it reads more than {0} rows (limits.view_row_count_max); add a filter or a LIMIT")]
     TooManyRows(usize),
+    #[error(
+        "its rows take more than {0} bytes (limits.view_size_mb), and only a single-table query \
+         without LIMIT or count becomes a large set; add a filter, or query each table separately"
+    )]
+    TooManyBytes(usize),
     #[error("the node's memory budget for views is used up")]
     OutOfMemory,
     /// The engine moves the subscribers to a large set; no device sees this error.
@@ -32,7 +37,7 @@ impl ViewError {
     pub fn to_wire_error(&self, query_name: &str) -> WireError {
         let (code, retry_after_ms) = match self {
             Self::Query(_) => (ErrorCode::QueryFailed, 5_000),
-            Self::TooManyRows(_) => (ErrorCode::LimitExceeded, 60_000),
+            Self::TooManyRows(_) | Self::TooManyBytes(_) => (ErrorCode::LimitExceeded, 60_000),
             Self::OutOfMemory | Self::Large => (ErrorCode::Overloaded, 2_000),
         };
         WireError { code, message: format!("query {query_name}: {self}"), retry_after_ms }

@@ -9,6 +9,9 @@ pub struct EngineOptions {
     pub memory_bytes_max: usize,
     /// A view with more rows from one fetch fails.
     pub view_row_count_max: usize,
+    /// A view that is not a large set fails if its rows take more memory, because a device would
+    /// get them in one checkpoint and hold them in memory too.
+    pub view_byte_count_max: usize,
     /// Fetches in flight.
     pub fetch_count_max: usize,
     /// Changes kept for replay onto fetch results. Beyond it, a fetch that needs them is repeated.
@@ -64,6 +67,7 @@ impl Default for EngineOptions {
         Self {
             memory_bytes_max: 4 << 30,
             view_row_count_max: 2_000_000,
+            view_byte_count_max: 64 << 20,
             fetch_count_max: 8,
             buffered_change_count_max: 500_000,
             unacknowledged_count_max: 4,

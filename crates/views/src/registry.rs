@@ -36,6 +36,7 @@ pub(crate) struct Registry {
     /// Large sets that changed after their last round.
     changed_sets: BTreeSet<ViewId>,
     large_sets: Option<LargeSetOptions>,
+    view_byte_count_max: usize,
     programs: HashMap<DefinitionId, Arc<Program>>,
     views: SlotMap<ViewId, Registered>,
     ids: HashMap<ViewKey, ViewId>,
@@ -94,6 +95,7 @@ impl Registry {
             set_commands: Vec::new(),
             changed_sets: BTreeSet::new(),
             large_sets: options.large_sets,
+            view_byte_count_max: options.view_byte_count_max,
         }
     }
 
@@ -356,8 +358,12 @@ impl Registry {
 
     /// Flushes the changed views, wakes their subscribers and evicts idle views over the budget.
     pub fn flush(&mut self) {
+        let byte_count_max = self.view_byte_count_max;
         for id in std::mem::take(&mut self.unflushed_views) {
-            self.update_view(id, |view, events| view.flush(events).map(|()| false));
+            self.update_view(id, |view, events| {
+                view.flush(events)?;
+                view.check_size(byte_count_max).map(|()| false)
+            });
             self.flush_set(id);
             let Some(registered) = self.views.get_mut(id) else { continue };
             registered.is_unflushed = false;

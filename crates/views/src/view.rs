@@ -307,6 +307,20 @@ impl View {
         Ok(())
     }
 
+    /// A join can fail before it is ready. A device's verdicts are exempt, since its writes need them.
+    pub fn check_size(&self, byte_count_max: usize) -> Result<(), ViewError> {
+        let source_bytes = match &self.content {
+            Content::Join(join) => join.get_memory_bytes(),
+            Content::Table | Content::Set(_) => 0,
+        };
+        if source_bytes + self.entries.get_memory_bytes() > byte_count_max
+            && !crate::verdicts::is_verdict_plan(&self.program.plan)
+        {
+            return Err(ViewError::TooManyBytes(byte_count_max));
+        }
+        Ok(())
+    }
+
     /// The membership at the released position, or `None` if the view is not ready.
     pub fn publish(&mut self) -> Option<Arc<Version>> {
         if !self.is_ready() {

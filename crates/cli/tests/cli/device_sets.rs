@@ -377,6 +377,46 @@ fn a_query_in_another_order_than_its_key_is_a_set_whose_pages_equal_its_sql() {
 }
 
 #[test]
+fn an_oversized_join_fails_with_its_cause_and_keeps_its_rows_while_lists_continue() {
+    const QUERY: &str = "superseded_parts";
+    let mut cluster = start_cluster(0, 4000);
+    cluster.deploy_extra_definitions(
+        &format!(
+            "-- name: {QUERY}\n-- access: public
+             SELECT p.id, p.description, successor.sku
+             FROM parts p JOIN parts successor ON successor.id = p.superseded_by_id
+             WHERE p.is_discontinued;"
+        ),
+        "",
+    );
+    cluster.add_node(|config| config.limits.view_size_mb = 1);
+    let update = "UPDATE parts SET is_discontinued = true, superseded_by_id = 1";
+    cluster.run_sql(&format!("{update} WHERE id <= 10"));
+    let mut device = cluster.start_device(1, &[NOTES]);
+    device.subscribe(QUERY, json!({}));
+    let wait_for_status = |device: &mut DeviceProcess, expected: &str| {
+        device.wait_until(&format!("the join is {expected}"), |device, _| {
+            device.get_result(QUERY)["status"] == expected
+        });
+        device.get_result(QUERY).clone()
+    };
+    assert_eq!(read_ids(&wait_for_status(&mut device, "current")).len(), 10);
+
+    // The first device's view grows beyond the limit, and the second's is hydrated beyond it.
+    cluster.run_sql(update);
+    let grown = wait_for_status(&mut device, "error");
+    let mut second_device = cluster.start_device(2, &[]);
+    second_device.subscribe(QUERY, json!({}));
+    for (result, row_count) in [(grown, 10), (wait_for_status(&mut second_device, "error"), 0)] {
+        assert!(result["message"].to_string().contains("limits.view_size_mb"), "{result}");
+        assert_eq!(read_ids(&result).len(), row_count);
+    }
+    device.unsubscribe(QUERY);
+    device.create_note(1, 1, "After the refusal");
+    cluster.wait_until_settled(&mut device);
+}
+
+#[test]
 fn a_damaged_page_is_never_shown_and_only_its_chunk_is_downloaded_again() {
     let cluster = start_cluster(1, 10_000);
     let mut device = cluster.start_device(1, &[PARTS, OPEN_JOBS]);
