@@ -1,76 +1,88 @@
 //! One file of the origin private file system, as SQLite uses it.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use js_sys::Reflect;
 use sqlite_wasm_rs::vfs::{VfsError, VfsErrorCode, VfsResult};
 use wasm_bindgen::JsValue;
 use web_sys::{FileSystemReadWriteOptions, FileSystemSyncAccessHandle};
 
-const BUFFER_SIZE_MAX: usize = 256 << 10;
+const BUFFERED_SIZE_MAX: usize = 512 << 10;
 
-/// A call into the browser costs more than copying a page, so consecutive writes can be combined.
+/// A call into the browser costs more than copying a page, so adjacent writes can be combined.
 ///
-/// Invariant: the content is that of `handle`, with `buffer` written at `buffer_offset`. So a
-/// buffer that cannot be written stays, and is still read.
+/// Invariant: the content is that of `handle` with `writes` applied, and those do not overlap. So
+/// writes that the browser refuses stay, and are still read.
 pub struct File {
     handle: FileSystemSyncAccessHandle,
     is_buffered: bool,
-    buffer: Vec<u8>,
-    buffer_offset: u64,
+    /// By offset.
+    writes: BTreeMap<u64, Vec<u8>>,
+    buffered_size: usize,
 }
 
 impl File {
     /// If `is_buffered`, a transaction whose commit failed can still reach the disk later.
     pub fn new(handle: FileSystemSyncAccessHandle, is_buffered: bool) -> Self {
-        Self { handle, is_buffered, buffer: Vec::new(), buffer_offset: 0 }
+        Self { handle, is_buffered, writes: BTreeMap::new(), buffered_size: 0 }
     }
 
     pub fn get_size(&self) -> VfsResult<u64> {
-        let size = self.handle.get_size().map_err(convert_error(VfsErrorCode::IoStat))? as u64;
-        Ok(if self.buffer.is_empty() { size } else { size.max(self.get_buffer_end()) })
+        let size = self.handle.get_size().map_err(convert_error(VfsErrorCode::IoStat))?;
+        Ok(self.get_buffered_end().max(size as u64))
     }
 
     /// Returns the number of bytes read, which is smaller than `bytes` only at the end of the file.
     pub fn read(&self, bytes: &mut [u8], offset: u64) -> VfsResult<usize> {
         let result = self.handle.read_with_u8_array_and_options(bytes, &create_options(offset));
         let count = result.map_err(convert_error(VfsErrorCode::IoRead))? as usize;
-        if self.buffer.is_empty() {
-            return Ok(count);
-        }
         bytes[count..].fill(0);
-        let start = offset.max(self.buffer_offset);
-        let end = (offset + bytes.len() as u64).min(self.get_buffer_end());
-        if start < end {
-            let get_range = |base: u64| (start - base) as usize..(end - base) as usize;
-            bytes[get_range(offset)].copy_from_slice(&self.buffer[get_range(self.buffer_offset)]);
+        let end = offset + bytes.len() as u64;
+        for (&write_offset, written) in self.find_writes(offset..end) {
+            let target = &mut bytes[write_offset.saturating_sub(offset) as usize..];
+            let source = &written[offset.saturating_sub(write_offset) as usize..];
+            let size = target.len().min(source.len());
+            target[..size].copy_from_slice(&source[..size]);
         }
-        Ok(count.max(end.saturating_sub(offset) as usize))
+        Ok(count.max((self.get_buffered_end().clamp(offset, end) - offset) as usize))
     }
 
     pub fn write(&mut self, bytes: &[u8], offset: u64) -> VfsResult<()> {
         if !self.is_buffered {
             return self.write_to_handle(bytes, offset);
         }
-        if offset != self.get_buffer_end() || self.buffer.len() >= BUFFER_SIZE_MAX {
+        let is_overlapping = self.find_writes(offset..offset + bytes.len() as u64).next().is_some();
+        if is_overlapping || self.buffered_size >= BUFFERED_SIZE_MAX {
             self.write_buffer()?;
-            self.buffer_offset = offset;
         }
-        self.buffer.extend_from_slice(bytes);
+        self.writes.insert(offset, bytes.to_vec());
+        self.buffered_size += bytes.len();
         Ok(())
     }
 
     pub fn write_buffer(&mut self) -> VfsResult<()> {
-        if !self.buffer.is_empty() {
-            self.write_to_handle(&self.buffer, self.buffer_offset)?;
-            self.buffer.clear();
+        let mut combined = Vec::with_capacity(self.buffered_size);
+        for (offset, bytes) in &self.writes {
+            combined.extend_from_slice(bytes);
+            let end = offset + bytes.len() as u64;
+            if !self.writes.contains_key(&end) {
+                self.write_to_handle(&combined, end - combined.len() as u64)?;
+                combined.clear();
+            }
         }
+        self.writes.clear();
+        self.buffered_size = 0;
         Ok(())
     }
 
     pub fn truncate(&mut self, size: u64) -> VfsResult<()> {
         let result = self.handle.truncate_with_f64(size as f64);
         result.map_err(convert_error(VfsErrorCode::IoTruncate))?;
-        let end = size.clamp(self.buffer_offset, self.get_buffer_end());
-        self.buffer.truncate((end - self.buffer_offset) as usize);
+        self.writes.retain(|&offset, bytes| {
+            bytes.truncate(size.saturating_sub(offset).min(bytes.len() as u64) as usize);
+            !bytes.is_empty()
+        });
         Ok(())
     }
 
@@ -79,8 +91,13 @@ impl File {
         self.handle.flush().map_err(convert_error(VfsErrorCode::IoSync))
     }
 
-    fn get_buffer_end(&self) -> u64 {
-        self.buffer_offset + self.buffer.len() as u64
+    fn find_writes(&self, range: Range<u64>) -> impl Iterator<Item = (&u64, &Vec<u8>)> {
+        let writes = self.writes.range(..range.end).rev();
+        writes.take_while(move |(offset, bytes)| **offset + bytes.len() as u64 > range.start)
+    }
+
+    fn get_buffered_end(&self) -> u64 {
+        self.writes.last_key_value().map_or(0, |(offset, bytes)| offset + bytes.len() as u64)
     }
 
     fn write_to_handle(&self, bytes: &[u8], offset: u64) -> VfsResult<()> {
