@@ -1,8 +1,10 @@
+import { hash } from 'node:crypto';
+
 import { expect, type Page } from '@playwright/test';
 
 import type { ClientOptions, MusterError } from '@muster/web';
 import { mutate, setOnline, test, waitUntilSettled } from './support/owner.ts';
-import { reopenClient } from './support/page.ts';
+import { openClient, reopenClient } from './support/page.ts';
 import { crashTab } from './support/tablet.ts';
 
 function getOpenError(page: Page, options: ClientOptions) {
@@ -302,4 +304,48 @@ test('a large set reports progress, and is read by page, key and derived query',
     missing: undefined,
     derived: Array.from({ length: 10 }, (_, index) => ({ id: firstId + 70n + BigInt(index) })),
   });
+});
+
+test('a download survives SIGKILL of the browser, during it and after it', async ({
+  owner,
+  tablet,
+  pageUrl,
+  cluster,
+}) => {
+  const ROW_COUNT = 200_000;
+  await owner.insertReadings(ROW_COUNT);
+  let page = await openClient(tablet, pageUrl, owner.options);
+  await page.evaluate(
+    (storedRowCountMin) =>
+      new Promise<void>((resolve) => {
+        void window.waitForResult('all_readings', {}, 'current').then(() => resolve());
+        window.client.subscribeToState(() => {
+          const [download] = window.client.getStatus().downloads;
+          if (download && download.storedRowCount >= storedRowCountMin) resolve();
+        });
+      }),
+    ROW_COUNT / 10,
+  );
+  await tablet.killBrowser();
+
+  page = await openClient(tablet, pageUrl, owner.options);
+  await page.evaluate(() => window.waitForResult('all_readings', {}, 'current'));
+  await tablet.killBrowser();
+
+  page = await openClient(tablet, pageUrl, { ...owner.options, isOnline: false });
+  const storedRows = await page.evaluate(async () => {
+    const query = window.muster.defineQuery<object, { id: bigint; summary: string }>(
+      'all_readings',
+    );
+    const { rowCount } = await window.waitForResult('all_readings', {}, 'stale');
+    const lines = [];
+    for (let offset = 0; offset < rowCount; offset += 10_000) {
+      const { rows } = await window.client.getPage(query, {}, { offset, limit: 10_000 });
+      lines.push(...rows.map((row) => `${row.id} ${row.summary}`));
+    }
+    return lines.join();
+  });
+  const sql = `SELECT md5(string_agg(id || ' ' || summary, ',' ORDER BY id)) FROM readings
+               WHERE owner_id = $1`;
+  expect(await cluster.runSql(sql, owner.id)).toEqual([{ md5: hash('md5', storedRows) }]);
 });

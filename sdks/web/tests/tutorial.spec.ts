@@ -1,9 +1,10 @@
 /** Runs the code blocks of the tutorial in a directory outside the checkout. */
 
 import { type ChildProcess, execFile, spawn } from 'node:child_process';
+import { randomInt } from 'node:crypto';
 import { once } from 'node:events';
 import { readFileSync, writeFileSync } from 'node:fs';
-import { type AddressInfo, createServer } from 'node:net';
+import { createServer } from 'node:net';
 import { dirname, join } from 'node:path';
 import { promisify } from 'node:util';
 
@@ -18,12 +19,18 @@ import {
 } from './support/cluster.ts';
 import { test as base } from './support/page.ts';
 
-async function findFreePort(): Promise<string> {
-  const server = createServer().listen(0, '127.0.0.1');
-  await once(server, 'listening');
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), 'close');
-  return String(port);
+/** Linux gives ports from 32768 up to other sockets, also while the tutorial's server is down. */
+async function findFreePort(firstPort: number): Promise<number> {
+  for (let port = firstPort; ; port++) {
+    const server = createServer().listen(port, '127.0.0.1');
+    try {
+      await once(server, 'listening');
+      await once(server.close(), 'close');
+      return port;
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code !== 'EADDRINUSE') throw error;
+    }
+  }
 }
 
 /** Runs scripts as a terminal does: each starts in the directory in which the last one ended. */
@@ -77,13 +84,14 @@ const test = base.extend<{ terminal: Terminal }>({
     await cluster.runSql('CREATE DATABASE tutorial');
     const databaseUrl = new URL(cluster.databaseUrl);
     databaseUrl.pathname = 'tutorial';
+    const nodePort = await findFreePort(randomInt(10_000, 30_000));
     Object.assign(terminal.env, {
       PATH: `${dirname(MUSTER_PROGRAM)}:${process.env.PATH}`,
       SDK_DIRECTORY: join(REPOSITORY_ROOT, 'sdks/web'),
       MUSTER_WEB: join(terminal.directory, 'muster-web-0.1.0.tgz'),
       DATABASE_URL: databaseUrl.href,
-      NODE_PORT: await findFreePort(),
-      PAGE_PORT: await findFreePort(),
+      NODE_PORT: String(nodePort),
+      PAGE_PORT: String(await findFreePort(nodePort + 1)),
     });
     await terminal.runScript('npm pack "$SDK_DIRECTORY"');
     await provide(terminal);

@@ -45,9 +45,8 @@ export async function signIn(tablet: Tablet, office: Office, technicianId: numbe
   await waitUntilSynced(page, office, technicianId);
   await page.waitForFunction(() => navigator.serviceWorker.controller);
   await page.locator('[data-job]').first().click();
-  for (const panel of await page.getByRole('tabpanel', { includeHidden: true }).all()) {
-    await expect(panel).not.toContainText('Waiting for data');
-  }
+  const panels = page.getByRole('tabpanel', { includeHidden: true });
+  await expect(panels.filter({ hasNotText: 'Waiting for data' })).toHaveCount(3);
   return page;
 }
 
