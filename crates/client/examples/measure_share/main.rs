@@ -1,8 +1,8 @@
 //! Measures one Wicklow tablet against a running cluster; `docs/large-sets.md` has the commands.
 //!
 //! Usage: `measure_share PHASE STORE URL TOKEN DATABASE_URL`. The phases `download` and
-//! `download-with-writes` create the store that `catch-up`, `reopen` and `bulk-insert` use. Each is a
-//! process of its own, so that it has its own peak memory.
+//! `download-with-writes` create the store that the others use. Each is a process of its own, so that
+//! it has its own peak memory.
 
 mod database;
 
@@ -35,7 +35,12 @@ async fn main() -> Result<()> {
     match phase.as_str() {
         "download" => measure_download(options, false).await?,
         "download-with-writes" => measure_download(options, true).await?,
-        "catch-up" => measure_catch_up(options, &Database::connect(database_url).await?).await?,
+        "close-jobs" => {
+            let database = Database::connect(database_url).await?;
+            let size = database.record_closed_jobs(CLOSED_JOB_COUNT).await?;
+            println!("compressed changes: {size} bytes");
+        }
+        "catch-up" => measure_catch_up(options).await?,
         "reopen" => measure_reopening(options, &Database::connect(database_url).await?).await?,
         "bulk-insert" => measure_bulk_insert(options).await?,
         _ => bail!("unknown phase {phase}"),
@@ -160,29 +165,19 @@ async fn measure_download(options: Options, has_writes: bool) -> Result<()> {
     Ok(())
 }
 
-/// Reconnects after a storm's changes to the sets.
-async fn measure_catch_up(options: Options, database: &Database) -> Result<()> {
+/// Receives what has changed since the store was last used.
+async fn measure_catch_up(options: Options) -> Result<()> {
     let client = Client::open(options).await?;
     let mut queries = subscribe_to_all(&client, list_queries().concat()).await?;
+    let (written_size, start) = (read_process_counter("io", "wchar:")?, Instant::now());
     client.set_online(true).await?;
     wait_until_current(&mut queries).await?;
-    client.set_online(false).await?;
-    let changes_size = database.record_closed_jobs(CLOSED_JOB_COUNT).await?;
-    tokio::time::sleep(Duration::from_secs(3)).await;
-
-    let (byte_count, written_size) =
-        (count_bytes(&client).await?, read_process_counter("io", "wchar:")?);
-    let start = Instant::now();
-    client.set_online(true).await?;
-    wait_until_current(&mut queries).await?;
-    let (elapsed, byte_count) = (start.elapsed(), count_bytes(&client).await? - byte_count);
+    println!("current: {:.2?}, {} bytes", start.elapsed(), count_bytes(&client).await?);
     while client.get_status().await?.has_background_work {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     let megabytes = (read_process_counter("io", "wchar:")? - written_size) >> 20;
-    println!("current: {elapsed:.2?}; idle: {:.2?}, {megabytes} MiB written", start.elapsed());
-    let ratio = byte_count as f64 / changes_size as f64;
-    println!("{byte_count} bytes, {ratio:.2} times the {changes_size} of the compressed changes");
+    println!("idle: {:.2?}, {megabytes} MiB written", start.elapsed());
     client.close().await;
     Ok(())
 }
