@@ -1,19 +1,30 @@
-//! Queries and mutations, compiled against the Wicklow schema.
+//! Queries and mutations, compiled against the Wicklow schema and rewritten as set-based statements.
 #![no_main]
 
 use std::sync::LazyLock;
 
-use muster_catalog::{Schema, compile, fixtures};
+use muster_catalog::{Schema, compile, create_set_statement, fixtures};
 use muster_plan::Catalog;
 
+const SOURCE: &str = "muster_arguments";
 static SCHEMA: LazyLock<Schema> = LazyLock::new(fixtures::get_wicklow_schema);
+
+fn check_catalog(catalog: &Catalog) {
+    // Nodes and devices must be able to load whatever is deployed.
+    assert_eq!(&Catalog::from_json(&catalog.to_json()).unwrap(), catalog);
+    for plan in &catalog.mutations {
+        for statement in &plan.statements {
+            let rewritten = create_set_statement(&statement.sql, &plan.parameters, SOURCE);
+            assert!(rewritten.is_none_or(|rewritten| rewritten.sql.contains(SOURCE)));
+        }
+    }
+}
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Ok(sql) = str::from_utf8(input) else { return };
     for compilation in [compile(&SCHEMA, sql, ""), compile(&SCHEMA, "", sql)] {
         match compilation.catalog {
-            // Nodes and devices must be able to load whatever is deployed.
-            Some(catalog) => assert_eq!(Catalog::from_json(&catalog.to_json()).unwrap(), catalog),
+            Some(catalog) => check_catalog(&catalog),
             None => assert!(!compilation.diagnostics.is_empty()),
         }
     }

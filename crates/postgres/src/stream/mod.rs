@@ -6,6 +6,7 @@
 
 mod barrier;
 mod decoder;
+mod event;
 mod gate;
 mod maintenance;
 mod output;

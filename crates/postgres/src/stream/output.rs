@@ -9,18 +9,10 @@ use tokio::time::Instant;
 
 use super::Context;
 use super::barrier::Barrier;
+use super::event::Commit;
 
 /// A transaction above this size is the only event in the channel, which bounds its memory.
 const LARGE_TRANSACTION_BYTES: usize = 1 << 20;
-
-/// Identifies a commit. Another history may reuse its LSN and xid, but not also its time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Commit {
-    /// The start of the commit record. A stream that starts here sends this transaction first.
-    pub lsn: u64,
-    pub xid: u32,
-    pub time_microseconds: i64,
-}
 
 pub(super) struct DecodedTransaction {
     pub commit: Commit,

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, mpsc};
 
+use super::event::Commit;
 use super::gate::QueuedTransaction;
-use super::output::{Commit, DecodedTransaction};
+use super::output::DecodedTransaction;
 use super::slot;
 use super::source::{Source, Transport, Upstream};
 use crate::error::{Error, run_with_timeout};

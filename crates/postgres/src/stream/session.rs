@@ -7,8 +7,9 @@ use muster_protocol::Position;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::event::Commit;
 use super::gate::Gate;
-use super::output::{Commit, Output};
+use super::output::Output;
 use super::reader::Reader;
 use super::source::{Source, Upstream};
 use super::{Context, barrier, maintenance, slot};

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use pgwire_replication::{Lsn, ReplicationClient, ReplicationEvent};
 
 use super::Context;
 use super::barrier::{self, Barrier};
 use super::decoder::Decoder;
-use super::output::{Commit, DecodedTransaction};
+use super::event::{Commit, Event};
+use super::output::DecodedTransaction;
 use super::relay::{Publisher, Subscription};
 use super::slot::{self, Slot};
 use crate::error::{Error, run_with_timeout};
@@ -21,18 +21,6 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// The server ends the walsender of a paused or unreachable node, which frees a temporary slot.
 const REPLICATION_SETTINGS: &str = "-c wal_sender_timeout=15s -c statement_timeout=0 \
     -c lock_timeout=0 -c idle_session_timeout=0 -c client_connection_check_interval=1s";
-
-/// The parts of a transaction, in the server's order.
-pub(super) enum Event {
-    /// A message of pgoutput.
-    Data(Bytes),
-    Barrier(Bytes),
-    Invalidation(Bytes),
-    Commit {
-        commit: Commit,
-        end_lsn: u64,
-    },
-}
 
 /// A replication connection whose socket closes when it is dropped.
 pub(super) struct Replication {

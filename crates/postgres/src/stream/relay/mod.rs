@@ -6,7 +6,7 @@
 
 mod publisher;
 mod subscription;
-mod wire;
+mod tls;
 
 use std::net::SocketAddr;
 use std::sync::Mutex;

@@ -15,11 +15,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Relay;
 use super::subscription::subscribe_to_oldest;
-use super::wire::{Token, create_acceptor, encode_event};
+use super::tls::{Token, create_acceptor};
 use crate::error::{Error, run_with_timeout};
 use crate::settings::SlotKind;
+use crate::stream::event::{Event, encode_event};
 use crate::stream::pgoutput::get_described_relation;
-use crate::stream::source::{Event, Source, Upstream};
+use crate::stream::source::{Source, Upstream};
 
 /// A chunk ends with a commit or at this size. A subscriber that falls behind by more than
 /// `CHUNK_COUNT_MAX` is disconnected, so it never delays this node.

@@ -11,10 +11,11 @@ use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
-use super::wire::{SERVER_NAME, Token, create_connector, decode_event};
+use super::tls::{SERVER_NAME, Token, create_connector};
 use crate::error::{Error, run_with_timeout};
+use crate::stream::event::{Event, decode_event};
 use crate::stream::slot::Slot;
-use crate::stream::source::{Event, Source, Transport, Upstream};
+use crate::stream::source::{Source, Transport, Upstream};
 
 /// This node's own heartbeats return every second. The rest of the gate's timeout is for changing
 /// to a slot of its own.

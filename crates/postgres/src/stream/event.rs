@@ -1,0 +1,58 @@
+//! The events of a replication connection, and their encoding on a relay.
+
+use bytes::{Buf, BufMut, Bytes};
+
+/// Identifies a commit. Another history may reuse its LSN and xid, but not also its time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Commit {
+    /// The start of the commit record. A stream that starts here sends this transaction first.
+    pub lsn: u64,
+    pub xid: u32,
+    pub time_microseconds: i64,
+}
+
+/// The parts of a transaction, in the server's order.
+#[derive(Debug, PartialEq)]
+pub(super) enum Event {
+    /// A message of pgoutput.
+    Data(Bytes),
+    Barrier(Bytes),
+    Invalidation(Bytes),
+    Commit {
+        commit: Commit,
+        end_lsn: u64,
+    },
+}
+
+/// Appends a 32-bit length and a frame.
+pub(super) fn encode_event(event: &Event, buffer: &mut Vec<u8>) {
+    let commit_bytes;
+    let (tag, content): (u8, &[u8]) = match event {
+        Event::Data(content) => (b'D', content),
+        Event::Barrier(content) => (b'B', content),
+        Event::Invalidation(content) => (b'I', content),
+        Event::Commit { commit: Commit { lsn, xid, time_microseconds }, end_lsn } => {
+            let fields = [*lsn, (*xid).into(), time_microseconds.cast_unsigned(), *end_lsn];
+            commit_bytes = fields.map(u64::to_be_bytes);
+            (b'C', commit_bytes.as_flattened())
+        }
+    };
+    buffer.put_u32(content.len() as u32 + 1);
+    buffer.put_u8(tag);
+    buffer.put_slice(content);
+}
+
+/// `frame` is without its length. Returns `None` if it is malformed.
+pub(super) fn decode_event(mut frame: Bytes) -> Option<Event> {
+    Some(match frame.try_get_u8().ok()? {
+        b'D' => Event::Data(frame),
+        b'B' => Event::Barrier(frame),
+        b'I' => Event::Invalidation(frame),
+        b'C' => {
+            let mut read = || frame.try_get_u64().ok();
+            let (lsn, xid, time_microseconds) = (read()?, read()? as u32, read()?.cast_signed());
+            Event::Commit { commit: Commit { lsn, xid, time_microseconds }, end_lsn: read()? }
+        }
+        _ => return None,
+    })
+}
