@@ -25,5 +25,5 @@ the first two changes and the certificate, which is within that machine's noise.
   exchange, which the full-scale runs found (`full-scale.md`).
 - One engine thread was estimated to be enough, from about 1 microsecond per fetched row. At full scale
   it spends 0.6 to 1 ms per view, so a node builds the views of only 40 to 80 devices per second. That is
-  why losing a node or starting cold misses its targets by a factor of 7 to 20. Building entries on the
-  fetch tasks, several engines per node and warm views on a second node have not been tried.
+  why losing a node or starting cold misses its targets by a factor of 7 to 20. That figure was wall
+  time on slow machines; `warm-views.md` has the correction and the remedy.

@@ -1,0 +1,41 @@
+# The storm's tail on the node
+
+## Problem
+
+With pushes batched, the remaining time of a storm was in the node's scheduling: a cold node hydrated in order of
+arrival, every commit of a depot sent a checkpoint to each of its devices, and a device with a long
+backlog replayed it for each checkpoint.
+
+## Each change by itself
+
+The build was ada4208 with a temporary switch for each change. The storm is `storm.toml` with 4 million rows, 1,200 devices, one
+node, 10,000 dispatcher writes and 600 arrivals in 4 s. The node had 3 cores, PostgreSQL 18 had 4 and the devices 9, on a 32-core AMD EPYC virtual
+machine that ran two variants at once and nothing else. Every run had 0 violations. The first run of each cold
+variant waited for the host's CPUs.
+
+| Change | Case and figure, ms | Without | With |
+|---|---|---|---|
+| A change to a private view waits at most 20 ms | `freshness.toml`, freshness p99 | 113, 108, 107 | 18, 20, 17 |
+| Shared changes are spaced by the number of active devices | Warm storm, lists p99 | 1,219, 846, 853 | 1,064, 926, 864 |
+| One checkpoint per 2 s during a backlog | Warm storm, lists p99 | 945, 886, 920 | the same |
+| Devices with a backlog hydrate first | Cold storm, lists p99 | 2,067, 1,547, 1,261 | 2,670, 1,254, 1,277 |
+| | Cold storm, freshness p99 | 552, 458, 335 | 3,183, 1,899, 1,104 |
+| Set builds pause while lists wait | Cold storm, lists p99 | 1,777, 1,244, 1,227 | 2,670, 1,254, 1,277 |
+| | Cold storm, all queries p99 | 1,962, 1,395, 1,428 | 5,373, 3,624, 3,896 |
+
+Only the first change gains at this size. I expected gains from all five, but this node is never
+saturated: it used 5 core-seconds in a warm storm and 10 in a cold one, of about 15. The other four decide who waits when it is, and the last two
+cost the connected devices and the large sets 1 to 3 s when it is not. They stay because the targets are for a node with four times as
+many devices per core; `full-scale.md` has that case before and after all of them together.
+
+| Change | Measured | Without | With |
+|---|---|---|---|
+| Fetched rows are encoded off the engine's thread | `hydration_benchmark` on a busy machine, engine ms per device | 4.04, 3.86, 3.95, 3.87 | 3.18, 3.09, 2.81, 4.05 |
+
+The node's total CPU did not change with it.
+
+## What did not work
+
+- The first measure of a node's load for pacing was the number of pending checkpoint timers. It failed its test, and the number of
+  sessions that got a checkpoint in the last second replaced it.
+- Sending the first frame together with the WebSocket upgrade would save one of four round trips. RFC 6455 forbids it, and browsers cannot do it.
