@@ -229,11 +229,13 @@ impl Target {
 
 impl WorkloadArguments {
     pub fn load_workload(&self) -> Result<Workload> {
-        let mut document = read_table(&self.workload)?;
-        if let Some(base) = document.remove("base") {
-            let base = base.as_str().context("base must be a path")?;
-            let changes =
-                std::mem::replace(&mut document, read_table(&self.workload.with_file_name(base))?);
+        let (mut path, mut visited_paths) = (self.workload.clone(), Vec::new());
+        let mut document = read_table(&path)?;
+        while let Some(base) = document.remove("base") {
+            visited_paths.push(path.canonicalize()?);
+            path.set_file_name(base.as_str().context("base must be a path")?);
+            let changes = std::mem::replace(&mut document, read_table(&path)?);
+            ensure!(!visited_paths.contains(&path.canonicalize()?), "{path:?} is its own base");
             merge_tables(&mut document, changes);
         }
         Workload::from_table(document, &self.overrides)

@@ -39,6 +39,9 @@ pub struct NodeArguments {
     /// The address for `/ready` and `/metrics`.
     #[arg(long)]
     admin_listen: Option<SocketAddr>,
+    /// The port of the relay, with `server.has_relay`; 0 is any free one.
+    #[arg(long, default_value_t = 0)]
+    relay_port: u16,
     /// The directory that `muster-sim credentials` filled.
     #[arg(long)]
     credentials_directory: PathBuf,
@@ -65,7 +68,8 @@ pub async fn run_node(arguments: NodeArguments, shutdown: impl Future<Output = (
     let mut config = credentials.create_config(database_url, arguments.listen, true);
     config.public_url = arguments.public_url;
     config.admin_listen = arguments.admin_listen;
-    config.relay_listen = workload.server.has_relay.then(|| (arguments.listen.ip(), 0).into());
+    config.relay_listen =
+        workload.server.has_relay.then(|| (arguments.listen.ip(), arguments.relay_port).into());
     config.data_directory = Some(arguments.data_directory);
     config.limits = workload.server.limits.try_into().context("invalid server.limits")?;
     config.routing.affinity_claim = simulation.affinity_claim;

@@ -1,6 +1,7 @@
 //! Injects the faults that target nodes and database servers. Device hosts inject the others.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -52,7 +53,14 @@ pub async fn inject_faults(workload: &Workload, cluster: &Cluster, start_us: u64
             metrics: &cluster.metrics,
         };
         let result = match fault.target {
-            Target::Node | Target::StreamLeader => injection.fail_node(&cluster.nodes).await,
+            Target::Node | Target::StreamLeader => {
+                let relay_port = if workload.server.has_relay {
+                    Some(find_relay_port(&cluster.databases[fault.shard as usize]).await?)
+                } else {
+                    None
+                };
+                injection.fail_node(&cluster.nodes, relay_port).await
+            }
             Target::Devices => {
                 injection.record(&format!("{:.0}% of the devices", 100.0 * fault.fraction))
             }
@@ -79,15 +87,20 @@ impl Injection<'_> {
         self.metrics.append(&Metric::Fault { time_us: get_time_us(), description })
     }
 
-    async fn fail_node(&mut self, nodes: &[Node]) -> Result<()> {
+    async fn fail_node(&mut self, nodes: &[Node], relay_port: Option<u16>) -> Result<()> {
         let mut running = Vec::new();
         for node in nodes.iter().filter(|node| node.shard == self.fault.shard) {
             running.extend(node.count_open_files().await?.map(|file_count| (node, file_count)));
         }
-        // Every node has its own slot, so the stream leader is the busiest one.
+        let is_relay = |node: &Node| Some(node.relay_port) == relay_port;
         let chosen = match self.fault.target {
+            Target::StreamLeader if relay_port.is_some() => {
+                running.iter().find(|candidate| is_relay(candidate.0))
+            }
+            // Every node has its own slot, so the stream leader is the busiest one.
             Target::StreamLeader => running.iter().max_by_key(|candidate| candidate.1),
             _ => {
+                running.retain(|candidate| !is_relay(candidate.0));
                 // A fault on a node that serves no device would test nothing.
                 let idle_count = running.iter().map(|candidate| candidate.1).min().unwrap_or(0);
                 running
@@ -116,16 +129,7 @@ impl Injection<'_> {
     }
 
     async fn fail_database(&mut self, database: &Database) -> Result<()> {
-        let find_primary = async {
-            loop {
-                if let Some(primary) = database.control(|servers| servers.find_primary()).await? {
-                    return anyhow::Ok(primary);
-                }
-                tokio::time::sleep(PARTITION_POLL_INTERVAL).await;
-            }
-        };
-        let primary =
-            tokio::time::timeout(PRIMARY_TIMEOUT, find_primary).await.context("no primary")??;
+        let primary = wait_for_primary(database).await?;
         let (index, role) = if self.fault.target == Target::DatabasePrimary {
             (primary, "primary")
         } else {
@@ -160,6 +164,28 @@ impl Injection<'_> {
         };
         database.control(move |servers| recover(servers, index)).await
     }
+}
+
+async fn wait_for_primary(database: &Database) -> Result<usize> {
+    let find_primary = async {
+        loop {
+            if let Some(primary) = database.control(|servers| servers.find_primary()).await? {
+                return anyhow::Ok(primary);
+            }
+            tokio::time::sleep(PARTITION_POLL_INTERVAL).await;
+        }
+    };
+    tokio::time::timeout(PRIMARY_TIMEOUT, find_primary).await.context("no primary")?
+}
+
+/// Fails unless the nodes share one slot, because the fault would then not test the relay.
+async fn find_relay_port(database: &Database) -> Result<u16> {
+    let (primary, sql) =
+        (wait_for_primary(database).await?, "SELECT address FROM muster.live_relays");
+    let addresses = database.control(move |servers| servers.get_psql(primary).run_sql(sql)).await?;
+    let address: SocketAddr =
+        addresses.parse().with_context(|| format!("expected one relay, found {addresses:?}"))?;
+    Ok(address.port())
 }
 
 /// Cuts a member off from the other members and from etcd until `end_us`, by freezing its Patroni

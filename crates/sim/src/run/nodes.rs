@@ -36,6 +36,7 @@ pub struct Node {
     pub shard: u32,
     pub url: String,
     pub link: Link,
+    pub relay_port: u16,
     process: Arc<Mutex<SupervisedProcess>>,
     admin_port: PortReservation,
     _ports: Vec<PortReservation>,
@@ -54,7 +55,9 @@ impl Node {
             create_random(0, "node", 0),
             |_| {},
         );
-        let mut ports = vec![port];
+        let relay_reservation = PortReservation::reserve()?;
+        let relay_port = relay_reservation.get_port();
+        let mut ports = vec![port, relay_reservation];
         let mut proxies = JoinSet::new();
         let mut public_port = listen_port;
         let mut database_urls = options.database_urls.to_vec();
@@ -84,6 +87,7 @@ impl Node {
             format!("--shard={shard}"),
             format!("--listen={address}:{listen_port}"),
             format!("--public-url={url}"),
+            format!("--relay-port={relay_port}"),
             format!("--admin-listen=127.0.0.1:{}", admin_port.get_port()),
             format!("--data-directory={}", data_directory.display()),
         ];
@@ -98,7 +102,17 @@ impl Node {
             environment: vec![DatabaseUrls::to_variable(&database_urls)],
         })?;
         let process = Arc::new(Mutex::new(process));
-        Ok(Self { name, shard, url, link, process, admin_port, _ports: ports, _proxies: proxies })
+        Ok(Self {
+            name,
+            shard,
+            url,
+            link,
+            relay_port,
+            process,
+            admin_port,
+            _ports: ports,
+            _proxies: proxies,
+        })
     }
 
     pub async fn control<T: Send + 'static>(
