@@ -26,8 +26,17 @@ struct Node {
     url: String,
     failure_count: u32,
     available_at: Duration,
-    /// Its last attempt in this round did not reach its host.
-    is_unreachable: bool,
+    /// How its attempt in the current round ended.
+    failure: Option<Failure>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Failure {
+    /// The node's host did not answer.
+    Unreachable,
+    /// The node is not following the change stream.
+    StreamLost,
+    Other,
 }
 
 impl Dialer {
@@ -52,13 +61,29 @@ impl Dialer {
 
     /// The earliest time at which [`Self::select_url`] returns a URL.
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.nodes.iter().map(|node| node.available_at).min()
+        self.get_candidates().iter().map(|node| node.available_at).min()
     }
 
     /// The best available node among those with the fewest failures, so that all get their turn.
     pub fn select_url(&self, now: Duration) -> Option<&str> {
-        let available = self.nodes.iter().filter(|node| node.available_at <= now);
+        let available = self.get_candidates().iter().filter(|node| node.available_at <= now);
         available.min_by_key(|node| node.failure_count).map(|node| node.url.as_str())
+    }
+
+    fn get_candidates(&self) -> &[Node] {
+        self.find_awaited_node().map_or(&self.nodes, std::slice::from_ref)
+    }
+
+    /// When every node has failed, the database is the likely cause. The device then waits on the
+    /// best node that lacks only the change stream, so that it resumes where its views are.
+    fn find_awaited_node(&self) -> Option<&Node> {
+        let is_round_complete = self.nodes.iter().all(|node| node.failure.is_some());
+        (self.nodes.iter())
+            .find(|node| is_round_complete && node.failure == Some(Failure::StreamLost))
+    }
+
+    pub fn is_awaited(&self, url: &str) -> bool {
+        self.find_awaited_node().is_some_and(|node| node.url == url)
     }
 
     pub fn has_every_node_failed(&self) -> bool {
@@ -68,28 +93,30 @@ impl Dialer {
     pub fn record_failure(
         &mut self,
         url: &str,
+        failure: Failure,
         retry_after: Duration,
         random: &mut Random,
         now: Duration,
     ) {
+        if self.is_awaited(url) {
+            for node in self.nodes.iter_mut().filter(|node| node.available_at <= now) {
+                node.failure = None;
+            }
+        }
         if let Some(node) = self.nodes.iter_mut().find(|node| node.url == url) {
             node.failure_count = node.failure_count.saturating_add(1);
-            node.is_unreachable = false;
-            let backoff = random.generate_backoff(node.failure_count, BACKOFF_MAX);
+            node.failure = Some(failure);
+            // The wait on the node paces the rounds, so the backoff need not grow.
+            let count = if failure == Failure::StreamLost { 1 } else { node.failure_count };
+            let backoff = random.generate_backoff(count, BACKOFF_MAX);
             node.available_at = now + backoff.max(retry_after.min(RETRY_AFTER_MAX));
         }
-    }
-
-    /// When no node can be reached the link is down, which says nothing about the nodes. All then
-    /// wait for the same time, so that the device returns to the best node, which has its views.
-    pub fn record_unreachable(&mut self, url: &str, random: &mut Random, now: Duration) {
-        self.record_failure(url, Duration::ZERO, random, now);
-        self.nodes.iter_mut().for_each(|node| node.is_unreachable |= node.url == url);
-        if self.nodes.iter().all(|node| node.is_unreachable) {
+        // When no node can be reached the link is down, which says nothing about the nodes. All
+        // then wait for the same time, so that the device returns to the best node.
+        if self.nodes.iter().all(|node| node.failure == Some(Failure::Unreachable)) {
             let available_at = now + random.generate_backoff(u32::MAX, UNREACHABLE_INTERVAL_MAX);
             for node in &mut self.nodes {
-                (node.failure_count, node.available_at) = (1, available_at);
-                node.is_unreachable = false;
+                (node.failure_count, node.available_at, node.failure) = (1, available_at, None);
             }
         }
     }
@@ -100,12 +127,11 @@ impl Dialer {
 
     pub fn clear_failures(&mut self) {
         for node in &mut self.nodes {
-            (node.failure_count, node.available_at, node.is_unreachable) =
-                (0, Duration::ZERO, false);
+            (node.failure_count, node.available_at, node.failure) = (0, Duration::ZERO, None);
         }
     }
 
-    /// Prefers the URLs that a node sent. A device configured for TLS never dials plaintext.
+    /// Replaces the advertised URLs. A device configured for TLS never dials plaintext.
     pub fn prefer_urls(&mut self, mut urls: Vec<String>) {
         let allows_plaintext = self.configured_urls.iter().any(|url| is_plaintext(url));
         urls.retain(|url| is_secure(url) || (allows_plaintext && is_plaintext(url)));
@@ -113,6 +139,19 @@ impl Dialer {
         if !urls.is_empty() {
             self.reorder_nodes(urls);
         }
+    }
+
+    /// Appends the unknown ones of `urls`. The known nodes keep their order and their backoff.
+    pub fn add_urls(&mut self, mut urls: Vec<String>) {
+        urls.retain(|url| self.nodes.iter().all(|node| node.url != *url));
+        if !urls.is_empty() {
+            let kept = self.nodes.iter().take(ADVERTISED_URL_COUNT_MAX.saturating_sub(urls.len()));
+            self.prefer_urls(kept.map(|node| node.url.clone()).chain(urls).collect());
+        }
+    }
+
+    pub fn get_configured_urls(&self) -> &[String] {
+        &self.configured_urls
     }
 
     fn reorder_nodes(&mut self, advertised_urls: Vec<String>) {
@@ -148,7 +187,7 @@ mod tests {
         for _ in 0..100 {
             let mut urls = Vec::new();
             while let Some(url) = dialer.select_url(now).map(str::to_owned) {
-                dialer.record_unreachable(&url, &mut random, now);
+                dialer.record_failure(&url, Failure::Unreachable, Duration::ZERO, &mut random, now);
                 urls.push(url);
             }
             assert_eq!(urls, ["ws://b", "ws://a", "ws://c"]);

@@ -41,6 +41,8 @@ pub struct Hello {
     pub known_epoch: Option<u64>,
     /// The database of the store's first `Welcome`. A node of an unrelated one refuses the device.
     pub database_id: Option<DatabaseId>,
+    /// Every node has failed. If this one has lost the change stream, it waits instead of refusing.
+    pub can_wait: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,7 +131,7 @@ pub enum ServerMessage {
     PushReply(PushReply),
     /// The node still follows the change stream.
     Heartbeat,
-    /// The node closes the connection. If `urls` is not empty, the device tries those next.
+    /// The node closes the connection. `urls` are other nodes to try.
     Close {
         error: WireError,
         urls: Vec<String>,
@@ -140,6 +142,8 @@ pub enum ServerMessage {
     Paused,
     /// The token is refreshed, and the messages that waited meanwhile have been sent.
     Resumed,
+    /// The heartbeat before `Welcome`, for a `Hello` with `can_wait`.
+    Waiting,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -233,11 +237,13 @@ pub enum ErrorCode {
     InvalidArguments,
     LimitExceeded,
     Overloaded,
-    /// The node is starting, is draining or has lost the change stream.
+    /// The node is draining, or lacks something that it needs for this device.
     Unavailable,
     /// Another node or shard serves this device.
     Redirect,
     QueryFailed,
     /// The store has synchronized with an unrelated database.
     WrongDatabase,
+    /// The node is not following the change stream. In a database failover, no node is.
+    StreamLost,
 }

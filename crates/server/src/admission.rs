@@ -19,6 +19,9 @@ use crate::session::lock;
 /// The sessions that may wait for a turn, per session that may be opening.
 const WAITING_FACTOR: usize = 4;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The sessions that waited for the change stream all arrive at its recovery, on every node. A
+/// refusal would only send them to an equally busy node that may lack their views.
+const RECOVERY_WAIT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The retry times of refused sessions are this far apart. A refusal costs a TLS handshake, so with
 /// a constant delay thousands of waiting devices take the CPU that hydration needs.
 const RETRY_SPACING: Duration = Duration::from_millis(4);
@@ -83,6 +86,7 @@ impl Admission {
         &self,
         engine: &EngineHandle,
         has_backlog: bool,
+        has_waited_for_stream: bool,
     ) -> Result<OwnedSemaphorePermit, WireError> {
         let queue = if has_backlog { &self.backlog_queue } else { &self.other_queue };
         let get_fetch_count = || {
@@ -93,7 +97,11 @@ impl Admission {
             let delay = reserve_retry_delay(&mut lock(&queue.last_retry_at), Instant::now());
             create_delayed_error(ErrorCode::Overloaded, "too many devices are connecting", delay)
         };
-        let _waiting = queue.waiting.try_acquire().map_err(|_| refuse())?;
+        let (_waiting, timeout) = if has_waited_for_stream {
+            (None, RECOVERY_WAIT_TIMEOUT)
+        } else {
+            (Some(queue.waiting.try_acquire().map_err(|_| refuse())?), WAIT_TIMEOUT)
+        };
         let wait_for_turn = async {
             let permit = queue.opening.clone().acquire_owned().await.ok()?;
             while get_fetch_count() > self.pending_fetch_count_max {
@@ -101,7 +109,7 @@ impl Admission {
             }
             Some(permit)
         };
-        tokio::time::timeout(WAIT_TIMEOUT, wait_for_turn).await.ok().flatten().ok_or_else(refuse)
+        tokio::time::timeout(timeout, wait_for_turn).await.ok().flatten().ok_or_else(refuse)
     }
 
     pub fn create_stranger_meter(&self) -> Arc<StrangerMeter> {

@@ -23,6 +23,8 @@ use crate::sets::{SetInput, send_sets};
 use crate::transport::{Disconnect, FRAME_SIZE_MAX, Reader, Writer};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// After this wait for the change stream, the device finds out whether another node has it.
+const STREAM_WAIT_TIMEOUT: Duration = Duration::from_secs(8);
 const SUBSCRIPTION_COUNT_MAX: usize = 1000;
 const STREAM_COUNT_MAX: usize = 1000;
 const FRAME_MESSAGE_COUNT_MAX: usize = 256;
@@ -57,8 +59,11 @@ async fn run_connection(
     let Some(ClientMessage::Hello(hello)) = messages.next() else {
         return Err(create_error(ErrorCode::MalformedMessage, "expected Hello first").into());
     };
-    let (connection, SessionQueues { outbox, set_inputs }) =
-        Box::pin(Connection::open(node, token, hello)).await?;
+    let can_wait = hello.can_wait;
+    let (connection, SessionQueues { outbox, set_inputs }) = tokio::select! {
+        result = Box::pin(Connection::open(node, token, hello)) => result?,
+        result = Box::pin(report_waiting(writer)), if can_wait => return result,
+    };
     let (pushes, answer_pushes) = PushQueue::new(node, &connection.session);
     tokio::select! {
         biased;
@@ -67,6 +72,14 @@ async fn run_connection(
         () = answer_pushes => Err(Disconnect::Lost),
         result = connection.write_frames(writer, outbox) => result,
         result = send_sets(&node.sets.store, &connection.session, set_inputs) => result,
+    }
+}
+
+/// Keeps the device from timing out before its `Welcome`.
+async fn report_waiting(writer: &mut Writer) -> Result<Infallible, Disconnect> {
+    loop {
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        writer.write_messages(vec![ServerMessage::Waiting]).await?;
     }
 }
 
@@ -98,6 +111,12 @@ impl Connection {
             let message = format!("Hello has more than {STREAM_COUNT_MAX} streams");
             return Err(create_error(ErrorCode::LimitExceeded, message).into());
         }
+        let cost = 1 + streams.len() / 8 + subscriptions.len();
+        let has_waited = hello.can_wait && !node.engine.is_stream_live();
+        if has_waited {
+            node.admission.subscription_rate.consume(&token.subject, cost)?;
+            let _ = timeout(STREAM_WAIT_TIMEOUT, node.engine.wait_for_stream()).await;
+        }
         // First, because a revocation in another database must not wipe the store.
         database_id.map_or(Ok(()), |id| node.check_database_id(id))?;
         node.check_access(&token, device_id)?;
@@ -106,7 +125,6 @@ impl Connection {
         let is_new = subscriptions.iter().all(|subscription| subscription.digest.is_none());
         let urls = node.route_device(&token, device_id, is_new)?;
         node.admission.check_suspension(&token.subject)?;
-        let cost = 1 + streams.len() / 8 + subscriptions.len();
         node.admission.subscription_rate.consume(&token.subject, cost)?;
 
         let id = node.next_session_id.fetch_add(1, Ordering::Relaxed);
@@ -116,7 +134,7 @@ impl Connection {
         node.sessions.insert(&session, node.config.limits.subject_connection_count_max)?;
         node.metrics.sessions.inc();
         let connection = Self { node: node.clone(), session: session.clone() };
-        let permit = node.admission.admit_session(&node.engine, has_backlog).await?;
+        let permit = node.admission.admit_session(&node.engine, has_backlog, has_waited).await?;
         if let (Some(shards), Some(shard_key)) = (&node.shards, &session.shard_key) {
             let subject = session.token.load().subject.clone();
             shards.acquire_device(&subject, device_id, shard_key).await?;

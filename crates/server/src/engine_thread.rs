@@ -12,7 +12,7 @@ use muster_views::{
     Statistics, StreamEvent,
 };
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::ServerError;
@@ -51,6 +51,7 @@ struct Shared {
     started_at: Instant,
     /// Milliseconds after `started_at` until which the stream counts as live.
     live_until_ms: AtomicU64,
+    stream_recovery: Notify,
     statistics: Mutex<Statistics>,
 }
 
@@ -76,6 +77,7 @@ impl EngineHandle {
         let shared = Arc::new(Shared {
             started_at: Instant::now(),
             live_until_ms: 0.into(),
+            stream_recovery: Notify::new(),
             statistics: engine.get_statistics().into(),
         });
         let runtime = Handle::current();
@@ -117,6 +119,13 @@ impl EngineHandle {
     pub fn is_stream_live(&self) -> bool {
         let live_until_ms = self.shared.live_until_ms.load(Ordering::Relaxed);
         self.shared.started_at.elapsed() < Duration::from_millis(live_until_ms)
+    }
+
+    pub async fn wait_for_stream(&self) {
+        let recovery = self.shared.stream_recovery.notified();
+        if !self.is_stream_live() {
+            recovery.await;
+        }
     }
 
     pub fn get_statistics(&self) -> Statistics {
@@ -197,6 +206,7 @@ impl Driver {
             StreamEvent::Transaction(transaction) => {
                 let live_until = self.shared.started_at.elapsed() + STREAM_TIMEOUT;
                 self.shared.live_until_ms.store(live_until.as_millis() as u64, Ordering::Relaxed);
+                self.shared.stream_recovery.notify_waiters();
                 self.metrics.stream_changes.inc_by(transaction.changes.len() as u64);
             }
             StreamEvent::Reset(_) => drop(self.metrics.stream_resets.inc()),

@@ -73,7 +73,7 @@ impl From<FrameError> for Refusal {
 pub(crate) fn create_error(code: ErrorCode, message: impl Into<String>) -> WireError {
     let delay_ms = match code {
         ErrorCode::Redirect | ErrorCode::TokenExpired => 0,
-        ErrorCode::Unavailable => 250,
+        ErrorCode::Unavailable | ErrorCode::StreamLost => 250,
         ErrorCode::Overloaded | ErrorCode::UnknownDefinition => 1000,
         _ => 5000,
     };

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
+use muster_protocol::ErrorCode;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -129,8 +130,8 @@ async fn drain_sessions(node: &Node) {
     let interval = DRAIN_INTERVAL.min(DRAIN_DURATION_MAX / sessions.len().max(1) as u32);
     let mut next_close_at = Instant::now();
     for session in sessions {
-        session
-            .close(node.refuse_as_unavailable(&session.token.load(), "the node is shutting down"));
+        let (token, reason) = (session.token.load(), "the node is shutting down");
+        session.close(node.refuse_with_urls(&token, ErrorCode::Unavailable, reason));
         next_close_at += interval;
         tokio::time::sleep_until(next_close_at).await;
     }

@@ -26,6 +26,8 @@ use crate::sets::Sets;
 use crate::shards::Shards;
 use crate::{Config, ServerError};
 
+const STREAM_LOST: &str = "the node is not following the change stream";
+
 pub(crate) struct Node {
     pub config: Config,
     pub url: String,
@@ -128,7 +130,7 @@ impl Node {
         if self.is_draining.load(Ordering::Relaxed) {
             Some("the node is shutting down")
         } else if !self.engine.is_stream_live() {
-            Some("the node is not following the change stream")
+            Some(STREAM_LOST)
         } else if !self.definitions.load().has_catalog() {
             Some("no catalog is deployed; run muster deploy")
         } else {
@@ -222,7 +224,9 @@ impl Node {
         is_new: bool,
     ) -> Result<Vec<String>, Refusal> {
         if let Some(problem) = self.find_problem() {
-            return Err(self.refuse_as_unavailable(token, problem));
+            let code =
+                if problem == STREAM_LOST { ErrorCode::StreamLost } else { ErrorCode::Unavailable };
+            return Err(self.refuse_with_urls(token, code, problem));
         }
         let is_movable = is_new && self.config.routing.affinity_claim.is_some();
         match lock(&self.router).route_device(self.get_affinity(token), device_id, is_movable) {
@@ -235,9 +239,9 @@ impl Node {
         }
     }
 
-    pub fn refuse_as_unavailable(&self, token: &Token, reason: &str) -> Refusal {
+    pub fn refuse_with_urls(&self, token: &Token, code: ErrorCode, reason: &str) -> Refusal {
         let urls = lock(&self.router).get_other_urls(self.get_affinity(token));
-        Refusal { error: create_error(ErrorCode::Unavailable, reason), urls }
+        Refusal { error: create_error(code, reason), urls }
     }
 
     /// Whether an open session may continue.
@@ -246,7 +250,7 @@ impl Node {
         self.check_connection_access(&token, session.device_id)?;
         self.check_shard(&token, session.shard_key.as_deref())?;
         if !self.engine.is_stream_live() {
-            return Err(self.refuse_as_unavailable(&token, "the node has lost the change stream"));
+            return Err(self.refuse_with_urls(&token, ErrorCode::StreamLost, STREAM_LOST));
         }
         Ok(())
     }

@@ -27,6 +27,7 @@ define_branches! {
     StreamTimeout,
     NodeCrashed,
     ConnectionRefused,
+    NodeAwaited,
     SubscriptionRefused,
     QueryFailed,
     ResumedUnchanged,

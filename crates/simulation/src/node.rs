@@ -123,7 +123,7 @@ impl World {
             let connection = &self.connections[index];
             if connection.streams.is_some() && !self.is_stream_live(node) {
                 self.coverage.record(Branch::StreamTimeout);
-                self.refuse_connection(index, ErrorCode::Unavailable)?;
+                self.refuse_connection(index, ErrorCode::StreamLost)?;
             } else if connection.drops_to_node && self.is_healed {
                 // Once packets pass again, TCP resets a connection that has lost some for good.
                 self.close_from_node(index)?;
@@ -194,8 +194,13 @@ impl World {
         }
         for message in decode_client_frame(frame, usize::MAX).expect("the device encodes frames") {
             self.trace(format_args!("connection {index} to node: {message:?}"));
-            if matches!(message, ClientMessage::Hello(_)) {
-                if !self.is_stream_live(node) || self.draw_fault(self.profile.error_probability) {
+            if let ClientMessage::Hello(hello) = &message {
+                // A node's wait for its stream only delays this frame, as the network does.
+                self.coverage.record_if(hello.can_wait, Branch::NodeAwaited);
+                if !self.is_stream_live(node) {
+                    return self.refuse_connection(index, ErrorCode::StreamLost);
+                }
+                if self.draw_fault(self.profile.error_probability) {
                     self.coverage.record(Branch::ConnectionRefused);
                     return self.refuse_connection(index, ErrorCode::Overloaded);
                 }

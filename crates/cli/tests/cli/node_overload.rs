@@ -2,7 +2,7 @@
 
 use muster_client::{Client, Event, Options, QueryStatus};
 use muster_plan::Value;
-use muster_protocol::{ClientMessage, ErrorCode, PushReply, ServerMessage};
+use muster_protocol::{ClientMessage, ErrorCode, Hello, PushReply, ServerMessage};
 use tokio::runtime::Runtime;
 
 use crate::harness::*;
@@ -159,6 +159,29 @@ fn pushes_are_throttled_and_still_progress_while_the_stream_lags() {
 }
 
 #[test]
+fn node_without_its_stream_lets_a_device_wait_for_a_bounded_time() {
+    let mut cluster = Cluster::start(0);
+    let stream = cluster.add_node_with_stream_proxy();
+    let node = &cluster.nodes[0];
+    stream.set_holding(true);
+    wait_until("the node is not ready", || {
+        node.request_admin_path("/ready").unwrap().contains("503")
+    });
+    let hello = create_hello(&cluster.create_token(2, json!({})), Vec::new());
+    let start_waiting = || {
+        let mut connection = RawConnection::open(node, Hello { can_wait: true, ..hello.clone() });
+        connection.receive(|message| (*message == ServerMessage::Waiting).then_some(()));
+        connection
+    };
+    assert_eq!(start_waiting().receive_close().code, ErrorCode::StreamLost);
+
+    let mut connection = start_waiting();
+    stream.set_holding(false);
+    let reply = connection.push(1, vec![create_pushed_note(1, 2, "A")]);
+    assert!(matches!(reply, PushReply::Committed(_)));
+}
+
+#[test]
 fn h10_node_without_its_stream_stops_reporting_current_and_sends_devices_elsewhere() {
     let mut cluster = Cluster::start(0);
     let stream = cluster.add_node_with_stream_proxy();
@@ -169,7 +192,7 @@ fn h10_node_without_its_stream_stops_reporting_current_and_sends_devices_elsewhe
     assert_contains(&cluster.nodes[0].request_admin_path("/ready").unwrap(), "503");
     let hello = create_hello(&cluster.create_token(2, json!({})), Vec::new());
     let error = RawConnection::open(&cluster.nodes[0], hello.clone()).receive_close();
-    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert_eq!(error.code, ErrorCode::StreamLost);
 
     // The device was never told of this node.
     cluster.add_node(|_| {});

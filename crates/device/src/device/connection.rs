@@ -13,6 +13,7 @@ use muster_protocol::{
 use super::Device;
 use super::checkpoints::HeldCheckpoint;
 use super::sets::SetInbox;
+use crate::dialer::Failure;
 use crate::push_window::PushWindow;
 use crate::{ConnectionStatus, QueryId, SERVER_FRAME_SIZE_MAX, Time};
 
@@ -157,12 +158,8 @@ impl Device {
     /// It does not use the store. A driver that cannot tell calls [`Self::handle_disconnected`].
     pub fn handle_unreachable(&mut self, connection: ConnectionId, reason: &str, now: Time) {
         self.now = now;
-        let Some(url) = self.link.url.clone().filter(|_| self.link.id == connection) else {
-            return;
-        };
-        self.last_error = Some(format!("{url}: {reason}"));
-        self.close_link();
-        self.dialer.record_unreachable(&url, &mut self.random, now.monotonic);
+        let Some(url) = self.link.get_url().filter(|_| self.link.id == connection) else { return };
+        self.fail_link_with(format!("{url}: {reason}"), Failure::Unreachable, Duration::ZERO);
     }
 
     /// An error ends the connection.
@@ -178,6 +175,8 @@ impl Device {
                 (self.is_token_refused, self.is_database_wrong, self.is_wiped) =
                     (false, false, false);
                 self.last_error = None;
+                // Without them the device only starts on another node, so a failure is ignored.
+                let _ = self.confirmed.save_node_urls(self.dialer.get_configured_urls(), &urls);
                 self.dialer.prefer_urls(urls);
             }
             ServerMessage::Catalog(json) => self.receive_catalog(&json)?,
@@ -202,13 +201,21 @@ impl Device {
             ServerMessage::SetData(piece) => self.receive_set_data(piece)?,
             ServerMessage::Paused => (session.is_paused, self.is_token_refused) = (true, true),
             ServerMessage::Resumed => (session.is_paused, self.is_token_refused) = (false, false),
+            ServerMessage::Waiting => {}
         }
         Ok(())
     }
 
     fn receive_close(&mut self, error: WireError, urls: Vec<String>) {
-        self.fail_link(error.message, Duration::from_millis(error.retry_after_ms.into()));
-        self.dialer.prefer_urls(urls);
+        let failure =
+            if error.code == ErrorCode::StreamLost { Failure::StreamLost } else { Failure::Other };
+        let retry_after = Duration::from_millis(error.retry_after_ms.into());
+        self.fail_link_with(error.message, failure, retry_after);
+        if error.code == ErrorCode::Redirect {
+            self.dialer.prefer_urls(urls);
+        } else {
+            self.dialer.add_urls(urls);
+        }
         if matches!(
             error.code,
             ErrorCode::InvalidToken | ErrorCode::TokenExpired | ErrorCode::Revoked
@@ -247,6 +254,7 @@ impl Device {
                     subscriptions,
                     known_epoch: self.confirmed.load_last_epoch().ok(),
                     database_id: self.database_id,
+                    can_wait: self.link.get_url().is_some_and(|url| self.dialer.is_awaited(url)),
                 }),
             );
         } else if !subscriptions.is_empty() {
@@ -354,11 +362,21 @@ impl Device {
 
     /// Ends the connection, and makes its node wait while the others are tried.
     pub(super) fn fail_link(&mut self, reason: String, retry_after: Duration) {
+        self.fail_link_with(reason, Failure::Other, retry_after);
+    }
+
+    fn fail_link_with(&mut self, reason: String, failure: Failure, retry_after: Duration) {
         let url = self.link.url.clone();
         self.last_error = Some(reason);
         self.close_link();
         if let Some(url) = url {
-            self.dialer.record_failure(&url, retry_after, &mut self.random, self.now.monotonic);
+            self.dialer.record_failure(
+                &url,
+                failure,
+                retry_after,
+                &mut self.random,
+                self.now.monotonic,
+            );
         }
     }
 

@@ -106,7 +106,7 @@ pub struct Device {
 impl Device {
     /// Opens or creates the store, and starts a write stream.
     pub fn open(config: Config, now: Time) -> Result<Self, Error> {
-        let dialer = Dialer::new(config.urls)?;
+        let mut dialer = Dialer::new(config.urls)?;
         let mut random = Random::new(&config.seed);
         let new_device_id = DeviceId(random.generate_bytes());
         let (mut queue, state) =
@@ -126,6 +126,8 @@ impl Device {
             state.device_id,
             state.verdicts.decided_id,
         )?;
+        let node_urls = confirmed.load_node_urls(dialer.get_configured_urls());
+        dialer.prefer_urls(node_urls.unwrap_or_default());
         let (catalog, catalog_state) = match config.catalog {
             Some(catalog) => (Some(catalog), CatalogState::Bundled),
             // A catalog that this build cannot read is downloaded again.

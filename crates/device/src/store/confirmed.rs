@@ -34,6 +34,8 @@ const FORMAT: Format = Format {
     ",
         super::sets::MIGRATION,
         super::segments::MIGRATION,
+        "CREATE TABLE nodes (
+            id INTEGER PRIMARY KEY CHECK (id = 1), configured_urls TEXT NOT NULL, urls TEXT NOT NULL)",
     ],
 };
 
@@ -146,6 +148,23 @@ impl ConfirmedStore {
             .connection
             .prepare_cached(sql)?
             .query_row([], |row| row.get(0).map(i64::cast_unsigned))?)
+    }
+
+    /// The URLs of the last `Welcome`. Fails if the device had other `configured_urls` then.
+    pub fn load_node_urls(&self, configured_urls: &[String]) -> Result<Vec<String>, Error> {
+        let sql = "SELECT urls FROM nodes WHERE configured_urls = ?";
+        let mut statement = self.connection.prepare_cached(sql)?;
+        let urls: String =
+            statement.query_row([encode_json(&configured_urls)], |row| row.get(0))?;
+        decode_json(&urls)
+    }
+
+    pub fn save_node_urls(&self, configured_urls: &[String], urls: &[String]) -> Result<(), Error> {
+        if !self.load_node_urls(configured_urls).is_ok_and(|stored| stored == urls) {
+            let values = [encode_json(&configured_urls), encode_json(&urls)];
+            self.connection.execute("REPLACE INTO nodes VALUES (1, ?, ?)", values)?;
+        }
+        Ok(())
     }
 
     /// Deletes everything, even from a file that cannot be read.

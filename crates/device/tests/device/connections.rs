@@ -79,6 +79,69 @@ fn a_refusal_delays_only_its_node_and_a_redirect_is_followed_at_once() {
     assert_eq!(script.get_url(), Some("ws://a"));
 }
 
+/// Returns whether the `Hello` asked the node at `url` to wait.
+fn refuse_for_lost_stream(script: &mut Script, url: &str, other_urls: &[&str]) -> bool {
+    while script.get_url().is_none() {
+        script.advance_time(SECOND / 100);
+    }
+    assert_eq!(script.get_url(), Some(url));
+    let id = script.link.clone().unwrap().0;
+    script.run(|device, now| device.handle_connected(id, now));
+    let can_wait = script.hello.as_ref().unwrap().can_wait;
+    for _ in 0..4 * u32::from(can_wait) {
+        script.advance_time(SECOND * 2);
+        script.receive(ServerMessage::Waiting);
+    }
+    close_connection(script, ErrorCode::StreamLost, 250, other_urls);
+    can_wait
+}
+
+#[test]
+fn during_a_database_failover_the_device_waits_on_its_best_node() {
+    // The other two nodes are known only from refusals.
+    let mut script = Script::open_with(|config| config.urls = vec!["ws://a".into()]);
+    for round in 0..5 {
+        assert_eq!(refuse_for_lost_stream(&mut script, "ws://a", &["ws://b", "ws://c"]), round > 0);
+        assert!(!refuse_for_lost_stream(&mut script, "ws://b", &["ws://a", "ws://c"]));
+        assert!(!refuse_for_lost_stream(&mut script, "ws://c", &["ws://a", "ws://b"]));
+    }
+}
+
+#[test]
+fn the_device_waits_on_its_second_node_if_the_best_one_is_down_too() {
+    let mut script = Script::open();
+    for _ in 0..5 {
+        assert_eq!(script.get_url(), Some("ws://a"));
+        script.disconnect();
+        while !refuse_for_lost_stream(&mut script, "ws://b", &[]) {}
+    }
+}
+
+#[test]
+fn a_node_that_only_refusals_name_keeps_its_backoff() {
+    let mut script = Script::open_with(|config| config.urls = vec!["ws://a".into()]);
+    for other_urls in [["ws://b", "ws://c"], ["ws://a", "ws://c"], ["ws://a", "ws://b"]] {
+        script.connect();
+        close_connection(&mut script, ErrorCode::Unavailable, 250, &other_urls);
+    }
+    assert_eq!(script.get_url(), None);
+}
+
+#[test]
+fn a_restarted_device_dials_its_last_node_unless_its_urls_have_changed() {
+    let mut script = Script::start(&[]);
+    let urls = vec!["ws://c".into()];
+    script.receive(ServerMessage::Welcome { urls, database_id: Default::default() });
+    script.reopen(&[]);
+    assert_eq!(script.get_url(), Some("ws://c"));
+
+    script.config.urls = vec!["ws://d".into()];
+    script.reopen(&[]);
+    script.disconnect();
+    script.advance_time(SECOND);
+    assert_eq!(script.get_url(), Some("ws://d"));
+}
+
 #[test]
 fn a_device_configured_for_tls_ignores_plaintext_urls() {
     let mut script = Script::open_with(|config| config.urls = vec!["wss://a".into()]);
