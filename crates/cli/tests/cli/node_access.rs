@@ -89,7 +89,7 @@ fn invalid_token_is_refused_with_its_cause() {
 /// `issuer.json` has public keys and tokens that OpenSSL signed, with and without a `kid`.
 #[test]
 fn tokens_of_another_implementation_are_verified_unless_their_key_is_weak() {
-    let issuer: Json = serde_json::from_str(include_str!("../fixtures/issuer.json")).unwrap();
+    let issuer: Json = serde_json::from_str(include_str!("../issuer.json")).unwrap();
     let mut cluster = Cluster::start(0);
     let jwks_path = cluster.get_path("issuer.json");
     std::fs::write(&jwks_path, issuer.to_string()).unwrap();
