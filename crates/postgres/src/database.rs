@@ -15,7 +15,7 @@ use crate::fetch::Fetcher;
 use crate::pool::{Primary, Session};
 use crate::push::{Pusher, read_key_count_max};
 use crate::schema::read_database_id;
-use crate::settings::check_initial_settings;
+use crate::settings::{check_initial_settings, check_standby_settings};
 use crate::stream::{ChangeStream, Relay};
 use crate::{Error, Options, PushOutcome, PushRequest, load_catalogs, migrate};
 
@@ -53,6 +53,7 @@ impl Database {
         let mut candidate = connector.find_primary().await?;
         let client = &mut candidate.connection.client;
         check_initial_settings(client, connector.endpoints.len()).await?;
+        check_standby_settings(&connector, &candidate.endpoint).await?;
         migrate(client).await?;
         let (catalog_sender, catalogs) = watch::channel(load_catalogs(client).await?);
         let database_id = read_database_id(client).await?;

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use tokio_postgres::Client;
+use futures_util::future::try_join_all;
+use tokio_postgres::{Client, Row};
 
+use crate::connection::{Connector, Endpoint};
 use crate::error::Error;
 
 const VERSION_MIN: i32 = 150_000;
 /// How many times, a second apart, a starting node looks for valid standby names.
 const STANDBY_POLL_COUNT_MAX: usize = 15;
+/// A starting node does not check a standby that takes longer to answer.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(2);
 
 const SETTINGS_SQL: &str = "
     SELECT current_setting('server_version_num')::integer AS version,
@@ -17,6 +21,8 @@ const SETTINGS_SQL: &str = "
            current_setting('fsync')::boolean AS has_fsync,
            current_setting('synchronous_standby_names') AS standby_names,
            current_setting('max_replication_slots')::integer AS slot_count_max,
+           current_setting('max_wal_senders')::integer AS sender_count_max,
+           current_setting('default_transaction_read_only')::boolean AS is_read_only,
            current_setting('max_slot_wal_keep_size') <> '-1' AS has_wal_limit,
            current_setting('synchronized_standby_slots', true) AS synchronized_slots,
            quote_ident(rolname) AS role,
@@ -58,14 +64,33 @@ pub(crate) async fn check_initial_settings(
     check_settings(client, host_count).await.map(drop)
 }
 
-/// Fails on a setting that would break a guarantee. `host_count` is that of the URL.
-pub(crate) async fn check_settings(client: &Client, host_count: usize) -> Result<SlotKind, Error> {
-    let row = client.query_one(SETTINGS_SQL, &[]).await?;
-    let get_text = |name| row.get::<_, &str>(name);
-    let get_flag = |name| row.get::<_, bool>(name);
-    let (version, role) = (row.get::<_, i32>("version"), get_text("role"));
-    let (encoding, wal_level) = (get_text("encoding"), get_text("wal_level"));
-    let slot_count_max = row.get::<_, i32>("slot_count_max");
+/// Checks the hosts other than `primary` that answer. A standby's flush makes a commit durable, and
+/// its settings apply after a failover.
+pub(crate) async fn check_standby_settings(
+    connector: &Connector,
+    primary: &Endpoint,
+) -> Result<(), Error> {
+    let check_standby = async |endpoint: &Endpoint| {
+        let read_settings = async {
+            let connection = connector.open(endpoint).await.ok()?;
+            connection.client.query_typed_one(SETTINGS_SQL, &[]).await.ok()
+        };
+        let row = tokio::time::timeout(STANDBY_TIMEOUT, read_settings).await.ok().flatten();
+        row.as_ref().map_or(Ok(()), check_server_settings).map_err(|error| match error {
+            Error::Setting { problem, fix } => {
+                Error::Setting { problem: format!("on the standby {endpoint}, {problem}"), fix }
+            }
+            error => error,
+        })
+    };
+    let standbys = connector.endpoints.iter().filter(|endpoint| *endpoint != primary);
+    try_join_all(standbys.map(check_standby)).await.map(drop)
+}
+
+/// The requirements of a primary and of a standby alike. `row` is that of `SETTINGS_SQL`.
+fn check_server_settings(row: &Row) -> Result<(), Error> {
+    let (encoding, wal_level): (&str, &str) = (row.get("encoding"), row.get("wal_level"));
+    let (version, slot_count_max): (i32, i32) = (row.get("version"), row.get("slot_count_max"));
     require(
         version >= VERSION_MIN,
         format!("PostgreSQL {} is not supported", version / 10_000),
@@ -82,7 +107,7 @@ pub(crate) async fn check_settings(client: &Client, host_count: usize) -> Result
         "ALTER SYSTEM SET wal_level = logical, then restart PostgreSQL",
     )?;
     require(
-        get_flag("has_fsync"),
+        row.get("has_fsync"),
         "fsync is off, so a power failure can lose confirmed writes",
         "ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf()",
     )?;
@@ -90,6 +115,25 @@ pub(crate) async fn check_settings(client: &Client, host_count: usize) -> Result
         slot_count_max >= 2,
         format!("max_replication_slots is {slot_count_max}, and a starting node needs 2"),
         "ALTER SYSTEM SET max_replication_slots = 20, then restart PostgreSQL",
+    )?;
+    require(
+        row.get::<_, i32>("sender_count_max") > 0,
+        "max_wal_senders is 0, so there is no change stream",
+        "ALTER SYSTEM SET max_wal_senders = 20, then restart PostgreSQL",
+    )
+}
+
+/// Fails on a setting that would break a guarantee. `host_count` is that of the URL.
+pub(crate) async fn check_settings(client: &Client, host_count: usize) -> Result<SlotKind, Error> {
+    let row = client.query_one(SETTINGS_SQL, &[]).await?;
+    check_server_settings(&row)?;
+    let get_text = |name| row.get::<_, &str>(name);
+    let get_flag = |name| row.get::<_, bool>(name);
+    let role = get_text("role");
+    require(
+        !get_flag("is_read_only"),
+        "default_transaction_read_only is on, so no write can be applied",
+        format!("ALTER ROLE {role} SET default_transaction_read_only = off"),
     )?;
     require(
         get_flag("can_replicate"),

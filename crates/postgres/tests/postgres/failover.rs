@@ -2,7 +2,7 @@
 
 use muster_cluster::{ClusterOptions, DatabaseCluster, Failover};
 use muster_plan::Catalog;
-use muster_postgres::{Options, PushOutcome, connect};
+use muster_postgres::{Database, Options, PushOutcome, connect};
 use muster_views::StreamEvent;
 
 use crate::relay::{HAS_ONE_ACTIVE_SLOT, create_relay_options};
@@ -113,6 +113,21 @@ async fn pipelined_commit_is_released_only_when_a_standby_has_it() {
     node.wait_for_interruption().await;
     fixture.cluster.resume(1).unwrap();
     assert_eq!(node.receive_summaries().await, ["write_streams, items +1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn standby_without_fsync_is_refused_and_one_that_is_down_is_not() {
+    let mut fixture = ClusterFixture::start(Failover::Manual).await;
+    let [standby, _] = fixture.list_standbys();
+    fixture.run_sql(standby, "ALTER SYSTEM SET fsync = off; SELECT pg_reload_conf()");
+    fixture.wait_for_sql(standby, "current_setting('fsync') = 'off'");
+    let error = Database::open(Options::new(&fixture.cluster.get_url())).await.err().unwrap();
+    let (message, port) = (error.to_string(), fixture.run_sql(standby, "SHOW port"));
+    assert!(message.contains(&format!(":{port}, fsync is off")), "{message}");
+    assert!(message.contains("fsync = on") && !error.is_transient(), "{message}");
+
+    fixture.cluster.kill(standby).unwrap();
+    fixture.start_node().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

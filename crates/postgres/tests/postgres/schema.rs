@@ -104,6 +104,8 @@ async fn unsafe_setting_is_refused_with_its_fix() {
         (("wal_level", "replica"), "wal_level = logical"),
         (("fsync", "off"), "fsync = on"),
         (("max_replication_slots", "1"), "max_replication_slots = 20"),
+        (("max_wal_senders", "0"), "max_wal_senders = 20"),
+        (("default_transaction_read_only", "on"), "default_transaction_read_only = off"),
         (("synchronous_standby_names", "*"), "list the standbys"),
     ] {
         let server = TestDatabase::start_with_settings(&[setting]);
