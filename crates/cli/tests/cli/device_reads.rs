@@ -272,6 +272,28 @@ fn f4_a_row_deleted_from_a_full_window_never_returns() {
 }
 
 #[test]
+fn f27_the_old_list_stays_while_the_views_of_a_dropped_slot_are_rebuilt() {
+    let mut cluster = Cluster::start(0);
+    let stream = cluster.add_node_with_stream_proxy();
+    let mut device = cluster.start_device(1, &[OPEN_JOBS]);
+    let read_reset_count = || cluster.nodes[0].read_metric("muster_stream_resets_total");
+    let (start, reset_count) = (device.events.len(), read_reset_count());
+    stream.set_holding(true);
+    cluster.reassign_job(3, 2);
+    cluster.run_sql(
+        "SELECT pg_terminate_backend(active_pid, 60000), pg_drop_replication_slot(slot_name)
+         FROM pg_replication_slots",
+    );
+    device.wait_until("the list is stale", |device, _| {
+        device.get_result(OPEN_JOBS)["status"] == "stale"
+    });
+    stream.set_holding(false);
+    cluster.wait_until_settled(&mut device);
+    assert!(read_reset_count() > reset_count);
+    assert_eq!(device.get_history(OPEN_JOBS, start, read_numbers), [vec![1, 2, 3], vec![1, 2]]);
+}
+
+#[test]
 fn f5_a_write_stays_visible_across_a_restart_while_replication_is_paused() {
     let mut cluster = Cluster::start(0);
     let stream = cluster.add_node_with_stream_proxy();

@@ -42,6 +42,24 @@ fn f14_an_unanswered_write_stays_queued_and_visible_for_weeks() {
 }
 
 #[test]
+fn f6_an_acknowledged_write_stays_visible_while_checkpoints_lag_by_a_minute() {
+    let mut script = Script::start(&[("stock", &[(1, 5), (2, 0)])]);
+    script.take_part(1);
+    script.receive(ServerMessage::PushReply(PushReply::Committed(script.get_cursor(0, 1))));
+    for quantity in 1..=60 {
+        script.advance_time(SECOND);
+        let update = script.create_replacement("stock", &[(1, 5), (2, quantity)]);
+        script.receive_checkpoint(&[0], vec![update], &[]);
+        assert_eq!(script.get_rows("stock"), [(1, 4), (2, quantity)]);
+    }
+    assert_eq!(script.get_status().pending_write_count, 1);
+    let update = script.create_replacement("stock", &[(1, 4), (2, 60)]);
+    script.receive_checkpoint(&[1], vec![update], &[]);
+    assert_eq!(script.get_status().pending_write_count, 0);
+    assert!(script.get_history("stock")[1..].iter().all(|rows| rows[0] == (1, 4)));
+}
+
+#[test]
 fn a_refused_push_is_repeated_from_the_first_uncommitted_write_and_is_no_rejection() {
     let mut script = Script::start(&[]);
     (0..3).for_each(|_| script.take_part(1));
