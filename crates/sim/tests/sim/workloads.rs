@@ -63,12 +63,14 @@ fn peer_push_passes() {
 
 #[test]
 fn set_changes_reach_full_and_light_devices() {
-    let options = "--set=dataset.rows=80000 --set=dataset.seeded_devices=40 --set=dataset.devices=6 \
+    let options = "--set=dataset.rows=80000 --set=dataset.seeded_devices=40 --set=dataset.devices=14 \
+                   --set=dataset.full_devices=10 \
                    --set=server.limits.set_row_count=2000 --set=outage.tail_s=2";
     for name in ["price_import", "history_advance"] {
         let outcome = run_workload(name, options);
         outcome.assert_passed();
-        assert_eq!(outcome.get_count("/set_change/settle_ms/count"), 6);
+        assert_eq!(outcome.get_count("/set_change/settle_ms/count"), 14);
+        assert_eq!(outcome.get_count("/set_change/full_settle_ms/count"), 10);
         assert!(outcome.get_count("/set_change/full_bytes") > 0);
     }
 }
