@@ -181,9 +181,11 @@ impl Shared {
         let (socket, node_id) =
             run_with_timeout("authenticating", CONNECT_TIMEOUT, authenticate).await?;
         let (mut reader, writer) = tokio::io::split(socket);
-        // In this order, each table is described here or by a later chunk.
-        let mut chunks = self.chunks.subscribe();
-        let relations = Vec::from_iter(self.relations.lock().unwrap().values().flatten().copied());
+        // Under the lock, no description can be newer than the first transaction of `chunks`.
+        let (mut chunks, relations) = {
+            let relations = self.relations.lock().unwrap();
+            (self.chunks.subscribe(), Vec::from_iter(relations.values().flatten().copied()))
+        };
         let write_chunks = async {
             let mut writer = BufWriter::with_capacity(CHUNK_BYTES, writer);
             writer.write_all(&relations).await?;
