@@ -2,8 +2,9 @@
 
 use std::time::{Duration, Instant};
 
+use anyhow::{Result, ensure};
 use muster_postgres::Database;
-use muster_views::StreamEvent;
+use muster_views::{Change, StreamEvent};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -13,6 +14,8 @@ pub struct Freshness {
     delays: Vec<Duration>,
     interruption_count: usize,
     reset_count: usize,
+    /// The xid of each transaction that changed rows of the application, and how many.
+    pub transactions: Vec<(u32, usize)>,
 }
 
 /// Requests a barrier at each `interval`, and returns when the one after `stop` is released.
@@ -33,6 +36,10 @@ pub async fn measure_freshness(
             }
             Some(event) = events.recv() => match event {
                 StreamEvent::Transaction(transaction) => {
+                    let row_count = transaction.changes.iter().filter(is_application_row).count();
+                    if row_count > 0 {
+                        freshness.transactions.push((transaction.xid, row_count));
+                    }
                     let released_times = &request_times[..transaction.barrier.unwrap_or(0) as usize];
                     let new_times = released_times.iter().skip(freshness.delays.len());
                     freshness.delays.extend(new_times.map(Instant::elapsed));
@@ -46,22 +53,28 @@ pub async fn measure_freshness(
     freshness
 }
 
+fn is_application_row(change: &&Change) -> bool {
+    matches!(change, Change::Row { relation, .. } if &*relation.name.schema != "muster")
+}
+
 impl Freshness {
-    pub fn merge(nodes: Vec<Self>) -> Self {
-        let mut sum = Self::default();
+    /// Fails unless every node has received the same transactions.
+    pub fn merge(nodes: Vec<Self>) -> Result<Self> {
+        let mut sum = Self { transactions: nodes[0].transactions.clone(), ..Self::default() };
         for node in nodes {
+            ensure!(node.transactions == sum.transactions, "the nodes' streams differ");
             sum.delays.extend(node.delays);
             sum.interruption_count += node.interruption_count;
             sum.reset_count += node.reset_count;
         }
         sum.delays.sort();
-        sum
+        Ok(sum)
     }
 }
 
 impl std::fmt::Display for Freshness {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { delays, interruption_count, reset_count } = self;
+        let Self { delays, interruption_count, reset_count, .. } = self;
         let [p50, p99, max] =
             [50, 99, 100].map(|percent| delays[(delays.len() - 1) * percent / 100]);
         write!(

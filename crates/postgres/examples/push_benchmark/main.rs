@@ -188,7 +188,7 @@ async fn main() -> Result<()> {
     let results: Vec<_> = results.into_iter().collect::<Result<_>>()?;
     let push_seconds = start_time.elapsed().as_secs_f64();
     stop.cancel();
-    let freshness = Freshness::merge(try_join_all(probes).await?);
+    let freshness = Freshness::merge(try_join_all(probes).await?)?;
     let stream_seconds = start_time.elapsed().as_secs_f64();
     let cpu_seconds = cluster.get_cpu_seconds() - start_cpu_seconds;
     let node_time = read_own_cpu_time()?.saturating_sub(start_node_time);
@@ -202,7 +202,9 @@ async fn main() -> Result<()> {
         |percent: usize| latencies[(latencies.len() - 1) * percent / 100].as_millis();
     let sql = "SELECT (SELECT sum(sequence)::bigint FROM muster.write_streams),
                       (SELECT count(*) FROM muster.rejections),
-                      (pg_current_wal_lsn() - $1::text::pg_lsn)::float8";
+                      (pg_current_wal_lsn() - $1::text::pg_lsn)::float8,
+                      (SELECT coalesce(bit_xor(hashtext(concat_ws(' ', subject, sequence, code, reason))), 0)
+                       FROM muster.rejections)";
     let row = client.query_one(sql, &[&start_lsn]).await?;
     anyhow::ensure!(row.get::<_, i64>(0) == mutation_count as i64, "not all were decided");
     println!(
@@ -218,6 +220,9 @@ async fn main() -> Result<()> {
         row.get::<_, i64>(1),
         retry_counts.iter().sum::<usize>(),
     );
+    // Runs of one backlog must agree on these, whatever the other arguments are.
+    let row_count: usize = freshness.transactions.iter().map(|&(_, row_count)| row_count).sum();
+    println!("outcome: {row_count} rows changed, rejections' hash {:08x}", row.get::<_, i32>(3));
     let stages = cpu_times.sum_by_stage(&start_cpu_times).into_iter().map(|(stage, time)| {
         let count = method_counts.get(stage).unwrap_or(&mutation_count);
         format!("{stage} {:.1}", 1e6 * time.as_secs_f64() / *count as f64)
