@@ -1,8 +1,14 @@
-CREATE OR REPLACE FUNCTION muster.raise_row_count(mutation text, statement integer, row_count bigint)
-RETURNS boolean LANGUAGE plpgsql AS $$
+-- Returns the reason if `row_count` is 0, and raises it otherwise.
+CREATE OR REPLACE FUNCTION muster.report_row_count(mutation text, statement integer, row_count bigint)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    reason text := format('statement %s of %s affected %s rows instead of 1',
+                          statement, mutation, row_count);
 BEGIN
-    RAISE 'statement % of % affected % rows instead of 1', statement, mutation, row_count
-        USING ERRCODE = CASE row_count WHEN 0 THEN 'MU000' ELSE 'MU001' END;
+    IF row_count = 0 THEN
+        RETURN reason;
+    END IF;
+    RAISE '%', reason USING ERRCODE = 'MU001';
 END $$;
 
 -- The code to record for a failed mutation, or NULL if the mutation is not at fault and must be
@@ -48,7 +54,7 @@ DECLARE
     failed_index integer := 0;
     rejection_code text;
     rejection_reason text;
-    is_applied boolean;
+    no_row_reason text;
     has_deferred_constraints boolean;
     immediate_constraints text;
 BEGIN
@@ -136,15 +142,22 @@ BEGIN
             BEGIN
                 LOOP
                     step_length := set_lengths[mutation_index];
-                    IF step_length > 1 AND NOT muster.run_mutation_set(
-                        mutation_ids[mutation_index], arguments,
-                        argument_offsets[mutation_index : mutation_index + step_length - 1])
-                    THEN
-                        step_length := 1;
+                    IF step_length > 1 THEN
+                        CASE muster.run_mutation_set(
+                            mutation_ids[mutation_index], arguments,
+                            argument_offsets[mutation_index : mutation_index + step_length - 1])
+                        WHEN true THEN NULL;
+                        WHEN false THEN step_length := 1;
+                        ELSE RAISE no_data_found;
+                        END CASE;
                     END IF;
-                    is_applied := step_length > 1 OR mutation_ids[mutation_index] IS NULL
-                        OR muster.run_mutation(
+                    IF step_length = 1 AND mutation_ids[mutation_index] IS NOT NULL THEN
+                        no_row_reason := muster.run_mutation(
                             mutation_ids[mutation_index], arguments, argument_offsets[mutation_index]);
+                        IF no_row_reason IS NOT NULL THEN
+                            RAISE '%', no_row_reason USING ERRCODE = 'MU000';
+                        END IF;
+                    END IF;
                     -- Check what the mutation's own commit would, then restore the modes.
                     IF has_deferred_constraints THEN
                         SET CONSTRAINTS ALL IMMEDIATE;

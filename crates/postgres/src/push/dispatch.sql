@@ -1,11 +1,12 @@
 -- muster.run_mutation calls the function of any deployed mutation, and muster.run_mutation_set its
--- set-based function. The latter returns false, and changes nothing, if the calls must run singly.
+-- set-based function. The latter returns false, and changes nothing, if the calls must run singly,
+-- and NULL if a call has failed and the caller must roll them back.
 DO $$
 BEGIN
     EXECUTE format(
         'CREATE OR REPLACE FUNCTION muster.run_mutation(
              mutation_id bigint, arguments text[], argument_offset integer)
-         RETURNS boolean LANGUAGE plpgsql AS %L',
+         RETURNS text LANGUAGE plpgsql AS %L',
         concat('BEGIN ',
                (SELECT string_agg(format('IF mutation_id = %L::bigint THEN RETURN %s; END IF;',
                                          id, call_sql), E'\n') FROM muster.mutations),

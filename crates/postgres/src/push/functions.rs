@@ -36,7 +36,10 @@ pub(crate) fn create_push_sql(catalog: &Catalog) -> String {
     sql + include_str!("dispatch.sql") + include_str!("apply_pushes.sql")
 }
 
-/// The function's parameters have no names, so `$n` in a statement refers to them unchanged.
+/// The function's parameters have no names, so `$n` in a statement refers to them unchanged. It
+/// returns NULL, or why the caller must roll it back if a statement affected no row. It does not
+/// raise that error, because PL/pgSQL evaluates each expression that an error has interrupted
+/// through the whole executor until the transaction ends.
 fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String {
     let mut body =
         "#variable_conflict use_column\nDECLARE muster_row_count bigint;\nBEGIN\n".to_owned();
@@ -44,15 +47,15 @@ fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String 
         body += &format!(
             "{}\n;\nGET DIAGNOSTICS muster_row_count = ROW_COUNT;\n\
              IF muster_row_count <> 1 THEN \
-                 RETURN muster.raise_row_count({}, {number}, muster_row_count); \
+                 RETURN muster.report_row_count({}, {number}, muster_row_count); \
              END IF;\n",
             statement.sql.trim_end().trim_end_matches(';'),
             quote_literal(&plan.name),
         );
     }
-    body += "RETURN true;\nEND";
+    body += "RETURN NULL;\nEND";
     format!(
-        "CREATE OR REPLACE FUNCTION {function_name}({}) RETURNS boolean LANGUAGE plpgsql AS {}",
+        "CREATE OR REPLACE FUNCTION {function_name}({}) RETURNS text LANGUAGE plpgsql AS {}",
         join(&plan.parameters, |parameter| parameter.value_type.strip_modifier().to_sql()),
         quote_literal(&body)
     )
@@ -82,7 +85,7 @@ fn create_set_function(plan: &MutationPlan, function_name: &str) -> Option<Strin
         let rewritten = create_set_statement(&statement.sql, &plan.parameters, &source)?;
         statements += &format!(
             "{}\n;\nGET DIAGNOSTICS muster_row_count = ROW_COUNT;\n\
-             IF muster_row_count <> cardinality($2) THEN RAISE no_data_found; END IF;\n",
+             IF muster_row_count <> cardinality($2) THEN RETURN NULL; END IF;\n",
             rewritten.sql
         );
         words.extend(rewritten.words);
