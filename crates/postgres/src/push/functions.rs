@@ -99,11 +99,17 @@ fn create_set_function(plan: &MutationPlan, function_name: &str) -> Option<Strin
         Action::Delete => "8".to_owned(),
         Action::Update => "16".to_owned(),
     });
+    let keys = join(&plan.statements, |statement| {
+        let table = &statement.rows[0].table;
+        let names = table.key.iter().map(|&index| &*table.columns[index].name);
+        quote_literal(&serde_json::Value::from_iter(names).to_string())
+    });
     // The lock keeps triggers and constraints from being added after the check.
     let body = format!(
         "#variable_conflict use_column\nDECLARE muster_row_count bigint;{claims}\nBEGIN\n\
          LOCK {} IN ROW EXCLUSIVE MODE;\n\
-         IF NOT muster.are_calls_independent(ARRAY[{events}], ARRAY[{}]::name[], {}) THEN \
+         IF NOT muster.are_calls_independent(ARRAY[{events}], ARRAY[{keys}]::jsonb[], ARRAY[{}]::name[], {}) \
+         THEN \
              RETURN false; \
          END IF;\n{statements}RETURN true;\nEND",
         join(&targets, |table| format!("ONLY {}", table.to_sql())),

@@ -2,12 +2,19 @@
 -- holds if a call can observe no row that another writes. The caller has checked that the statements
 -- name their targets only as targets, so this looks for the indirect ways to read one.
 -- `events` has the pg_trigger.tgtype bit of each target's statement: 4 INSERT, 8 DELETE, 16 UPDATE.
-CREATE OR REPLACE FUNCTION muster.check_independence(targets regclass[], events integer[], words name[])
+-- `keys` has a JSON array of the columns of each target's primary key, as it was compiled.
+CREATE OR REPLACE FUNCTION muster.check_independence(
+    targets regclass[], events integer[], keys jsonb[], words name[])
 RETURNS boolean LANGUAGE plpgsql VOLATILE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN NOT EXISTS (
-        SELECT FROM unnest(targets, events) AS target (id, event) JOIN pg_class AS c ON c.oid = id
+        SELECT FROM unnest(targets, events, keys) AS target (id, event, key)
+        JOIN pg_class AS c ON c.oid = id
         WHERE relkind <> 'r' OR relhasrules
+           -- Without that key, a call that affects two rows could hide one that affects none.
+           OR (SELECT key @> jsonb_agg(attname) FROM pg_constraint
+               JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+               WHERE conrelid = id AND contype = 'p') IS NOT TRUE
            OR EXISTS (SELECT FROM pg_inherits WHERE id IN (inhrelid, inhparent))
            -- The only harmless triggers check a foreign key to or from a table that is not written.
            OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = id AND tgtype & event <> 0
@@ -45,9 +52,9 @@ END $$;
 -- IMMUTABLE makes the planner evaluate a call once. DDL on a table that the call names as a regclass
 -- constant discards that plan, and the volatile function then reads the catalogs in a new snapshot.
 CREATE OR REPLACE FUNCTION muster.are_calls_independent(
-    events integer[], words name[], VARIADIC targets regclass[])
+    events integer[], keys jsonb[], words name[], VARIADIC targets regclass[])
 RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-    RETURN muster.check_independence(targets, events, words);
+    RETURN muster.check_independence(targets, events, keys, words);
 END $$;
 

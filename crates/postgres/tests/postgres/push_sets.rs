@@ -208,3 +208,23 @@ async fn keyword_that_is_a_name_does_not_change_a_set_based_statement() {
     assert_eq!(fixture.run_sql("SELECT sum(values) FROM readings"), "3");
     assert!(has_rows_of_one_statement(&fixture, "readings", "true"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_that_affects_two_rows_does_not_hide_one_that_affects_none() {
+    let schema = format!("{SCHEMA} CREATE TABLE counters (id integer PRIMARY KEY, value integer);");
+    let mutations = "
+        -- name: increment
+        -- access: public
+        UPDATE counters SET value = value + 1 WHERE id = :id;";
+    let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
+    let node = fixture.start_node().await;
+    fixture.run_sql(
+        "ALTER TABLE counters DROP CONSTRAINT counters_pkey, ADD PRIMARY KEY (id, value);
+         INSERT INTO counters VALUES (1, 0), (1, 10)",
+    );
+    let calls = [1, 2].map(|id| create_mutation(&fixture.catalog, "increment", &[("id", id)]));
+    push_all(&node, 1, calls.into()).await;
+    let sql = "SELECT array_agg(code ORDER BY sequence) FROM muster.rejections";
+    assert_eq!(fixture.run_sql(sql), "{many_rows,no_row}");
+    assert_eq!(fixture.run_sql("SELECT sum(value) FROM counters"), "10");
+}
