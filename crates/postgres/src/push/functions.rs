@@ -76,22 +76,46 @@ fn create_set_function(plan: &MutationPlan, function_name: &str) -> Option<Strin
             columns.push(format!("$1[muster_offset + {number}]::{value_type} AS muster_{number}"));
         }
     }
-    let columns = columns.join(", ");
-    // OFFSET keeps the planner from repeating a cast at each use of its column.
-    let source =
-        format!("(SELECT {columns} FROM unnest($2) AS muster_offset OFFSET 0) AS muster_arguments");
-    let (mut statements, mut words) = (String::new(), Vec::new());
+    let (columns, check) = (columns.join(", "), create_independence_check(plan)?);
+    // The check is a constant of each statement's plan too, because only that plan is discarded when
+    // a function or a table that the statement reads is redefined. OFFSET keeps the planner from
+    // repeating a cast at each use of its column.
+    let source = format!(
+        "(SELECT {columns} FROM unnest($2) AS muster_offset WHERE {check} OFFSET 0) \
+         AS muster_arguments"
+    );
+    let mut statements = String::new();
     for statement in &plan.statements {
-        let rewritten = create_set_statement(&statement.sql, &plan.parameters, &source)?;
         statements += &format!(
             "{}\n;\nGET DIAGNOSTICS muster_row_count = ROW_COUNT;\n\
              IF muster_row_count <> cardinality($2) THEN RETURN NULL; END IF;\n",
-            rewritten.sql
+            create_set_statement(&statement.sql, &plan.parameters, &source)?.sql
         );
-        words.extend(rewritten.words);
     }
-    let targets = Vec::from_iter(plan.statements.iter().map(|own| &own.rows[0].table.name));
-    if targets.iter().any(|table| words.iter().filter(|word| ***word == *table.name).count() != 1) {
+    // The lock keeps triggers and constraints from being added after the check.
+    let body = format!(
+        "#variable_conflict use_column\nDECLARE muster_row_count bigint;{claims}\nBEGIN\n\
+         LOCK {} IN ROW EXCLUSIVE MODE;\n\
+         IF NOT {check} THEN RETURN false; END IF;\n{statements}RETURN true;\nEND",
+        join(&plan.statements, |own| format!("ONLY {}", own.rows[0].table.name.to_sql())),
+    );
+    Some(format!(
+        "CREATE OR REPLACE FUNCTION {function_name}(text[], integer[]) RETURNS boolean \
+         LANGUAGE plpgsql AS {};\n\n",
+        quote_literal(&body)
+    ))
+}
+
+/// The call of `muster.are_calls_independent`. Returns `None` if a statement names a target other
+/// than as its own target, or has no set-based form.
+fn create_independence_check(plan: &MutationPlan) -> Option<String> {
+    let mut words = Vec::new();
+    for statement in &plan.statements {
+        words.extend(create_set_statement(&statement.sql, &plan.parameters, "")?.words);
+    }
+    let targets = Vec::from_iter(plan.statements.iter().map(|own| &own.rows[0].table));
+    let count_mentions = |name: &str| words.iter().filter(|word| *word == name).count();
+    if targets.iter().any(|table| count_mentions(&table.name.name) != 1) {
         return None;
     }
     let events = join(&plan.statements, |statement| match statement.action {
@@ -99,26 +123,13 @@ fn create_set_function(plan: &MutationPlan, function_name: &str) -> Option<Strin
         Action::Delete => "8".to_owned(),
         Action::Update => "16".to_owned(),
     });
-    let keys = join(&plan.statements, |statement| {
-        let table = &statement.rows[0].table;
+    let keys = join(&targets, |table| {
         let names = table.key.iter().map(|&index| &*table.columns[index].name);
         quote_literal(&serde_json::Value::from_iter(names).to_string())
     });
-    // The lock keeps triggers and constraints from being added after the check.
-    let body = format!(
-        "#variable_conflict use_column\nDECLARE muster_row_count bigint;{claims}\nBEGIN\n\
-         LOCK {} IN ROW EXCLUSIVE MODE;\n\
-         IF NOT muster.are_calls_independent(ARRAY[{events}], ARRAY[{keys}]::jsonb[], ARRAY[{}]::name[], {}) \
-         THEN \
-             RETURN false; \
-         END IF;\n{statements}RETURN true;\nEND",
-        join(&targets, |table| format!("ONLY {}", table.to_sql())),
-        join(BTreeSet::from_iter(&words), |word| quote_literal(word)),
-        join(&targets, |table| format!("{}::regclass", quote_literal(&table.to_sql()))),
-    );
     Some(format!(
-        "CREATE OR REPLACE FUNCTION {function_name}(text[], integer[]) RETURNS boolean \
-         LANGUAGE plpgsql AS {};\n\n",
-        quote_literal(&body)
+        "muster.are_calls_independent(ARRAY[{events}], ARRAY[{keys}]::jsonb[], ARRAY[{}]::name[], {})",
+        join(BTreeSet::from_iter(&words), |word| quote_literal(word)),
+        join(&targets, |table| format!("{}::regclass", quote_literal(&table.name.to_sql()))),
     ))
 }

@@ -22,18 +22,24 @@ BEGIN
            -- One update could take a unique value that a later one gives up.
            OR event = 16 AND EXISTS (SELECT FROM pg_index WHERE indrelid = id
                                      AND (indisunique AND NOT indisprimary OR indisexclusion))
-           -- Rows could draw from a sequence in another order.
+           -- Rows could read a sequence or a clock in another order.
            OR event = 4 AND EXISTS (
-               SELECT FROM pg_attribute
+               SELECT FROM pg_attribute JOIN pg_type AS t ON t.oid = atttypid
                LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-               WHERE attrelid = id
-                 AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) LIKE '%nextval(%'))
+               WHERE attrelid = id AND (attidentity <> '' OR EXISTS (
+                   SELECT FROM regexp_matches(
+                       coalesce(pg_get_expr(adbin, adrelid), typdefault), '(\w+)"?\(', 'g') AS call
+                   JOIN pg_proc ON proname = call[1]::name
+                   WHERE provolatile = 'v' AND proname !~ 'random|uuid.*v4')))
     ) AND NOT EXISTS (
-        SELECT FROM pg_class
-        WHERE relname = ANY (words) AND (relkind IN ('v', 'f') OR relrowsecurity)
+        SELECT FROM pg_class AS c
+        WHERE relname = ANY (words) AND (relkind IN ('v', 'f') OR relrowsecurity
+            -- Such a column would hide the parameter of the same name.
+            OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname ~ '^muster_\d'))
     ) AND NOT EXISTS (
-        -- The built-in functions that run queries are volatile, except those for XML.
-        SELECT FROM pg_proc WHERE proname = ANY (words) AND provolatile <> 'i'
+        -- The built-in functions that run queries are volatile, except those for XML. An
+        -- aggregate is marked IMMUTABLE whatever it calls.
+        SELECT FROM pg_proc WHERE proname = ANY (words) AND (provolatile <> 'i' OR prokind = 'a')
         AND (provolatile = 'v' OR pronamespace <> 'pg_catalog'::regnamespace OR proname ~ 'to_xml')
     ) AND NOT EXISTS (
         -- Functions that the statements can call without naming them.
@@ -50,7 +56,8 @@ BEGIN
 END $$;
 
 -- IMMUTABLE makes the planner evaluate a call once. DDL on a table that the call names as a regclass
--- constant discards that plan, and the volatile function then reads the catalogs in a new snapshot.
+-- constant, or on anything else that the calling statement uses, discards that plan, and the volatile
+-- function then reads the catalogs in a new snapshot.
 CREATE OR REPLACE FUNCTION muster.are_calls_independent(
     events integer[], keys jsonb[], words name[], VARIADIC targets regclass[])
 RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$

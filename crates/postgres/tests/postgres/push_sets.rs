@@ -228,3 +228,101 @@ async fn call_that_affects_two_rows_does_not_hide_one_that_affects_none() {
     assert_eq!(fixture.run_sql(sql), "{many_rows,no_row}");
     assert_eq!(fixture.run_sql("SELECT sum(value) FROM counters"), "10");
 }
+
+/// Each change makes a guard read the target, without any DDL on the target.
+#[tokio::test(flavor = "multi_thread")]
+async fn guard_that_is_redefined_after_a_set_has_run_sees_earlier_calls() {
+    let schema = format!(
+        "{SCHEMA} CREATE TABLE seats (id integer PRIMARY KEY);
+         CREATE TABLE rooms (is_open boolean); INSERT INTO rooms VALUES (true);
+         CREATE FUNCTION has_room() RETURNS boolean LANGUAGE sql IMMUTABLE RETURN true;"
+    );
+    let mutations = "
+        -- name: take_seat
+        -- access: public
+        INSERT INTO seats SELECT :id WHERE has_room() AND EXISTS (SELECT FROM rooms WHERE is_open);";
+    for change_sql in [
+        "CREATE OR REPLACE FUNCTION has_room() RETURNS boolean LANGUAGE sql STABLE
+         RETURN (SELECT count(*) < 3 FROM seats)",
+        "DROP TABLE rooms; CREATE VIEW rooms AS SELECT count(*) < 3 AS is_open FROM seats",
+    ] {
+        let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
+        let options = Options::new(&fixture.server.get_url());
+        let node = Node::start(Options { push_connection_count: 1, ..options }).await;
+        let create_call = |id| create_mutation(&fixture.catalog, "take_seat", &[("id", id)]);
+        push_all(&node, 1, [1, 2].map(create_call).into()).await;
+        assert!(has_rows_of_one_statement(&fixture, "seats", "true"));
+        fixture.run_sql(change_sql);
+        push_all(&node, 3, [3, 4].map(create_call).into()).await;
+        let seats = fixture.run_sql("SELECT array_agg(id ORDER BY id) FROM seats");
+        assert_eq!(seats, "{1,2,3}", "{change_sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn column_does_not_take_the_place_of_a_parameter() {
+    let schema = format!(
+        "{SCHEMA} CREATE TABLE samples (id integer PRIMARY KEY, owner integer, muster_2 integer);
+         INSERT INTO samples VALUES (1, 7, 7), (2, 7, 7);"
+    );
+    let mutations = "
+        -- name: delete_sample
+        DELETE FROM samples WHERE id = :id AND owner = :auth_owner;";
+    let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
+    let node = fixture.start_node().await;
+    let create_call =
+        |id| create_mutation(&fixture.catalog, "delete_sample", &[("id", id), ("owner", 8)]);
+    push_all(&node, 1, [1, 2].map(create_call).into()).await;
+    assert_eq!(fixture.run_sql("SELECT count(*) FROM samples"), "2");
+}
+
+/// PostgreSQL marks every aggregate IMMUTABLE, whatever its functions read.
+#[tokio::test(flavor = "multi_thread")]
+async fn aggregate_that_reads_the_target_sees_earlier_calls() {
+    let schema = format!(
+        "{SCHEMA} CREATE TABLE seats (id integer PRIMARY KEY, number bigint);
+         CREATE FUNCTION count_seats(bigint, integer) RETURNS bigint LANGUAGE sql STABLE
+         RETURN (SELECT count(*) FROM seats);
+         CREATE AGGREGATE seat_count (integer) (SFUNC = count_seats, STYPE = bigint);
+         INSERT INTO items VALUES (1);"
+    );
+    let mutations = "
+        -- name: take_seat
+        -- access: public
+        INSERT INTO seats VALUES (:id, (SELECT seat_count(owner) FROM items));";
+    let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
+    let node = fixture.start_node().await;
+    let create_call = |id| create_mutation(&fixture.catalog, "take_seat", &[("id", id)]);
+    push_all(&node, 1, [1, 2].map(create_call).into()).await;
+    assert_eq!(fixture.run_sql("SELECT array_agg(number ORDER BY id) FROM seats"), "{0,1}");
+}
+
+/// A join may return the calls of a set in any order.
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_run_singly_if_a_default_shows_their_order() {
+    let columns = [
+        ("timestamptz DEFAULT clock_timestamp()", false),
+        ("ticket", false),
+        ("serial", false),
+        ("timestamptz DEFAULT now()", true),
+        ("uuid DEFAULT gen_random_uuid()", true),
+    ];
+    let mut schema = format!(
+        "{SCHEMA} CREATE SEQUENCE tickets; CREATE DOMAIN ticket bigint DEFAULT nextval('tickets');"
+    );
+    let mut mutations = String::new();
+    for (index, (column, _)) in columns.iter().enumerate() {
+        schema += &format!("CREATE TABLE log_{index} (id integer PRIMARY KEY, value {column});");
+        mutations += &format!(
+            "-- name: log_{index}\n-- access: public\nINSERT INTO log_{index} (id) VALUES (:id);\n"
+        );
+    }
+    let fixture = Fixture::start_with(&schema, QUERIES, &mutations).await;
+    let node = fixture.start_node().await;
+    for (index, (column, expected)) in (0..).zip(columns) {
+        let name = format!("log_{index}");
+        let calls = [1, 2].map(|id| create_mutation(&fixture.catalog, &name, &[("id", id)]));
+        push_all(&node, 2 * index + 1, calls.into()).await;
+        assert_eq!(has_rows_of_one_statement(&fixture, &name, "true"), expected, "{column}");
+    }
+}
