@@ -208,3 +208,38 @@ async fn relay_on_every_address_offers_the_one_that_the_database_sees() {
     let _relay = Node::start(options).await;
     fixture.wait_for_sql("(SELECT address LIKE '127.0.0.1:%' FROM muster.relays)").await;
 }
+
+/// A copy of a database has the original's offers, and `pg_replication_slots` lists the whole server.
+#[tokio::test(flavor = "multi_thread")]
+async fn offer_of_another_databases_slot_is_not_live() {
+    let fixture = Fixture::start().await;
+    let _relay = start_relay_node(&fixture).await;
+    fixture.wait_for_sql("EXISTS (SELECT FROM muster.live_relays)").await;
+    fixture.run_sql("CREATE DATABASE other");
+    let url = fixture.server.get_url();
+    let other_url = format!("{}/other", url.rsplit_once('/').unwrap().0);
+    let mut client = muster_postgres::connect(&other_url).await.unwrap();
+    muster_postgres::migrate(&mut client).await.unwrap();
+    let sql =
+        "INSERT INTO muster.relays SELECT slot_name, '', '', '', now() FROM pg_replication_slots";
+    assert_ne!(client.execute(sql, &[]).await.unwrap(), 0);
+    assert!(client.query("SELECT FROM muster.live_relays", &[]).await.unwrap().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_log_has_no_token() {
+    let fixture = Fixture::start().await;
+    fixture.run_sql("ALTER ROLE CURRENT_USER SET log_statement = 'all'");
+    let _nodes = [start_relay_node(&fixture).await, start_relay_node(&fixture).await];
+    fixture.wait_for_sql(HAS_ONE_ACTIVE_SLOT).await;
+    let log_path = fixture.run_sql("SHOW data_directory") + ".log";
+    let log = std::fs::read_to_string(log_path).unwrap();
+    let values = log.split("'\\x").filter_map(|text| text.split_once('\'')).map(|pair| pair.0);
+    let values = Vec::from_iter(values.filter(|value| value.len() == 64));
+    assert!(!values.is_empty());
+    for value in values {
+        let sql =
+            format!("SELECT count(*) FROM muster.relays WHERE token_hash = sha256('\\x{value}')");
+        assert_eq!(fixture.run_sql(&sql), "0");
+    }
+}

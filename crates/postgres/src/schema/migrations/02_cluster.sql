@@ -50,7 +50,8 @@ CREATE UNLOGGED TABLE muster.relays (
 
 CREATE VIEW muster.live_relays AS
 SELECT * FROM muster.relays
-WHERE slot_name IN (SELECT slot_name FROM pg_replication_slots WHERE active);
+WHERE slot_name IN (
+    SELECT slot_name FROM pg_replication_slots WHERE active AND database = current_database());
 
 -- Access and upgrades -----------------------------------------------------------------------------
 

@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Relay;
 use super::subscription::subscribe_to_oldest;
-use super::tls::{Token, create_acceptor};
+use super::tls::{Token, create_acceptor, hash_token};
 use crate::error::{Error, run_with_timeout};
 use crate::settings::SlotKind;
 use crate::stream::event::{Event, encode_event};
@@ -35,12 +35,12 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 const OFFER_SQL: &str = "
     WITH deletion AS (DELETE FROM muster.relays WHERE slot_name <> $1
                       AND slot_name NOT IN (SELECT slot_name FROM muster.live_relays))
-    INSERT INTO muster.relays VALUES ($1, $2, $3, sha256($4), now())
+    INSERT INTO muster.relays VALUES ($1, $2, $3, $4, now())
     ON CONFLICT (slot_name) DO UPDATE
-    SET address = $2, certificate = $3, token_hash = sha256($4), offered_at = now()";
+    SET address = $2, certificate = $3, token_hash = $4, offered_at = now()";
 /// A Unix socket has no address.
 const OWN_ADDRESS_SQL: &str = "SELECT coalesce(inet_client_addr(), '127.0.0.1')";
-const TOKEN_SQL: &str = "SELECT FROM muster.live_relays WHERE token_hash = sha256($1)";
+const TOKEN_SQL: &str = "SELECT FROM muster.live_relays WHERE token_hash = $1";
 
 /// Lasts as long as one replication connection, and has a key of its own. A subscriber that finds
 /// its certificate on the primary therefore reads that very connection.
@@ -121,7 +121,9 @@ impl Shared {
             address.set_ip(client.query_one(OWN_ADDRESS_SQL, &[]).await?.get(0));
         }
         let address = address.to_string();
-        client.execute(OFFER_SQL, &[&slot_name, &address, &&*certificate, &&token[..]]).await?;
+        client
+            .execute(OFFER_SQL, &[&slot_name, &address, &&*certificate, &hash_token(&token)])
+            .await?;
         let search = async {
             loop {
                 let subscribe = subscribe_to_oldest(&self.upstream, &slot_name, &token);
@@ -171,7 +173,7 @@ impl Shared {
             let (mut socket, mut token) = (acceptor.accept(socket).await?, Token::default());
             socket.read_exact(&mut token).await?;
             let client = self.upstream.control.get_client();
-            if client.query_opt(TOKEN_SQL, &[&&token[..]]).await?.is_none() {
+            if client.query_opt(TOKEN_SQL, &[&hash_token(&token)]).await?.is_none() {
                 return Err(Error::Interrupted("the subscriber's token is unknown".into()));
             }
             let node_id = socket.read_u64().await?;

@@ -18,6 +18,11 @@ pub(super) const SERVER_NAME: &str = "muster-relay-1";
 /// A secret of one node, whose SHA-256 hash is in `muster.relays`.
 pub(super) type Token = [u8; 32];
 
+/// The node computes the hash, because PostgreSQL can log a statement's parameters.
+pub(super) fn hash_token(token: &Token) -> Vec<u8> {
+    ring::digest::digest(&ring::digest::SHA256, token).as_ref().to_vec()
+}
+
 #[expect(deprecated, reason = "the PostgreSQL client needs ring, and one provider is enough")]
 fn create_crypto_provider() -> Arc<CryptoProvider> {
     let kx_groups = vec![kx_group::X25519];
