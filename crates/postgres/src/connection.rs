@@ -235,6 +235,9 @@ fn extract_tls_parameters(url: &str) -> Result<(String, TlsConfig), Error> {
         Some(_) if has_system_roots => {
             return Err(Error::InvalidUrl("sslrootcert=system needs sslmode=verify-full".into()));
         }
+        Some(SslMode::VerifyCa) if tls.ca_pem_path.is_none() => {
+            return Err(Error::InvalidUrl("sslmode=verify-ca needs sslrootcert=FILE".into()));
+        }
         Some(SslMode::Require) if tls.ca_pem_path.is_some() => SslMode::VerifyCa,
         mode => mode.unwrap_or(tls.mode),
     };
@@ -279,6 +282,7 @@ mod tests {
             ("postgres://u@/db", "no host"),
             ("postgres://u@a/db?sslmode=always", "sslmode"),
             ("postgres://u@a/db?sslmode=require&sslrootcert=system", "verify-full"),
+            ("postgres://u@a/db?sslmode=verify-ca", "sslrootcert=FILE"),
             ("postgres://u@a/db?colour=red", "colour"),
         ] {
             let message = Connector::parse(url).err().unwrap().to_string();
