@@ -203,6 +203,10 @@ fn find_misread_form(
 ) -> Option<(&'static str, &'static str)> {
     match token {
         Token::Word(_) if text == "isnull" => Some(("ISNULL", "write IS NULL")),
+        // PostgreSQL truncates it, so that two aliases can become one.
+        Token::Word(word) if word.value.len() > 63 => {
+            Some(("a name of more than 63 bytes", "shorten it"))
+        }
         Token::EscapedStringLiteral(_) if text.replace(r"\\", "").contains(r"\v") => {
             Some((r"the escape \v", r"write \x0b"))
         }

@@ -36,6 +36,10 @@ const REFUSALS: &[(&str, &str)] = &[
     ("SELECT id\nFROM missing", "does not exist"),
     ("SELECT id FROM t\nWHERE missing = 1", "\"missing\" does not exist"),
     ("SELECT a.id FROM t a JOIN t b ON b.id = a.other_id\nWHERE id = 1", "ambiguous"),
+    (
+        "SELECT id\nFROM t a234567890123456789012345678901234567890123456789012345678901234",
+        "more than 63 bytes",
+    ),
     ("SELECT id\nFROM keyless", "no primary key"),
     ("SELECT id\nFROM deferred", "deferrable"),
     ("SELECT count(*)\nFROM address_keyed", "unsupported type inet"),
