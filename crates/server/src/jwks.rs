@@ -116,7 +116,9 @@ fn list_algorithms(
     match (parameters, key) {
         // RFC 7518, section 3.3, requires a modulus of 2,048 bits.
         (_, DecodingKeyKind::RsaModulusExponent { n, .. })
-            if n.iter().skip_while(|&&byte| byte == 0).count() >= 256 =>
+            if (n.iter().position(|&byte| byte != 0)).is_some_and(|start| {
+                8 * (n.len() - start) - n[start].leading_zeros() as usize >= 2048
+            }) =>
         {
             AlgorithmFamily::Rsa.algorithms()
         }
@@ -135,10 +137,11 @@ async fn fetch_document(url: &str) -> Result<Vec<u8>, Box<dyn std::error::Error 
     // reqwest uses the process-wide provider, which may be installed already.
     let _ = crate::tls::create_crypto_provider().install_default();
     // A redirect could lead to a plaintext URL.
-    let client = reqwest::Client::builder()
+    let builder = reqwest::Client::builder()
         .redirect(reqwest::redirect::Policy::none())
-        .timeout(FETCH_TIMEOUT)
-        .build()?;
+        .timeout(FETCH_TIMEOUT);
+    // A plaintext URL is on loopback, and a proxy from the environment would take it elsewhere.
+    let client = if url.starts_with("https://") { builder } else { builder.no_proxy() }.build()?;
     let mut response = client.get(url).send().await?;
     if !response.status().is_success() {
         return Err(format!("HTTP status {}", response.status()).into());
@@ -166,6 +169,8 @@ mod tests {
         let create_ecdsa = |curve| json!({"kty": "EC", "crv": curve, "x": "AA", "y": "AA"});
         for (jwk, expected) in [
             (create_rsa(encode(257)), Some(vec![Algorithm::PS256])),
+            (create_rsa("g".to_owned() + &"A".repeat(341)), Some(vec![Algorithm::PS256])),
+            (create_rsa("f".to_owned() + &"A".repeat(341)), None),
             (create_rsa(encode(128)), None),
             (create_ecdsa("P-384"), Some(vec![Algorithm::ES384])),
             (create_ecdsa("P-521"), None),

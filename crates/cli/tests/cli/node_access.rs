@@ -127,7 +127,11 @@ fn start_issuer(document: Arc<Mutex<Option<Vec<Json>>>>) -> String {
 fn signing_keys_rotate_without_a_restart() {
     let mut cluster = Cluster::start(0);
     let document = Arc::new(Mutex::new(None));
-    cluster.add_node(|config| {
+    // The issuer is on loopback, so the node must not use this proxy, which refuses connections.
+    let proxy_port = muster_cluster::PortReservation::reserve().unwrap();
+    let proxy = format!("HTTP_PROXY=http://127.0.0.1:{}", proxy_port.get_port());
+    let wrapper = ["env", "-u", "NO_PROXY", "-u", "no_proxy", &proxy].map(str::to_owned);
+    cluster.add_wrapped_node(&wrapper, |config| {
         *document.lock().unwrap() = Some(read_keys(config));
         config.auth.jwks_file = None;
         config.auth.jwks_url = Some(start_issuer(document.clone()));
