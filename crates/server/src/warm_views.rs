@@ -165,12 +165,13 @@ impl Warmer {
         if statistics.pending_fetch_count > PENDING_FETCH_COUNT_MAX {
             return Ok(true);
         }
+        // PostgreSQL may scan a plain subquery many times, each with a LIMIT of its own.
         let sql = "
-            UPDATE muster.view_hints SET is_loaded = true
-            WHERE (subject, is_second) IN (
+            WITH batch AS MATERIALIZED (
                 SELECT subject, is_second FROM muster.view_hints WHERE url = $1 AND NOT is_loaded
                 ORDER BY is_second LIMIT $2 FOR UPDATE SKIP LOCKED)
-            RETURNING views";
+            UPDATE muster.view_hints SET is_loaded = true
+            WHERE (subject, is_second) IN (TABLE batch) RETURNING views";
         let parameters = [(&self.node.url as _, Type::TEXT), (&LOAD_BATCH_SIZE as _, Type::INT8)];
         let rows = self.connection.query(sql, &parameters).await?;
         let definitions = self.node.definitions.load_full();

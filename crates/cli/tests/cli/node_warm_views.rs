@@ -80,3 +80,19 @@ fn a_malformed_hint_is_ignored() {
     let _device = cluster.start_device(1, &QUERIES);
     wait_for_views(&cluster, 1);
 }
+
+/// For a table that its statistics call small, PostgreSQL runs a subquery's LIMIT again for each row.
+#[test]
+fn hints_are_loaded_in_bounded_batches() {
+    let cluster = start_cluster(1);
+    let url = cluster.nodes[0].get_url();
+    for (first, last) in [(0, 0), (1, 40)] {
+        cluster.run_sql(&format!(
+            "ANALYZE muster.view_hints; INSERT INTO muster.view_hints
+             SELECT n, true, '{url}', '', false, now() FROM generate_series({first}, {last}) AS n"
+        ));
+        cluster.wait_for_sql("SELECT bool_and(is_loaded) FROM muster.view_hints", "t");
+    }
+    let sql = "SELECT count(*) FROM muster.view_hints GROUP BY xmin::text ORDER BY 1 DESC LIMIT 1";
+    assert_eq!(cluster.run_sql(sql), "16");
+}
