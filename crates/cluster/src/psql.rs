@@ -31,7 +31,7 @@ impl Psql {
     }
 
     /// As `run_sql`, for a server that may be down or paused: any failure gives `None`.
-    pub(crate) fn probe(&self, sql: &str) -> Option<String> {
+    pub fn probe(&self, sql: &str) -> Option<String> {
         run_command(self.create_command().env("PGCONNECT_TIMEOUT", "2"), sql).ok()
     }
 

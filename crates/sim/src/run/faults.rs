@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use muster_checker::log::get_time_us;
 use muster_cluster::SupervisedProcess;
@@ -55,7 +55,8 @@ pub async fn inject_faults(workload: &Workload, cluster: &Cluster, start_us: u64
         let result = match fault.target {
             Target::Node | Target::StreamLeader => {
                 let relay_port = if workload.server.has_relay {
-                    Some(find_relay_port(&cluster.databases[fault.shard as usize]).await?)
+                    let is_first = workload.faults.iter().all(|other| other.at_s >= fault.at_s);
+                    find_relay_port(&cluster.databases[fault.shard as usize], is_first).await?
                 } else {
                     None
                 };
@@ -94,13 +95,15 @@ impl Injection<'_> {
         }
         let is_relay = |node: &Node| Some(node.relay_port) == relay_port;
         let chosen = match self.fault.target {
-            Target::StreamLeader if relay_port.is_some() => {
+            Target::StreamLeader if running.iter().any(|candidate| is_relay(candidate.0)) => {
                 running.iter().find(|candidate| is_relay(candidate.0))
             }
             // Every node has its own slot, so the stream leader is the busiest one.
             Target::StreamLeader => running.iter().max_by_key(|candidate| candidate.1),
             _ => {
-                running.retain(|candidate| !is_relay(candidate.0));
+                if running.len() > 1 {
+                    running.retain(|candidate| !is_relay(candidate.0));
+                }
                 // A fault on a node that serves no device would test nothing.
                 let idle_count = running.iter().map(|candidate| candidate.1).min().unwrap_or(0);
                 running
@@ -129,7 +132,16 @@ impl Injection<'_> {
     }
 
     async fn fail_database(&mut self, database: &Database) -> Result<()> {
-        let primary = wait_for_primary(database).await?;
+        let find_primary = async {
+            loop {
+                if let Some(primary) = database.control(|servers| servers.find_primary()).await? {
+                    return anyhow::Ok(primary);
+                }
+                tokio::time::sleep(PARTITION_POLL_INTERVAL).await;
+            }
+        };
+        let primary =
+            tokio::time::timeout(PRIMARY_TIMEOUT, find_primary).await.context("no primary")??;
         let (index, role) = if self.fault.target == Target::DatabasePrimary {
             (primary, "primary")
         } else {
@@ -166,26 +178,18 @@ impl Injection<'_> {
     }
 }
 
-async fn wait_for_primary(database: &Database) -> Result<usize> {
-    let find_primary = async {
-        loop {
-            if let Some(primary) = database.control(|servers| servers.find_primary()).await? {
-                return anyhow::Ok(primary);
-            }
-            tokio::time::sleep(PARTITION_POLL_INTERVAL).await;
-        }
+/// The port of the oldest relay. At a run's first fault the nodes must share one slot, or the run
+/// would not test the relay. Later there may be several, or no database to ask.
+async fn find_relay_port(database: &Database, is_first_fault: bool) -> Result<Option<u16>> {
+    const SQL: &str = "SELECT address FROM muster.live_relays ORDER BY offered_at, slot_name";
+    let read_addresses = |servers: &mut muster_cluster::DatabaseCluster| {
+        Ok(servers.find_primary()?.and_then(|primary| servers.get_psql(primary).probe(SQL)))
     };
-    tokio::time::timeout(PRIMARY_TIMEOUT, find_primary).await.context("no primary")?
-}
-
-/// Fails unless the nodes share one slot, because the fault would then not test the relay.
-async fn find_relay_port(database: &Database) -> Result<u16> {
-    let (primary, sql) =
-        (wait_for_primary(database).await?, "SELECT address FROM muster.live_relays");
-    let addresses = database.control(move |servers| servers.get_psql(primary).run_sql(sql)).await?;
-    let address: SocketAddr =
-        addresses.parse().with_context(|| format!("expected one relay, found {addresses:?}"))?;
-    Ok(address.port())
+    let addresses = database.control(read_addresses).await?.unwrap_or_default();
+    let count = addresses.lines().count();
+    ensure!(!is_first_fault || count == 1, "expected one relay, found {count}");
+    let address = addresses.lines().next().map(str::parse::<SocketAddr>).transpose()?;
+    Ok(address.map(|address| address.port()))
 }
 
 /// Cuts a member off from the other members and from etcd until `end_us`, by freezing its Patroni
