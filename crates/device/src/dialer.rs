@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use muster_protocol::Attempt;
+
 use crate::Error;
 use crate::random::Random;
 
@@ -82,8 +84,15 @@ impl Dialer {
             .find(|node| is_round_complete && node.failure == Some(Failure::StreamLost))
     }
 
-    pub fn is_awaited(&self, url: &str) -> bool {
-        self.find_awaited_node().is_some_and(|node| node.url == url)
+    pub fn classify_attempt(&self, url: &str) -> Attempt {
+        let mut better_nodes = self.nodes.iter().take_while(|node| node.url != url);
+        if self.find_awaited_node().is_some_and(|node| node.url == url) {
+            Attempt::Waiting
+        } else if better_nodes.any(|node| node.failure == Some(Failure::StreamLost)) {
+            Attempt::Fallback
+        } else {
+            Attempt::Ordinary
+        }
     }
 
     pub fn has_every_node_failed(&self) -> bool {
@@ -98,7 +107,7 @@ impl Dialer {
         random: &mut Random,
         now: Duration,
     ) {
-        if self.is_awaited(url) {
+        if self.classify_attempt(url) == Attempt::Waiting {
             for node in self.nodes.iter_mut().filter(|node| node.available_at <= now) {
                 node.failure = None;
             }

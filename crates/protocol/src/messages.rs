@@ -41,8 +41,19 @@ pub struct Hello {
     pub known_epoch: Option<u64>,
     /// The database of the store's first `Welcome`. A node of an unrelated one refuses the device.
     pub database_id: Option<DatabaseId>,
-    /// Every node has failed. If this one has lost the change stream, it waits instead of refusing.
-    pub can_wait: bool,
+    pub attempt: Attempt,
+}
+
+/// Why the device has dialled this node. With it, a database failover moves no device away from the
+/// node that has its views.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attempt {
+    #[default]
+    Ordinary,
+    /// Every node has failed. If this one lacks the change stream, it waits instead of refusing.
+    Waiting,
+    /// A better node lacks the change stream. If this one has only just regained it, it refuses.
+    Fallback,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,7 +153,7 @@ pub enum ServerMessage {
     Paused,
     /// The token is refreshed, and the messages that waited meanwhile have been sent.
     Resumed,
-    /// The heartbeat before `Welcome`, for a `Hello` with `can_wait`.
+    /// The heartbeat before `Welcome`, for [`Attempt::Waiting`].
     Waiting,
 }
 

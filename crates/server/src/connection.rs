@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use muster_protocol::{
-    ClientMessage, ErrorCode, Hello, ServerMessage, SetRequest, StreamState, Subscription,
+    Attempt, ClientMessage, ErrorCode, Hello, ServerMessage, SetRequest, StreamState, Subscription,
     WireError, decode_client_frame, decode_hello_token,
 };
 use tokio::sync::mpsc;
@@ -25,6 +25,8 @@ use crate::transport::{Disconnect, FRAME_SIZE_MAX, Reader, Writer};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 /// After this wait for the change stream, the device finds out whether another node has it.
 const STREAM_WAIT_TIMEOUT: Duration = Duration::from_secs(8);
+/// Within this time after one node, the others regain the change stream after a failover.
+const RECOVERY_SPREAD: Duration = Duration::from_secs(2);
 const SUBSCRIPTION_COUNT_MAX: usize = 1000;
 const STREAM_COUNT_MAX: usize = 1000;
 const FRAME_MESSAGE_COUNT_MAX: usize = 256;
@@ -59,7 +61,7 @@ async fn run_connection(
     let Some(ClientMessage::Hello(hello)) = messages.next() else {
         return Err(create_error(ErrorCode::MalformedMessage, "expected Hello first").into());
     };
-    let can_wait = hello.can_wait;
+    let can_wait = hello.attempt == Attempt::Waiting;
     let (connection, SessionQueues { outbox, set_inputs }) = tokio::select! {
         result = Box::pin(Connection::open(node, token, hello)) => result?,
         result = Box::pin(report_waiting(writer)), if can_wait => return result,
@@ -112,7 +114,7 @@ impl Connection {
             return Err(create_error(ErrorCode::LimitExceeded, message).into());
         }
         let cost = 1 + streams.len() / 8 + subscriptions.len();
-        let has_waited = hello.can_wait && !node.engine.is_stream_live();
+        let has_waited = hello.attempt == Attempt::Waiting && !node.engine.is_stream_live();
         if has_waited {
             node.admission.subscription_rate.consume(&token.subject, cost)?;
             let _ = timeout(STREAM_WAIT_TIMEOUT, node.engine.wait_for_stream()).await;
@@ -122,6 +124,10 @@ impl Connection {
         node.check_access(&token, device_id)?;
         let shard_key = node.get_shard_key(&token)?;
         node.check_shard(&token, shard_key.as_deref())?;
+        if hello.attempt == Attempt::Fallback && node.engine.get_stream_age() < RECOVERY_SPREAD {
+            let reason = "the node has only just regained the change stream";
+            return Err(node.refuse_with_urls(&token, ErrorCode::StreamLost, reason));
+        }
         let is_new = subscriptions.iter().all(|subscription| subscription.digest.is_none());
         let urls = node.route_device(&token, device_id, is_new)?;
         node.admission.check_suspension(&token.subject)?;

@@ -51,6 +51,8 @@ struct Shared {
     started_at: Instant,
     /// Milliseconds after `started_at` until which the stream counts as live.
     live_until_ms: AtomicU64,
+    /// Milliseconds after `started_at` at which it last became live.
+    live_since_ms: AtomicU64,
     stream_recovery: Notify,
     statistics: Mutex<Statistics>,
 }
@@ -77,6 +79,7 @@ impl EngineHandle {
         let shared = Arc::new(Shared {
             started_at: Instant::now(),
             live_until_ms: 0.into(),
+            live_since_ms: 0.into(),
             stream_recovery: Notify::new(),
             statistics: engine.get_statistics().into(),
         });
@@ -119,6 +122,12 @@ impl EngineHandle {
     pub fn is_stream_live(&self) -> bool {
         let live_until_ms = self.shared.live_until_ms.load(Ordering::Relaxed);
         self.shared.started_at.elapsed() < Duration::from_millis(live_until_ms)
+    }
+
+    /// The time since the stream last became live.
+    pub fn get_stream_age(&self) -> Duration {
+        let live_since = Duration::from_millis(self.shared.live_since_ms.load(Ordering::Relaxed));
+        self.shared.started_at.elapsed().saturating_sub(live_since)
     }
 
     pub async fn wait_for_stream(&self) {
@@ -204,8 +213,12 @@ impl Driver {
     fn handle_event(&mut self, event: StreamEvent) {
         match &event {
             StreamEvent::Transaction(transaction) => {
-                let live_until = self.shared.started_at.elapsed() + STREAM_TIMEOUT;
-                self.shared.live_until_ms.store(live_until.as_millis() as u64, Ordering::Relaxed);
+                let Shared { started_at, live_until_ms, live_since_ms, .. } = &*self.shared;
+                let now_ms = started_at.elapsed().as_millis() as u64;
+                if live_until_ms.load(Ordering::Relaxed) <= now_ms {
+                    live_since_ms.store(now_ms, Ordering::Relaxed);
+                }
+                live_until_ms.store(now_ms + STREAM_TIMEOUT.as_millis() as u64, Ordering::Relaxed);
                 self.shared.stream_recovery.notify_waiters();
                 self.metrics.stream_changes.inc_by(transaction.changes.len() as u64);
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use muster_plan::Value;
 use muster_protocol::{
-    ClientMessage, ErrorCode, ServerMessage, Subscription, WireError, decode_client_frame,
+    Attempt, ClientMessage, ErrorCode, ServerMessage, Subscription, WireError, decode_client_frame,
 };
 use muster_reference::application::USER_COUNT;
 use muster_sets::SetStore;
@@ -196,7 +196,7 @@ impl World {
             self.trace(format_args!("connection {index} to node: {message:?}"));
             if let ClientMessage::Hello(hello) = &message {
                 // A node's wait for its stream only delays this frame, as the network does.
-                self.coverage.record_if(hello.can_wait, Branch::NodeAwaited);
+                self.coverage.record_if(hello.attempt == Attempt::Waiting, Branch::NodeAwaited);
                 if !self.is_stream_live(node) {
                     return self.refuse_connection(index, ErrorCode::StreamLost);
                 }

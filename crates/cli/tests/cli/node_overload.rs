@@ -2,7 +2,7 @@
 
 use muster_client::{Client, Event, Options, QueryStatus};
 use muster_plan::Value;
-use muster_protocol::{ClientMessage, ErrorCode, Hello, PushReply, ServerMessage};
+use muster_protocol::{Attempt, ClientMessage, ErrorCode, Hello, PushReply, ServerMessage};
 use tokio::runtime::Runtime;
 
 use crate::harness::*;
@@ -169,7 +169,8 @@ fn node_without_its_stream_lets_a_device_wait_for_a_bounded_time() {
     });
     let hello = create_hello(&cluster.create_token(2, json!({})), Vec::new());
     let start_waiting = || {
-        let mut connection = RawConnection::open(node, Hello { can_wait: true, ..hello.clone() });
+        let mut connection =
+            RawConnection::open(node, Hello { attempt: Attempt::Waiting, ..hello.clone() });
         connection.receive(|message| (*message == ServerMessage::Waiting).then_some(()));
         connection
     };

@@ -254,7 +254,7 @@ impl Device {
                     subscriptions,
                     known_epoch: self.confirmed.load_last_epoch().ok(),
                     database_id: self.database_id,
-                    can_wait: self.link.get_url().is_some_and(|url| self.dialer.is_awaited(url)),
+                    attempt: self.dialer.classify_attempt(self.link.get_url()?),
                 }),
             );
         } else if !subscriptions.is_empty() {

@@ -79,21 +79,20 @@ fn a_refusal_delays_only_its_node_and_a_redirect_is_followed_at_once() {
     assert_eq!(script.get_url(), Some("ws://a"));
 }
 
-/// Returns whether the `Hello` asked the node at `url` to wait.
-fn refuse_for_lost_stream(script: &mut Script, url: &str, other_urls: &[&str]) -> bool {
+fn refuse_for_lost_stream(script: &mut Script, url: &str, other_urls: &[&str]) -> Attempt {
     while script.get_url().is_none() {
         script.advance_time(SECOND / 100);
     }
     assert_eq!(script.get_url(), Some(url));
     let id = script.link.clone().unwrap().0;
     script.run(|device, now| device.handle_connected(id, now));
-    let can_wait = script.hello.as_ref().unwrap().can_wait;
-    for _ in 0..4 * u32::from(can_wait) {
+    let attempt = script.hello.as_ref().unwrap().attempt;
+    for _ in 0..4 * u32::from(attempt == Attempt::Waiting) {
         script.advance_time(SECOND * 2);
         script.receive(ServerMessage::Waiting);
     }
     close_connection(script, ErrorCode::StreamLost, 250, other_urls);
-    can_wait
+    attempt
 }
 
 #[test]
@@ -101,9 +100,13 @@ fn during_a_database_failover_the_device_waits_on_its_best_node() {
     // The other two nodes are known only from refusals.
     let mut script = Script::open_with(|config| config.urls = vec!["ws://a".into()]);
     for round in 0..5 {
-        assert_eq!(refuse_for_lost_stream(&mut script, "ws://a", &["ws://b", "ws://c"]), round > 0);
-        assert!(!refuse_for_lost_stream(&mut script, "ws://b", &["ws://a", "ws://c"]));
-        assert!(!refuse_for_lost_stream(&mut script, "ws://c", &["ws://a", "ws://b"]));
+        let attempts = [
+            refuse_for_lost_stream(&mut script, "ws://a", &["ws://b", "ws://c"]),
+            refuse_for_lost_stream(&mut script, "ws://b", &["ws://a", "ws://c"]),
+            refuse_for_lost_stream(&mut script, "ws://c", &["ws://a", "ws://b"]),
+        ];
+        let expected = if round == 0 { Attempt::Ordinary } else { Attempt::Waiting };
+        assert_eq!(attempts, [expected, Attempt::Fallback, Attempt::Fallback]);
     }
 }
 
@@ -113,7 +116,7 @@ fn the_device_waits_on_its_second_node_if_the_best_one_is_down_too() {
     for _ in 0..5 {
         assert_eq!(script.get_url(), Some("ws://a"));
         script.disconnect();
-        while !refuse_for_lost_stream(&mut script, "ws://b", &[]) {}
+        while refuse_for_lost_stream(&mut script, "ws://b", &[]) != Attempt::Waiting {}
     }
 }
 

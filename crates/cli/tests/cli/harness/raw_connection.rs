@@ -118,7 +118,7 @@ pub fn create_hello(token: &str, subscriptions: Vec<Subscription>) -> Hello {
     Hello {
         known_epoch: None,
         database_id: None,
-        can_wait: false,
+        attempt: Default::default(),
         token: token.to_owned(),
         device_id: RAW_DEVICE_ID,
         catalog: CatalogRequest::Bundled,
