@@ -1,6 +1,7 @@
 //! Connection URLs, TLS, and finding the primary among several hosts.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -44,6 +45,8 @@ impl std::fmt::Display for Endpoint {
 /// A client whose socket closes when it is dropped, even while a statement is unanswered.
 pub(crate) struct Connection {
     pub client: Client,
+    /// This end's address, or loopback for a Unix socket.
+    pub local_ip: IpAddr,
     task: AbortOnDropHandle<()>,
 }
 
@@ -102,13 +105,13 @@ impl Connector {
             let Endpoint { host, port } = endpoint;
             if host.starts_with('/') {
                 let socket = UnixStream::connect(format!("{host}/.s.PGSQL.{port}")).await?;
-                return self.authenticate(socket).await;
+                return self.authenticate(socket, Ipv4Addr::LOCALHOST.into()).await;
             }
             let socket = TcpStream::connect((host.as_str(), *port)).await?;
             socket.set_nodelay(true)?;
             detect_dead_peer(&socket)?;
-            let tls = self.get_tls_config(endpoint);
-            self.authenticate(maybe_upgrade_to_tls(socket, &tls, host).await?).await
+            let (tls, local_ip) = (self.get_tls_config(endpoint), socket.local_addr()?.ip());
+            self.authenticate(maybe_upgrade_to_tls(socket, &tls, host).await?, local_ip).await
         })
         .await
     }
@@ -116,6 +119,7 @@ impl Connector {
     async fn authenticate(
         &self,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        local_ip: IpAddr,
     ) -> Result<Connection, Error> {
         let (client, connection) = self.config.connect_raw(socket, NoTls).await?;
         let task = tokio::spawn(async move {
@@ -123,7 +127,7 @@ impl Connector {
                 tracing::debug!(error = %Error::from(error), "a database connection ended");
             }
         });
-        Ok(Connection { client, task: AbortOnDropHandle::new(task) })
+        Ok(Connection { client, local_ip, task: AbortOnDropHandle::new(task) })
     }
 
     fn get_tls_config(&self, endpoint: &Endpoint) -> TlsConfig {

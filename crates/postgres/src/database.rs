@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::OptionFuture;
 use muster_plan::{Catalog, Value};
 use muster_protocol::DatabaseId;
 use muster_views::{FetchError, FetchRequest, FetchResult, StreamEvent};
@@ -49,8 +48,9 @@ impl Database {
     /// is `Reset`. The stream reconnects by itself.
     pub async fn open(options: Options) -> Result<(Self, mpsc::Receiver<StreamEvent>), Error> {
         let connector = Arc::new(Connector::parse(&options.url)?);
-        let relay = OptionFuture::from(options.relay_address.map(Relay::bind)).await.transpose()?;
         let mut candidate = connector.find_primary().await?;
+        let address = options.relay_address.unwrap_or((candidate.connection.local_ip, 0).into());
+        let relay = if options.has_relay { Some(Relay::bind(address).await?) } else { None };
         let client = &mut candidate.connection.client;
         check_initial_settings(client, connector.endpoints.len()).await?;
         check_standby_settings(&connector, &candidate.endpoint).await?;

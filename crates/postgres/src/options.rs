@@ -36,7 +36,13 @@ pub struct Options {
     /// The memory that one transaction's decoded rows may take. Beyond it, the transaction's
     /// largest tables are reported as `Change::Invalidate`.
     pub transaction_bytes_max: usize,
-    /// With an address, the nodes of a shard share one replication slot, which one of them relays.
+    /// The nodes of a shard share one replication slot, which one of them relays. With `false`, this
+    /// node has its own, so no other node's death or pause delays its stream. That is not the default
+    /// because each slot adds a tenth to the primary's CPU time per write (journal/change-stream.md).
+    /// Use it if the primary has CPU to spare.
+    pub has_relay: bool,
+    /// Where this node would relay. The default is a free port of the address from which it connects
+    /// to the database.
     pub relay_address: Option<SocketAddr>,
     /// Another node's replication slot is dropped after it has been unused for this long.
     pub abandoned_slot_timeout: Duration,
@@ -65,6 +71,7 @@ impl Options {
             has_pipelined_commits: false,
             queued_mutation_count_max: 500_000,
             transaction_bytes_max: 256 << 20,
+            has_relay: true,
             relay_address: None,
             abandoned_slot_timeout: Duration::from_secs(120),
             #[cfg(feature = "test-faults")]

@@ -133,6 +133,8 @@ pub struct Limits {
     pub pipelined_commits: bool,
     /// See `muster_postgres::Options::has_set_based_pushes`.
     pub set_based_pushes: bool,
+    /// See `muster_postgres::Options::has_relay`.
+    pub relay: bool,
     /// The limits of one token subject on one node. A rate allows a burst of 20 seconds' worth.
     pub subject_connection_count_max: usize,
     /// A subject whose views take more is suspended while the node is above `view_memory_mb`.
@@ -165,6 +167,7 @@ impl Default for Limits {
             push_connection_count: 8,
             pipelined_commits: false,
             set_based_pushes: true,
+            relay: true,
             subject_connection_count_max: 32,
             subject_view_memory_mb: 256,
             subject_set_count_max: 32,

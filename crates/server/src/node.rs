@@ -116,6 +116,7 @@ impl Node {
         options.push_stream_lag_max = Duration::from_millis(config.limits.stream_lag_ms_max);
         options.has_pipelined_commits = config.limits.pipelined_commits;
         options.has_set_based_pushes = config.limits.set_based_pushes;
+        options.has_relay = config.limits.relay;
         options.relay_address = config.relay_listen;
         options.push_connection_count = config.limits.push_connection_count;
         #[cfg(feature = "test-faults")]

@@ -202,5 +202,5 @@ fn rolling_restart_under_load_loses_repeats_and_hides_nothing() {
         devices[0].get_history(usage, first_event, |result| read_numbers(result).len()).is_sorted()
     );
     assert_contains(&std::fs::read_to_string(cluster.get_path("node0.log")).unwrap(), "draining");
-    assert_eq!(cluster.run_sql("SELECT count(*) FROM pg_replication_slots"), "3");
+    cluster.wait_for_sql("SELECT count(*) FROM pg_replication_slots", "1");
 }

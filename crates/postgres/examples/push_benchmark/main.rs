@@ -70,9 +70,9 @@ struct Arguments {
     /// Each node requests a barrier at this interval, and times its return.
     #[arg(long, default_value_t = 50)]
     barrier_interval_ms: u64,
-    /// The first node relays its replication slot to the others.
+    /// Each node has a replication slot. By default the first relays its own to the others.
     #[arg(long)]
-    relay: bool,
+    own_slots: bool,
     /// The first node takes no pushes, and its connections close after this time.
     #[arg(long)]
     kill_after_ms: Option<u64>,
@@ -135,7 +135,7 @@ async fn main() -> Result<()> {
             push_transaction_size_max: arguments.transaction_size,
             push_savepoint_interval: arguments.savepoint_interval,
             has_set_based_pushes: index >= arguments.loop_nodes,
-            relay_address: arguments.relay.then(|| ([127, 0, 0, 1], 0).into()),
+            has_relay: !arguments.own_slots,
             has_pipelined_commits: arguments.pipelined_commits,
             push_stream_lag_max: Duration::from_millis(arguments.lag_ms_max),
             ..Options::new(&format!("{url}{separator}application_name={}", get_method(index)))
@@ -146,7 +146,7 @@ async fn main() -> Result<()> {
         receivers.push(events);
     }
     let sql = "SELECT FROM pg_replication_slots WHERE slot_type = 'logical'";
-    while arguments.relay && client.query(sql, &[]).await?.len() > 1 {
+    while !arguments.own_slots && client.query(sql, &[]).await?.len() > 1 {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     if let Some(delay_ms) = arguments.kill_after_ms {

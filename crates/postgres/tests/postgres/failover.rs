@@ -5,7 +5,7 @@ use muster_plan::Catalog;
 use muster_postgres::{Database, Options, PushOutcome, connect};
 use muster_views::StreamEvent;
 
-use crate::relay::{HAS_ONE_ACTIVE_SLOT, create_relay_options};
+use crate::relay::HAS_ONE_ACTIVE_SLOT;
 use crate::support::*;
 
 /// The first version whose slots survive a failover.
@@ -267,7 +267,7 @@ async fn automatic_failover_keeps_the_stream_where_slots_survive() {
 #[tokio::test(flavor = "multi_thread")]
 async fn subscriber_resumes_after_a_restart_and_never_releases_an_unreplicated_commit() {
     let mut fixture = ClusterFixture::start(Failover::Manual).await;
-    let options = create_relay_options(&fixture.cluster.get_url());
+    let options = Options::new(&fixture.cluster.get_url());
     let mut nodes = [Node::start(options.clone()).await, Node::start(options).await];
     fixture.wait_for_sql(0, HAS_ONE_ACTIVE_SLOT);
     fixture.cluster.kill(0).unwrap();

@@ -14,14 +14,6 @@ use crate::support::*;
 pub const HAS_ONE_ACTIVE_SLOT: &str =
     "(SELECT count(*) FROM pg_replication_slots WHERE slot_type = 'logical' AND active) = 1";
 
-pub fn create_relay_options(url: &str) -> Options {
-    Options { relay_address: Some(([127, 0, 0, 1], 0).into()), ..Options::new(url) }
-}
-
-async fn start_relay_node(fixture: &Fixture) -> Node {
-    Node::start(create_relay_options(&fixture.server.get_url())).await
-}
-
 /// The ids that the node receives, up to a barrier after `stop`.
 async fn receive_ids(mut node: Node, stop: CancellationToken) -> Vec<i64> {
     let mut ids = Vec::new();
@@ -41,11 +33,11 @@ async fn every_commit_arrives_once_and_in_order_while_relaying_nodes_die_and_sto
     let fixture = Fixture::start().await;
     let mut relays = Vec::new();
     for _ in 0..2 {
-        let mut node = start_relay_node(&fixture).await;
+        let mut node = fixture.start_node().await;
         node.events.close();
         relays.push(node);
     }
-    let nodes = [start_relay_node(&fixture).await, start_relay_node(&fixture).await];
+    let nodes = [fixture.start_node().await, fixture.start_node().await];
     let (stop_writer, stop_readers) = (CancellationToken::new(), CancellationToken::new());
     let readers = nodes.map(|node| tokio::spawn(receive_ids(node, stop_readers.clone())));
     let client = fixture.connect().await;
@@ -86,10 +78,10 @@ async fn every_commit_arrives_once_and_in_order_while_relaying_nodes_die_and_sto
 #[tokio::test(flavor = "multi_thread")]
 async fn subscriber_decodes_tables_described_before_it_joined_and_outlives_a_stopped_relay() {
     let fixture = Fixture::start().await;
-    let mut relay = start_relay_node(&fixture).await;
+    let mut relay = fixture.start_node().await;
     fixture.run_sql("INSERT INTO items VALUES (1)");
     assert_eq!(relay.receive_summaries().await, ["items +1"]);
-    let mut node = start_relay_node(&fixture).await;
+    let mut node = fixture.start_node().await;
     fixture.wait_for_sql(HAS_ONE_ACTIVE_SLOT).await;
     fixture.run_sql("UPDATE items SET id = 2; ALTER TABLE items ADD extra integer");
     assert_eq!(node.receive_summaries().await, ["items 1>2", "items !"]);
@@ -105,9 +97,9 @@ async fn subscriber_leaves_a_paused_relay_without_a_gap() {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
     let runtime = runtime.unwrap();
-    let relay = runtime.spawn(Node::start(create_relay_options(&fixture.server.get_url())));
+    let relay = runtime.spawn(Node::start(Options::new(&fixture.server.get_url())));
     let mut relay = relay.await.unwrap();
-    let mut node = start_relay_node(&fixture).await;
+    let mut node = fixture.start_node().await;
     fixture.wait_for_sql(HAS_ONE_ACTIVE_SLOT).await;
 
     // This blocks the relay's only thread, so its sockets stay open and silent.
@@ -126,8 +118,8 @@ async fn subscriber_leaves_a_paused_relay_without_a_gap() {
 #[tokio::test(flavor = "multi_thread")]
 async fn relay_keeps_the_wal_that_a_slow_subscriber_needs() {
     let fixture = Fixture::start().await;
-    let mut relay = start_relay_node(&fixture).await;
-    let mut node = start_relay_node(&fixture).await;
+    let mut relay = fixture.start_node().await;
+    let mut node = fixture.start_node().await;
     fixture.wait_for_sql(HAS_ONE_ACTIVE_SLOT).await;
     fixture.run_sql(
         "SET synchronous_commit = off;
@@ -148,7 +140,7 @@ async fn relay_keeps_the_wal_that_a_slow_subscriber_needs() {
 #[tokio::test(flavor = "multi_thread")]
 async fn relay_sends_nothing_without_a_token_from_the_database() {
     let fixture = Fixture::start().await;
-    let _relay = start_relay_node(&fixture).await;
+    let _relay = fixture.start_node().await;
     fixture.wait_for_sql("EXISTS (SELECT FROM muster.live_relays)").await;
     let client = fixture.connect().await;
     let sql = "SELECT address, certificate, token_hash FROM muster.live_relays";
@@ -180,7 +172,7 @@ async fn relay_sends_nothing_without_a_token_from_the_database() {
 #[tokio::test(flavor = "multi_thread")]
 async fn node_keeps_its_slot_while_the_relay_has_another_certificate() {
     let fixture = Fixture::start().await;
-    let _relay = start_relay_node(&fixture).await;
+    let _relay = fixture.start_node().await;
     fixture.wait_for_sql("EXISTS (SELECT FROM muster.live_relays)").await;
     let client = fixture.connect().await;
     let row =
@@ -191,7 +183,7 @@ async fn node_keeps_its_slot_while_the_relay_has_another_certificate() {
     };
     let other = rcgen::generate_simple_self_signed(["muster-relay-1".to_owned()]).unwrap();
     set_certificate(other.cert.der()).await;
-    let mut node = start_relay_node(&fixture).await;
+    let mut node = fixture.start_node().await;
     for _heartbeat in 0..4 {
         node.receive_event().await;
     }

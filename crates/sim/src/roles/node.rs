@@ -68,10 +68,10 @@ pub async fn run_node(arguments: NodeArguments, shutdown: impl Future<Output = (
     let mut config = credentials.create_config(database_url, arguments.listen, true);
     config.public_url = arguments.public_url;
     config.admin_listen = arguments.admin_listen;
-    config.relay_listen =
-        workload.server.has_relay.then(|| (arguments.listen.ip(), arguments.relay_port).into());
+    config.relay_listen = Some((arguments.listen.ip(), arguments.relay_port).into());
     config.data_directory = Some(arguments.data_directory);
     config.limits = workload.server.limits.try_into().context("invalid server.limits")?;
+    config.limits.relay = workload.server.has_relay;
     config.routing.affinity_claim = simulation.affinity_claim;
     config.routing.contention_claim = simulation.contention_claim;
     if arguments.databases.urls.len() > 1 && simulation.shard_claim.is_some() {

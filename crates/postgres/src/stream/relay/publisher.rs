@@ -64,7 +64,7 @@ impl Publisher {
     pub fn start(upstream: &Arc<Upstream>, slot_name: &str) -> Option<Self> {
         let relay = upstream.context.relay.clone()?;
         if upstream.slot_kind == SlotKind::Temporary {
-            tracing::warn!("relay_listen has no effect while max_slot_wal_keep_size is -1");
+            tracing::info!("this node keeps its own slot, because max_slot_wal_keep_size is -1");
             return None;
         }
         relay.renew_holds();
@@ -125,6 +125,7 @@ impl Shared {
             .execute(OFFER_SQL, &[&slot_name, &address, &&*certificate, &hash_token(&token)])
             .await?;
         let search = async {
+            let mut last_message = String::new();
             loop {
                 let subscribe = subscribe_to_oldest(&self.upstream, &slot_name, &token);
                 let result = match self.relay.get_held_lsn() {
@@ -135,7 +136,12 @@ impl Shared {
                 match result {
                     Ok(Some(source)) => drop(candidates.try_send(source)),
                     Ok(None) => {}
-                    Err(error) => tracing::warn!(%error, "cannot read another node's slot"),
+                    // A firewall between the nodes fails every attempt in the same way.
+                    Err(error) if error.to_string() == last_message => {}
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot read another node's slot; check relay_listen");
+                        last_message = error.to_string();
+                    }
                 }
                 tokio::time::sleep(delay).await;
             }
