@@ -205,7 +205,7 @@ async fn relay_on_every_address_offers_the_one_that_the_database_sees() {
 #[tokio::test(flavor = "multi_thread")]
 async fn offer_of_another_databases_slot_is_not_live() {
     let fixture = Fixture::start().await;
-    let _relay = start_relay_node(&fixture).await;
+    let _relay = fixture.start_node().await;
     fixture.wait_for_sql("EXISTS (SELECT FROM muster.live_relays)").await;
     fixture.run_sql("CREATE DATABASE other");
     let url = fixture.server.get_url();
@@ -222,7 +222,7 @@ async fn offer_of_another_databases_slot_is_not_live() {
 async fn statement_log_has_no_token() {
     let fixture = Fixture::start().await;
     fixture.run_sql("ALTER ROLE CURRENT_USER SET log_statement = 'all'");
-    let _nodes = [start_relay_node(&fixture).await, start_relay_node(&fixture).await];
+    let _nodes = [fixture.start_node().await, fixture.start_node().await];
     fixture.wait_for_sql(HAS_ONE_ACTIVE_SLOT).await;
     let log_path = fixture.run_sql("SHOW data_directory") + ".log";
     let log = std::fs::read_to_string(log_path).unwrap();
