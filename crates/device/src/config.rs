@@ -7,12 +7,6 @@ use muster_plan::Catalog;
 
 use crate::Faults;
 
-/// The most bytes of one mutation's encoded parameters.
-pub const MUTATION_SIZE_MAX: usize = 1 << 20;
-/// The most bytes of one query's encoded arguments.
-pub const QUERY_ARGUMENTS_SIZE_MAX: usize = 64 << 10;
-/// The most distinct queries that are subscribed at once.
-pub const QUERY_COUNT_MAX: usize = 1000;
 /// The most rows of one page that a request reads.
 pub const PAGE_ROW_COUNT_MAX: u64 = 10_000;
 /// The most bytes of a frame from a node, before and after decompression.

@@ -27,6 +27,7 @@ pub use event::*;
 pub use faults::*;
 pub use muster_overlay::{MutationId, QueryId, Row};
 pub use muster_plan::JsonObject;
+pub use muster_protocol::{MUTATION_SIZE_MAX, QUERY_ARGUMENTS_SIZE_MAX, QUERY_COUNT_MAX};
 pub use request::*;
 #[cfg(feature = "test-faults")]
 pub use sets::LightSets;

@@ -3,6 +3,7 @@
 mod digest;
 mod frame;
 mod identifiers;
+mod limits;
 mod messages;
 mod patch;
 mod sets;
@@ -10,6 +11,7 @@ mod sets;
 pub use digest::*;
 pub use frame::*;
 pub use identifiers::*;
+pub use limits::*;
 pub use messages::*;
 pub use patch::*;
 pub use sets::*;

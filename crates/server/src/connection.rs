@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use muster_protocol::{
-    Attempt, ClientMessage, ErrorCode, Hello, ServerMessage, SetRequest, StreamState, Subscription,
-    WireError, decode_client_frame, decode_hello_token,
+    Attempt, ClientMessage, ErrorCode, Hello, QUERY_COUNT_MAX, ServerMessage, SetRequest,
+    StreamState, Subscription, WireError, decode_client_frame, decode_hello_token,
 };
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -27,7 +27,6 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const STREAM_WAIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// Within this time after one node, the others regain the change stream after a failover.
 const RECOVERY_SPREAD: Duration = Duration::from_secs(2);
-const SUBSCRIPTION_COUNT_MAX: usize = 1000;
 const STREAM_COUNT_MAX: usize = 1000;
 const FRAME_MESSAGE_COUNT_MAX: usize = 256;
 
@@ -236,8 +235,8 @@ impl Connection {
                 let message = format!("subscription id {id} is in use");
                 return Err(create_error(ErrorCode::MalformedMessage, message));
             }
-            let result = if open.len() > SUBSCRIPTION_COUNT_MAX {
-                let message = format!("the device has {SUBSCRIPTION_COUNT_MAX} subscriptions");
+            let result = if open.len() > QUERY_COUNT_MAX {
+                let message = format!("the device has {QUERY_COUNT_MAX} subscriptions");
                 Err(create_error(ErrorCode::LimitExceeded, message))
             } else {
                 definitions.bind_subscription(&subscription, &token)

@@ -10,16 +10,13 @@ use muster_plan::{
 };
 use muster_postgres::Mutation;
 use muster_protocol::{
-    CatalogRequest, Digest, ErrorCode, PushedMutation, Subscription, SubscriptionId, WireError,
+    CatalogRequest, Digest, ErrorCode, MUTATION_SIZE_MAX, PushedMutation, QUERY_ARGUMENTS_SIZE_MAX,
+    Subscription, SubscriptionId, WireError, check_decoded_size,
 };
-
 use muster_views::ViewName;
 
 use crate::auth::Token;
 use crate::error::create_error;
-
-const QUERY_ARGUMENTS_SIZE_MAX: usize = 64 << 10;
-const MUTATION_PARAMETERS_SIZE_MAX: usize = 1 << 20;
 
 /// The definitions of every catalog that is not retired.
 #[derive(Default)]
@@ -111,9 +108,7 @@ impl Definitions {
             create_error(ErrorCode::InvalidArguments, format!("{}: {error}", plan.name))
         };
         let arguments = decode_row(&subscription.arguments).map_err(|error| refuse(&error))?;
-        if !has_plausible_size(&arguments, QUERY_ARGUMENTS_SIZE_MAX) {
-            return Err(refuse(&"the arguments are too large when they are decoded"));
-        }
+        check_decoded_size(&arguments, QUERY_ARGUMENTS_SIZE_MAX).map_err(|error| refuse(&error))?;
         let parameters = bind_parameters(&plan.parameters, arguments, &token.claims)
             .map_err(|error| refuse(&error))?;
         let Subscription { id, digest, is_large_set, .. } = *subscription;
@@ -146,8 +141,8 @@ impl Definitions {
             }
             return Err(error);
         };
-        if encoded.len() > MUTATION_PARAMETERS_SIZE_MAX {
-            let reason = format!("the arguments exceed {MUTATION_PARAMETERS_SIZE_MAX} bytes");
+        if encoded.len() > MUTATION_SIZE_MAX {
+            let reason = format!("the arguments exceed {MUTATION_SIZE_MAX} bytes");
             return reject("limit_exceeded", reason, None);
         }
         let parameters = match decode_parameters(&plan.parameters, encoded) {
@@ -178,20 +173,13 @@ impl Definitions {
     }
 }
 
-/// Only an array of numerics with thousands of decimal places each grows this much.
-fn has_plausible_size(values: &[Value], encoded_size_max: usize) -> bool {
-    values.iter().map(Value::estimate_size).sum::<usize>() <= 64 * encoded_size_max
-}
-
 fn decode_parameters(parameters: &[Parameter], encoded: &[u8]) -> Result<Vec<Value>, String> {
     let values = decode_row(encoded).map_err(|error| error.to_string())?;
     if values.len() != parameters.len() {
         let expected_count = parameters.len();
         return Err(format!("expected {expected_count} parameters, got {}", values.len()));
     }
-    if !has_plausible_size(&values, MUTATION_PARAMETERS_SIZE_MAX) {
-        return Err("the arguments are too large when they are decoded".to_owned());
-    }
+    check_decoded_size(&values, MUTATION_SIZE_MAX)?;
     for (parameter, value) in parameters.iter().zip(&values) {
         let result = value.check_type(&parameter.value_type);
         result.map_err(|error| format!("parameter {}: {error}", parameter.name))?;

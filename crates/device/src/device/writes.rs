@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use muster_overlay::Mutation;
 use muster_plan::{bind_parameters, encode_row, parse_arguments};
-use muster_protocol::{ClientMessage, Push, PushReply, Rejection, StreamCursor};
+use muster_protocol::{
+    ClientMessage, Push, PushReply, Rejection, StreamCursor, check_decoded_size,
+};
 
 use super::Device;
 use super::set_reads::SetLookup;
@@ -36,6 +38,7 @@ impl Device {
                 encoded_parameters.len()
             )));
         }
+        check_decoded_size(&parameters, MUTATION_SIZE_MAX).map_err(Error::LimitExceeded)?;
         let mutation_id = self.streams.get_last_id() + 1;
         let cursor = self.streams.get_cursor(mutation_id);
         let name = plan.name.clone();

@@ -106,3 +106,18 @@ fn an_upgraded_query_shows_its_old_rows_and_queued_writes_until_the_new_rows_arr
         [vec![(1, 5), (2, 50)], vec![(1, 4), (2, 50)], vec![(1, 4)]]
     );
 }
+
+#[test]
+fn a_write_that_a_node_would_refuse_to_decode_is_not_queued() {
+    let sql = "-- name: delete_note\n-- access: public
+               DELETE FROM notes WHERE id = :id AND 0 = ANY (CAST(:numbers AS numeric[]))";
+    let catalog = muster_catalog::fixtures::compile_with_wicklow_schema("", sql);
+    let mut script = Script::open_with(|config| config.catalog = Some(catalog));
+    let mut delete_note = |number_count| {
+        let arguments = json!({"id": "0".repeat(32), "numbers": vec!["1e-1000"; number_count]});
+        let arguments = arguments.as_object().unwrap().clone();
+        script.request(Request::Mutate { name: "delete_note".into(), arguments })
+    };
+    assert!(matches!(delete_note(100_000), Err(Error::LimitExceeded(_))));
+    assert!(matches!(delete_note(1000), Ok(Response::Saved(1))));
+}
