@@ -65,8 +65,8 @@ pub fn decode_client_frame(
     })
 }
 
-/// The token of the `Hello` that starts `frame`. It decompresses nothing beyond the token, so a
-/// stranger's frame costs a node little.
+/// The token of the `Hello` that starts `frame`. It decompresses nothing beyond the token, so an
+/// unauthenticated frame costs a node little.
 pub fn decode_hello_token(frame: &[u8], token_size_max: usize) -> Result<String, FrameError> {
     /// The first variant of `ClientMessage`, up to the first field of `Hello`.
     #[derive(Deserialize)]

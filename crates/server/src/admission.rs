@@ -29,7 +29,7 @@ const RETRY_DELAY_MIN: Duration = Duration::from_secs(1);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(15);
 /// The fetches that may be queued, per session that may be opening, before new sessions wait.
 const PENDING_FETCH_FACTOR: usize = 8;
-const STRANGER_FREE_SIZE: usize = 32 << 10;
+const UNAUTHENTICATED_FREE_SIZE: usize = 32 << 10;
 const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
 const SET_QUOTA_PERIOD: Duration = Duration::from_secs(600);
 const BURST_S: NonZeroU32 = NonZeroU32::new(20).unwrap();
@@ -42,7 +42,7 @@ pub(crate) struct Admission {
     pending_fetch_count_max: usize,
     /// One permit per byte of the pushes that are not answered yet.
     pub push_memory: Arc<Semaphore>,
-    stranger_memory: Arc<Semaphore>,
+    unauthenticated_memory: Arc<Semaphore>,
     /// The subjects whose views took too much memory, with the error that they get until a time.
     suspensions: Mutex<HashMap<Arc<str>, (Instant, WireError)>>,
     pub subscription_rate: SubjectRate,
@@ -69,7 +69,7 @@ impl Admission {
             other_queue: create_queue(),
             pending_fetch_count_max: limits.opening_count_max * PENDING_FETCH_FACTOR,
             push_memory: Semaphore::new(limits.push_memory_mb << 20).into(),
-            stranger_memory: Semaphore::new((limits.push_memory_mb << 20) / 2).into(),
+            unauthenticated_memory: Semaphore::new((limits.push_memory_mb << 20) / 2).into(),
             suspensions: Mutex::default(),
             subscription_rate: SubjectRate::new(
                 "subscriptions",
@@ -112,9 +112,9 @@ impl Admission {
         tokio::time::timeout(timeout, wait_for_turn).await.ok().flatten().ok_or_else(refuse)
     }
 
-    pub fn create_stranger_meter(&self) -> Arc<StrangerMeter> {
-        let permit = self.stranger_memory.clone().try_acquire_many_owned(0).ok();
-        Arc::new(StrangerMeter {
+    pub fn create_unauthenticated_meter(&self) -> Arc<UnauthenticatedMeter> {
+        let permit = self.unauthenticated_memory.clone().try_acquire_many_owned(0).ok();
+        Arc::new(UnauthenticatedMeter {
             state: permit.map(|permit| (0, permit)).into(),
             exceeded: Notify::new(),
         })
@@ -147,18 +147,18 @@ fn reserve_retry_delay(last_retry_at: &mut Instant, now: Instant) -> Duration {
 }
 
 /// Counts what a connection sends before its token is verified against a budget of the whole node.
-/// Its first `STRANGER_FREE_SIZE` bytes are free, so a flood keeps no ordinary device out.
-pub(crate) struct StrangerMeter {
+/// Its first `UNAUTHENTICATED_FREE_SIZE` bytes are free, so a flood refuses no other device.
+pub(crate) struct UnauthenticatedMeter {
     /// The bytes so far and their permits; `None` after the verification.
     state: Mutex<Option<(usize, OwnedSemaphorePermit)>>,
     exceeded: Notify,
 }
 
-impl StrangerMeter {
+impl UnauthenticatedMeter {
     pub fn add_bytes(&self, count: usize) {
         let Some((byte_count, permit)) = &mut *lock(&self.state) else { return };
         *byte_count += count;
-        if *byte_count > STRANGER_FREE_SIZE {
+        if *byte_count > UNAUTHENTICATED_FREE_SIZE {
             match permit.semaphore().clone().try_acquire_many_owned(count as u32) {
                 Ok(additional) => permit.merge(additional),
                 Err(_) => self.exceeded.notify_one(),

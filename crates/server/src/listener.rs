@@ -14,7 +14,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
 
 use crate::ServerError;
-use crate::admission::StrangerMeter;
+use crate::admission::UnauthenticatedMeter;
 use crate::connection::serve_connection;
 use crate::error::create_error;
 use crate::node::Node;
@@ -82,7 +82,7 @@ pub(crate) async fn accept_connections(
         let (node, tls, permit) = (node.clone(), tls.clone(), permits.clone().try_acquire_owned());
         connections.spawn(async move {
             let handshake = async {
-                let meter = node.admission.create_stranger_meter();
+                let meter = node.admission.create_unauthenticated_meter();
                 let socket = secure_socket(socket, meter.clone(), tls).await?;
                 accept_websocket(socket, meter, &node.metrics).await
             };
@@ -109,7 +109,7 @@ pub(crate) async fn accept_connections(
 
 async fn secure_socket(
     socket: TcpStream,
-    meter: Arc<StrangerMeter>,
+    meter: Arc<UnauthenticatedMeter>,
     tls: Option<Arc<ServerConfig>>,
 ) -> std::io::Result<Box<dyn Socket>> {
     socket.set_nodelay(true)?;

@@ -17,7 +17,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::Frame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 use tokio_tungstenite::tungstenite::{Error, Message};
 
-use crate::admission::StrangerMeter;
+use crate::admission::UnauthenticatedMeter;
 use crate::error::{Refusal, create_error};
 use crate::metrics::Metrics;
 
@@ -53,7 +53,7 @@ impl<T: Into<Refusal>> From<T> for Disconnect {
 
 pub(crate) struct Reader {
     stream: SplitStream<WebSocket>,
-    meter: Arc<StrangerMeter>,
+    meter: Arc<UnauthenticatedMeter>,
     byte_count: Counter,
 }
 
@@ -67,7 +67,7 @@ pub(crate) struct Writer {
 
 pub(crate) async fn accept_websocket(
     socket: Box<dyn Socket>,
-    meter: Arc<StrangerMeter>,
+    meter: Arc<UnauthenticatedMeter>,
     metrics: &Metrics,
 ) -> Result<(Reader, Writer), Error> {
     let config = WebSocketConfig::default()
@@ -86,7 +86,7 @@ pub(crate) async fn accept_websocket(
 }
 
 impl Reader {
-    /// The first frame. Its memory counts as a stranger's until [`Self::mark_authenticated`].
+    /// The first frame. Its memory counts as unauthenticated until [`Self::mark_authenticated`].
     pub async fn read_first_frame(&mut self) -> Result<Bytes, Disconnect> {
         let meter = self.meter.clone();
         let read = async {

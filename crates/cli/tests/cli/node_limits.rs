@@ -179,11 +179,11 @@ fn connections_are_limited_per_subject_and_per_node() {
 }
 
 #[test]
-fn unfinished_frames_of_strangers_take_bounded_memory_and_keep_no_device_out() {
+fn unfinished_frames_without_a_token_take_bounded_memory_and_keep_no_device_out() {
     let mut cluster = Cluster::start(0);
     cluster.add_node(|config| config.limits.push_memory_mb = 16);
-    // The strangers' budget is half of that, and each of these leaves 5 MB of a frame unfinished.
-    let _strangers = [(); 2].map(|()| {
+    // Their budget is half of that, and each of these leaves 5 MB of a frame unfinished.
+    let _connections = [(); 2].map(|()| {
         let mut connection = RawConnection::connect(cluster.nodes[0].config.listen);
         connection.send_frame(Message::Frame(Frame::message(
             vec![0; 5 << 20],
@@ -193,7 +193,7 @@ fn unfinished_frames_of_strangers_take_bounded_memory_and_keep_no_device_out() {
         connection
     });
     let refusals = r#"muster_refusals_total{code="Overloaded"}"#;
-    wait_until("a stranger is refused", || cluster.nodes[0].read_metric(refusals) >= 1.0);
+    wait_until("a connection is refused", || cluster.nodes[0].read_metric(refusals) >= 1.0);
     cluster.start_device(1, &[JOBS]);
 }
 
