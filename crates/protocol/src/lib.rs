@@ -1,5 +1,6 @@
 //! What devices and nodes send each other. No I/O; builds for wasm.
 
+mod chunk;
 mod digest;
 mod frame;
 mod identifiers;
@@ -8,6 +9,7 @@ mod messages;
 mod patch;
 mod sets;
 
+pub use chunk::*;
 pub use digest::*;
 pub use frame::*;
 pub use identifiers::*;

@@ -1,4 +1,4 @@
-//! Large sets: their messages and formats.
+//! Large sets: their messages.
 //!
 //! A node has a set as a *base*, which is a list of chunks in set key order, and a log of deltas.
 //! Set messages travel in [`crate::ServerMessage::SetData`] pieces, behind everything else.
@@ -9,19 +9,14 @@
 //!   `Confirm` follow. Chunk boundaries depend only on the rows, so every node has the same chunks.
 
 use bytes::{Buf, Bytes, BytesMut};
-use muster_plan::{Collation, EvaluationError, QueryPlan, SortKey, Value, encode_sort_key};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::frame::{compress, decompress};
-use crate::{Digest, EntryChange, FrameError, Position, SubscriptionId};
+use crate::chunk::to_frame_error;
+use crate::{Digest, FrameError, Position, SubscriptionId, append_item};
 
 /// Bounds one set message, and its content after decompression.
 pub const SET_MESSAGE_SIZE_MAX: usize = 256 << 20;
-/// A lookup decompresses whole chunks, so their sizes are kept close to the average of 48 kB.
-const CHUNK_SIZE_MIN: usize = 36 << 10;
-/// The average size of a chunk's entries beyond `CHUNK_SIZE_MIN`.
-const CHUNK_EXCESS_SIZE: u64 = 12 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SetMessage {
@@ -29,9 +24,9 @@ pub enum SetMessage {
     /// `Confirm`. `digest` is that of the whole base.
     Manifest { id: SubscriptionId, digest: Digest, chunks: Vec<ChunkInfo> },
     /// Answers one [`ChunkRequest`]: the device replaces its entries in the chunk's range that
-    /// `mask` selects with `entries` (see [`decode_chunk`]).
+    /// `mask` selects with `entries` (see [`crate::decode_chunk`]).
     Chunk { id: SubscriptionId, index: u32, mask: BucketMask, entries: Bytes },
-    /// The changes (see [`decode_changes`]) that lead from `base` to `digest`. The result need not
+    /// The changes (see [`crate::decode_changes`]) that lead from `base` to `digest`. The result need not
     /// be a state that the database ever had, so the device shows nothing of it before `Confirm`.
     Delta { id: SubscriptionId, base: Digest, digest: Digest, changes: Bytes },
     /// The set has `digest` at `position`, where the streams have `sequences`. A checkpoint with
@@ -63,7 +58,7 @@ pub const CHUNK_REQUEST_COUNT_MAX: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ChunkInfo {
     pub last_key: Bytes,
-    /// See [`get_chunk_hash`].
+    /// See [`crate::get_chunk_hash`].
     pub hash: [u8; 8],
     pub row_count: u32,
 }
@@ -117,111 +112,6 @@ impl BucketMask {
     }
 }
 
-/// Creates set keys: the primary key in a byte order that equals PostgreSQL's under collation "C".
-#[derive(Clone, Debug)]
-pub struct SetKeyEncoder {
-    /// The sort keys of a row of key values.
-    order: Vec<SortKey>,
-    key_fields: Vec<usize>,
-}
-
-impl SetKeyEncoder {
-    pub fn new(plan: &QueryPlan) -> Self {
-        let order = plan.key_fields.iter().enumerate().map(|(index, &field)| SortKey {
-            index,
-            value_type: plan.fields[field].value_type.clone(),
-            collation: Collation::C,
-            is_descending: false,
-            nulls_first: false,
-        });
-        Self { order: order.collect(), key_fields: plan.key_fields.clone() }
-    }
-
-    /// The same order as sort keys on the plan's fields.
-    pub fn get_field_order(&self) -> Vec<SortKey> {
-        let keys = self.order.iter().zip(&self.key_fields);
-        keys.map(|(key, &index)| SortKey { index, ..key.clone() }).collect()
-    }
-
-    pub fn encode_values(&self, key: &[Value]) -> Result<Vec<u8>, EvaluationError> {
-        let mut set_key = Vec::with_capacity(24);
-        encode_sort_key(&self.order, key, &mut set_key)?;
-        Ok(set_key)
-    }
-
-    /// `key` is an entry key, as in [`EntryChange`].
-    pub fn encode_entry_key(&self, key: &[u8]) -> Result<Vec<u8>, FrameError> {
-        let values = muster_plan::decode_row(key).map_err(to_frame_error)?;
-        if values.len() != self.order.len() {
-            return Err(to_frame_error(format!("a key has {} values", values.len())));
-        }
-        self.encode_values(&values).map_err(to_frame_error)
-    }
-
-    pub fn encode_entry(&self, plan: &QueryPlan, entry: &[u8]) -> Result<Vec<u8>, FrameError> {
-        self.encode_entry_key(&plan.get_entry_key(entry).map_err(to_frame_error)?)
-    }
-}
-
-/// Whether a chunk ends after this entry, with which its entries have `chunk_size` bytes. The chance
-/// is proportional to the entry's size, so boundaries are equal again a few chunks after a change.
-pub fn is_chunk_boundary(set_key: &[u8], entry: &[u8], chunk_size: usize) -> bool {
-    chunk_size >= CHUNK_SIZE_MIN && xxh3_64(set_key) % CHUNK_EXCESS_SIZE < entry.len() as u64
-}
-
-/// `digest` starts as `Digest::new(false)` and has the entries of one chunk's range.
-pub fn get_chunk_hash(digest: Digest) -> [u8; 8] {
-    (u128::from_le_bytes(digest.0) as u64).to_le_bytes()
-}
-
-/// Appends an entry to a chunk before compression: its length, then its bytes.
-pub fn append_entry(entry: &[u8], output: &mut Vec<u8>) {
-    append_item(&entry.len(), output);
-    output.extend_from_slice(entry);
-}
-
-/// Appends a postcard value, such as an [`EntryChange`] to a delta before compression.
-pub fn append_item(item: &(impl Serialize + ?Sized), output: &mut Vec<u8>) {
-    postcard::to_io(item, output).expect("entries and changes are serializable");
-}
-
-/// Compresses the items of a chunk or of a delta.
-pub fn compress_items(items: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(&compress(items))
-}
-
-/// The entries of a chunk, in set key order.
-pub fn decode_chunk(compressed: &[u8]) -> Result<Vec<Bytes>, FrameError> {
-    let items = decompress_items(compressed)?;
-    let entries: Vec<&[u8]> = decode_items(&items)?;
-    Ok(entries.into_iter().map(|entry| items.slice_ref(entry)).collect())
-}
-
-/// The changes of a delta, in the order in which they apply. A key may occur more than once.
-pub fn decode_changes(compressed: &[u8]) -> Result<Vec<EntryChange>, FrameError> {
-    decode_items(&decompress_items(compressed)?)
-}
-
-pub fn decode_items<'a, Item: Deserialize<'a>>(
-    mut items: &'a [u8],
-) -> Result<Vec<Item>, FrameError> {
-    let mut decoded = Vec::new();
-    while !items.is_empty() {
-        let (item, rest) = postcard::take_from_bytes(items).map_err(to_frame_error)?;
-        decoded.push(item);
-        items = rest;
-    }
-    Ok(decoded)
-}
-
-pub fn decompress_items(compressed: &[u8]) -> Result<Bytes, FrameError> {
-    let items = decompress(compressed, SET_MESSAGE_SIZE_MAX + 1).map_err(to_frame_error)?;
-    if items.len() > SET_MESSAGE_SIZE_MAX {
-        return Err(FrameError::TooLarge { size_max: SET_MESSAGE_SIZE_MAX });
-    }
-    Ok(items.into())
-}
-
 /// Appends a message to the set data of a connection: a 32-bit length, then postcard.
 pub fn encode_set_message(message: &SetMessage, output: &mut Vec<u8>) {
     let start = output.len();
@@ -251,8 +141,4 @@ impl SetDataDecoder {
         self.0.advance(4 + length);
         Ok(Some(message))
     }
-}
-
-fn to_frame_error(error: impl ToString) -> FrameError {
-    FrameError::Malformed(error.to_string())
 }
