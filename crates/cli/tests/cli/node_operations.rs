@@ -37,6 +37,7 @@ fn status_shows_nodes_views_and_slots() {
         let (live, dead) = (find_node(&status, 0), find_node(&status, 1));
         let mut slots = status["slots"].as_array().unwrap().iter();
         (live["session_count"] == 1 && live["view_count"] == 3 && dead["is_live"] == false)
+            && live["stream_lag_ms"].is_u64()
             && slots.any(|slot| slot["is_active"] == true && slot["retained_wal_bytes"].is_i64())
     });
     let text = cluster.run_command(&["status"]);
@@ -170,7 +171,9 @@ fn background_audit_rebuilds_a_view_that_differs_and_counts_it() {
 
 #[test]
 fn metrics_count_traffic_and_the_log_has_no_token_or_row() {
-    let cluster = Cluster::start(1);
+    let mut cluster = Cluster::start(0);
+    let wrapper = ["env", "MUSTER_LOG_FORMAT=json", "MUSTER_LOG=info,muster=debug"];
+    cluster.add_wrapped_node(&wrapper.map(str::to_owned), |_| {});
     let node = &cluster.nodes[0];
     let mut device = cluster.start_device(1, &["my_recent_notes"]);
     // An error that is retried, and so logged, and that quotes the row.
@@ -198,7 +201,9 @@ fn metrics_count_traffic_and_the_log_has_no_token_or_row() {
         assert_eq!(node.read_metric(series), expected, "{series}");
     }
     let log = std::fs::read_to_string(cluster.get_path("node0.log")).unwrap();
-    assert_contains(&log, "accepting devices");
+    let records = Vec::from_iter(log.lines().map(|line| line.parse::<Json>().expect(line)));
+    assert!(records.iter().any(|record| record["fields"]["message"] == "accepting devices"));
+    assert!(records.iter().any(|record| record["level"] == "DEBUG"));
     let password = cluster.database_url.split([':', '@']).nth(2).unwrap();
     for secret in ["Private text", "eyJ", password] {
         assert!(!log.contains(secret), "{secret} is in the log:\n{log}");
@@ -295,6 +300,9 @@ fn node_runs_with_the_printed_privileges_and_uninstall_leaves_nothing() {
     wait_for_registrations(&cluster);
     cluster.run_command(&["verify"]);
     cluster.wait_for_sql("SELECT count(*) > 0 FROM muster.definition_usage", "t");
+    cluster.wait_for_sql("SELECT count(*) FROM muster.view_hints", "1");
+    let log = std::fs::read_to_string(cluster.get_path("node0.log")).unwrap();
+    assert!(!log.contains("permission denied"), "{log}");
 
     let uninstall = ["uninstall", "--discard-write-streams"];
     expect_failure(cluster.try_command(&uninstall));
@@ -323,4 +331,18 @@ fn verify_compares_large_sets_too() {
     cluster.run_sql(&create_hidden_update("sites", "name = 'Hidden'"));
     expect_failure(cluster.try_command(&verify));
     wait_until("the set is rebuilt", || cluster.run_command(&verify).contains("1 equal"));
+}
+
+#[test]
+fn printed_deployment_changes_nothing_until_an_administrator_runs_it() {
+    let mut cluster = Cluster::start(0);
+    cluster.run_command(&["uninstall", "--discard-write-streams"]);
+    let script = cluster.run_command(&["deploy", WICKLOW_DIRECTORY, "--print-sql"]);
+    assert_eq!(cluster.run_sql("SELECT count(*) FROM pg_namespace WHERE nspname = 'muster'"), "0");
+    cluster.run_sql(&script);
+    cluster.add_node(|_| {});
+    let mut device = cluster.start_device(1, &[JOBS]);
+    device.create_note(1, 1, "Kept");
+    cluster.wait_until_settled(&mut device);
+    assert_eq!(cluster.run_sql("SELECT body FROM notes"), "Kept");
 }

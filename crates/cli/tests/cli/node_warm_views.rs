@@ -96,3 +96,15 @@ fn hints_are_loaded_in_bounded_batches() {
     let sql = "SELECT count(*) FROM muster.view_hints GROUP BY xmin::text ORDER BY 1 DESC LIMIT 1";
     assert_eq!(cluster.run_sql(sql), "16");
 }
+
+#[test]
+fn a_hint_has_a_bounded_size() {
+    let cluster = start_cluster(1);
+    let subscriptions = (0..20).map(|id| {
+        let prefix = muster_plan::Value::Text(format!("{id:>10000}").into());
+        create_subscription(id, "depot_sites_by_name", &[prefix])
+    });
+    let hello = create_hello(&cluster.create_token(1, json!({})), subscriptions.collect());
+    let _connection = RawConnection::open(&cluster.nodes[0], hello);
+    cluster.wait_for_sql("SELECT length(views) / 10000 FROM muster.view_hints", "3");
+}
