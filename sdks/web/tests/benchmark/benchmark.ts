@@ -4,18 +4,20 @@ import { spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
+import { setTimeout } from 'node:timers/promises';
 
 import { expect } from '@playwright/test';
 
 import type { ClientOptions } from '@muster/web';
 import { createTemporaryDirectory, MUSTER_PROGRAM, removeDirectory } from '../support/cluster.ts';
 import { test } from '../support/owner.ts';
-import type { Tablet } from '../support/tablet.ts';
+import { Browser } from './browser.ts';
 
 const LIST_ROW_COUNT = 200;
 const WRITE_COUNT = 500;
 const SET_ROW_COUNT = 1_000_000;
 const ROUND_COUNT = 3;
+const BROWSER_START_DELAY_MS = 1000;
 
 /** Milliseconds, by the name of the measurement. */
 type Samples = Record<string, number[]>;
@@ -35,20 +37,23 @@ interface Subject {
   close(): Promise<unknown>;
 }
 
-async function createWebSubject(
-  tablet: Tablet,
-  pageUrl: string,
-  options: ClientOptions,
-): Promise<Subject> {
-  let page = await tablet.openTab(pageUrl);
+async function createWebSubject(pageUrl: string, options: ClientOptions): Promise<Subject> {
+  const directory = createTemporaryDirectory();
+  const startBrowser = async () => {
+    const browser = await Browser.start(directory);
+    // Chromium's own start would compete with the page for the cores.
+    await setTimeout(BROWSER_START_DELAY_MS);
+    return browser;
+  };
+  let browser = await startBrowser();
   return {
     async restart() {
-      await tablet.closeBrowser();
-      page = await tablet.openTab(pageUrl);
+      await browser.close();
+      browser = await startBrowser();
     },
     async reopen(isOnline) {
-      await page.reload();
-      return page.evaluate(
+      await browser.loadPage(pageUrl);
+      return browser.evaluate(
         async (options) => {
           const start = performance.now();
           window.client = await window.muster.Client.open(options);
@@ -60,7 +65,7 @@ async function createWebSubject(
       );
     },
     write: (ids) =>
-      page.evaluate(async (ids) => {
+      browser.evaluate(async (ids) => {
         const times = [];
         for (const id of ids) {
           const [start, renderCount] = [performance.now(), window.renderedTitles.length];
@@ -71,22 +76,22 @@ async function createWebSubject(
         return times;
       }, ids),
     reconnect: () =>
-      page.evaluate(async () => {
+      browser.evaluate(async () => {
         const [start, output] = [performance.now(), document.querySelector('output')];
         await window.client.setOnline(true);
         await window.waitForScreen(() => output?.textContent === 'connected current 0');
         return performance.now() - start;
-      }),
+      }, null),
     async download() {
-      const [time, rowCount] = await page.evaluate(async () => {
+      const [time, rowCount] = await browser.evaluate(async () => {
         const start = performance.now();
         const { rowCount } = await window.waitForResult('all_readings', {}, 'current');
         return [performance.now() - start, rowCount] as const;
-      });
+      }, null);
       expect(rowCount).toBe(SET_ROW_COUNT);
       return time;
     },
-    close: () => tablet.closeBrowser(),
+    close: () => browser.close().then(() => removeDirectory(directory)),
   };
 }
 
@@ -170,7 +175,7 @@ function summarizeSamples(times: number[]) {
   return { 'p50 ms': getQuantile(0.5), 'p99 ms': getQuantile(0.99), samples: sorted.length };
 }
 
-test('benchmark', async ({ owner, cluster, tablet, pageUrl }) => {
+test('benchmark', async ({ owner, cluster, pageUrl }) => {
   await owner.insertReadings(SET_ROW_COUNT);
   await cluster.runSql(
     `INSERT INTO items (id, owner_id, title) SELECT -n, $1, md5(n::text) FROM generate_series(4, $2) AS n`,
@@ -183,7 +188,7 @@ test('benchmark', async ({ owner, cluster, tablet, pageUrl }) => {
   const samples: Record<'web' | 'native', Samples> = { web: {}, native: {} };
   for (let round = 0; round < ROUND_COUNT; round++) {
     const options = { ...owner.options, name: `round-${round}` };
-    await runRound(await createWebSubject(tablet, pageUrl, options), itemIds, samples.web);
+    await runRound(await createWebSubject(pageUrl, options), itemIds, samples.web);
     await runRound(createNativeSubject(options), itemIds, samples.native);
   }
   const expectedSum = String((2 * ROUND_COUNT + 1) * WRITE_COUNT);

@@ -5,7 +5,7 @@ import { type BrowserContext, chromium, type Page, test as base } from '@playwri
 import { createTemporaryDirectory, removeDirectory } from './cluster.ts';
 import { Network } from './network.ts';
 
-function findChromium(): string {
+export function findChromium(): string {
   const command = ['-c', 'command -v chromium'];
   return process.env.MUSTER_CHROMIUM ?? execFileSync('sh', command, { encoding: 'utf8' }).trim();
 }
