@@ -9,20 +9,24 @@ import { type Job, useJobWrite } from './job.ts';
 
 const MATCH_COUNT_MAX = 5;
 
-/** The depot's stock, and the same rows by part id. */
+/** The depot's stock, and the same rows by part id. It omits discontinued parts that have run out. */
 export function useDepotStock() {
-  const { rows } = useQuery(queries.depotStockByPartName);
-  return { rows, parts: useMemo(() => new Map(rows.map((row) => [row.part_id, row])), [rows]) };
+  const result = useQuery(queries.depotStockByPartName);
+  const { rows } = result;
+  const parts = useMemo(() => new Map(rows.map((row) => [row.part_id, row])), [rows]);
+  return { result, parts };
 }
 
 export function Parts({ job }: { job: Job }) {
   const result = useQuery(queries.myOpenJobPartUsage);
-  const { rows, parts } = useDepotStock();
+  const { result: stock, parts } = useDepotStock();
   const write = useJobWrite(job);
   const [text, setText] = useState('');
   const usages = result.rows.filter((usage) => usage.job_id === job.id);
   const matches = text
-    ? rows.filter((part) => `${part.sku} ${part.name}`.toLowerCase().includes(text.toLowerCase()))
+    ? stock.rows.filter((part) =>
+        `${part.sku} ${part.name}`.toLowerCase().includes(text.toLowerCase()),
+      )
     : [];
   return (
     <div className="card">
@@ -61,6 +65,16 @@ export function Parts({ job }: { job: Job }) {
           <button>Log part</button>
         </Form>
       ))}
+      {matches.length > MATCH_COUNT_MAX && (
+        <small className="entry match">
+          {matches.length - MATCH_COUNT_MAX} more: type more of the name or code
+        </small>
+      )}
+      {text && (
+        <ListEnd result={stock} count={matches.length}>
+          No part of this depot matches
+        </ListEnd>
+      )}
       {usages.map((usage) => (
         <article key={usage.$key} className="entry">
           <span className="grow">

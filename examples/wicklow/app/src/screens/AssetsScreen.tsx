@@ -81,8 +81,10 @@ function AssetDetails({ asset }: { asset: Asset }) {
           <dd>{asset.location ?? 'Not recorded'}</dd>
         </div>
         <div>
-          <dt>Last serviced</dt>
-          <dd>{formatDate(asset.last_serviced_on) ?? 'Never'}</dd>
+          <dt>Last visit</dt>
+          <dd>
+            {formatDate(history.rows[0]?.serviced_on) ?? (history.isComplete && 'None recorded')}
+          </dd>
         </div>
       </dl>
       <h3>Service history</h3>

@@ -7,7 +7,8 @@ import { useDepotStock } from '../job/Parts.tsx';
 
 export function StockScreen() {
   const result = useQuery(queries.partsBelowReorderLevel);
-  const { parts } = useDepotStock();
+  const { result: depotStock, parts } = useDepotStock();
+  const missingName = depotStock.isComplete ? 'Discontinued part' : 'Part';
   return (
     <main className="page">
       <ListHeader title="Low stock" result={result} />
@@ -26,7 +27,7 @@ export function StockScreen() {
             {result.rows.map((stock) => (
               <tr key={stock.$key}>
                 <td>
-                  {parts.get(stock.part_id)?.name ?? `Part ${stock.part_id}`}{' '}
+                  {parts.get(stock.part_id)?.name ?? `${missingName} ${stock.part_id}`}{' '}
                   <PendingMark row={stock} />
                 </td>
                 <td>
