@@ -1,3 +1,5 @@
+use std::io::Write;
+
 use crate::application::{ApplicationArguments, describe_catalog};
 
 /// Compile an application and make it the newest catalog.
@@ -15,7 +17,8 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (catalog, mut client) = arguments.application.compile().await?;
     if arguments.print_sql {
-        print!("{}", muster_postgres::create_deployment_sql(&client, &catalog).await?);
+        let sql = muster_postgres::create_deployment_sql(&client, &catalog).await?;
+        std::io::stdout().write_all(sql.as_bytes())?;
     } else {
         muster_postgres::deploy_catalog(&mut client, &catalog).await?;
         println!("deployed {}", describe_catalog(&catalog));

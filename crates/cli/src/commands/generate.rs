@@ -24,7 +24,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             Some("ts") => Language::TypeScript,
             _ => bail!("--output {} must end in .rs, .ts or .kt", path.display()),
         };
-        std::fs::write(path, generate_code(&catalog, language)?)
+        let code = generate_code(&catalog, language)?;
+        path.parent()
+            .map_or(Ok(()), std::fs::create_dir_all)
+            .and_then(|()| std::fs::write(path, code))
             .with_context(|| format!("cannot write {}", path.display()))?;
         println!("wrote {}", path.display());
     }

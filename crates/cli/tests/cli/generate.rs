@@ -20,7 +20,7 @@ fn the_extension_selects_the_language() {
         std::fs::read_to_string(path).map_err(|_| String::from_utf8(output.stderr).unwrap())
     };
     assert!(generate("a.rs").unwrap().contains("pub struct CloseJob {"));
-    assert!(generate("a.ts").unwrap().contains("closeJob: muster.defineMutation<{"));
+    assert!(generate("new_directory/a.ts").unwrap().contains("closeJob: muster.defineMutation<{"));
     assert!(generate("a.py").unwrap_err().contains("must end in"));
 }
 
