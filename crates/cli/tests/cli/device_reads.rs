@@ -109,7 +109,9 @@ fn an_acknowledged_write_with_delayed_membership_keeps_the_top_50_right() {
 
 #[test]
 fn h8_rejected_close_does_not_return_the_job() {
-    let mut cluster = Cluster::start(1);
+    let mut cluster = Cluster::start(0);
+    // Otherwise the restarted node may hydrate the views before the table is locked.
+    cluster.add_node(|config| config.limits.warm_views = false);
     let mut device = cluster.start_device(1, &[JOB_DETAILS, CLOSED_JOBS]);
     device.set_online(false);
     let start = device.events.len();

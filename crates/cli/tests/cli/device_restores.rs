@@ -14,8 +14,9 @@ fn h2_a_note_lost_in_a_restore_is_pushed_again_before_its_edit() {
     let mut cluster = Cluster::start(1);
     let mut device = cluster.start_device(1, &[NOTES]);
     cluster.database.get_process().save_disk().unwrap();
-    let start = device.events.len();
     device.create_note(1, 1, "Confirmed");
+    // From the write's own result on. The empty list may become stale while the disk is saved.
+    let start = device.events.iter().rposition(|event| event["query"] == NOTES).unwrap();
     cluster.wait_until_settled(&mut device);
     device.restart(false);
     restore_database(&mut cluster);

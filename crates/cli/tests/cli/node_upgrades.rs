@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use muster_catalog::fixtures::{WICKLOW_MUTATIONS_SQL, WICKLOW_QUERIES_SQL};
+use muster_protocol::{CatalogRequest, Hello, ServerMessage};
 
 use crate::harness::*;
 
@@ -29,6 +30,14 @@ fn deploy_second_version(cluster: &Cluster) {
         (":auth_technician_id, :body,", ":auth_technician_id, 'New: ' || :body,"),
     ];
     cluster.deploy_application(&write_application(cluster, &replacements));
+    let hello = create_hello(&cluster.create_token(2, json!({})), Vec::new());
+    let hello = Hello { catalog: CatalogRequest::Newest(None), ..hello };
+    wait_until("the node serves the new catalog", || {
+        RawConnection::open(&cluster.nodes[0], hello.clone()).receive(|message| match message {
+            ServerMessage::Catalog(json) => Some(String::from_utf8_lossy(json).contains("New: ")),
+            _ => None,
+        })
+    });
 }
 
 /// A device whose application bundles the first catalog, and so never learns of a later one.
