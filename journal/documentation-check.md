@@ -68,3 +68,45 @@ No build of 16 with ICU was available, so ICU on 16 is untested.
 `nodes_follow_an_automatic_failover_without_a_restart` failed on 17 in 10 of 10 runs. It killed the postmaster, wrote, and
 expected a new primary. The write was confirmed within 7 ms by the processes that outlive a postmaster, before any failover, and
 it survived. The same happens on 16 and 18. The test now also waits for the promotion and writes again.
+
+## Second reading
+
+Another reader, also a model that wrote none of the code, read the fixes above and what was added after them: set-based statements, push
+groups, the relay, view hints, the epoch of a push, the Bloom indexes and the web store's file system. It used the manuals of PostgreSQL 15 and
+SQLite 3.40, experiments on PostgreSQL 15, the tests of sets and the relay on 18, and the source of `pgwire-replication`, `sqlite-wasm-rs` and
+`rsqlite-vfs`. Of the later manuals it read only the entry on copying a slot, and of the RFCs only quotations of the RSA key size.
+
+| Assumption | What really happens | Effect | Fix |
+|---|---|---|---|
+| DDL discards the cached independence check | Only DDL on what that one expression names, which is the targets | After a guard's function was replaced, or its table became a view of the target, a set passed a guard that single calls fail | The check is also a constant in each statement, whose plan depends on all that it reads |
+| `muster_2` is the parameter | Under `#variable_conflict use_column`, and in a subquery, a column of that name wins | A claim in a guard was replaced by the column: a device deleted another's rows | Such a table's calls run singly |
+| An IMMUTABLE function reads no table | `CREATE AGGREGATE` marks every aggregate IMMUTABLE | A wrong value | A user's aggregate runs singly |
+| Only `nextval` in a column's default shows the order of rows | So do a domain's default and `clock_timestamp()` | Rows could be numbered out of device order under a join | Any volatile default but a random one runs singly |
+| `UPDATE ... WHERE key IN (SELECT ... LIMIT 16 FOR UPDATE)` updates 16 rows | With statistics of one row, the subquery is the inner side of a nested loop, and each scan skips the rows just updated | 59 and 99 hints at once in two experiments, so no bound on prefetching | A materialized CTE |
+| A bind parameter is private | `log_statement` and `log_min_duration_statement` log it | A relay's token, which opens the change stream, was in the server's log | The node sends only the hash |
+| `pg_replication_slots` is this database's | It is the server's | A copy of a database on the same server took the original's offers for live, and could not relay. It could not read them | A condition on the database |
+| `verify-ca` authenticates the server | Without `sslrootcert` it trusted every public authority, and checks no name. libpq has no such default | Anyone with a public certificate could pose as the server | Refused |
+| Names are compared whole | PostgreSQL keeps 63 bytes | Two aliases were one for the server | Refused |
+| 256 bytes are 2,048 bits | They can be 2,041 | A slightly short RSA key was loaded | Bits are counted |
+| A request to loopback stays there | `reqwest` follows `HTTP_PROXY` | The issuer's keys came in plaintext from a proxy | No proxy for `http://` |
+
+Each has a test. Those of the first seven were run before their fixes and failed; the other four were found by reading.
+
+Checking independence at every call would also have fixed the first, at the price of catalog scans per set. An event trigger would
+not, since it needs a superuser. The first test of the hints passed on the old statement: the node's own start had rewritten the
+rows onto a second page, which doubled the estimate and changed the plan.
+
+One difference remains: a function in a CHECK constraint that is redefined to read the target is noticed only at the next DDL or
+ANALYZE of that table. PostgreSQL does not support constraints that read other rows.
+
+| Area | Agrees |
+|---|---|
+| Sets | Row counts, `ON CONFLICT DO NOTHING`, aggregates of parameters, foreign keys between targets, deferred constraints, the privilege for `LOCK`. The compiler refuses `OFFSET`, `HAVING`, right joins and locking clauses, which the rewrite would get wrong |
+| Push groups | One order of advisory locks, their number against the lock table, one epoch per group |
+| Relay | TLS 1.3 on every address, a pinned certificate per offer, a token before any data, bounded connections and backlog. A copied slot that starts too late fails the comparison of its first commit |
+| Hints | They never select what a device gets. 32 kB per subject, a day's retention, within `view_memory_mb`, the printed privileges, removal with the schema |
+| Epochs | A push is compared with the epoch of its connection. Only a dump restored under running nodes outlasts a connection, for up to a second, and the manual says to stop them |
+| Bloom indexes | Folding keeps substrings, so a lookup is a superset. A damaged block excludes nothing, and a rollback drops the segment in progress |
+| Web store | Writes are reordered only between two syncs of one file, which SQLite allows of a VFS that declares no characteristics. The queue is not buffered. Temporary files are in memory |
+
+The reading also found that `mutate` lacked the node's limit on decoded arguments, so such a write was queued and then rejected.

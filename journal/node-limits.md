@@ -26,7 +26,7 @@ them: their inputs have 8 kB.
 | Input within the limits | Cost | Fix |
 |---|---|---|
 | 8 MiB of tombstones, a few hundred bytes compressed, with no valid token | Over 250 MB, held while the token's key was looked up | Decode only the token before it is verified; count items while decoding |
-| Many unfinished 8 MiB frames, with no token | Unbounded | A node-wide budget for strangers, with 32 kB free per connection |
+| Many unfinished 8 MiB frames, with no token | Unbounded | A node-wide budget for unauthenticated connections, with 32 kB free per connection |
 | An array of empty strings | 40 times its size when decoded | Charge the decoded size |
 | 64 kB of query arguments | Counted as a 600-byte view | Count the parameters |
 | Push, disconnect, repeat | The memory permit was released while the database still queued the push | The permit follows the push |
@@ -57,14 +57,20 @@ the existing one, and costs a resumed handshake after the refresh.
 
 ## Fuzzing
 
-Ten minutes each on one shared core, with a 1 GB cap, debug assertions and no sanitizer. None found anything.
+Ten minutes each on one shared core, with a 1 GB cap, debug assertions and no sanitizer. None found anything. The second run, on
+the code of 8d43f16, adds the decoders that had arrived since the first. It began with an empty corpus, except for Wicklow's SQL in
+`catalog`, and no target went above 57 MB.
 
-| Target | Runs | Edges covered |
-|---|---|---|
-| `wire` | 17.0 million | about 2,200 |
-| `pgoutput` | 58.1 million | about 300 |
-| `values` | 1.5 million | about 4,800 |
-| `catalog` | 1.2 million | about 12,500 |
+| Target | First run: inputs | Edges | Second run: inputs | Edges |
+|---|---|---|---|---|
+| `wire` | 17.0 million | about 2,200 | 23.4 million | 2,252 |
+| `entries` | | | 12.1 million | 8,813 |
+| `pgoutput` | 58.1 million | about 300 | 29.5 million | 308 |
+| `relay` | | | 396 million | 62 |
+| `values` | 1.5 million | about 4,800 | 0.7 million | 4,491 |
+| `catalog` | 1.2 million | about 12,500 | 1.4 million | 13,266 |
+
+The edges of `entries` include the compiler's, which runs once to make its plans.
 
 Coverage of `values` and `catalog` was still growing, so longer runs are worthwhile. `pgoutput` covers the message parser and the
 values, not the transaction decoder around them, which needs a database connection.
