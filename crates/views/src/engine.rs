@@ -200,8 +200,9 @@ impl Engine {
     }
 
     pub fn handle_acknowledgement(&mut self, session: SessionId) {
-        if let Some(state) = self.sessions.get_mut(&session) {
-            state.handle_acknowledgement();
+        if let Some(state) = self.sessions.get_mut(&session)
+            && state.handle_acknowledgement(&self.options)
+        {
             self.maintainer.registry.woken_sessions.push(session);
         }
     }
@@ -296,6 +297,11 @@ impl Engine {
 
     fn take_due_sessions(&mut self, now: Duration) -> Vec<SessionId> {
         let mut due = std::mem::take(&mut self.maintainer.registry.woken_sessions);
+        // Each commit of a depot changes the views of all its devices, and a poll reads every view.
+        let is_unpaced = |session: &SessionId| {
+            self.sessions.get(session).is_some_and(|state| state.paced_until <= now)
+        };
+        due.extend(self.maintainer.registry.shared_change_sessions.drain(..).filter(is_unpaced));
         let barriers = &self.maintainer.barriers;
         while let Some((_, session)) =
             self.opening_sessions.pop_front_if(|(barrier, _)| barriers.is_released(*barrier))

@@ -28,6 +28,8 @@ pub(crate) struct Registry {
     pub scheduler: FetchScheduler,
     /// Sessions with a view that became ready or changed.
     pub woken_sessions: Vec<SessionId>,
+    /// Sessions with a shared view that changed. That cannot shorten a wait for pacing.
+    pub shared_change_sessions: Vec<SessionId>,
 
     pub failures: Vec<Failure>,
     /// Large sets that need a build.
@@ -73,6 +75,15 @@ struct Registered {
     is_unflushed: bool,
     /// The subscribers have been woken since the view last became ready or was published.
     is_announced: bool,
+    /// It was ready at its last flush.
+    was_ready: bool,
+}
+
+impl Registered {
+    fn is_shared(&self) -> bool {
+        const PRIVATE_SUBSCRIBER_COUNT_MAX: usize = 4;
+        self.subscribers.len() > PRIVATE_SUBSCRIBER_COUNT_MAX
+    }
 }
 
 impl Registry {
@@ -82,6 +93,7 @@ impl Registry {
             router: Router::default(),
             scheduler: FetchScheduler::default(),
             woken_sessions: Vec::new(),
+            shared_change_sessions: Vec::new(),
             failures: Vec::new(),
             programs: HashMap::default(),
             views: SlotMap::with_key(),
@@ -117,6 +129,12 @@ impl Registry {
 
     pub fn get_subscribers(&self, id: ViewId) -> &[SessionId] {
         self.views.get(id).map_or(&[], |registered| &registered.subscribers)
+    }
+
+    /// The view, if few devices have it.
+    pub fn get_private_view(&self, id: ViewId) -> Option<&View> {
+        let registered = self.views.get(id)?;
+        (!registered.is_shared()).then_some(&registered.view)
     }
 
     /// Each view's memory, divided among its subscribers.
@@ -230,6 +248,7 @@ impl Registry {
                 memory_bytes: 0,
                 is_unflushed: false,
                 is_announced: false,
+                was_ready: false,
             })
         })
     }
@@ -370,15 +389,24 @@ impl Registry {
             self.memory_bytes -= registered.memory_bytes;
             registered.memory_bytes = registered.view.get_memory_bytes();
             self.memory_bytes += registered.memory_bytes;
+            let was_ready =
+                std::mem::replace(&mut registered.was_ready, registered.view.is_ready());
             if !registered.view.is_ready() {
                 registered.is_announced = false;
                 continue;
             }
-            registered.hydration = None;
-            if registered.view.has_changes()
+            let is_hydrated = registered.hydration.take().is_some();
+            if is_hydrated && registered.subscribers.is_empty() && !registered.view.is_set() {
+                // The rows are in the CPU's cache now, and a failover needs thousands of views at once.
+                self.publish(id);
+            } else if registered.view.has_changes()
                 && !std::mem::replace(&mut registered.is_announced, true)
             {
-                self.woken_sessions.extend_from_slice(&registered.subscribers);
+                let sessions = match was_ready && registered.is_shared() {
+                    true => &mut self.shared_change_sessions,
+                    false => &mut self.woken_sessions,
+                };
+                sessions.extend_from_slice(&registered.subscribers);
             }
         }
         while self.memory_bytes > self.memory_bytes_max

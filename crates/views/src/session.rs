@@ -23,6 +23,8 @@ pub(crate) struct Session {
     pub barrier: u64,
     /// The deadline that is in the engine's timer queue.
     pub timer: Option<Duration>,
+    /// If pacing delayed the last poll's checkpoint, the time until which it did.
+    pub paced_until: Duration,
     subscriptions: Vec<Subscription>,
     sets: Vec<SetSubscription>,
     /// For each unacknowledged checkpoint, the versions that it replaced. The device may still
@@ -47,6 +49,7 @@ impl Session {
             verdicts,
             barrier,
             timer: None,
+            paced_until: Duration::ZERO,
             subscriptions: Vec::new(),
             sets: Vec::new(),
             unacknowledged: VecDeque::new(),
@@ -134,8 +137,11 @@ impl Session {
         }
     }
 
-    pub fn handle_acknowledgement(&mut self) {
+    /// Returns whether checkpoints were waiting for it.
+    pub fn handle_acknowledgement(&mut self, options: &EngineOptions) -> bool {
+        let was_blocked = self.unacknowledged.len() >= options.unacknowledged_count_max;
         self.unacknowledged.pop_front();
+        was_blocked
     }
 
     /// Compares the device's digests with the views that have become ready, and asks for a summary
@@ -169,6 +175,7 @@ impl Session {
         options: &EngineOptions,
         registry: &mut Registry,
     ) -> (Option<Checkpoint>, Option<Duration>) {
+        self.paced_until = Duration::ZERO;
         if self.unacknowledged.len() >= options.unacknowledged_count_max {
             return (None, None);
         }
@@ -184,6 +191,7 @@ impl Session {
 
         let paced_at = self.pacer.get_due_time(self.classify_news(registry), activity, options);
         if now < paced_at && !self.is_urgent(registry) {
+            self.paced_until = paced_at;
             return (None, Some(paced_at));
         }
         let is_ready: Vec<bool> = self.subscriptions.iter().map(|s| s.is_ready(registry)).collect();
@@ -274,13 +282,10 @@ impl Session {
         states
     }
 
-    fn classify_news(&self, registry: &mut Registry) -> News {
-        const PRIVATE_SUBSCRIBER_COUNT_MAX: usize = 4;
+    fn classify_news(&self, registry: &Registry) -> News {
         let has_private_change = |subscription: &Subscription| {
-            registry.get_subscribers(subscription.view).len() <= PRIVATE_SUBSCRIBER_COUNT_MAX
-                && registry
-                    .get_view(subscription.view)
-                    .is_some_and(|view| !subscription.has_latest(view))
+            let view = registry.get_private_view(subscription.view);
+            view.is_some_and(|view| !subscription.has_latest(view))
         };
         if !self.verdicts.is_backlog_decided() {
             News::DuringBacklog
