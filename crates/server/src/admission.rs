@@ -16,9 +16,11 @@ use crate::engine_thread::EngineHandle;
 use crate::error::{create_delayed_error, create_error};
 use crate::session::lock;
 
-/// The sessions that may wait for a turn, per session that may be opening.
-const WAITING_FACTOR: usize = 4;
-const WAIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The sessions that may wait for a turn, per session that may be opening. All devices of a dead
+/// node arrive at once.
+const WAITING_FACTOR: usize = 12;
+/// A device gives up on a silent node after 5 s.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(4);
 /// The sessions that waited for the change stream all arrive at its recovery, on every node. A
 /// refusal would only send them to an equally busy node that may lack their views.
 const RECOVERY_WAIT_TIMEOUT: Duration = Duration::from_secs(20);

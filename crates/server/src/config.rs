@@ -104,7 +104,7 @@ pub struct RoutingConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     pub connection_count_max: usize,
-    /// Sessions that have not had their first checkpoint. Four times as many may wait for a turn.
+    /// Sessions that have not had their first checkpoint. Twelve times as many may wait for a turn.
     /// Devices with a backlog and those without are counted apart.
     pub opening_count_max: usize,
     /// The memory of the views.
