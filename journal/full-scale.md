@@ -59,3 +59,26 @@ shard with a quarter of the fleet, all four at once. That costs as much as one f
 - Eight `tar` processes that extract into one tree race to create its directories, and one lost a file.
 - One replay server found its reserved port taken. These machines' ephemeral ports begin at 16384,
   inside the range from which `PortReservation` draws. That part was run again.
+
+## The second series
+
+These runs have warm views, set-based pushes, backlog-first admission, the `dist` profile and PostgreSQL 18,
+and their settle times include backoff. One shard each, on ada4208, with a slot per node. Times are in
+seconds, as p50 / p99 / maximum, and every run had 0 violations unless it says otherwise.
+
+| Case | Lists | All queries | Other | First series |
+|---|---|---|---|---|
+| T1 | 0.62 / 0.98 / 1.4 | 1.07 / 1.77 / 2.08 | Full devices: all in 2.0 | Full size: lists p99 1.63, maximum 32.1 |
+| T2 | 0.72 / 2.55 / 3.25 | 1.19 / 3.33 / 10.7 | The killed node's 3,691 devices: 3.1 / 8.4 / 9.5 | Lists p99 36 |
+| T3 | 1.48 / 5.28 / 7.68 | 121 / 177 / 181 | Freshness p99 56; 1.3 MB per reconnect | Lists p99 58; all in 137 |
+| T4, 4-core standbys | 0.95 / 20.2 / 25.0 | 1.47 / 20.2 / 25.0 | Last lists 33.5 after the kill | 51.6 |
+| T5 (check below) | 25.1 / 62.3 / 68.9 | 25.5 / 63.5 / 69.4 | All at 117; 22,100 writes/s | Lists p99 106; 16,500/s; failed |
+
+- **With warm views, T2 is bound by the engine's thread.** The survivor fetched no more than before the kill. Its
+  engine was 89% busy at 640 resumes per second, and about 1,000 devices were refused once, which is the tail.
+- **T3 traded its sets for its lists.** Lists are ten times faster, because set builds give way to them, and the last set is
+  44 s later. Devices land on either empty node, so each built the sets of all five regions: 45 million rows.
+  The scans waited for the node (`ClientWrite`), whose cores were busy for two minutes after the storm.
+- **T4 measured my sizing.** The promoted standby had half of the primary's cores, and was 95% busy until the end.
+- **T5 moves its bottleneck.** The primary was 85 to 95% busy for the first minute. Then the nodes and
+  the device hosts were, since every write goes to the devices of its depot and region.
