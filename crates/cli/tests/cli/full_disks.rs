@@ -51,7 +51,7 @@ impl SmallDisk {
         assert_eq!(error.kind(), ErrorKind::StorageFull);
     }
 
-    fn free(&self) {
+    fn free_space(&self) {
         fs::remove_dir_all(self.get_filler_path()).unwrap();
     }
 }
@@ -118,7 +118,7 @@ fn a_node_serves_lists_on_a_full_disk_and_its_sets_recover_when_there_is_space()
     wait_for_disk_error(&mut device);
     write_note(&mut device, 2);
     assert_eq!(device.get_result(PARTS)["row_count"], 8000);
-    disk.free();
+    disk.free_space();
     cluster.wait_until_settled(&mut device);
     cluster.nodes[0].process.check_running().unwrap();
 }
@@ -162,11 +162,11 @@ fn a_device_on_a_full_disk_refuses_writes_keeps_its_lists_and_recovers() {
         });
 
         end_process(&mut device);
-        disk.free();
+        disk.free_space();
         disk.fill();
         device.restart(true);
         assert_eq!(device.get_result(PARTS)["row_count"], 3000);
-        disk.free();
+        disk.free_space();
         cluster.wait_until_settled(&mut device);
     }
     assert_eq!(device.get_history(OPEN_JOBS, start, read_numbers), [[1, 2, 3]]);

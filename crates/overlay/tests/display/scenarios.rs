@@ -8,11 +8,11 @@ const OPEN_JOBS: &str = "my_open_jobs_by_priority";
 const INCOMPLETE_JOBS: &str = "my_jobs_with_incomplete_tasks";
 const DETAILS: &str = "my_open_job_details";
 
-fn job(id: u32) -> Json {
+fn create_job_arguments(id: u32) -> Json {
     json!({"job_id": format_uuid(id)})
 }
 
-fn task(id: u32) -> Json {
+fn create_task_arguments(id: u32) -> Json {
     json!({"task_id": format_uuid(id)})
 }
 
@@ -53,7 +53,7 @@ fn closing_a_job_offline_changes_every_list_in_one_notification() {
     );
     wicklow.device.overlay.take_changed_results();
 
-    wicklow.mutate("close_job", job(1));
+    wicklow.mutate("close_job", create_job_arguments(1));
     let emptied = [
         OPEN_JOBS,
         DETAILS,
@@ -79,7 +79,7 @@ fn closing_a_job_offline_changes_every_list_in_one_notification() {
 #[test]
 fn claimed_job_enters_my_lists_and_decrements_the_depot_count() {
     let mut wicklow = create_wicklow("assigned");
-    wicklow.mutate("claim_job", job(2));
+    wicklow.mutate("claim_job", create_job_arguments(2));
     assert_eq!(wicklow.get_ids(OPEN_JOBS), json!([1, 2]));
     assert_eq!(wicklow.get_column(OPEN_JOBS, "started_at"), json!([null, "unknown"]));
     assert_eq!(wicklow.get_column(DETAILS, "site_name"), json!(["Harbour", "Mill"]));
@@ -97,7 +97,7 @@ fn foreign_key_admits_a_join_whose_partner_is_not_on_the_device() {
     let mut wicklow = create_wicklow("assigned");
     wicklow.device.unsubscribe(get_query_id("region_sites"));
     wicklow.device.unsubscribe(get_query_id("region_assets"));
-    wicklow.mutate("claim_job", job(2));
+    wicklow.mutate("claim_job", create_job_arguments(2));
     assert_eq!(wicklow.get_column(DETAILS, "site_name"), json!(["Harbour", "unknown"]));
     assert_eq!(wicklow.get_column(DETAILS, "asset_model"), json!([null, "unknown"]));
 }
@@ -111,9 +111,9 @@ fn follow_up_job_shows_at_once_and_accepts_later_mutations() {
     assert_eq!(wicklow.get_column(DETAILS, "site_name"), json!(["Harbour", "Mill"]));
     assert_eq!(wicklow.get_ids("my_follow_up_jobs"), json!([3]));
     assert_eq!(wicklow.get_ids("my_open_job_tasks"), json!([11, 12, 13]));
-    wicklow.mutate("start_job", job(3));
+    wicklow.mutate("start_job", create_job_arguments(3));
     assert_eq!(wicklow.get_ids(INCOMPLETE_JOBS), json!([3]));
-    wicklow.mutate("complete_task", task(13));
+    wicklow.mutate("complete_task", create_task_arguments(13));
     assert_eq!(wicklow.get_ids(INCOMPLETE_JOBS), json!([]));
 }
 
@@ -149,7 +149,7 @@ fn relative_assignment_is_replayed_on_the_new_member() {
 #[test]
 fn expired_hold_leaves_behind_only_the_queries_that_depend_on_the_row() {
     let mut wicklow = create_wicklow("assigned");
-    wicklow.mutate("start_job", job(1));
+    wicklow.mutate("start_job", create_job_arguments(1));
     reassign_job(&mut wicklow, 1, 2);
     assert!(wicklow.synchronize().is_empty());
     let advanced_ids = wicklow.synchronize_except(&[], true);
@@ -165,7 +165,7 @@ fn expired_hold_leaves_behind_only_the_queries_that_depend_on_the_row() {
 #[test]
 fn failed_query_drops_a_rejected_write_that_its_watermark_has_not_passed() {
     let mut wicklow = create_wicklow("in_progress");
-    let id = wicklow.mutate("close_job", job(1));
+    let id = wicklow.mutate("close_job", create_job_arguments(1));
     decide_mutation(&mut wicklow, true);
     wicklow.synchronize_except(&["my_recently_closed_jobs"], false);
     assert_eq!(wicklow.get_ids("my_recently_closed_jobs"), json!([1]));
@@ -181,7 +181,7 @@ fn result_is_incomplete_once_the_spare_rows_run_out() {
     for id in 1..=26 {
         assert_eq!(wicklow.get_ids(OPEN_JOBS), json!((id..id + 50).collect::<Vec<_>>()));
         assert!(wicklow.get_result(OPEN_JOBS).is_complete);
-        wicklow.mutate("close_job", job(id));
+        wicklow.mutate("close_job", create_job_arguments(id));
     }
     // The details list has the jobs 76 to 80, but they are not members.
     assert_eq!(wicklow.get_ids(OPEN_JOBS), json!((27..=75).collect::<Vec<_>>()));
@@ -191,7 +191,7 @@ fn result_is_incomplete_once_the_spare_rows_run_out() {
 #[test]
 fn h8_rejected_close_does_not_return_the_job() {
     let mut wicklow = create_wicklow("in_progress");
-    wicklow.mutate("close_job", job(1));
+    wicklow.mutate("close_job", create_job_arguments(1));
     reassign_job(&mut wicklow, 1, 2);
     decide_mutation(&mut wicklow, true);
     wicklow.synchronize_except(&[OPEN_JOBS], false);
@@ -206,8 +206,8 @@ fn h8_rejected_close_does_not_return_the_job() {
 #[test]
 fn h9_rejected_claim_of_my_own_job_keeps_it_in_the_list() {
     let mut wicklow = create_wicklow("assigned");
-    wicklow.mutate("claim_job", job(2));
-    wicklow.mutate("start_job", job(2));
+    wicklow.mutate("claim_job", create_job_arguments(2));
+    wicklow.mutate("start_job", create_job_arguments(2));
     reassign_job(&mut wicklow, 2, 1);
     for is_rejected in [true, false] {
         decide_mutation(&mut wicklow, is_rejected);
@@ -219,14 +219,14 @@ fn h9_rejected_claim_of_my_own_job_keeps_it_in_the_list() {
 #[test]
 fn h12_admitted_job_stays_without_the_query_that_had_its_tasks() {
     let mut wicklow = create_wicklow("assigned");
-    wicklow.mutate("start_job", job(1));
+    wicklow.mutate("start_job", create_job_arguments(1));
     assert_eq!(wicklow.get_ids(INCOMPLETE_JOBS), json!([1]));
     wicklow.device.unsubscribe(get_query_id("my_open_job_tasks"));
     wicklow.device.overlay = wicklow.device.load_overlay();
     assert_eq!(wicklow.get_ids(INCOMPLETE_JOBS), json!([1]));
-    wicklow.mutate("complete_task", task(11));
+    wicklow.mutate("complete_task", create_task_arguments(11));
     assert_eq!(wicklow.get_ids(INCOMPLETE_JOBS), json!([1]));
-    wicklow.mutate("complete_task", task(12));
+    wicklow.mutate("complete_task", create_task_arguments(12));
     assert_eq!(wicklow.get_ids(INCOMPLETE_JOBS), json!([]));
 }
 
@@ -237,7 +237,7 @@ fn h15_last_confirmed_witness_removes_the_job_despite_a_stale_task_list() {
         .put_row("job_tasks", json!({"id": format_uuid(11), "completed_at": crate::wicklow::NOW}));
     wicklow.synchronize_except(&["my_open_job_tasks"], false);
     assert_eq!(wicklow.get_ids(INCOMPLETE_JOBS), json!([1]));
-    wicklow.mutate("complete_task", task(12));
+    wicklow.mutate("complete_task", create_task_arguments(12));
     assert_eq!(wicklow.get_ids(INCOMPLETE_JOBS), json!([]));
 }
 
@@ -247,7 +247,7 @@ fn f2_new_query_shows_no_row_of_another_query() {
     wicklow.put_job(1, json!({}));
     wicklow.device.unsubscribe(get_query_id(DETAILS));
     wicklow.synchronize();
-    wicklow.mutate("hold_job", job(1));
+    wicklow.mutate("hold_job", create_job_arguments(1));
     wicklow.device.unsubscribe(get_query_id(OPEN_JOBS));
     wicklow
         .server
@@ -292,7 +292,7 @@ fn f4_deleted_row_never_returns_to_a_full_window() {
 #[test]
 fn rejected_close_does_not_admit_a_later_note_on_the_reassigned_job() {
     let mut wicklow = create_wicklow("in_progress");
-    wicklow.mutate("close_job", job(1));
+    wicklow.mutate("close_job", create_job_arguments(1));
     wicklow.mutate("create_note", json!({"job_id": format_uuid(1), "note_id": format_uuid(21)}));
     assert_eq!(wicklow.get_ids("my_open_job_notes"), json!([]));
     reassign_job(&mut wicklow, 1, 2);

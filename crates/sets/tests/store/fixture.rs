@@ -112,7 +112,7 @@ pub struct Transfer {
 
 impl Device {
     /// Connects until the set is confirmed, the sender is idle or `byte_count_max` is passed.
-    pub fn synchronise(
+    pub fn synchronize(
         &mut self,
         store: &SetStore,
         table: &Table,

@@ -20,7 +20,7 @@ fn start_synchronised() -> (TempDir, SetStore, Table, Device, usize) {
         (tempdir().unwrap(), Table::new(50_000), Device::default());
     let store = open_store(directory.path(), u64::MAX);
     table.build(&store).unwrap();
-    let transfer = device.synchronise(&store, &table, UNLIMITED);
+    let transfer = device.synchronize(&store, &table, UNLIMITED);
     assert!(transfer.is_confirmed && transfer.has_manifest);
     (directory, store, table, device, transfer.byte_count)
 }
@@ -41,9 +41,9 @@ fn corrupt_file(path: &Path) {
 #[test]
 fn a_known_digest_gets_only_its_deltas() {
     let (_directory, store, mut table, mut device, _) = start_synchronised();
-    assert!(device.synchronise(&store, &table, UNLIMITED).byte_count < 50);
+    assert!(device.synchronize(&store, &table, UNLIMITED).byte_count < 50);
     table.change_rows(2000, &[&store]);
-    let transfer = device.synchronise(&store, &table, UNLIMITED);
+    let transfer = device.synchronize(&store, &table, UNLIMITED);
     assert!(transfer.is_confirmed && !transfer.has_manifest);
     assert!(transfer.byte_count < 2000 * 100, "{transfer:?}");
 }
@@ -55,7 +55,7 @@ fn a_node_that_never_had_the_digest_sends_little_more_than_the_difference() {
     let other_directory = tempdir().unwrap();
     let other_store = open_store(other_directory.path(), u64::MAX);
     table.build(&other_store).unwrap();
-    let transfer = device.synchronise(&other_store, &table, UNLIMITED);
+    let transfer = device.synchronize(&other_store, &table, UNLIMITED);
     assert!(transfer.is_confirmed && transfer.has_manifest);
     assert!(transfer.byte_count < download_size / 30, "{transfer:?} of {download_size}");
 }
@@ -64,12 +64,12 @@ fn a_node_that_never_had_the_digest_sends_little_more_than_the_difference() {
 fn an_interrupted_download_resumes_on_another_node() {
     let (_directory, store, mut table, _, download_size) = start_synchronised();
     let mut device = Device::default();
-    assert!(!device.synchronise(&store, &table, download_size * 3 / 4).is_confirmed);
+    assert!(!device.synchronize(&store, &table, download_size * 3 / 4).is_confirmed);
     table.change_rows(20, &[]);
     let other_directory = tempdir().unwrap();
     let other_store = open_store(other_directory.path(), u64::MAX);
     table.build(&other_store).unwrap();
-    let transfer = device.synchronise(&other_store, &table, UNLIMITED);
+    let transfer = device.synchronize(&other_store, &table, UNLIMITED);
     assert!(transfer.is_confirmed && transfer.byte_count < download_size / 3, "{transfer:?}");
 }
 
@@ -83,7 +83,7 @@ fn a_restarted_node_turns_the_changes_that_it_missed_into_a_delta() {
     table.change_rows(300, &[]);
     let store = open_store(directory.path(), u64::MAX);
     table.build(&store).unwrap();
-    let transfer = device.synchronise(&store, &table, UNLIMITED);
+    let transfer = device.synchronize(&store, &table, UNLIMITED);
     assert!(transfer.is_confirmed && !transfer.has_manifest);
 }
 
@@ -94,12 +94,12 @@ fn compaction_keeps_recent_digests_and_bounds_the_log() {
     for round in 0..10 {
         table.change_rows(4000, &[&store]);
         assert_eq!(store.run_maintenance(), []);
-        let transfer = device.synchronise(&store, &table, UNLIMITED);
+        let transfer = device.synchronize(&store, &table, UNLIMITED);
         assert!(transfer.is_confirmed);
         assert_eq!(transfer.has_manifest, round == 0);
     }
     assert!(store.get_statistics().memory_bytes < 4 << 20);
-    let transfer = old_device.synchronise(&store, &table, UNLIMITED);
+    let transfer = old_device.synchronize(&store, &table, UNLIMITED);
     assert!(transfer.is_confirmed && transfer.has_manifest);
 }
 
@@ -108,10 +108,10 @@ fn a_corrupt_chunk_is_never_sent_and_the_set_is_rebuilt() {
     let (directory, store, table, _, _) = start_synchronised();
     corrupt_file(&find_file(directory.path(), "base"));
     let mut device = Device::default();
-    assert!(!device.synchronise(&store, &table, UNLIMITED).is_confirmed);
+    assert!(!device.synchronize(&store, &table, UNLIMITED).is_confirmed);
     assert_eq!(store.run_maintenance(), std::slice::from_ref(&table.set));
     table.build(&store).unwrap();
-    assert!(device.synchronise(&store, &table, UNLIMITED).is_confirmed);
+    assert!(device.synchronize(&store, &table, UNLIMITED).is_confirmed);
 }
 
 #[test]
@@ -122,7 +122,7 @@ fn a_corrupt_log_is_read_up_to_the_damage() {
     corrupt_file(&find_file(directory.path(), "log"));
     let store = open_store(directory.path(), u64::MAX);
     table.build(&store).unwrap();
-    let transfer = device.synchronise(&store, &table, UNLIMITED);
+    let transfer = device.synchronize(&store, &table, UNLIMITED);
     assert!(transfer.is_confirmed && !transfer.has_manifest);
 }
 
@@ -154,7 +154,7 @@ fn an_empty_set_is_confirmed() {
     let (_directory, store, mut table, mut device, _) = start_synchronised();
     table.rows.clear();
     table.build(&store).unwrap();
-    assert!(device.synchronise(&store, &table, UNLIMITED).is_confirmed);
+    assert!(device.synchronize(&store, &table, UNLIMITED).is_confirmed);
 }
 
 #[test]

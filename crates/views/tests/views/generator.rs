@@ -14,7 +14,7 @@ CREATE TABLE marks (id int PRIMARY KEY, item_id int NOT NULL, number int NOT NUL
 
 pub const ZONE_COUNT: i64 = 2;
 
-fn pick<'a>(rng: &mut StdRng, options: &[&'a str]) -> &'a str {
+fn choose_option<'a>(rng: &mut StdRng, options: &[&'a str]) -> &'a str {
     options.choose(rng).unwrap()
 }
 
@@ -28,15 +28,15 @@ fn create_item_predicate(rng: &mut StdRng, depth: u32) -> String {
             _ => format!("({left} OR {right})"),
         };
     }
-    let operator = pick(rng, &["<", "<=", ">", ">=", "<>"]);
+    let operator = choose_option(rng, &["<", "<=", ">", ">=", "<>"]);
     match rng.random_range(0..8) {
         0 => format!("i.rank {operator} {}", rng.random_range(0..6)),
         1 => format!("i.price * 2 {operator} i.rank + {}.5", rng.random_range(0..20)),
-        2 => format!("i.stage {operator} '{}'", pick(rng, &["active", "blocked"])),
+        2 => format!("i.stage {operator} '{}'", choose_option(rng, &["active", "blocked"])),
         3 => "i.stage IN ('new', 'active', 'blocked')".into(),
-        4 => format!("i.title {operator} '{}'", pick(rng, &["b", "É", "a b"])),
+        4 => format!("i.title {operator} '{}'", choose_option(rng, &["b", "É", "a b"])),
         5 => "i.tags <@ ARRAY['x', 'y']".into(),
-        6 => format!("i.due IS {}NULL", pick(rng, &["", "NOT "])),
+        6 => format!("i.due IS {}NULL", choose_option(rng, &["", "NOT "])),
         _ => format!("coalesce(i.rank, 3) {operator} 2"),
     }
 }
@@ -47,12 +47,12 @@ fn create_order(rng: &mut StdRng, columns: &[&str], key: &str) -> String {
     let keys = columns.iter().map(|column| {
         format!(
             "{column} {} {}, ",
-            pick(rng, &["ASC", "DESC"]),
-            pick(rng, &["", "NULLS FIRST", "NULLS LAST"])
+            choose_option(rng, &["ASC", "DESC"]),
+            choose_option(rng, &["", "NULLS FIRST", "NULLS LAST"])
         )
     });
     let keys: String = keys.collect();
-    format!("ORDER BY {keys}{key} {}", pick(rng, &["", "LIMIT 1", "LIMIT 5", "LIMIT 20"]))
+    format!("ORDER BY {keys}{key} {}", choose_option(rng, &["", "LIMIT 1", "LIMIT 5", "LIMIT 20"]))
 }
 
 const SUBQUERIES: &[&str] = &[
@@ -71,8 +71,8 @@ pub fn create_query(rng: &mut StdRng) -> String {
     let items = format!("i.id, i.tags, {}", item_columns.join(", "));
     let filter = format!("i.zone = :auth_zone AND {}", create_item_predicate(rng, 2));
     let item_order = create_order(rng, &item_columns, "i.id");
-    let subquery = pick(rng, SUBQUERIES);
-    let join = pick(rng, &["JOIN", "LEFT JOIN"]);
+    let subquery = choose_option(rng, SUBQUERIES);
+    let join = choose_option(rng, &["JOIN", "LEFT JOIN"]);
     match rng.random_range(0..9) {
         0 | 1 => format!("SELECT {items} FROM items i WHERE {filter} {item_order}"),
         2 | 3 => format!("SELECT {items} FROM items i WHERE {filter} AND {subquery} {item_order}"),
@@ -98,14 +98,14 @@ pub fn create_query(rng: &mut StdRng) -> String {
         ),
         _ => format!(
             "SELECT i.stage, count(*) AS total FROM items i WHERE {filter} GROUP BY i.stage ORDER BY {}",
-            pick(rng, &["i.stage", "total DESC, i.stage LIMIT 2"])
+            choose_option(rng, &["i.stage", "total DESC, i.stage LIMIT 2"])
         ),
     }
 }
 
 fn create_text(rng: &mut StdRng) -> String {
     let words = ["a", "A", "b", "É", "e", "zebra", "a b", "Ω", "😀", "_"];
-    format!("'{}{}'", pick(rng, &words), pick(rng, &words))
+    format!("'{}{}'", choose_option(rng, &words), choose_option(rng, &words))
 }
 
 fn create_nullable(rng: &mut StdRng, value: String) -> String {
@@ -130,11 +130,11 @@ pub fn create_write(rng: &mut StdRng, is_seed: bool) -> String {
                 item_id.to_string(),
                 rng.random_range(0..ZONE_COUNT).to_string(),
                 create_nullable(rng, owner_id.to_string()),
-                format!("'{}'", pick(rng, &["new", "active", "blocked", "done"])),
+                format!("'{}'", choose_option(rng, &["new", "active", "blocked", "done"])),
                 rank,
                 create_nullable(rng, price),
                 text,
-                format!("'{}'", pick(rng, &["{}", "{x}", "{y,x}", "{x,z}"])),
+                format!("'{}'", choose_option(rng, &["{}", "{x}", "{y,x}", "{x,z}"])),
                 create_nullable(rng, due),
             ];
             upsert("items", format!("id = {item_id}"), values.join(", "))

@@ -1,9 +1,6 @@
 //! A Wicklow cluster with the rows of `rows.sql`, its devices, and proxies that delay traffic.
 //! Every method panics on failure, and every wait has a generous timeout.
 
-// Not every test file uses every control.
-#![allow(dead_code)]
-
 mod cluster;
 mod device;
 mod message_proxy;

@@ -33,11 +33,6 @@ impl TcpProxy {
     pub fn set_holding(&self, is_holding: bool) {
         self.is_holding.send_replace(is_holding);
     }
-
-    /// Closes the open connections, and loses what they hold.
-    pub fn drop_connections(&self) {
-        self.listener.drop_connections();
-    }
 }
 
 async fn forward_bytes(
