@@ -37,6 +37,15 @@ pub(crate) struct WriteContext {
 }
 
 impl Write {
+    /// Whether an argument other than a claim has the same value in both writes.
+    pub fn shares_argument(&self, other: &Self) -> bool {
+        let is_argument = |(name, value): &(&String, &serde_json::Value)| {
+            !name.starts_with("auth_") && !value.is_null()
+        };
+        let mut arguments = self.parameters.iter().filter(is_argument);
+        arguments.any(|own| other.parameters.iter().filter(is_argument).any(|it| it.1 == own.1))
+    }
+
     pub fn affects_query(&self, query: &Query) -> bool {
         self.mutation.statements.iter().any(|statement| query.reads_table(statement.table))
     }

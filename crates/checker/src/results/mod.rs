@@ -123,11 +123,20 @@ fn list_origins(index: usize, observation: &Observation) -> Vec<Origin> {
         let Some(context) = write.context.get().filter(|_| write.affects_query(query)) else {
             continue;
         };
-        let positions = context.results.iter().map(|result| (result.state, result.watermark));
-        for (state, watermark) in positions.filter(|&position| seen.insert(position)) {
+        let list_earlier_writes = |watermark| {
             let get_previous = |write: &Arc<Write>| write.context.get()?.previous.clone();
             let earlier = std::iter::successors(context.previous.clone(), get_previous);
-            let mut writes = Vec::from_iter(earlier.take_while(|write| write.local_id > watermark));
+            Vec::from_iter(earlier.take_while(|write| write.local_id > watermark))
+        };
+        // A write also takes the images of the pending writes that name the same row.
+        let watermark_min = context.results.iter().map(|result| result.watermark).min();
+        let mut related_writes = watermark_min.map_or(Vec::new(), list_earlier_writes);
+        related_writes.retain(|earlier| earlier.shares_argument(write));
+        let contexts = related_writes.iter().filter_map(|earlier| earlier.context.get());
+        let results = std::iter::once(context).chain(contexts).flat_map(|context| &context.results);
+        let positions = results.map(|result| (result.state, result.watermark));
+        for (state, watermark) in positions.filter(|&position| seen.insert(position)) {
+            let mut writes = list_earlier_writes(watermark);
             writes.reverse();
             let earlier_count = writes.len();
             writes.extend_from_slice(&observation.pending[write_index..]);

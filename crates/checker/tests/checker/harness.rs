@@ -18,7 +18,9 @@ const SCHEMA_SQL: &str = "
 const QUERIES_SQL: &str =
     "-- name: my_items\nSELECT id, quantity FROM items WHERE owner_id = :auth_id ORDER BY id;";
 const MUTATIONS_SQL: &str = "-- name: take_item
-    UPDATE items SET quantity = quantity - 1 WHERE id = :id AND owner_id = :auth_id;";
+    UPDATE items SET quantity = quantity - 1 WHERE id = :id AND owner_id = :auth_id;
+-- name: claim_item
+    UPDATE items SET owner_id = :auth_id WHERE id = :id;";
 
 pub struct Run {
     /// The position of the next checkpoint: the end of the last SQL.
@@ -87,9 +89,13 @@ impl Run {
 
     /// Saves a write that takes one of the item `id`.
     pub fn save_write(&mut self, id: i64) {
+        self.save_mutation("take_item", id);
+    }
+
+    pub fn save_mutation(&mut self, name: &str, id: i64) {
         self.write_count += 1;
         let (arguments, claims) = (create_id_object(id), create_id_object(7));
-        self.log(Event::WriteAttempt { mutation: "take_item".into(), arguments, claims });
+        self.log(Event::WriteAttempt { mutation: name.into(), arguments, claims });
         let sequence = self.write_count;
         self.log(Event::WriteSaved { local_id: sequence, stream_id: STREAM_ID.into(), sequence });
     }

@@ -75,6 +75,36 @@ async fn ghost_beside_a_pending_write_violates_p2() {
     run.assert_violation(Promise::P2, "[2,5] is no member").await;
 }
 
+/// Write 2 claims item 3, which had the quantity 5 at write 1 and has 9 now. Write 1 is decided.
+async fn claim_after_a_write_to(id: i64, shown_quantity: i64) -> Run {
+    let mut run = Run::start().await;
+    run.run_sql("INSERT INTO items VALUES (3, 8, 5)");
+    run.show_checkpoint(0, &[(1, 5), (2, 5)]);
+    run.save_write(id);
+    let mut rows = vec![(1, 5 - i64::from(id == 1)), (2, 5)];
+    run.show_rows(&rows);
+    run.run_sql("UPDATE items SET quantity = 9 WHERE id = 3");
+    run.show_checkpoint(0, &rows);
+    run.save_mutation("claim_item", 3);
+    rows.push((3, shown_quantity));
+    run.show_rows(&rows);
+    run.decide_write(&format!("UPDATE items SET quantity = quantity - 1 WHERE id = {id}"), false);
+    run.show_checkpoint(1, &rows);
+    run
+}
+
+#[tokio::test]
+async fn admitted_row_may_have_the_image_of_an_earlier_pending_write_only_if_that_named_it() {
+    let report = claim_after_a_write_to(3, 4).await.check().await;
+    let is_about_pending_result = |message: &str| message.contains("pending writes from");
+    assert!(
+        !report.examples.iter().any(|own| is_about_pending_result(&own.message)),
+        "{report:#?}"
+    );
+    let run = claim_after_a_write_to(1, 5).await;
+    run.assert_violation(Promise::P3, "1 pending writes from 2: it shows [3,5]").await;
+}
+
 #[tokio::test]
 async fn checkpoint_without_its_notification_violates_p2() {
     let mut run = Run::start().await;
