@@ -26,6 +26,8 @@ const SYNC_STALL_TIMEOUT: Duration = Duration::from_secs(600);
 const INDEXING_STALL_TIMEOUT: Duration = Duration::from_secs(1_800);
 /// Lets every process learn the start of the window before it comes.
 const START_DELAY: Duration = Duration::from_secs(1);
+/// The probe cannot compare a light device's large sets, whose deltas come every 2 s.
+const LIGHT_SET_DELAY: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the roles have reported so far.
@@ -160,7 +162,7 @@ impl Phases<'_> {
         loop {
             let results = self.state.borrow().idle.clone();
             let text = match probe.count_differences(&results).await {
-                Ok(0) => return Ok(()),
+                Ok(0) => break,
                 Ok(count) => format!("  {count} results differ"),
                 // The database may still be recovering from the last fault.
                 Err(error) => format!("  {error:#}"),
@@ -171,5 +173,9 @@ impl Phases<'_> {
             }
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
+        if self.fleet.iter().any(|plan| !plan.is_full) {
+            tokio::time::sleep(LIGHT_SET_DELAY).await;
+        }
+        Ok(())
     }
 }
