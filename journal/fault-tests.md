@@ -1,12 +1,42 @@
 # Fault tests with real processes
 
-`workloads/faults/` has every action on every target, and ten other faults, each during a small
-storm in which every device writes once a second. `workloads/storm_faults.toml` combines four at
+`workloads/faults/` has every action on every target, the node faults again with a relay, and ten other
+faults, each during a small storm in which every device writes once a second. `workloads/storm_faults.toml` combines four at
 1,000 devices. The deterministic simulation has its own journal.
 
-## Bugs found
+## Every bug that the fault tests found
 
-### A rollback admitted a ghost (P2)
+| Bug | Cause | Found by | Details |
+|---|---|---|---|
+| A rollback admitted a ghost (P2) | The image before a rejected write counted as the truth | The matrix | Below |
+| 1,000 full devices missed the deadline (P4) | One machine could not store and index their sets | `storm_faults.toml` | Below |
+| A node on a full disk did not start, panicked, or never rebuilt a set | A required directory, a failing log write, eviction only above the budget | `full_disks.rs` | Below |
+| A promotion was noticed 6.5 s late | The search waited for the silent host | Separate machines | Below |
+| A database failover moved most devices to another node | They resumed on whichever node they were dialling | The full-scale run | Below |
+| A device came back from an outage on any node | Each node had its own backoff timer | Settle times with backoff | Below |
+| A write stayed pending for ever (P4) | An acknowledged push was lost in a failover, and the connection survived | Simulation | `simulation.md` |
+| A task vanished at a restart (P3) | The incremental overlay missed it | Simulation | `overlay.md` |
+| After a restore, a rejection was not reported (P1, two ways) | Only rejections above the device's sequence were sent | Simulation | `simulation.md` |
+| After a restore, a reported rejection became an acceptance (P1) | A push was valid in every epoch | Simulation | `epoch-fence.md` |
+| A new list started behind a large set (P5) | A confirmation overtook a held checkpoint | The overload run | `simulation.md` |
+| A device with many rejections never got a checkpoint again (P1, P4) | Its verdict views were taken for large sets | Simulation | `simulation.md` |
+| A row with a pending write left a large set (P3, two ways) | Sets had a weaker hold than lists | Simulation | `simulation.md` |
+| A confirmed commit was lost | A member with an old disk won an election | H3 | `local-clusters.md` |
+| A node exited when it started during a failover | Only its first step was retried | The promise check | `device-sync.md` |
+| Refusals starved hydration | Each is a TLS handshake, and devices returned within 2 s | The full-scale run | `full-scale.md` |
+
+Reading the code against the scenarios and the manuals found these. Each now has a test.
+
+| Bug | Cause | Details |
+|---|---|---|
+| A dump restored into a running server passed the epoch check; a full queue never shrank; a damaged header kept a store shut | | `documentation-check.md` |
+| A store replayed its writes into an unrelated database; a revoked device kept row images | | `device-sync.md` |
+| Without a database, a device could dial two nodes in turn with no backoff | Each refusal replaced the advertised URLs with the *other* nodes, so the refusing node was forgotten with its backoff, unless it was configured | Below |
+| A restarted device dialled its first configured URL | The advertised URLs were only in memory | Below |
+| A standby with `fsync = off` was accepted | Only the primary's settings were read, although a standby's flush is what releases a commit | `settings.rs` |
+| With `default_transaction_read_only` or `max_wal_senders = 0`, a node never named the fix | Neither was checked, and the first gives the error of a demoted primary, which is retried | `settings.rs` |
+
+## A rollback admitted a ghost (P2)
 
 Three runs failed: `devices_partition`, `half_open` and `node_partition`, all on one device.
 
@@ -25,7 +55,7 @@ None of the three faults is needed: they only made a write land between a device
 first checkpoint. `smoke.toml`, at 8 online writes per device per hour, almost never does that, which
 is why the matrix writes 450 times as often.
 
-### `storm_faults.toml` misses its deadline with 1,000 full devices (not resolved)
+## `storm_faults.toml` on one machine
 
 | Run (release build, one shared 32-core machine) | Load average | Unsettled | Violations | Device CPU |
 |---|---:|---:|---|---:|
@@ -44,8 +74,34 @@ the cause: the next run was worse, with less CPU, which points to the disk.
 From the code, each changed row of a large set rewrote its 64 kB page and tokenised the whole page
 again, also when no indexed field had changed. Every closed job does that on the 500 devices of its
 region. The third run supports this, since the same faults pass when few devices store large sets, but
-it also has fewer processes and no fsync on most stores. The workload as written has not passed, and
-needs a run with the devices on a machine of their own.
+it also has fewer processes and no fsync on most stores.
+
+With the devices on machines of their own, the workload passed as written:
+
+| Build | Results checked | Violations | Unsettled |
+|---|---:|---:|---:|
+| 072033f, with the simulator's `--device-host-program` | 421,753 | 0 | not recorded; the run passed |
+| ada4208, which has Bloom filters in place of FTS5 | 485,342 | 0 | 0 |
+
+It was not run on one machine again, so what the new index gains there is unknown.
+
+## Random mixes of faults
+
+Each matrix workload has one fault. A script therefore drew workloads on the same base: two to four node faults in a row, mostly with
+the relay, a fault of the primary or a standby, one of 30% of the devices, and random link faults, bulk transactions and low limits.
+
+The first 18 settled every device, and one had the false alarm below.
+
+## Two false alarms
+
+- **A row that P3 required was reported as a P2 violation**, in 1 of the first 18 mixes. A device logged a part on a job offline, and the
+  job was reassigned. The part was still pending after the first checkpoint, so the device still listed it under its open jobs, and closed the job. The close
+  took the job's image from the pending part, and so from the older position. Once the part was decided, the checker no longer tried that position, while
+  its own rule for holds forbade removing the row. It now also tries the positions of the writes that were pending then and share an argument.
+  The same logs, checked again, have one violation before that change and none after it.
+- **17 light devices had an outdated large set (P4)**, in one of the runs on affinity below. A run ends when every digest equals a fresh query, and a light
+  device has no digest of a set. With no full device in their region, nothing waited for the next delta, which comes every 2 s. This is
+  from the code, since that run kept no logs. A run with light devices now continues for 5 s, within the same deadline.
 
 ## Tests that passed without testing anything
 
@@ -55,6 +111,8 @@ needs a run with the devices on a machine of their own.
   (`node_partition`: maximum freshness 160 ms during a 4 s partition), and the busiest node held the
   devices that never went offline. `node` now prefers nodes with connections, and in the `node_*`
   workloads every device reconnects.
+- **No device ever left a silent node.** Pauses and partitions of nodes lasted 4 s, and a device waits 5 s. The
+  `*_long` workloads last 20 s, which also exceeds `wal_sender_timeout` and a relay's hold.
 - **The small dataset had no large set**, so no fault touched their transfer. `small.toml` now lowers
   `set_row_count`.
 
@@ -81,6 +139,9 @@ A reader who wrote none of them compared each change with the test that it repla
 | The simulated application no longer reports its link | Stricter: settle times include the backoff. `reported_outage.toml` keeps the old case. |
 | A light device's final position is that of its last checkpoint | Yes. Only a logged checkpoint that names the subscription advances it. |
 | F29 holds its download at chunks 130 and 330 instead of 100 and 250 | Yes. Chunks are a quarter smaller, so these are the same bytes. |
+| H10 expects the code `StreamLost` instead of `Unavailable` | Yes. It is still one exact code, and a more specific one. |
+| With a relay, `stream_leader` is the node that holds the slot | Yes. Without a relay the choice is unchanged. |
+| H2's history starts at its write's own result; H8's node does not prefetch | Yes. H2 requires the same sequence from the write on, and H8 now always has the unready view that it is about. |
 | The promise check does not compare two lists from when only one is `current` until both are | Yes, for what is promised: a refused query delays no other. |
 | The promise check requires a `loading` result to be empty, and no longer to show pending inserts | Different: it now checks that a query without a membership shows nothing, and so not P3 for such a query. |
 
@@ -88,7 +149,7 @@ A reader who wrote none of them compared each change with the test that it repla
 
 - A partition of a database server is imitated by freezing its Patroni and its replication. Packets
   are never dropped, and no partition is one-way.
-- No disk fills up, and no power is cut: SIGKILL leaves unsynced writes in the page cache.
+- In the matrix no disk fills up, and no power is cut: SIGKILL leaves unsynced writes in the page cache.
 - The checker cannot follow a second failover to a server that was rebuilt, or a restore of the whole
   database, so each workload has at most one failover per shard.
 
@@ -118,3 +179,45 @@ main file alone could lack saved writes.
 
 On separate machines, nodes found a promoted standby 6.5 s after its promotion when the old primary was silent. A search asked
 each host once and then waited up to 10 s for the silent one. It now asks the standbys again every 250 ms during that wait.
+
+## Backoff after an outage
+
+Settle times first left the backoff out, because the simulated application reported its link. With it included, a device came back
+on whichever node's timer fired first. While no host answers, a device now tries all nodes, best first, every 125 to
+250 ms. In `cold_nodes` the backoff is then 104 ms of a reconnect on average.
+
+## Staying on one node through a database failover
+
+No node serves while there is no primary. A device went round the nodes, with a TLS handshake and its whole backlog each time,
+and resumed on whichever it was dialling. At full scale that was 4,000 refusals per second on each node.
+
+A node cannot tell a failover from its own partition, but a device can: every node refuses. So the device decides, and says in its
+`Hello` why it has dialled.
+
+`database_primary_pause` on PostgreSQL 18, with 40 devices of which 30 are light, at load averages of 80 to 140 on 32 cores:
+
+| Device | Devices on another node afterwards, three runs | kB per reconnect |
+|---|---|---|
+| Goes round the nodes (ada4208) | 34, 26, 33 | 156 to 178 |
+| Waits 8 s on its best node between rounds | 40, 2, 38 | 72 to 89 |
+| Also marks its attempts on the others as fallbacks | 0, 0, 0 | 54 to 70 |
+
+The settle times did not change, since rebuilding this dataset's views takes under a second.
+
+The second row should have moved a tenth of the devices, the share of the time that they spend on the other nodes. But all lose their
+connections in the same moment, so all try the other nodes together, every 9 s, and Patroni's lease ends near the second of these
+rounds. Jitter would have left that tenth. Instead a node that has just recovered refuses a device that has a better one.
+
+With 200 devices, the same change took the bytes per reconnect from 179 to 195 kB down to 68 to 72 kB (three runs each). The count of
+moved devices is no use there: a node above its share of the load sends devices elsewhere on purpose.
+
+| Not built | Why |
+|---|---|
+| Keep the sessions open without a stream | A node that alone has lost the database must send its devices away |
+| Let every node wait, without a flag | A device would wait on a partitioned node while the others serve |
+| A shorter timeout for a silent node | 5 s is two and a half heartbeats. Less needs more heartbeats, which keep a tablet's radio awake |
+| A dial timeout below 3 s | One lost SYN takes 1 s, and a busy node's devices would leave it just when moving costs most. No test here has real packet loss to tune it with |
+
+Two related faults came from reading the dialer. A refusal now adds URLs and no longer replaces them, and the store keeps the URLs
+of the last `Welcome`. They are used only while the configured URLs are unchanged, so that a store which is pointed at another
+cluster never sends its new token to the old one. Neither was measured.

@@ -71,7 +71,8 @@ with the shipped store and sender, on thresholds of a few rows.
 | After the first fix | 30,000 | 10, the rows above | not yet counted apart |
 | With the epoch in `Hello` | 15,000 | 0 | 2 |
 | With the overlay's rule for restored values | about 5,000, stopped early | 1, the flaw in the repetition | 1 |
-| With every fix above | 100,000 | 0 | 13 |
+| With the first four fixes, without large sets | 100,000 | 0 | 13 |
+| ada4208: the epoch fence, large sets, revocation and prefetched views | 100,000 from 248352078555923 | 0 | None exist |
 
-The last run took 23 minutes on 12 threads at the lowest priority, at load averages of 90 to 500. It reached all
-40 branches; the rarest was a reconciliation, in 2,312 histories.
+The run on ada4208 took 16 minutes on 7 threads at the lowest priority. It reached all 51 branches; the rarest was a crash between
+a device's two transactions, in 2,544 histories.
