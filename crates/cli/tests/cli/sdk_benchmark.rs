@@ -8,8 +8,9 @@ use crate::harness::json;
 use crate::sdk_scenarios::{create_options, start_cluster};
 
 const ROWS_SQL: &str = "
-    INSERT INTO items (id, owner_id, title) SELECT n, 1, 'Item ' || n FROM generate_series(1, 50) AS n;
-    INSERT INTO readings SELECT n, 1, n % 1000, '2030-01-01', n / 8.0, 'Reading ' || n
+    INSERT INTO items (id, owner_id, title) SELECT n, 1, md5(n::text) FROM generate_series(1, 200) AS n;
+    INSERT INTO readings
+    SELECT n, 1, n / 10, date '2030-01-01' + n % 1000, n * 7919::bigint % 100000 / 10.0, 'Checked ' || md5(n::text)
     FROM generate_series(1, 1000000) AS n";
 
 fn compute_median(mut times: Vec<Duration>) -> Duration {
@@ -24,6 +25,13 @@ async fn measure_rust_sdk() {
     cluster.run_sql(0, ROWS_SQL).unwrap();
     let is_current = |result: &QueryResult| result.status == QueryStatus::Current;
     let options = create_options(&cluster, 1);
+    // The node builds the set for this device, which is not timed.
+    let store_path = cluster.get_path("first");
+    let client = Client::open(Options { store_path, ..options.clone() }).await.unwrap();
+    let mut readings = client.subscribe("all_readings", json!({})).await.unwrap();
+    readings.wait_until(is_current).await.unwrap();
+    client.close().await;
+
     let client = Client::open(options.clone()).await.unwrap();
     client.subscribe("items", json!({})).await.unwrap().wait_until(is_current).await.unwrap();
     client.close().await;
@@ -33,7 +41,10 @@ async fn measure_rust_sdk() {
     for _ in 0..21 {
         let start = Instant::now();
         let client = Client::open(options.clone()).await.unwrap();
-        assert_eq!(client.subscribe("items", json!({})).await.unwrap().get_result().rows.len(), 50);
+        assert_eq!(
+            client.subscribe("items", json!({})).await.unwrap().get_result().rows.len(),
+            200
+        );
         times.push(start.elapsed());
         client.close().await;
     }
@@ -46,7 +57,7 @@ async fn measure_rust_sdk() {
         let start = Instant::now();
         client.mutate("increment_counter", json!({"id": 1})).await.unwrap();
         let is_shown =
-            |result: &QueryResult| result.format_row(&result.rows[49])["counter"] == count;
+            |result: &QueryResult| result.format_row(&result.rows[199])["counter"] == count;
         items.wait_until(is_shown).await.unwrap();
         times.push(start.elapsed());
     }
@@ -55,7 +66,7 @@ async fn measure_rust_sdk() {
     let start = Instant::now();
     client.set_online(true).await.unwrap();
     let is_settled =
-        |result: &QueryResult| is_current(result) && !result.rows[49].has_pending_writes();
+        |result: &QueryResult| is_current(result) && !result.rows[199].has_pending_writes();
     items.wait_until(is_settled).await.unwrap();
     println!("rust 500-write reconnect: {:.0?}", start.elapsed());
     assert_eq!(cluster.run_sql(0, "SELECT counter FROM items WHERE id = 1").unwrap(), "500");

@@ -12,16 +12,18 @@ import uniffi.muster_mobile.QueryStatus.Current
 
 private inline fun measureMs(action: () -> Unit) = measureTime(action).toDouble(DurationUnit.MILLISECONDS)
 
-/** The same steps as `crates/cli/tests/cli/sdk_benchmark.rs`. */
+/** The same steps as `crates/cli/tests/cli/sdk_benchmark.rs`, on the data of the web SDK's benchmark. */
 suspend fun runBenchmark(cluster: Cluster) = coroutineScope {
-    cluster.runSql("INSERT INTO items (id, owner_id, title) SELECT n, 1, 'Item ' || n FROM generate_series(1, 50) AS n")
+    cluster.runSql("INSERT INTO items (id, owner_id, title) SELECT n, 1, md5(n::text) FROM generate_series(1, 200) AS n")
     cluster.insertReadings(1, 1_000_000)
     val token = cluster.createToken(1)
+    // The node builds the set for this device, which is not timed.
+    cluster.openClient(1, true, token, "first").apply { subscribe(Queries.AllReadings()).first { it.status == Current } }.close()
     cluster.openClient(1, true, token).apply { subscribe(Queries.Items()).first { it.status == Current } }.close()
     val openTimes = List(21) {
         val start = System.nanoTime()
         val client = cluster.openClient(1, false, token)
-        assertEquals(50, client.subscribe(Queries.Items()).first().rows.size)
+        assertEquals(200, client.subscribe(Queries.Items()).first().rows.size)
         ((System.nanoTime() - start) / 1e6).also { client.close() }
     }
     println("kotlin open: median %.2f ms".format(openTimes.sorted()[10]))

@@ -16,12 +16,12 @@ class Cluster(private val program: String, private val psql: String, private val
     fun createToken(ownerId: Int) =
         runProgram(program, "token", "--data-directory=$directory", "--subject=$ownerId", "--claim=owner_id=$ownerId")
 
-    suspend fun openClient(ownerId: Int, isOnline: Boolean = true, token: String = createToken(ownerId)) =
-        Client.open("$directory/store-$ownerId", urls, token, catalog, isOnline)
+    suspend fun openClient(ownerId: Int, isOnline: Boolean = true, token: String = createToken(ownerId), name: String = "store") =
+        Client.open("$directory/$name-$ownerId", urls, token, catalog, isOnline)
 
     fun insertReadings(ownerId: Int, rowCount: Int) = runSql(
-        "INSERT INTO readings SELECT n, $ownerId, n % 1000, '2030-01-01', n / 8.0, 'Reading ' || n " +
-            "FROM generate_series(1, $rowCount) AS n",
+        "INSERT INTO readings SELECT n, $ownerId, n / 10, date '2030-01-01' + n % 1000, n * 7919::bigint % 100000 / 10.0, " +
+            "'Checked ' || md5(n::text) FROM generate_series(1, $rowCount) AS n",
     )
 }
 
