@@ -31,4 +31,17 @@ figures include the JVM's warm-up.
 Each line is one run. The reconnect and the download show no gap. The guess for the write was that every change converted
 all rows, so a subscription now sends only the difference. **The guess was wrong at 50 rows**: the time did not change.
 The change stays because unchanged rows keep their identity and only changed rows are converted; it was not timed on long
-lists. The gaps of about 2 ms per write and 7 ms per open remain, and were not profiled.
+lists.
+
+Those downloads included the node's build of the set, which hid the SDKs' part. The benchmark now builds the set first, and uses the web
+benchmark's data, with a list of 200 rows.
+
+A profile of the writes has almost no samples in the bindings, and the gap grows with the machine's load, which points to thread wake-ups:
+a result passes from Rust's thread to a dispatcher, and from there to the collector. JNA also attaches Rust's thread to the JVM for each
+callback. **Keeping it attached (`CallbackThreadInitializer`) gained nothing**, and was dropped. Write to result, in ms, in seven alternating
+pairs with the dev profile at a load average of about 65:
+
+| Rust's thread is | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| attached for each callback | 2.88 | 2.37 | 3.06 | 2.35 | 2.79 | 1.54 | 1.57 |
+| kept attached | 1.73 | 2.60 | 2.22 | 2.11 | 2.92 | 2.53 | 1.98 |

@@ -54,5 +54,42 @@ and the first run of SQLite 50 to 100, of which I/O is about 10. Without Playwri
 Wrong guess: the download fell from 11 s to 2.7 s in the run after the timer change, and its commit message
 credits the 4 ms timer clamp. Alternating runs showed no effect; the machine's load had changed.
 
-OPFS calls are about 40% of a download, and every byte is written twice, to the WAL and to the file.
-Not tried: writing a set's pages outside the WAL, and moving the ICU data out of the module.
+## The SDK's own VFS
+
+The pool VFS of `sqlite-wasm-rs` acquired its files one after another, after the module had loaded, and passed each 4 kB page to the
+browser alone. Three builds of the SDK with the same core ran alternately against one node binary, three runs each, on 8 reserved cores
+while the load average was 85 to 190. Each cell has the three runs' medians, in ms.
+
+| Build | Open with 500 writes, new browser | The same after a reload | First open | Million-row download | The native download in those runs |
+|---|---|---|---|---|---|
+| The pool VFS | 337, 310, 323 | 308, 279, 275 | 681, 629, 600 | 1,840, 2,276, 1,777 | 715, 829, 666 |
+| A fixed set of files, acquired while the tab compiles the module; appending writes are combined | 255, 246, 264 | 121, 114, 116 | 557, 530, 583 | 1,539, 1,508, 1,992 | 697, 693, 913 |
+| Adjacent writes are combined in any order (chosen) | 258, 239, 235 | 120, 110, 109 | 576, 502, 522 | 1,330, 1,234, 1,170 | 764, 698, 737 |
+
+Write to screen (5.4 to 6.7 ms) did not change. The worst download took 19.1 s with the first build, in a run whose worst native one took 16.4 s.
+The second build's parts were not timed separately. Its buffer combined almost nothing in the WAL, because SQLite writes a frame's page before
+its header; that was the wrong guess that the third corrects.
+
+Why the buffer loses nothing:
+
+- Only the confirmed file is buffered. The queue, with every write of the user, goes to the browser at once.
+- A sync writes the buffer first, and SQLite orders its WAL and its file only by syncs. Between two syncs, the WAL's checksums allow any order.
+- The buffer is written before any output reaches a tab, so an unsynced batch of a download survives a tab's crash.
+- If the browser refuses the buffer, it stays and is still read, and the next sync fails. The cost: while the quota is exhausted, a small
+  checkpoint cannot be stored either, even if it would fit, until the store is opened again.
+
+A test kills the browser during a download and after it, and compares all rows, read offline, with the database.
+
+## Half of the download was the benchmark
+
+A profile showed the worker idle for 40% of a download, evenly spread. The first suspect was the node's window, which was wide open. The benchmark
+ran under Playwright, which attaches a debugger to the worker and copies every WebSocket message, and through the tests' proxy, in the same Node.js
+process. Without both, the chosen build's download went from 1,874 to 964 ms (native: 713 and 539), in one run each. So the benchmark now drives
+Chromium over a pipe and attaches to nothing but the page. The table above was measured that way, and the earlier sections were not.
+
+## What remains
+
+Of the worker's 1.1 s of work in a profiled download, flushes are 0.24 s, writes 0.10 and zstd 0.15. Every byte is written twice, to the WAL and
+to the file. In a profiled opening of 315 ms, the module is ready at 90 ms. The rest is the first run of each function, which V8 compiles
+at its first call: the same code takes less than half as long after a reload.
+Not tried: writing a set's pages outside the WAL, moving the ICU data out of the module, and a second worker that compiles ahead.
