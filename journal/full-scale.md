@@ -72,7 +72,7 @@ seconds, as p50 / p99 / maximum, and every run had 0 violations unless it says o
 | T2 | 0.72 / 2.55 / 3.25 | 1.19 / 3.33 / 10.7 | The killed node's 3,691 devices: 3.1 / 8.4 / 9.5 | Lists p99 36 |
 | T3 | 1.48 / 5.28 / 7.68 | 121 / 177 / 181 | Freshness p99 56; 1.3 MB per reconnect | Lists p99 58; all in 137 |
 | T4, 4-core standbys | 0.95 / 20.2 / 25.0 | 1.47 / 20.2 / 25.0 | Last lists 33.5 after the kill | 51.6 |
-| T5 (check below) | 25.1 / 62.3 / 68.9 | 25.5 / 63.5 / 69.4 | All at 117; 22,100 writes/s | Lists p99 106; 16,500/s; failed |
+| T5 | 25.1 / 62.3 / 68.9 | 25.5 / 63.5 / 69.4 | All at 117; 22,100 writes/s | Lists p99 106; 16,500/s; failed |
 
 - **With warm views, T2 is bound by the engine's thread.** The survivor fetched no more than before the kill. Its
   engine was 89% busy at 640 resumes per second, and about 1,000 devices were refused once, which is the tail.
