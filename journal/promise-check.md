@@ -15,12 +15,34 @@ written from the promises, the docs and the output of `muster device`, without r
 The first three were rejected by reasoning, not measured. The check does not model the display rules in full. It requires the rows that
 no pending write affects to equal one commit exactly, and replays only assignments on the others.
 
-## A mistake in the check
+### Set-based statements
+
+A trigger on a table makes its mutations run singly, so the first oracle hid set-based statements completely.
+
+| Option | Outcome |
+|---|---|
+| Logical decoding instead of triggers | Not tried: on PostgreSQL 15 the slot does not survive a failover. |
+| A column default with the xid, instead of the insert trigger | Not tried: it loses the order within a transaction. |
+| A CHECK constraint whose function is declared immutable, and writes the history | Chosen, for new notes only: an update evaluates it before it locks the row, and so perhaps twice. The first quick run had 44 set-based writes among 890. |
+
+## Mistakes in the check
 
 The first quick run reported 76 membership violations in the two lists of notes, and seed 1 reported 749 violations.
 Both cases that were examined had a pending `create_note`. The device showed `revision = 1`, the
 column's default, and the check accepted only committed values. When a note is created and edited in one push, revision 1 is never
 committed. The device was right. The check now requires `revision = 1` for a new note, and the same two records pass.
+
+The check was later extended to large sets, overload and restores. Its first three full runs after that, on 331c08d at a load average
+of 100 to 130, each reported violations. All four causes were in the check.
+
+| Run | Reported | Cause | Change |
+|---|---|---|---|
+| 11 | 7 `Durable` | The restore killed the primary first, and took 8 s for all three members. A standby was promoted and acknowledged 7 commits after the history had been read. | The standbys are killed first. |
+| 12 | 39 `Agreement` | A checkpoint of a restarted node had the counts and not the jobs. SIGKILL came after it was stored and before it was shown, so the check missed that they had separated. Both were stale, and the docs promise agreement only for current lists. | Stale lists with different `confirmed_at_ms` count as separated. The same record passes, with 46,707 comparisons instead of 46,783. |
+| 13 | 2 `Visible` | A large set with the status `error` rolled back rejected writes before its watermark passed them. Display rule 2 says so, and the check lacked it. | A failed query may drop a prefix of the rejected writes, and may never show them again. |
+| 13 | 1 `Visible` | After the confirmed file was deleted, the first result of a large set was compared with rows from before the deletion. | A row can only vanish from a confirmed result. |
+
+Run 12 shows a real cost of the rule that lists advance separately: for 6 s a stale count said 92 beside a stale list of 94 jobs.
 
 ## Results
 

@@ -17,10 +17,37 @@ use crate::workload::sleep_between;
 const LOST_CHANGE_COUNT_MIN: i64 = 50;
 const OVERLOAD_DURATION: Duration = Duration::from_secs(12);
 
+/// A node may take its slot again between the end of its connection and the drop.
+const DROP_SLOTS_SQL: &str = "
+DO $$
+DECLARE
+    name text;
+BEGIN
+    FOR name IN SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical' LOOP
+        LOOP
+            PERFORM pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = name;
+            BEGIN
+                PERFORM pg_drop_replication_slot(name);
+                EXIT;
+            EXCEPTION
+                WHEN undefined_object THEN EXIT;
+                WHEN object_in_use THEN PERFORM pg_sleep(0.001);
+            END;
+        END LOOP;
+    END LOOP;
+END;
+$$";
+
+/// The volatile default rewrites the table, which has no row events.
+const ADD_COLUMN_SQL: &str = "ALTER TABLE jobs ADD COLUMN unused float DEFAULT random()";
+
 #[derive(Clone, Copy, Debug)]
 enum NodeFault {
     Kill,
+    Drain,
     Wipe,
+    /// Returns with the disk that it had before the first fault.
+    OldDisk,
     Pause,
     DeviceLinks(Mode),
     DatabaseLinks(Mode),
@@ -31,9 +58,12 @@ enum NodeFault {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum DatabaseFault {
     KillPrimary,
+    WipePrimary,
     PausePrimary,
     KillStandby,
     PauseStandby,
+    DropSlots,
+    AddColumn,
     Restore,
 }
 
@@ -49,9 +79,9 @@ pub fn inject_node_faults(
     use NodeFault::*;
     let mut random = StdRng::seed_from_u64(seed);
     let modes = [Mode::Cut, Mode::DropReplies, Mode::DropAll];
-    let mut faults =
-        [[Kill, Wipe, Pause], modes.map(DeviceLinks), modes.map(DatabaseLinks)].concat();
-    faults.push(Overload);
+    let mut faults = vec![Kill, Drain, Wipe, OldDisk, Pause, Overload];
+    faults.extend([modes.map(DeviceLinks), modes.map(DatabaseLinks)].concat());
+    nodes.iter_mut().try_for_each(|node| node.process.save_disk())?;
     let mut fault_count = 0;
     while fault_count < faults.len() || !is_stopping.load(Ordering::SeqCst) {
         let index = fault_count % faults.len();
@@ -72,7 +102,9 @@ pub fn inject_node_faults(
             node.restart_if_exited()?;
             match fault {
                 Kill => node.process.kill()?,
+                Drain => node.process.stop()?,
                 Wipe => node.process.wipe()?,
+                OldDisk => node.process.restore_old_disk()?,
                 Pause => node.process.pause(),
                 DeviceLinks(mode) => node.device_proxy.set_mode(mode),
                 DatabaseLinks(mode) => node.database_proxies.iter().for_each(|p| p.set_mode(mode)),
@@ -83,7 +115,7 @@ pub fn inject_node_faults(
         for &target in &targets {
             let node = &mut nodes[target];
             match fault {
-                Kill | Wipe => node.process.restart()?,
+                Kill | Drain | Wipe | OldDisk => node.process.restart()?,
                 Pause => node.process.resume(),
                 _ => list_proxies(node).for_each(|proxy| proxy.set_mode(Mode::Forward)),
             }
@@ -147,7 +179,8 @@ pub fn inject_database_faults(
     let mut random = StdRng::seed_from_u64(seed);
     let mut faults = vec![Restore];
     if database.get_member_count() > 1 {
-        faults.extend([KillPrimary, PausePrimary, KillStandby, PauseStandby]);
+        faults.extend([KillPrimary, WipePrimary, PausePrimary, KillStandby, PauseStandby]);
+        faults.extend([DropSlots, AddColumn]);
     }
     faults.shuffle(&mut random);
     for &fault in &faults {
@@ -157,16 +190,34 @@ pub fn inject_database_faults(
             restore_database(database, primary, history)?;
             continue;
         }
-        history.read_wal(&mut connect_database(&database.get_psql(primary).get_url())?)?;
-        let is_failover = matches!(fault, KillPrimary | PausePrimary);
+        let mut client = connect_database(&database.get_psql(primary).get_url())?;
+        if let DropSlots | AddColumn = fault {
+            println!("{} ms: {fault:?} on member {primary}", get_time_ms());
+            client.batch_execute(&format!(
+                "SET statement_timeout = '{}s'",
+                START_TIMEOUT.as_secs()
+            ))?;
+            client.batch_execute(if fault == DropSlots {
+                DROP_SLOTS_SQL
+            } else {
+                ADD_COLUMN_SQL
+            })?;
+            continue;
+        }
+        history.read_wal(&mut client)?;
+        let is_failover = matches!(fault, KillPrimary | WipePrimary | PausePrimary);
         let offset = if is_failover { 0 } else { random.random_range(1..3) };
         let member = (primary + offset) % database.get_member_count();
-        let is_kill = matches!(fault, KillPrimary | KillStandby);
         println!("{} ms: {fault:?} on member {member}", get_time_ms());
-        if is_kill { database.kill(member) } else { database.pause(member) }?;
+        let is_pause = matches!(fault, PausePrimary | PauseStandby);
+        match fault {
+            WipePrimary => database.wipe(member),
+            _ if is_pause => database.pause(member),
+            _ => database.kill(member),
+        }?;
         database.wait_for_primary(START_TIMEOUT)?;
         sleep(Duration::from_secs(5));
-        if is_kill { database.restart(member) } else { database.resume(member) }?;
+        if is_pause { database.resume(member) } else { database.restart(member) }?;
         database.wait_until_healthy(START_TIMEOUT)?;
         println!("{} ms: the database is healthy", get_time_ms());
     }
@@ -194,7 +245,9 @@ fn restore_database(
     println!("{} ms: Restore on member {primary}", get_time_ms());
     let mut indexes = 0..database.get_member_count();
     history.save_before_restore(&url, || {
-        Ok(indexes.clone().try_for_each(|index| database.kill(index))?)
+        // A standby that outlived the primary would be promoted, and accept unrecorded commits.
+        let standbys = indexes.clone().filter(|&index| index != primary);
+        Ok(standbys.chain([primary]).try_for_each(|index| database.kill(index))?)
     })?;
     for index in indexes.clone() {
         if index == primary { database.restore_old_disk(index) } else { database.wipe(index) }?;

@@ -45,6 +45,9 @@ struct Arguments {
     /// Use one database server, whose only fault is a restore from a backup.
     #[arg(long)]
     quick: bool,
+    /// Give each node a replication slot of its own.
+    #[arg(long)]
+    no_relay: bool,
     #[command(subcommand)]
     command: Option<Command>,
 }
@@ -80,6 +83,9 @@ fn main() -> Result<()> {
             let report = report::check_record(&arguments, 0)?;
             ensure!(exits.is_empty(), "nodes exited by themselves {} times", exits.len());
             report::require_counts(&report, &["results_after_restore", "writes_lost_in_restore"])?;
+            if !arguments.quick {
+                report::require_counts(&report, &["writes_set_based", "rejections_checked"])?;
+            }
         }
     }
     println!("no violation");

@@ -30,6 +30,7 @@ impl Node {
         mut options: ProcessOptions,
         directory: &Path,
         member_urls: &[String],
+        has_relay: bool,
     ) -> Result<Self> {
         let (port, admin_port) = (PortReservation::reserve()?, PortReservation::reserve()?);
         let device_proxy = Proxy::start(port.get_port())?;
@@ -49,6 +50,7 @@ impl Node {
             ("MUSTER_PUBLIC_URL", format!("ws://127.0.0.1:{}", device_proxy.port)),
             ("MUSTER_DATA_DIRECTORY", directory.display().to_string()),
             ("MUSTER_LIMITS__SET_ROW_COUNT", "1000".into()),
+            ("MUSTER_LIMITS__RELAY", has_relay.to_string()),
         ]
         .map(|(name, value)| (name.into(), value.into()))
         .into();

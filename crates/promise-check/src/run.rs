@@ -45,7 +45,12 @@ pub fn record_run(arguments: &Arguments) -> Result<Vec<String>> {
         let mut options = create_process_options(arguments, &name);
         let configuration = key_directory.join("node0.toml");
         options.arguments = vec!["serve".into(), "--config".into(), configuration.into()];
-        nodes.push(Node::start(options, &data_directory.join(name), &member_urls)?);
+        nodes.push(Node::start(
+            options,
+            &data_directory.join(name),
+            &member_urls,
+            !arguments.no_relay,
+        )?);
     }
     nodes.iter_mut().try_for_each(Node::wait_until_ready)?;
     let urls: Vec<_> = nodes.iter().map(Node::get_url).collect();
@@ -55,6 +60,7 @@ pub fn record_run(arguments: &Arguments) -> Result<Vec<String>> {
         devices.push(Device::start(arguments, &fleet, index, data_directory, &urls)?);
     }
     let mut primary = connect_database(&database.get_url())?;
+    wait_for_slots(&mut primary, if arguments.no_relay { NODE_COUNT } else { 1 })?;
     let is_synchronized = wait_until_settled(&mut devices, &fleet, &mut primary, START_TIMEOUT)?;
     ensure!(is_synchronized, "the devices did not finish their first sync in {START_TIMEOUT:?}");
 
@@ -107,6 +113,17 @@ pub fn record_run(arguments: &Arguments) -> Result<Vec<String>> {
 
 pub fn join_thread<T>(handle: ScopedJoinHandle<T>) -> T {
     handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// The number of slots in use shows that the nodes run with a relay, or without.
+fn wait_for_slots(primary: &mut Client, expected_count: usize) -> Result<()> {
+    let sql = "SELECT FROM pg_replication_slots WHERE active AND slot_type = 'logical'";
+    let start = Instant::now();
+    while primary.query(sql, &[])?.len() != expected_count {
+        ensure!(start.elapsed() < START_TIMEOUT, "the nodes do not use {expected_count} slots");
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
 }
 
 /// Returns whether, within `timeout`, no write is pending and every result is current and equals its SQL.

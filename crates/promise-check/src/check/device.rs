@@ -6,9 +6,10 @@ use std::ops::Range;
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::conflict::check_conflicts;
 use super::large_set::LargeSet;
 use super::membership::{CommittedValues, Overlay, collect_values};
-use super::writes::{Write, check_conflicts, collect_writes, match_commits, match_lost_commits};
+use super::writes::{Write, collect_writes, match_commits, match_lost_commits};
 use super::{Promise, Report, Shown, index_commits, visibility};
 use crate::fleet::FleetDevice;
 use crate::oracle::{Oracle, Timeline};
@@ -22,7 +23,7 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
     let mut writes = collect_writes(entries, device.technician.id, &mut report);
     match_commits(&mut writes, &oracle.database, device.technician.id, &mut report);
     match_lost_commits(&mut writes, &oracle.database, device.technician.id, &mut report);
-    check_conflicts(&writes, &oracle.database, &mut report);
+    check_conflicts(&writes, oracle, device.technician.id, &mut report);
     let timelines = || {
         (device.query_indexes.iter())
             .map(|(name, &index)| (name.as_str(), &oracle.timelines[index]))
@@ -39,6 +40,7 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
             .collect(),
         stored_queries: HashSet::new(),
         confirmed: HashMap::new(),
+        rollback_ids: HashMap::new(),
         separated_queries: HashSet::new(),
         connection_commit_index: 0,
         rejection_count: 0,
@@ -62,6 +64,9 @@ struct DeviceChecker<'a> {
     stored_queries: HashSet<&'a str>,
     /// Per query, across restarts: the lowest commit index that its last confirmed result can have.
     confirmed: HashMap<&'a str, usize>,
+    /// A query that fails rolls back the rejected writes up to some id, without a new watermark.
+    /// These are the lowest and the highest value that this id can have.
+    rollback_ids: HashMap<&'a str, [usize; 2]>,
     separated_queries: HashSet<&'static str>,
     /// A commit that was acknowledged before the current connection began.
     connection_commit_index: usize,
@@ -91,6 +96,7 @@ impl<'a> DeviceChecker<'a> {
                     if *is_confirmed_file_deleted {
                         closed_results.clear();
                         self.stored_queries.clear();
+                        self.rollback_ids.clear();
                         self.report.add_count("confirmed_files_deleted", 1);
                     }
                 }
@@ -210,6 +216,7 @@ impl<'a> DeviceChecker<'a> {
             is_complete,
             is_confirmed: status != "loading" && (status != "error" || is_stored || is_complete),
             watermark: line["watermark"].as_u64().unwrap_or_default() as usize,
+            confirmed_at_ms: line["confirmed_at_ms"].as_u64(),
             rows: normalize_rows(&line["rows"]),
         };
         self.report.add_count("results", 1);
@@ -222,16 +229,29 @@ impl<'a> DeviceChecker<'a> {
                 findings.push((Promise::Status, text.into()));
             }
         } else {
-            if status == "stale" && !line["confirmed_at_ms"].is_u64() {
+            if status == "stale" && shown.confirmed_at_ms.is_none() {
                 findings.push((Promise::Status, "it is stale without confirmed_at_ms".into()));
             }
             self.stored_queries.insert(query);
             let sent =
                 &self.writes[..self.writes.partition_point(|write| write.sent_index < index)];
+            let [_, highest_id] = self.rollback_ids.entry(query).or_default();
+            if status == "error" {
+                *highest_id = sent.len();
+            }
+            let rollback_id = *highest_id;
             findings.extend(self.confirm_result(query, &shown, sent).err());
-            if let Some(previous) = previous.filter(|_| self.get_timeline(query).limit.is_none()) {
-                let text =
-                    visibility::find_vanished_row(query, &previous, &shown, &removed_rows, sent);
+            let has_limit = self.get_timeline(query).limit.is_some();
+            if let Some(previous) = previous.filter(|previous| previous.is_confirmed && !has_limit)
+            {
+                let text = visibility::find_vanished_row(
+                    query,
+                    &previous,
+                    &shown,
+                    &removed_rows,
+                    sent,
+                    rollback_id,
+                );
                 findings.extend(text.map(|text| (Promise::Visible, text)));
             }
             let has_pending_writes = sent.len() > shown.watermark;
@@ -295,14 +315,28 @@ impl<'a> DeviceChecker<'a> {
         shown: &Shown,
         sent: &[Write],
     ) -> Result<(), Finding> {
-        // A write whose reply is outstanding may be visible or not.
-        let saved = &sent[..sent.partition_point(|write| write.saved_index < shown.index)];
-        let with = self.explain_result(query, shown, sent);
-        let without = (saved.len() < sent.len()).then(|| self.explain_result(query, shown, saved));
-        let commit_index = match (with, without.and_then(Result::ok)) {
-            (with, Some(without)) => with.map_or(without, |with| with.min(without)),
-            (with, None) => with?,
+        let Some(pending) = sent.get(shown.watermark..) else {
+            let text = format!("the device has only {} writes", sent.len());
+            return Err((Promise::Membership, text));
         };
+        let [lowest_id, highest_id] = self.rollback_ids[query];
+        let rejected_ids = pending.iter().filter(|write| write.is_rejected()).map(|write| write.id);
+        let possible_ids = rejected_ids.filter(|&id| lowest_id < id && id <= highest_id);
+        let mut outcomes = Vec::new();
+        for rollback_id in [lowest_id].into_iter().chain(possible_ids) {
+            let is_kept = |write: &&Write| !write.is_rejected() || write.id > rollback_id;
+            let overlay: Vec<_> = pending.iter().filter(is_kept).cloned().collect();
+            // A write whose reply is outstanding may be visible or not.
+            let saved_count = overlay.partition_point(|write| write.saved_index < shown.index);
+            for count in (saved_count..=overlay.len()).rev() {
+                outcomes.push((rollback_id, self.explain_result(query, shown, &overlay[..count])));
+            }
+        }
+        let Some(&commit_index) = outcomes.iter().flat_map(|(_, outcome)| outcome).min() else {
+            return outcomes.swap_remove(0).1.map(drop);
+        };
+        let explained = outcomes.iter().find(|(_, outcome)| outcome.is_ok());
+        self.rollback_ids.insert(query, [explained.map_or(lowest_id, |&(id, _)| id), highest_id]);
         self.confirmed.insert(query, commit_index);
         let restore = self.oracle.database.restore;
         let is_after_restore = restore.is_some_and(|restore| commit_index >= restore.commit_index);
@@ -330,17 +364,13 @@ impl<'a> DeviceChecker<'a> {
         ]
     }
 
-    /// Returns the lowest commit index that `shown` can have, if the device has made `writes`.
+    /// Returns the lowest commit index that `shown` can have, with `pending` as its overlay.
     fn explain_result(
         &self,
         query: &str,
         shown: &Shown,
-        writes: &[Write],
+        pending: &[Write],
     ) -> Result<usize, Finding> {
-        let Some(pending) = writes.get(shown.watermark..) else {
-            let text = format!("the device has only {} writes", writes.len());
-            return Err((Promise::Membership, text));
-        };
         if let Some(text) = self.find_invisible_write(query, shown, pending) {
             return Err((Promise::Visible, text));
         }

@@ -1,5 +1,6 @@
 //! Checks a record against the promises. It does no I/O.
 
+mod conflict;
 mod device;
 mod large_set;
 mod membership;
@@ -64,6 +65,8 @@ struct Shown {
     /// Whether it has a membership from the server. A refused query may never have had one.
     is_confirmed: bool,
     watermark: usize,
+    /// When a stale result was confirmed.
+    confirmed_at_ms: Option<u64>,
     /// Empty for a large set, whose rows are in its `LargeSet`.
     rows: Vec<Row>,
 }
@@ -79,6 +82,8 @@ pub fn check_database(oracle: &Oracle) -> Report {
     let acknowledgements = &oracle.database.acknowledgements;
     report.add_count("transactions", commit_indexes.len());
     report.add_count("dispatcher_transactions", acknowledgements.len());
+    let set_based_changes = oracle.database.changes.iter().filter(|change| change.is_set_based);
+    report.add_count("writes_set_based", set_based_changes.count());
     for transaction in acknowledgements.iter().map(|other| other.transaction) {
         if !commit_indexes.contains_key(&transaction) {
             let text = format!("acknowledged xid {} is lost", transaction.xid);

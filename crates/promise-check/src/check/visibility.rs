@@ -52,16 +52,19 @@ pub fn find_invisible_write(
 }
 
 /// Describes one of `removed_rows`, which left a list without LIMIT, if `previous` showed a write to
-/// it that is still pending. `writes` has those sent before `shown`.
+/// it that is still pending. `writes` has those sent before `shown`, of which the rejected ones up
+/// to `rollback_id` may have been rolled back.
 pub fn find_vanished_row(
     query: &str,
     previous: &Shown,
     shown: &Shown,
     removed_rows: &[Row],
     writes: &[Write],
+    rollback_id: usize,
 ) -> Option<String> {
     let pending = writes.get(shown.watermark..).unwrap_or_default();
-    let retired = writes.get(previous.watermark..shown.watermark).unwrap_or_default();
+    let retired =
+        writes.get(previous.watermark..shown.watermark.max(rollback_id)).unwrap_or_default();
     removed_rows.iter().find_map(|row| {
         let key = get_row_key(row);
         let write = pending
@@ -81,6 +84,7 @@ pub fn find_vanished_row(
 ///
 /// A node may refuse one of two queries, and the other then advances alone. `separated_queries` has
 /// the counts or tasks from when only they or only the jobs are current, until both are again.
+/// A kill can hide that moment, and their times of confirmation then differ.
 pub fn find_disagreement(
     results: &HashMap<&str, Shown>,
     separated_queries: &mut HashSet<&'static str>,
@@ -91,7 +95,7 @@ pub fn find_disagreement(
         let peer = results.get(query)?;
         match [jobs, peer].map(|shown| shown.status == "current") {
             [true, true] => drop(separated_queries.remove(query)),
-            [false, false] => {}
+            [false, false] if jobs.confirmed_at_ms == peer.confirmed_at_ms => {}
             _ => drop(separated_queries.insert(query)),
         }
         let is_comparable = jobs.is_confirmed && peer.is_confirmed && peer.status == jobs.status;

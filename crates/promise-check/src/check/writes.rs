@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use super::{Promise, Report};
 use crate::record::{Change, DatabaseRecord, Entry, Row, get_row_key, get_text, normalize_value};
 
+#[derive(Clone)]
 pub enum Assignment {
     Set(Value),
     Add(f64),
@@ -12,16 +13,19 @@ pub enum Assignment {
     Unspecified,
 }
 
+#[derive(Clone)]
 pub struct Effect {
     pub key: String,
     pub assignments: Vec<(&'static str, Assignment)>,
 }
 
+#[derive(Clone)]
 pub struct Write {
     /// The device's `mutation_id`; they count from 1.
     pub id: usize,
     /// The log index of the request.
     pub sent_index: usize,
+    pub sent_time_ms: u64,
     /// The log index of the reply that shows that the write is saved.
     pub saved_index: usize,
     pub mutation: String,
@@ -121,8 +125,8 @@ pub fn collect_writes(entries: &[Entry], technician_id: i64, report: &mut Report
     let mut unanswered = None;
     for (index, entry) in entries.iter().enumerate() {
         match entry {
-            Entry::Sent { request, .. } if request["op"] == "mutate" => {
-                unanswered = Some((index, request))
+            Entry::Sent { request, time_ms } if request["op"] == "mutate" => {
+                unanswered = Some((index, *time_ms, request))
             }
             Entry::Received { line, time_ms } if line["event"] == "rejection" => {
                 let write = writes.iter_mut().find(|write| line["mutation_id"] == write.id);
@@ -135,13 +139,14 @@ pub fn collect_writes(entries: &[Entry], technician_id: i64, report: &mut Report
                 let last_id =
                     line["mutation_id"].as_u64().or(line["status"]["last_mutation_id"].as_u64());
                 let Some(last_id) = last_id.map(|id| id as usize) else { continue };
-                if let Some((sent_index, request)) = unanswered.take()
+                if let Some((sent_index, sent_time_ms, request)) = unanswered.take()
                     && last_id == writes.len() + 1
                 {
                     let mutation = request["mutation"].as_str().unwrap_or_default().to_owned();
                     let mut write = Write {
                         id: last_id,
                         sent_index,
+                        sent_time_ms,
                         saved_index: index,
                         effects: list_effects(&mutation, &request["args"], technician_id),
                         mutation,
@@ -302,33 +307,5 @@ pub fn match_lost_commits(
             }
         }
         report.add_count("writes_lost_in_restore", 1);
-    }
-}
-
-/// Notes and parts are accepted on any job that exists, and the workload deletes no job.
-pub fn check_conflicts(writes: &[Write], database: &DatabaseRecord, report: &mut Report) {
-    for write in writes.iter().filter(|write| write.is_rejected()) {
-        report.add_count("writes_rejected", 1);
-        let job_id = &write.arguments["job_id"];
-        let is_creation_rejected = || {
-            writes.iter().any(|other| {
-                other.is_rejected()
-                    && other.mutation == "create_follow_up_job"
-                    && other.arguments["job_id"] == *job_id
-            })
-        };
-        // Another device's job exists again only after that device's replay.
-        let is_creation_lost = || {
-            let insertions =
-                database.changes.iter().filter(|change| change.is_lost && change.old.is_none());
-            insertions.flat_map(|change| &change.new).any(|row| row.get("id") == Some(job_id))
-        };
-        if ["create_note", "log_part"].contains(&write.mutation.as_str())
-            && !is_creation_rejected()
-            && !is_creation_lost()
-        {
-            let text = format!("write {}, {}, had no conflict", write.id, write.mutation);
-            report.add_violation(Promise::Rejection, write.sent_index, text);
-        }
     }
 }

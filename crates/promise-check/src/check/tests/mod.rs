@@ -51,6 +51,7 @@ fn create_change(commit_index: usize, id: &str) -> Change {
         transaction: TransactionId { xid: commit_index as u64, started_at_us: 0 },
         table: "jobs".into(),
         is_dispatcher: id == "c",
+        is_set_based: false,
         old: row.as_object().cloned(),
         new: row.as_object().cloned(),
     }
@@ -149,6 +150,25 @@ fn rejection_of_an_applied_write_fails() {
 }
 
 #[test]
+fn rejection_without_a_conflict_fails() {
+    // The dispatcher changes job b, and the device's attempt to start it is rejected.
+    let reject_second_write = |old_status: &str, new_status: &str| {
+        list_violations(|oracle, entries| {
+            let change = &mut oracle.database.changes[2];
+            change.is_dispatcher = true;
+            change.old.as_mut().unwrap()["status"] = json!(old_status);
+            change.new.as_mut().unwrap()["status"] = json!(new_status);
+            let line = json!({"event": "rejection", "mutation_id": 2, "mutation": "start_job",
+                "args": {"job_id": "b"}});
+            entries.insert(PENDING_INDEX, create_line(line));
+        })
+    };
+    assert_eq!(reject_second_write("assigned", "in_progress"), []);
+    assert_eq!(reject_second_write("closed", "assigned"), []);
+    assert_eq!(reject_second_write("assigned", "on_hold"), [Promise::Rejection]);
+}
+
+#[test]
 fn forgotten_write_or_lost_commit_fails() {
     let status = create_line(json!({"id": 3, "ok": true, "status": {"last_mutation_id": 1}}));
     assert_eq!(insert_entry(PENDING_INDEX, status), [Promise::Durable]);
@@ -203,25 +223,31 @@ fn wrong_status_fails() {
 
 #[test]
 fn count_that_differs_from_its_list_fails_unless_one_advanced_alone() {
-    let create_shown = |status: &str, rows: Value| Shown {
+    let create_shown = |status: &str, confirmed_at_ms: u64, rows: Value| Shown {
         index: 0,
         status: status.into(),
         is_complete: true,
         is_confirmed: true,
         watermark: 0,
+        confirmed_at_ms: (status == "stale").then_some(confirmed_at_ms),
         rows: normalize_rows(&rows),
     };
     let mut separated_queries = Default::default();
-    for (job_status, count_status, is_violation) in [
-        ("current", "current", true),
-        ("stale", "stale", true),
-        ("current", "stale", false),
-        ("stale", "stale", false),
-        ("current", "current", true),
-        ("stale", "stale", true),
+    for (job_status, count_status, count_time_ms, is_violation) in [
+        ("current", "current", 1, true),
+        ("stale", "stale", 1, true),
+        ("current", "stale", 1, false),
+        ("stale", "stale", 1, false),
+        ("current", "current", 1, true),
+        ("stale", "stale", 1, true),
+        ("stale", "stale", 2, false),
     ] {
-        let jobs = create_shown(job_status, format_jobs(SEEDED));
-        let counts = create_shown(count_status, json!([{"status": "assigned", "job_count": 2}]));
+        let jobs = create_shown(job_status, 1, format_jobs(SEEDED));
+        let counts = create_shown(
+            count_status,
+            count_time_ms,
+            json!([{"status": "assigned", "job_count": 2}]),
+        );
         let results = [(JOB_DETAILS, jobs), (JOB_COUNTS, counts)].into();
         let text =
             visibility::find_disagreement(&results, &mut separated_queries, &mut Report::default());
@@ -250,6 +276,23 @@ fn clock_tolerance_excuses_only_commits_within_it() {
 fn refused_query_must_keep_its_rows() {
     assert_eq!(insert_entry(5, create_result("error", 0, REASSIGNED)), []);
     assert_eq!(insert_entry(5, create_result("error", 0, &[])), [Promise::Membership]);
+}
+
+#[test]
+fn only_a_failed_query_rolls_back_before_its_watermark_and_only_once() {
+    let show_results = |results: &[(&str, Jobs)]| {
+        list_violations(|oracle, entries| {
+            oracle.database.changes[2].is_dispatcher = true;
+            let line = json!({"event": "rejection", "mutation_id": 2, "mutation": "start_job",
+                "args": {"job_id": "b"}});
+            let results = results.iter().map(|(status, jobs)| create_result(status, 0, jobs));
+            entries.splice(PENDING_INDEX..PENDING_INDEX, results.chain([create_line(line)]));
+        })
+    };
+    assert_eq!(show_results(&[("error", STARTED), ("stale", STARTED)]), []);
+    assert_eq!(show_results(&[("stale", STARTED)]), [Promise::Membership]);
+    assert_eq!(show_results(&[("error", REASSIGNED)]), [Promise::Membership]);
+    assert_eq!(show_results(&[("error", STARTED), ("stale", BOTH_STARTED)]), [Promise::Membership]);
 }
 
 #[test]
