@@ -123,6 +123,7 @@ impl SetSender {
 
     /// The next piece of set data, if there is one and the window has room for it.
     pub fn poll_piece(&mut self, now: Duration) -> Option<Bytes> {
+        self.window.restart_if_idle(now);
         let piece_size = self.window.get_piece_size()?;
         if self.unsent.len() < piece_size {
             let mut buffer = self.unsent.to_vec();
