@@ -74,9 +74,9 @@ impl SetRecordWriter {
         Self { digest, changes: Vec::new(), records: Vec::new(), byte_count: 0 }
     }
 
-    /// The size of the finished records.
+    /// The size of all changes so far.
     pub fn get_byte_count(&self) -> usize {
-        self.byte_count
+        self.byte_count + self.changes.len()
     }
 
     /// `old` and `new` are entries with the same key.
@@ -128,14 +128,12 @@ pub(crate) struct SetState {
     pub round: u64,
     /// `None` until the build has finished.
     digest: Option<Digest>,
-    /// Entries that left or entered, in stream order, and are not in a record yet.
-    images: Vec<Image>,
-}
-
-struct Image {
-    xid: u32,
-    is_insertion: bool,
-    entry: Vec<u8>,
+    /// The transactions that are in no record yet, by xid in stream order. Each writer starts at
+    /// `Digest::new(false)`, because a build may not have finished.
+    transactions: Vec<(u32, SetRecordWriter)>,
+    /// The xid and the entry of the last image if it left, which the next image may replace.
+    removed: Option<(u32, Vec<u8>)>,
+    byte_count: usize,
 }
 
 impl SetState {
@@ -147,39 +145,70 @@ impl SetState {
         *self = Self { round: self.round, ..Self::default() };
     }
 
-    pub fn add_image(&mut self, xid: u32, is_insertion: bool, entry: Vec<u8>) {
-        self.images.push(Image { xid, is_insertion, entry });
+    /// An update's images become a patch at once, so a bulk transaction leaves no copy of its rows.
+    pub fn add_image(
+        &mut self,
+        plan: &QueryPlan,
+        xid: u32,
+        is_insertion: bool,
+        entry: Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        let old = self.removed.take_if(|(old_xid, old)| {
+            is_insertion && *old_xid == xid && plan.get_entry_key(old) == plan.get_entry_key(&entry)
+        });
+        self.flush_removal(plan)?;
+        if !is_insertion {
+            self.removed = Some((xid, entry));
+            return Ok(());
+        }
+        self.add_change(plan, xid, old.as_ref().map(|(_, old)| &old[..]), Some(&entry))
+    }
+
+    fn flush_removal(&mut self, plan: &QueryPlan) -> Result<(), DecodeError> {
+        let Some((xid, old)) = self.removed.take() else { return Ok(()) };
+        self.add_change(plan, xid, Some(&old), None)
+    }
+
+    fn add_change(
+        &mut self,
+        plan: &QueryPlan,
+        xid: u32,
+        old: Option<&[u8]>,
+        new: Option<&[u8]>,
+    ) -> Result<(), DecodeError> {
+        let last = self.transactions.pop_if(|(last_xid, _)| *last_xid == xid);
+        let mut writer = last.map_or_else(|| SetRecordWriter::new(Digest::new(false)), |(_, w)| w);
+        let byte_count = writer.get_byte_count();
+        writer.add_change(plan, old, new)?;
+        self.byte_count += writer.get_byte_count() - byte_count;
+        self.transactions.push((xid, writer));
+        Ok(())
     }
 
     pub fn finish_build(&mut self, snapshot: &Snapshot, digest: Digest) {
-        self.images.retain(|image| !snapshot.is_visible(image.xid));
+        self.transactions.retain(|(xid, _)| !snapshot.is_visible(*xid));
+        self.removed.take_if(|(xid, _)| snapshot.is_visible(*xid));
         self.digest = Some(digest);
     }
 
     pub fn take_records(&mut self, plan: &QueryPlan) -> Result<Vec<SetRecord>, DecodeError> {
-        let Some(digest) = self.digest else { return Ok(Vec::new()) };
-        let mut writer = SetRecordWriter::new(digest);
-        for transaction in std::mem::take(&mut self.images).chunk_by(|a, b| a.xid == b.xid) {
-            let mut images = transaction.iter().peekable();
-            while let Some(image) = images.next() {
-                if image.is_insertion {
-                    writer.add_change(plan, None, Some(&image.entry))?;
-                    continue;
-                }
-                let key = plan.get_entry_key(&image.entry);
-                let new = images
-                    .next_if(|next| next.is_insertion && plan.get_entry_key(&next.entry) == key);
-                writer.add_change(plan, Some(&image.entry), new.map(|new| &new.entry[..]))?;
+        let Some(mut digest) = self.digest else { return Ok(Vec::new()) };
+        self.flush_removal(plan)?;
+        let mut records = Vec::new();
+        for (_, writer) in std::mem::take(&mut self.transactions) {
+            let base = digest;
+            for mut record in writer.finish() {
+                record.digest.add_digest(base);
+                digest = record.digest;
+                records.push(record);
             }
-            writer.end_record();
         }
-        let records = writer.finish();
-        self.digest = Some(records.last().map_or(digest, |record| record.digest));
+        (self.digest, self.byte_count) = (Some(digest), 0);
         Ok(records)
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.images.last().map_or(0, |image| (image.entry.len() + 48) * self.images.len())
+        self.byte_count + self.transactions.len() * size_of::<(u32, SetRecordWriter)>()
     }
 }
 

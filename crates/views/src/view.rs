@@ -243,9 +243,9 @@ impl View {
             }
         } else if let Content::Set(set) = &mut self.content {
             let Delivery::Release { xid } = delivery else { return Ok(false) };
-            let mut entry = Vec::new();
+            let mut entry = Vec::with_capacity(1024);
             encode_set_entry(&program.plan, row, parameters, &mut entry)?;
-            set.add_image(xid, is_insertion, entry);
+            set.add_image(&program.plan, xid, is_insertion, entry)?;
         } else if is_insertion {
             let entry =
                 program.create_table_entry(row, parameters, &mut Vec::with_capacity(512))?;
