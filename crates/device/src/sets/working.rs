@@ -14,7 +14,8 @@ use super::{IndexDefinition, Indexer, Page, Pages, SetError, SetFormat, sum_dige
 use crate::store::{ConfirmedStore, SetId};
 
 /// Changes wait in memory up to this size, so that a page that several of them touch is written once.
-const BUFFER_SIZE_MAX: usize = 8 << 20;
+/// A bulk update is scattered over all pages, and each full buffer costs one pass over them.
+const BUFFER_SIZE_MAX: usize = 24 << 20;
 /// The memory of a buffered change beyond its own bytes.
 const CHANGE_OVERHEAD_SIZE: usize = 200;
 /// Bounds a task whose changes are all for one page, such as rows with new keys.
