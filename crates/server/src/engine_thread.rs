@@ -268,7 +268,7 @@ impl Driver {
         }
     }
 
-    fn admit_build(&mut self, set: &SetId) -> Result<(), String> {
+    fn admit_build(&mut self, set: &SetId) -> Result<(), FetchError> {
         // The node that wrote its hint has counted it.
         if self.engine.is_set_prefetched(set) {
             return Ok(());
@@ -277,9 +277,11 @@ impl Driver {
         let mut subjects = subscribers
             .filter_map(|id| self.sessions.get(id))
             .map(|open| open.session.token.load().subject.clone());
-        let first = subjects.next().ok_or("the large set had no subscriber")?;
+        // A device that subscribes before the engine has this answer gets another build.
+        let unused = || FetchError::Transient("the large set has no subscriber".into());
+        let first = subjects.next().ok_or_else(unused)?;
         match subjects.all(|other| other == first) {
-            true => self.set_quota.record_build(first, set),
+            true => self.set_quota.record_build(first, set).map_err(FetchError::Query),
             false => Ok(()),
         }
     }
@@ -287,8 +289,8 @@ impl Driver {
     fn handle_set_command(&mut self, command: SetCommand) {
         match command {
             SetCommand::Build { build_id, set, plan, parameters } => {
-                if let Err(reason) = self.admit_build(&set) {
-                    let (results, error) = (self.fetch_results.clone(), FetchError::Query(reason));
+                if let Err(error) = self.admit_build(&set) {
+                    let results = self.fetch_results.clone();
                     let completion = FetchCompletion::Set(build_id, Err(error));
                     self.runtime.spawn(async move { results.send(completion).await.is_ok() });
                     return;
