@@ -98,7 +98,8 @@ The first 18 settled every device, and one had the false alarm below.
   job was reassigned. The part was still pending after the first checkpoint, so the device still listed it under its open jobs, and closed the job. The close
   took the job's image from the pending part, and so from the older position. Once the part was decided, the checker no longer tried that position, while
   its own rule for holds forbade removing the row. It now also tries the positions of the writes that were pending then and share an argument.
-  The same logs, checked again, have one violation before that change and none after it.
+  The same logs, checked again, have one violation before that change and none after it. A review then narrowed it to equal
+  names and scalar values, which the `job_id` of that case has; the logs were deleted by then.
 - **17 light devices had an outdated large set (P4)**, in one of the runs on affinity below. A run ends when every digest equals a fresh query, and a light
   device has no digest of a set. With no full device in their region, nothing waited for the next delta, which comes every 2 s. This is
   from the code, since that run kept no logs. A run with light devices now continues for 5 s, within the same deadline.
@@ -113,6 +114,8 @@ The first 18 settled every device, and one had the false alarm below.
   workloads every device reconnects.
 - **No device ever left a silent node.** Pauses and partitions of nodes lasted 4 s, and a device waits 5 s. The
   `*_long` workloads last 20 s, which also exceeds `wal_sender_timeout` and a relay's hold.
+- **The overload tests stopped being tenfold** when the admission queue grew from 4 to 12 times `opening_count_max`. They now have 130
+  devices and admit 13.
 - **The small dataset had no large set**, so no fault touched their transfer. `small.toml` now lowers
   `set_row_count`.
 
@@ -142,6 +145,8 @@ A reader who wrote none of them compared each change with the test that it repla
 | H10 expects the code `StreamLost` instead of `Unavailable` | Yes. It is still one exact code, and a more specific one. |
 | With a relay, `stream_leader` is the node that holds the slot | Yes. Without a relay the choice is unchanged. |
 | H2's history starts at its write's own result; H8's node does not prefetch | Yes. H2 requires the same sequence from the write on, and H8 now always has the unready view that it is about. |
+| The checker tries the positions of earlier pending writes | Right in principle, but any equal value linked two writes. Narrowed. |
+| A run with light devices continues for 5 s | Yes, since the deadline still ends it. |
 | The promise check does not compare two lists from when only one is `current` until both are | Yes, for what is promised: a refused query delays no other. |
 | The promise check requires a `loading` result to be empty, and no longer to show pending inserts | Different: it now checks that a query without a membership shows nothing, and so not P3 for such a query. |
 

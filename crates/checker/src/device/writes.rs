@@ -37,13 +37,13 @@ pub(crate) struct WriteContext {
 }
 
 impl Write {
-    /// Whether an argument other than a claim has the same value in both writes.
+    /// Whether a parameter that may name a row has the same value in both writes.
     pub fn shares_argument(&self, other: &Self) -> bool {
-        let is_argument = |(name, value): &(&String, &serde_json::Value)| {
-            !name.starts_with("auth_") && !value.is_null()
-        };
-        let mut arguments = self.parameters.iter().filter(is_argument);
-        arguments.any(|own| other.parameters.iter().filter(is_argument).any(|it| it.1 == own.1))
+        self.parameters.iter().any(|(name, value)| {
+            !name.starts_with("auth_")
+                && (value.is_string() || value.is_number())
+                && other.parameters.get(name) == Some(value)
+        })
     }
 
     pub fn affects_query(&self, query: &Query) -> bool {

@@ -8,8 +8,8 @@ use tokio::runtime::Runtime;
 use crate::harness::*;
 
 const JOBS: &str = "my_open_jobs_by_priority";
-/// Ten times the 2 opening and 8 waiting sessions that the node admits.
-const DEVICE_COUNT: u64 = 100;
+/// Ten times the 1 opening and 12 waiting sessions that the node admits.
+const DEVICE_COUNT: u64 = 130;
 const FIRST_TECHNICIAN_ID: u64 = 100;
 const NOTE_COUNT: u64 = 20;
 const JOB_COUNT: usize = 3;
@@ -74,7 +74,7 @@ fn f28_cold_node_under_tenfold_load_refuses_cheaply_makes_progress_and_shows_no_
     });
     cluster.run_sql(&statements.collect::<String>());
     cluster.add_node(|config| {
-        config.limits.opening_count_max = 2;
+        config.limits.opening_count_max = 1;
         config.limits.view_memory_mb = 1;
         config.limits.push_connection_count = 1;
         config.public_url = Some(format!("ws://{}", config.listen));
@@ -95,8 +95,8 @@ fn f28_cold_node_under_tenfold_load_refuses_cheaply_makes_progress_and_shows_no_
     .collect();
     let refusals = r#"muster_refusals_total{code="Overloaded"}"#;
     wait_until("the node refuses the excess", || node.read_metric(refusals) >= DEVICE_COUNT as f64);
-    // The connected device has three views, and each of the two admitted ones has six.
-    assert!(node.read_metric("muster_views") <= 15.0, "a refused device has caused work");
+    // The connected device has three views, and the admitted one has six.
+    assert!(node.read_metric("muster_views") <= 9.0, "a refused device has caused work");
     cluster.run_sql("UPDATE jobs SET technician_id = 2 WHERE id = make_id(3)");
     cluster.wait_until_settled(&mut connected);
     runtime.block_on(locker.batch_execute("COMMIT")).unwrap();
