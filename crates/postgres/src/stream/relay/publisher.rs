@@ -148,14 +148,11 @@ impl Shared {
         };
         tokio::select! {
             result = search => result,
-            result = self.accept_subscribers(acceptor) => result,
+            never = self.accept_subscribers(acceptor) => Ok(never),
         }
     }
 
-    async fn accept_subscribers(
-        self: &Arc<Self>,
-        acceptor: TlsAcceptor,
-    ) -> Result<Infallible, Error> {
+    async fn accept_subscribers(self: &Arc<Self>, acceptor: TlsAcceptor) -> Infallible {
         let mut connections = JoinSet::new();
         loop {
             tokio::select! {
@@ -163,7 +160,16 @@ impl Shared {
                     tracing::debug!(%error, "a connection to the relay has ended");
                 }
                 accepted = self.relay.listener.accept(), if connections.len() < CONNECTION_COUNT_MAX => {
-                    connections.spawn(self.clone().serve_subscriber(accepted?.0, acceptor.clone()));
+                    match accepted {
+                        Ok((socket, _)) => {
+                            connections.spawn(self.clone().serve_subscriber(socket, acceptor.clone()));
+                        }
+                        // Such as the open file limit. The present subscribers are still served.
+                        Err(error) => {
+                            tracing::warn!(%error, "the relay cannot accept a connection");
+                            tokio::time::sleep(SEARCH_INTERVAL).await;
+                        }
+                    }
                 }
             }
         }
