@@ -60,9 +60,22 @@ and seeds 5 to 7 on 9cc8b29. Each has four database faults, two of them failover
 | 6 | 26 | 180 | 7,590 | 886 | 51,410 |
 | 7 | 25 | 182 | 6,936 | 790 | 47,645 |
 
+The extended check, with release builds on a shared machine at a load average of 100 to 130. Runs 11 and 12 have five database faults,
+and the others eight. No run has a violation of the engine; 11 to 13 are those above, and 12 and 13 pass with the corrected check.
+
+| Seed | Engine | PostgreSQL | Relay | Node and link faults | Device kills | Writes applied | Rejected | Lost in the restore | Results checked |
+|---|---|---|---|---:|---:|---:|---:|---:|---:|
+| 11 | 331c08d | 15 | No | 25 | 316 | 11,088 | 2,578 | 531 | 76,675 |
+| 12 | 331c08d | 18 | No | 41 | 290 | 12,200 | 2,041 | 981 | 75,182 |
+| 13 | 331c08d | 15 | Yes | 40 | 333 | 13,259 | 2,038 | 981 | 88,934 |
+| 14 | acc9369 | 18 | Yes | 34 | 322 | 12,231 | 1,717 | 292 | 86,362 |
+| 15 | acc9369 | 15 | No | 38 | 344 | 15,554 | 2,269 | 476 | 106,699 |
+| 16 | af0e9a3 | 15 | Yes | 42 | 341 | 13,994 | 2,596 | 586 | 96,595 |
+| 17 | 438992e | 18 | Yes | 39 | 304 | 12,840 | 1,750 | 989 | 88,180 |
+
 ## Whether it can fail
 
-200 random result lines of a real record were altered: a row dropped, repeated or swapped, a value changed, or the list emptied. 188 were
+With the first version, 200 random result lines of a real record were altered: a row dropped, repeated or swapped, a value changed, or the list emptied. 188 were
 reported at their own line. Five of the other 12 repeated a row, so a check for repeated keys was added, and all seven records were
 checked again. Five of the remaining seven are gaps that the docs list. Two, a dropped job and an emptied task list, were not examined; they may equal another
 committed state. The check has not been run against an engine with a deliberate bug.
