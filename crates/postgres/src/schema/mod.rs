@@ -98,6 +98,11 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
              muster.shard_devices TO {role}"
         ),
     ];
+    // It exists from PostgreSQL 16 on.
+    let sql = "SELECT to_regproc('pg_catalog.pg_log_standby_snapshot') IS NOT NULL";
+    if client.query_one(sql, &[]).await?.get(0) {
+        statements.push(format!("GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO {role}"));
+    }
     for (table, privileges) in deploy::list_privileges(&load_catalogs(client).await?) {
         let schema_grant =
             format!("GRANT USAGE ON SCHEMA {} TO {role}", quote_identifier(&table.schema));

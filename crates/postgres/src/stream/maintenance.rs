@@ -21,10 +21,19 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) const SESSION_SETTINGS: &str = "SET lock_timeout = '1s'";
 
+/// A stream that resumes, or that copies the slot, first reads the WAL from `restart_lsn`. That only
+/// advances at a record of the running transactions, which PostgreSQL writes every 15 s. From version
+/// 16 on, the slot's owner asks for one while the slot is this far behind. Each costs the walsender
+/// a few fsyncs, so a quiet database gets none (journal/change-stream.md).
+const RESTART_LAG_BYTES_MAX: i64 = 16 << 20;
+
 const STATE_SQL: &str = "
     SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND active),
            ARRAY(SELECT id FROM muster.catalogs ORDER BY deployment),
-           muster.get_epoch()";
+           muster.get_epoch(),
+           (SELECT pg_current_wal_lsn() - restart_lsn > $2::bigint
+                   AND has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE')
+            FROM pg_replication_slots WHERE slot_name = $1) IS TRUE";
 
 /// Once a second: advances the LSN to acknowledge, records DDL that no trigger saw, loads new
 /// catalogs, and notices a replication connection that the server has given up.
@@ -55,7 +64,7 @@ async fn run_round(context: &Context, session: &mut Session) -> Result<(), Error
     let client = session.get_client();
     let slot = context.get_slot();
     let slot_name = slot.as_ref().map_or("", |slot| &slot.name);
-    let row = client.query_one(&statement, &[&slot_name]).await?;
+    let row = client.query_one(&statement, &[&slot_name, &RESTART_LAG_BYTES_MAX]).await?;
     // The reader handles the end of a relay, and drops the node's own slot when it joins one.
     if !row.get::<_, bool>(0)
         && context.get_slot().is_some_and(|now| now.is_own && now.name == slot_name)
@@ -64,6 +73,9 @@ async fn run_round(context: &Context, session: &mut Session) -> Result<(), Error
     }
     if row.get::<_, i64>(2).cast_unsigned() != session.epoch {
         return Err(Error::Interrupted("the database was restored from a dump".into()));
+    }
+    if row.get(3) && slot.is_some_and(|slot| slot.is_own) {
+        client.batch_execute("SELECT pg_log_standby_snapshot()").await?;
     }
     client.batch_execute("SELECT muster.record_table_states()").await?;
 

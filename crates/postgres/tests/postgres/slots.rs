@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use muster_cluster::TestDatabase;
-use muster_postgres::{Mutation, Options, PushOutcome};
+use muster_postgres::{Mutation, Options, PushOutcome, create_grant_sql};
 use muster_views::StreamEvent;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 use crate::proxy::Proxy;
 use crate::support::*;
@@ -137,6 +139,27 @@ async fn slot_advances_and_is_dropped_by_close_or_by_another_node() {
     fixture.wait_for_sql(&format!("{SLOT_COUNT_SQL} = 1 AND {condition}")).await;
     node.database.close().await;
     fixture.wait_for_sql(&format!("{SLOT_COUNT_SQL} = 0")).await;
+}
+
+/// The background writer, which would let the slot advance after 30 s, is paused.
+#[tokio::test(flavor = "multi_thread")]
+async fn restart_position_follows_a_busy_database() {
+    let fixture = Fixture::start().await;
+    if fixture.server.get_major_version() < 16 {
+        return;
+    }
+    fixture.run_sql("CREATE ROLE node LOGIN PASSWORD 'secret'");
+    fixture.run_sql(&create_grant_sql(&fixture.connect().await, "node").await.unwrap());
+    let url = format!("postgres://node:secret@127.0.0.1:{}/postgres", fixture.server.get_port());
+    let _node = Node::start(Options::new(&url)).await;
+    let sql = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'";
+    let background_writer = Pid::from_raw(fixture.run_sql(sql).parse().unwrap());
+    kill(background_writer, Signal::SIGSTOP).unwrap();
+    let lsn = fixture.run_sql("SELECT pg_logical_emit_message(false, '', repeat('x', 20 << 20))");
+    fixture
+        .wait_for_sql(&format!("(SELECT restart_lsn >= '{lsn}' FROM pg_replication_slots)"))
+        .await;
+    kill(background_writer, Signal::SIGCONT).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
