@@ -59,6 +59,42 @@ the gate, barriers are limited to one per 5 ms and polls to one per 2 ms, each a
 chosen synchronous standby it would block commits for ever. A node therefore never streams under `*`. Patroni sets `*` itself
 after a promotion, so this is an error that the node retries, and at start-up it waits 15 s before calling it a wrong setting.
 
+## One slot per node, or one per shard
+
+Every slot reads and decodes all WAL, for 11 to 17 us per Wicklow mutation against 106 to 130 for the push. 46% of that is system calls: the walsender
+polls its socket once per WAL record and sends once per row. Filtered slots do not help, since each still reads everything.
+
+The relay is built so that it cannot cause a wrong answer. It carries the server's events before the gate, and each node keeps its own barriers and gate.
+A node changes sources only when both have just returned the same commit (LSN, xid and time), which is the rule for resuming. The owner
+acknowledges no more than its slowest subscriber, so any of them can copy the slot. That leaves nothing to elect: everyone joins the oldest offer.
+
+`push_benchmark` on an idle 32-core EPYC guest with PostgreSQL 15 and 3 nodes, one build with the switch on and off, alternating. Every node received the same
+transactions, and none was interrupted or reset.
+
+| | A slot each | Relay |
+|---|---|---|
+| Saturated, both servers on 4 cores, mutations/s | 17,656; 19,003; 16,368 | 27,920; 25,087; 25,121 |
+| Decoding on the primary, us per mutation | 47.8; 48.8; 53.3 | 13.2; 15.0; 14.7 |
+| All nodes' CPU, us per mutation | 34.1; 35.2; 36.6 | 19.2; 22.5; 21.2 |
+| A barrier's return, p99 ms | 202; 185; 194 | 125; 166; 155 |
+| The first node dies after 28 s at 4,900/s: longest barrier of the others, ms | 59; 63; 49 | 596; 211; 573 |
+| The same at 13,400/s | 173; 45; 51 | 1,500; 1,500; 1,600 |
+
+The throughput overstates the gain, because a control in the same series favoured the relay's side by 14% (`push-throughput.md`); the decoding saved is 18% of the primary's CPU.
+On 8 reserved cores of a busy machine, 15,072, 19,827 and 19,589/s became 21,317, 22,642 and 20,484.
+The nodes save CPU too, probably because the
+relay sends 16 kB at a time. With two nodes, half as much is saved. The relay is the default because the primary's CPU is what cannot be added;
+`limits.relay = false` is the other design.
+
+**The owner's death.** My first test killed it after 2 s and found 250 ms, which was misleading. A copied slot starts reading at `restart_lsn`, which advances only at a record of the
+running transactions, written every 15 s, so the stall grows with the last 15 to 30 s of WAL. It was 1.7 s in T2 on virtual machines. From PostgreSQL 16 on, a slot's owner
+now calls `pg_log_standby_snapshot()` once a second while the slot is 16 MB behind. The threshold keeps the walsender's fsyncs for each such record out of a quiet system's latency.
+In three pairs of simultaneous runs on PostgreSQL 18 at 11,300/s (busy machine, tmpfs), the longest barrier went from 1.4, 1.2 and 1.4 s to 0.20, 0.31 and 0.34 s. One pair on the shared
+disk showed nothing (1.5 and 1.4 s), with a quarter of the pushes' time in `WALWrite`. On 15, only a checkpoint or creating a slot writes that record, so it keeps the stall.
+
+Found by reading: a subscriber took the tables' descriptions just after subscribing, so it could have decoded a row with a later description; one failed `accept` ended
+the offer; and the token was a bind parameter, which PostgreSQL can log. The first two have no test, because they need a thread to be preempted between two statements, or no free file descriptor.
+
 ## Abandoned slots
 
 Refusing to start without `max_slot_wal_keep_size` would refuse PostgreSQL's defaults. Instead the slot is temporary when there is no

@@ -38,7 +38,7 @@ pub struct Options {
     pub transaction_bytes_max: usize,
     /// The nodes of a shard share one replication slot, which one of them relays. With `false`, this
     /// node has its own, so no other node's death or pause delays its stream. That is not the default
-    /// because each slot adds a tenth to the primary's CPU time per write (journal/change-stream.md).
+    /// because each slot adds over a tenth to the primary's CPU per write (journal/change-stream.md).
     /// Use it if the primary has CPU to spare.
     pub has_relay: bool,
     /// Where this node would relay. The default is a free port of the address from which it connects
