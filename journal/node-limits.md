@@ -72,5 +72,9 @@ the code of 8d43f16, adds the decoders that had arrived since the first. It bega
 
 The edges of `entries` include the compiler's, which runs once to make its plans.
 
+A third run of ten minutes each, on 651828d, continued from those corpora and also found nothing, within 61 MB: `wire` 19.7 million inputs
+and 2,288 edges, `entries` 9.4 million and 8,912, `pgoutput` 54.9 million and 308, `relay` 490 million and 62, `values` 0.6 million and 4,735,
+`catalog` 1.9 million and 14,196.
+
 Coverage of `values` and `catalog` was still growing, so longer runs are worthwhile. `pgoutput` covers the message parser and the
 values, not the transaction decoder around them, which needs a database connection.
