@@ -9,6 +9,7 @@ faults, each during a small storm in which every device writes once a second. `w
 | Bug | Cause | Found by | Details |
 |---|---|---|---|
 | A rollback admitted a ghost (P2) | The image before a rejected write counted as the truth | The matrix | Below |
+| A write just after a rejection admitted a ghost (P2) | It took the row's stale image from a query that was behind the rejection | A random mix of faults | Below |
 | 1,000 full devices missed the deadline (P4) | One machine could not store and index their sets | `storm_faults.toml` | Below |
 | A node on a full disk did not start, panicked, or never rebuilt a set | A required directory, a failing log write, eviction only above the budget | `full_disks.rs` | Below |
 | A promotion was noticed 6.5 s late | The search waited for the silent host | Separate machines | Below |
@@ -90,7 +91,16 @@ It was not run on one machine again, so what the new index gains there is unknow
 Each matrix workload has one fault. A script therefore drew workloads on the same base: two to four node faults in a row, mostly with
 the relay, a fault of the primary or a standby, one of 30% of the devices, and random link faults, bulk transactions and low limits.
 
-The first 18 settled every device, and one had the false alarm below.
+All 36 settled every device. One had the first false alarm below, and one a ghost for 0.2 s:
+
+1. A device closes job J offline, and a dispatcher reassigns J.
+2. An overloaded node's first checkpoint rejects the close, but `my_open_job_notes` is not ready and stays behind, with J as a witness.
+3. The device writes a note on J. Its image of J comes from that query, without the rejected close: mine and open.
+4. The query catches up, and the note enters it through that image.
+
+It is the first bug again, with the write after the rejection instead of before it, so no rollback marked the values. An image now ignores all that was
+known about a row before its last rejected write: the copies in lagging queries, and the images of earlier writes. Making only the rejected columns `Unknown`
+would have admitted the row on a second `start_job`. The overlay's property test and the simulation miss this kind, because they accept any non-member that a pending write causes.
 
 ## Two false alarms
 

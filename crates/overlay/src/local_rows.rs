@@ -64,6 +64,12 @@ impl LocalRows<'_> {
         {
             self.error.get_or_insert(error);
         }
+        // A rejected write to the row suggests that all earlier knowledge of it is stale.
+        let mut oldest_range = self.get_oldest_range();
+        if let Some(rejected_id) = self.log.find_last_rollback(row, &oldest_range) {
+            copies.retain(|(progress, _)| progress.watermark >= rejected_id);
+            oldest_range.watermark = rejected_id;
+        }
         copies.sort_by_key(|(progress, _)| Reverse(progress.ordinal));
 
         let mut image = Image::default();
@@ -74,7 +80,6 @@ impl LocalRows<'_> {
             image.merge_older(&self.log.replay_row(row, Some(confirmed), &range).into_image());
         }
         // The log also has the rows that older memberships lack, such as inserted ones.
-        let oldest_range = self.get_oldest_range();
         if copies.iter().all(|(progress, _)| progress.watermark > oldest_range.watermark) {
             image.merge_older(&self.log.replay_row(row, None, &oldest_range).into_image());
         }

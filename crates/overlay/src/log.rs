@@ -168,6 +168,15 @@ impl Log {
             .any(|mutation| mutation.iter_written_rows().any(|written| written == row))
     }
 
+    /// The last mutation after the watermark of `range` that writes `row` and is rolled back.
+    pub fn find_last_rollback(&self, row: &RowId, range: &LogRange) -> Option<MutationId> {
+        let history = self.histories.get(row)?.iter().rev();
+        (history.take_while(|mutation| mutation.id > range.watermark))
+            .filter(|mutation| range.rebase.rolled_back_ids.contains(&mutation.id))
+            .find(|mutation| mutation.iter_written_rows().any(|written| written == row))
+            .map(|mutation| mutation.id)
+    }
+
     /// Replays `range` on the confirmed copy of a row, or without one on its first stored image.
     pub fn replay_row(&self, row: &RowId, confirmed: Option<Image>, range: &LogRange) -> RowState {
         let mut state = RowState::new(confirmed.unwrap_or_default());

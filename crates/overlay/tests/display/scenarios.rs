@@ -290,6 +290,29 @@ fn f4_deleted_row_never_returns_to_a_full_window() {
 }
 
 #[test]
+fn write_takes_no_image_from_a_query_that_is_behind_a_rejected_close() {
+    for has_earlier_note in [false, true] {
+        let mut wicklow = create_wicklow("in_progress");
+        let create_note =
+            |number| json!({"job_id": format_uuid(1), "note_id": format_uuid(number)});
+        if has_earlier_note {
+            wicklow.mutate("create_note", create_note(20));
+        }
+        wicklow.mutate("close_job", create_job_arguments(1));
+        if has_earlier_note {
+            decide_mutation(&mut wicklow, false);
+        }
+        reassign_job(&mut wicklow, 1, 2);
+        decide_mutation(&mut wicklow, true);
+        wicklow.synchronize_except(&["my_open_job_notes", "my_open_job_details"], false);
+        wicklow.mutate("create_note", create_note(21));
+        assert_eq!(wicklow.get_ids("my_open_job_notes"), json!([]));
+        wicklow.synchronize();
+        assert_eq!(wicklow.get_ids("my_open_job_notes"), json!([]), "{has_earlier_note}");
+    }
+}
+
+#[test]
 fn rejected_close_does_not_admit_a_later_note_on_the_reassigned_job() {
     let mut wicklow = create_wicklow("in_progress");
     wicklow.mutate("close_job", create_job_arguments(1));
