@@ -122,6 +122,7 @@ would have admitted the row on a second `start_job`. The overlay's property test
   (`node_partition`: maximum freshness 160 ms during a 4 s partition), and the busiest node held the
   devices that never went offline. `node` now prefers nodes with connections, and in the `node_*`
   workloads every device reconnects.
+- **The `relay_node_*` faults first spared the relay**, and so hit an idle node whenever it had both regions. They now choose as without one.
 - **No device ever left a silent node.** Pauses and partitions of nodes lasted 4 s, and a device waits 5 s. The
   `*_long` workloads last 20 s, which also exceeds `wal_sender_timeout` and a relay's hold.
 - **The overload tests stopped being tenfold** when the admission queue grew from 4 to 12 times `opening_count_max`. They now have 130

@@ -101,9 +101,6 @@ impl Injection<'_> {
             // Every node has its own slot, so the stream leader is the busiest one.
             Target::StreamLeader => running.iter().max_by_key(|candidate| candidate.1),
             _ => {
-                if running.len() > 1 {
-                    running.retain(|candidate| !is_relay(candidate.0));
-                }
                 // A fault on a node that serves no device would test nothing.
                 let idle_count = running.iter().map(|candidate| candidate.1).min().unwrap_or(0);
                 running
