@@ -102,6 +102,9 @@ It is the first bug again, with the write after the rejection instead of before 
 known about a row before its last rejected write: the copies in lagging queries, and the images of earlier writes. Making only the rejected columns `Unknown`
 would have admitted the row on a second `start_job`. The overlay's property test and the simulation miss this kind, because they accept any non-member that a pending write causes.
 
+The fix first had a ghost of its own, at seed 1289 of the property test, beyond the 400 that CI runs. An ignored task was missing from a lookup that
+still counted as complete, so `NOT EXISTS` admitted its job. A write that ignores a copy now stores no complete lookup.
+
 ## Two false alarms
 
 - **A row that P3 required was reported as a P2 violation**, in 1 of the first 18 mixes. A device logged a part on a job offline, and the

@@ -22,6 +22,8 @@ pub(crate) struct LocalRows<'a> {
     pub lookup: &'a dyn RowLookup,
     pub decided_id: MutationId,
     pub images: HashMap<RowId, Rc<Image>>,
+    /// An image ignores what preceded a rejection, so a lookup may have missed its row.
+    pub has_ignored_copies: bool,
     /// The first stored entry that could not be decoded.
     pub error: Option<OverlayError>,
 }
@@ -69,6 +71,7 @@ impl LocalRows<'_> {
         if let Some(rejected_id) = self.log.find_last_rollback(row, &oldest_range) {
             copies.retain(|(progress, _)| progress.watermark >= rejected_id);
             oldest_range.watermark = rejected_id;
+            self.has_ignored_copies = true;
         }
         copies.sort_by_key(|(progress, _)| Reverse(progress.ordinal));
 
@@ -143,6 +146,9 @@ impl LocalRows<'_> {
         source: usize,
         values: &[Value],
     ) -> bool {
+        if self.has_ignored_copies {
+            return false;
+        }
         let (needed, filter) = (&query.sources[source], query.get_filter_fingerprints(source));
         self.queries.iter().any(|other| {
             other.query.iter_sources(needed.table.id).any(|other_source| match other_source {

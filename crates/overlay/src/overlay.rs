@@ -182,6 +182,7 @@ impl Overlay {
             lookup,
             decided_id: self.watermark.max(self.log.get_last_rejected_id()),
             images: HashMap::default(),
+            has_ignored_copies: false,
             error: None,
         };
         let mut capture = Capture::new(local, mutation, &plan);
