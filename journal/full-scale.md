@@ -77,8 +77,58 @@ seconds, as p50 / p99 / maximum, and every run had 0 violations unless it says o
 - **With warm views, T2 is bound by the engine's thread.** The survivor fetched no more than before the kill. Its
   engine was 89% busy at 640 resumes per second, and about 1,000 devices were refused once, which is the tail.
 - **T3 traded its sets for its lists.** Lists are ten times faster, because set builds give way to them, and the last set is
-  44 s later. Devices land on either empty node, so each built the sets of all five regions: 45 million rows.
+  44 s later. Devices land on either empty node, so each built the sets of all five regions: 43 million rows.
   The scans waited for the node (`ClientWrite`), whose cores were busy for two minutes after the storm.
 - **T4 measured my sizing.** The promoted standby had half of the primary's cores, and was 95% busy until the end.
 - **T5 moves its bottleneck.** The primary was 85 to 95% busy for the first minute. Then the nodes and
   the device hosts were, since every write goes to the devices of its depot and region.
+
+### The full run
+
+On bdc571e with the relay: lists 0.65 / 1.07 / 1.38, all queries 1.09 / 1.85 / 2.51, and 1,478,427 results checked. Its p99s are within 10% of the single
+shard's, so a quarter can stand for the whole. The first series had 1.63 at p99 and 32.1 at most, without backoff.
+Backoff and the three handshakes are 365 ms of every settle time. The tail is the devices with the longest backlogs, and it is flat over the window.
+
+### T2 did not reach 5 s
+
+| Build | Nodes; the killed one | Its devices | Their lists | Arrivals' lists p99 |
+|---|---|---|---|---|
+| ada4208 | 2 of 3 cores; a slot per node | 3,691 | 3.1 / 8.4 / 9.5 | 2.55 |
+| acc9369 | 2 of 3 cores; the relay | 3,703 | 4.7 / 9.2 / 10.6 | 2.70 |
+| 7e7517b: fewer polls, views published ahead, a longer queue | The same | 3,505 | 3.6 / 9.1 / 10.5 | 2.70 |
+| 7e7517b | 3 of 2 cores; the relay | 2,557 | 3.2 / 8.6 / 8.7 | 3.17 |
+
+These are single runs, the first three on the same machines. The changes of 7e7517b gained a second at p50 and nothing in the tail: the survivor
+still resumed 450 to 700 devices per second, and refused about 600 when their 4 s in the queue ended. Its engine was 90% busy by the wall clock,
+on three cores that TLS and compression also filled.
+
+I expected three nodes to halve the time, with two engines for a third of the devices. Affinity is by region and a shard has five, so one survivor got 1,700
+devices and the other 1,000. With two cores, the first resumed 350 per second and refused 600, which then went to the second.
+Not tried: waiting longer instead of refusing a device whose views are warm, and a finer affinity claim.
+
+### T4 with standbys of the primary's size
+
+On acc9369, where devices wait on their own node through a failover: lists 0.90 / 11.1 / 15.4. The connected devices had recovered 10.2 s
+after the kill (13.4 before), and the last device that took over 2 s settled at 26 s (33.5). The build and the machines both changed, so neither has its own figure.
+The nodes still close their sessions after 4.5 s without the stream, and then refuse 3,000 to 4,000 connections per second each.
+
+### Shards
+
+With two cores for each primary and node, one shard gave a lists p99 of 1.54, 1.55, 3.07 and 6.09 at 60, 90, 120 and 160 arrivals per second. From 120 on, even
+the TCP stage was slow: the device host was the limit. So the runs in `docs/performance.md` pin the primary and the node to one core each.
+Eight shards missed 2 s at 40 per second and shard. The primary of one lost up to 12% of its time to its host, and that shard's p99 was 1.1 to 4.9 over the window
+where most others had 1 to 2. I then chose 36, because it is 80% of the single shard's 45, and cancelled a run at 50 before its window.
+
+`connections.toml` was not run. These machines have a hard limit of 20,000 open files per process, and its 100,000 devices need dozens of device hosts.
+
+### Other runs
+
+- `storm_faults.toml` as written, on ada4208 with Patroni: 485,342 results, all checked; lists 0.74 / 1.83 / 3.49, and recoveries 0.52 / 0.85 / 1.47.
+- In `storm.toml` the primary was 57% busy. On average 8.5 of its sessions waited for a depot's advisory lock and 9.8 for the standby, and 2.6 ran.
+  All arrivals are from 40 depots there, against 400 in `storm_sustained.toml`, where 1.2 waited for the lock.
+- `storm_cold.toml` beat `storm.toml`. It has half the rows, and an empty node prefetches its devices' views in the 3 s before the window.
+- The first `storm_sustained.toml` lost a device host's machine at its end, so it has no check and no figure.
+- `freshness.toml` had a p99 of 51, 45 and 27 ms on an idle 4-core machine, and 199 ms once on 8 cores of a machine that was compiling.
+- `check.measures_changes` with 200 full devices and 1.55 million rows stalled a 16 GB machine, probably for memory, since each holds all its rows twice. Ten are enough.
+- Two of five primaries seeded more slowly than the others. I swapped them with the fastest device host of their shard before any timed run.
+- The check takes as long as the run: 4 minutes for T1 in 20 parts, and 22 for one shard of T5 in five.
