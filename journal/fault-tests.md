@@ -105,6 +105,11 @@ would have admitted the row on a second `start_job`. The overlay's property test
 The fix first had a ghost of its own, at seed 1289 of the property test, beyond the 400 that CI runs. An ignored task was missing from a lookup that
 still counted as complete, so `NOT EXISTS` admitted its job. A write that ignores a copy now stores no complete lookup.
 
+**Still open:** 100,000 seeds of that test then had two failures, each of which ended its thread's share of the seeds with rejections. In both, a confirmed
+member leaves a nested subquery's result while writes are pending, although a pending write has given it another witness. Seed 86913 is the price of this fix:
+the new witness is a task with a rejected write, held only by a lagging query, so its link is now `Unknown`. Seed 70253 also fails without the fix, and was not
+analysed. Marking the stale values in the stored image, instead of dropping them, should keep the first member. It needs a new image format, and was not built.
+
 ## Two false alarms
 
 - **A row that P3 required was reported as a P2 violation**, in 1 of the first 18 mixes. A device logged a part on a job offline, and the
