@@ -34,6 +34,17 @@ many devices per core; `full-scale.md` has that case before and after all of the
 
 The node's total CPU did not change with it.
 
+## Resuming a dead node's devices
+
+With warm views, T2 was bound by the survivor's engine thread at about 1 ms per device. Its profile was led by polls of sessions
+that had nothing due, and by views that were published for the first time. Three changes followed: a shared view's change does not poll a paced session, an
+acknowledgement polls only a session that it unblocks, and a prefetched view is published when it is hydrated. The admission queue grew from 4 to 12 times
+`opening_count_max`, and its timeout from 3 to 4 s.
+
+I expected 1.7 times the rate. In single runs of one full shard, the recovery's p50 went from 4.7 to 3.6 s and its p99 from 9.2 to 9.1 s (`full-scale.md`).
+The node's three cores were nearly full, and the tail is the devices that time out in the queue and dial again. Sending them `Waiting` instead, and computing
+reconciliations off the engine's thread, have not been tried.
+
 ## What did not work
 
 - The first measure of a node's load for pacing was the number of pending checkpoint timers. It failed its test, and the number of
