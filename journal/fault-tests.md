@@ -107,8 +107,12 @@ still counted as complete, so `NOT EXISTS` admitted its job. A write that ignore
 
 **Still open:** 100,000 seeds of that test then had two failures, each of which ended its thread's share of the seeds with rejections. In both, a confirmed
 member leaves a nested subquery's result while writes are pending, although a pending write has given it another witness. Seed 86913 is the price of this fix:
-the new witness is a task with a rejected write, held only by a lagging query, so its link is now `Unknown`. Seed 70253 also fails without the fix, and was not
-analysed. Marking the stale values in the stored image, instead of dropping them, should keep the first member. It needs a new image format, and was not built.
+the new witness is a task with a rejected write, held only by a lagging query, so its link is now `Unknown`. Seed 70253 also fails without the fix. By its trace,
+a task is reopened while its job's deletion is pending, so the write stores no image of the job. The deletion is rejected, and another write deletes the site's only
+confirmed witness. In both seeds the device lacks the new witness's link, which the test excuses only when it does not hold every table.
+
+Marking stale values in the stored image, instead of dropping them, should keep the first member. Treating a written row with an unknown link as a possible
+witness of every member would keep both, but one such write would then stop members from leaving until it is confirmed. Neither was built, and the test is unchanged.
 
 ## Two false alarms
 
