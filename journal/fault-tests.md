@@ -86,6 +86,16 @@ With the devices on machines of their own, the workload passed as written:
 
 It was not run on one machine again, so what the new index gains there is unknown.
 
+## Runs of the matrix
+
+| Build | PostgreSQL 15 | PostgreSQL 18, with the relay |
+|---|---|---|
+| ada4208 | 35 of 35 pass | |
+| c75f994 | 52 of 52 | 13 of 13 |
+| e3831f4 | 52 of 52 | 13 of 13 |
+
+Times follow the machine's load. `bulk_transactions` had lists max 9.9 s on c75f994 at a load average near 100, and 2.9 s on 8 idle cores.
+
 ## Random mixes of faults
 
 Each matrix workload has one fault. A script therefore drew workloads on the same base: two to four node faults in a row, mostly with

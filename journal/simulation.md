@@ -73,6 +73,8 @@ with the shipped store and sender, on thresholds of a few rows.
 | With the overlay's rule for restored values | about 5,000, stopped early | 1, the flaw in the repetition | 1 |
 | With the first four fixes, without large sets | 100,000 | 0 | 13 |
 | ada4208: the epoch fence, large sets, revocation and prefetched views | 100,000 from 248352078555923 | 0 | None exist |
+| e3831f4: with waiting on a node, and images that ignore a rejected row | 100,000 from 9802769304035 | 0 | None exist |
 
 The run on ada4208 took 16 minutes on 7 threads at the lowest priority. It reached all 51 branches; the rarest was a crash between
-a device's two transactions, in 2,544 histories.
+a device's two transactions, in 2,544 histories. The run on e3831f4 took 8 minutes on 10 threads and reached all 52; the rarest was an
+expired hold, in 2,806.
