@@ -64,6 +64,10 @@ the even page sizes, so the gain of the index alone is only certain for indexing
 | Parts by a word | 12.5 ms | 2.4 ms |
 | Parts by a whole name | 247 ms | 4.0 ms |
 
+That first run was a fast one. On an idle machine, three later ones had 3.7 to 5.0 ms for a history and 3.3 to 5.7 ms
+for a whole name, so 5 ms is not reliably met. One of them had 33.5 ms for a write during the download; it was not
+profiled, and the suspect is a WAL checkpoint's fsync inside a step.
+
 - `column = NULL` looked up the encoded NULL and read every page that has one: p99 449 ms, and 3.6 ms after the fix.
 - Patterns were cut at each character outside ASCII, because case mapping depends on the locale. The evaluator refuses
   the locales in which it does, so only the final sigma needs folding.

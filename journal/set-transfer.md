@@ -71,6 +71,9 @@ The first runs of `price_import.toml` settled in 16.3 to 17.0 s, but list freshn
 - **What remains is PostgreSQL's**: about 16 µs per row of `parts`, which it sends only after the commit. pgoutput's streaming of
   transactions in progress would move that before the commit. It was not tried: it changes the decoder, the relay and resuming.
 
+On the idle machine, the workload's p99 then went from 5.7, 4.4, 4.1 s to 1.68, 1.86, 1.80 s. The second run's
+maximum was still 2.13 s. The three changes were measured only together there.
+
 ## Building a set
 
 The node's profile of a build is flat: zstd 24%, allocating and freeing decoded values on two threads about 25%, and the
