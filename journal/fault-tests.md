@@ -259,3 +259,10 @@ moved devices is no use there: a node above its share of the load sends devices 
 Two related faults came from reading the dialer. A refusal now adds URLs and no longer replaces them, and the store keeps the URLs
 of the last `Welcome`. They are used only while the configured URLs are unchanged, so that a store which is pointed at another
 cluster never sends its new token to the old one. Neither was measured.
+
+## A promotion that stranded the other standby
+
+`h10_node_leaves_a_deposed_primary_that_keeps_its_connections` once waited 120 s for a new epoch. It promoted a standby beside a live primary. If a heartbeat
+reached the other standby before that was repointed, it was past the fork and could never follow. The new primary then had no synchronous standby, and the node
+rightly released nothing. The failed run kept no logs, but a delay of 1.2 s after the promotion gave the same hang, with "new timeline 2 forked off" in a server's log.
+The test now disconnects that standby first, and passes with the delay too. Its assertions are unchanged.

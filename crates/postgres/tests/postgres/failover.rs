@@ -185,6 +185,11 @@ async fn f27_promoting_a_standby_that_lacks_released_commits_resets_the_stream()
 async fn h10_node_leaves_a_deposed_primary_that_keeps_its_connections() {
     let mut fixture = ClusterFixture::start(Failover::Manual).await;
     let mut node = fixture.start_node().await;
+    // A standby that received a heartbeat past the new timeline's start could never follow it.
+    fixture.disconnect_standby(2);
+    let lsn = fixture.run_sql(0, "SELECT pg_current_wal_flush_lsn()");
+    fixture.wait_for_sql(1, &format!("pg_last_wal_receive_lsn() >= '{lsn}'"));
+    fixture.run_sql(2, "ALTER SYSTEM RESET primary_conninfo");
     fixture.cluster.promote(1).unwrap();
     fixture.wait_for_sql(0, "NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_priority > 0)");
     fixture.run_sql(0, "SET synchronous_commit = local; INSERT INTO items VALUES (1)");
