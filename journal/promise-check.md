@@ -60,7 +60,7 @@ and seeds 5 to 7 on 9cc8b29. Each has four database faults, two of them failover
 | 6 | 26 | 180 | 7,590 | 886 | 51,410 |
 | 7 | 25 | 182 | 6,936 | 790 | 47,645 |
 
-The extended check, with release builds on a shared machine at a load average of 100 to 130. Runs 11 and 12 have five database faults,
+The extended check, with release builds on a shared machine at a load average of up to 130. Runs 11 and 12 have five database faults,
 and the others eight. No run has a violation of the engine; 11 to 13 are those above, and 12 and 13 pass with the corrected check.
 
 | Seed | Engine | PostgreSQL | Relay | Node and link faults | Device kills | Writes applied | Rejected | Lost in the restore | Results checked |
@@ -72,6 +72,29 @@ and the others eight. No run has a violation of the engine; 11 to 13 are those a
 | 15 | acc9369 | 15 | No | 38 | 344 | 15,554 | 2,269 | 476 | 106,699 |
 | 16 | af0e9a3 | 15 | Yes | 42 | 341 | 13,994 | 2,596 | 586 | 96,595 |
 | 17 | 438992e | 18 | Yes | 39 | 304 | 12,840 | 1,750 | 989 | 88,180 |
+| 18 | 792f838 | 18 | No | 29 | 251 | 10,555 | 1,406 | 462 | 82,595 |
+| 19 | 792f838 | 15 | Yes | 29 | 299 | 10,761 | 1,341 | 565 | 84,191 |
+| 20 | e3831f4 | 15 | Yes | 32 | 274 | 12,628 | 1,676 | 1,133 | 87,491 |
+| 21 | e3831f4 | 18 | No | 35 | 288 | 13,659 | 1,628 | 1,091 | 98,610 |
+| 22 | e3831f4 | 18 | Yes | 37 | 293 | 14,946 | 2,057 | 1,064 | 109,347 |
+| 23 | e3831f4 | 15 | No | 35 | 307 | 12,416 | 1,651 | 689 | 86,305 |
+
+Eight quick runs passed too. In run 13, a subscribed large set had the status `error` for 12 s after the overload, with the message "the
+large set had no subscriber". Its rows were right.
+
+### On separate machines
+
+One run on e3831f4, on 11 virtual machines of 2 cores: etcd and the dispatchers, three with Patroni, three nodes, and four with devices.
+Two deployments of 16 devices shared the machines and the faults that `docs/promise-check.md` lists, for ten minutes. Three switchovers
+put the primary back on the machine that the next fault hit. A power loss drops the unsynced writes and resets the connections.
+
+| PostgreSQL | Relay | Device kills | Writes applied | Rejected | Results checked | Violations |
+|---|---|---:|---:|---:|---:|---:|
+| 15 | No | 644 | 22,143 | 2,021 | 178,199 | 0 |
+| 18 | Yes | 704 | 22,400 | 1,863 | 186,604 | 0 |
+
+No node exited by itself. Patroni elected a new primary 19 to 22 s after each of the four faults of the primary. On PostgreSQL 15 one
+write then waited 38 s through the 30 s pause; that was not examined.
 
 ## Whether it can fail
 
@@ -79,3 +102,6 @@ With the first version, 200 random result lines of a real record were altered: a
 reported at their own line. Five of the other 12 repeated a row, so a check for repeated keys was added, and all seven records were
 checked again. Five of the remaining seven are gaps that the docs list. Two, a dropped job and an emptied task list, were not examined; they may equal another
 committed state. The check has not been run against an engine with a deliberate bug.
+
+It missed a real one: the ghost note that 71498d7 fixed, which the simulator's checker found. A pending write had admitted that row, and
+this check does not decide whether such a row belongs in a list. That is its largest gap.
