@@ -83,6 +83,15 @@ With the devices on machines of their own, the workload passed as written:
 |---|---:|---:|---:|
 | 072033f, with the simulator's `--device-host-program` | 421,753 | 0 | not recorded; the run passed |
 | ada4208, which has Bloom filters in place of FTS5 | 485,342 | 0 | 0 |
+| 73ef380 | 424,203 | 0 | 0 |
+
+The last two are one run each on PostgreSQL 18 with Patroni, with the servers on one 8-core virtual machine and the devices on three
+others. The machines were not the same in both, and their speeds vary, so the differences show no trend. Times are p50 / p99 / maximum, in seconds.
+
+| Build | Lists after the outage | Lists after a lost connection | Freshness |
+|---|---|---|---|
+| ada4208 | 0.74 / 1.83 / 3.49 | 0.52 / 0.85 / 1.47 | 0.03 / 0.68 / 2.43 |
+| 73ef380, built with `--profile dist` | 0.70 / 1.76 / 3.65 | 0.51 / 0.86 / 1.38 | 0.02 / 0.68 / 2.53 |
 
 It was not run on one machine again, so what the new index gains there is unknown.
 
