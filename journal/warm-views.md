@@ -45,3 +45,6 @@ with all views either way, and its peak varied from 0.8 to 1.6 MB per device in 
   preemption. Several engines per node would not have helped on 3 cores.
 - Page faults are 28% of the engine's time in `hydration_benchmark`, so I tried transparent huge pages.
   A device then took 6 to 10 ms instead of 3 to 4.
+- The test of a restarted node waited for any hint, and once timed out. Under disk load, 1 run in 121 had a hint from between the
+  device's subscriptions; waiting for the whole hint passed 120 of 120. A device that leaves within 500 ms of subscribing thus has an incomplete hint. By
+  reading, so does one whose subscription arrives while its hint is being listed, until the hourly renewal. Both cost one hydration, and neither is fixed.

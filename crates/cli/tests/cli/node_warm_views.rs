@@ -61,7 +61,8 @@ fn the_second_node_serves_a_device_without_hydration() {
 fn a_restarted_node_hydrates_the_views_of_its_offline_devices() {
     let mut cluster = start_cluster(1);
     let mut device = cluster.start_device(1, &QUERIES);
-    cluster.wait_for_sql("SELECT count(*) FROM muster.view_hints", "1");
+    // A hint starts with its number of views. One written between the subscriptions has fewer.
+    cluster.wait_for_sql("SELECT get_byte(views, 0) FROM muster.view_hints", "3");
     disconnect_device(&mut device);
     cluster.reassign_job(1, 2);
     cluster.nodes[0].restart_empty();
