@@ -45,6 +45,15 @@ I expected 1.7 times the rate. In single runs of one full shard, the recovery's 
 The node's three cores were nearly full, and the tail is the devices that time out in the queue and dial again. Sending them `Waiting` instead, and computing
 reconciliations off the engine's thread, have not been tried.
 
+The three engine changes (285b436) were also timed against their parent, alternately: `node_loss.toml` with 2,400 devices, both nodes on 2 cores and the kill at 8 s
+of a 12 s window. No gain is established. The host took CPU time from the first two pairs, and the parent's first run exceeded a 170 s timeout. The other runs had 0 violations.
+
+| | Parent | 285b436 |
+|---|---|---|
+| Lists recovery p50, ms | none, 6,567, 5,233 | 6,975, 5,008, 3,871 |
+| Lists recovery p99, ms | none, 9,901, 6,849 | 9,831, 7,352, 7,006 |
+| Node CPU, s | none, 25.2, 21.1 | 26.8, 21.0, 21.3 |
+
 ## What did not work
 
 - The first measure of a node's load for pacing was the number of pending checkpoint timers. It failed its test, and the number of
