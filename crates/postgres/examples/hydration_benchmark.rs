@@ -3,14 +3,15 @@
 //!
 //! `cargo run --release -p muster-postgres --example hydration_benchmark -- --help`
 
+mod support;
+
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use clap::Parser;
-use muster_cluster::{ClusterOptions, DatabaseCluster, SeedOptions, seed_database};
+use muster_cluster::{ClusterOptions, DatabaseCluster};
 use muster_plan::{Catalog, JsonObject, QueryPlan, Value, bind_parameters, parse_arguments};
 use muster_postgres::{Client, Database, Options};
 use muster_protocol::{DeviceId, ServerMessage};
@@ -52,20 +53,9 @@ type Subscriptions = Vec<(Arc<QueryPlan>, Vec<Value>)>;
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let app_directory = root.join("../../examples").join(&arguments.app);
-    let variables = [
-        ("rows", arguments.rows.to_string()),
-        ("devices", arguments.devices.to_string()),
-        ("depot_size_zipf", "0.5".to_owned()),
-    ];
-    let variables = variables.map(|(name, value)| (name.to_owned(), value)).into();
-    let seed_options = SeedOptions { app_directory: app_directory.clone(), variables };
-    let seeded = seed_database(&seed_options, &|line| eprintln!("{line}"))?;
-    let settings = (arguments.settings.iter())
-        .map(|text| text.split_once('=').map(|(name, value)| (name.into(), value.into())))
-        .collect::<Option<_>>()
-        .context("--set needs NAME=VALUE")?;
+    let app_directory = support::get_app_directory(&arguments.app);
+    let seeded = support::seed_app(&app_directory, arguments.rows, arguments.devices)?;
+    let settings = support::parse_settings(&arguments.settings)?;
     let options = ClusterOptions { standby_count: 0, settings, ..ClusterOptions::default() };
     let cluster = DatabaseCluster::start(options, Some(&seeded))?;
     let mut client = muster_postgres::connect(&cluster.get_url()).await?;

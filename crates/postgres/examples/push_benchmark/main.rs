@@ -5,16 +5,17 @@
 
 mod freshness;
 mod standby;
+#[path = "../support/mod.rs"]
+mod support;
 mod usage;
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use clap::Parser;
 use futures_util::future::try_join_all;
-use muster_cluster::{ClusterOptions, DatabaseCluster, SeedOptions, seed_database};
+use muster_cluster::{ClusterOptions, DatabaseCluster};
 use muster_plan::{Catalog, Value};
 use muster_postgres::{Client, Database, Mutation, Options, PushOutcome, PushRequest};
 use muster_protocol::{DeviceId, StreamId};
@@ -91,21 +92,10 @@ struct Arguments {
 async fn main() -> Result<()> {
     tracing_subscriber::fmt().with_env_filter("error").init();
     let arguments = Arguments::parse();
-    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let app_directory = root.join("../../examples").join(&arguments.app);
-    let variables = [
-        ("rows", arguments.rows.to_string()),
-        ("devices", arguments.devices.to_string()),
-        ("depot_size_zipf", "0.5".to_owned()),
-    ];
-    let variables = variables.map(|(name, value)| (name.to_owned(), value)).into();
-    let seed_options = SeedOptions { app_directory: app_directory.clone(), variables };
-    let seeded = seed_database(&seed_options, &|line| eprintln!("{line}"))?;
+    let app_directory = support::get_app_directory(&arguments.app);
+    let seeded = support::seed_app(&app_directory, arguments.rows, arguments.devices)?;
     let cpu_affinity = arguments.cpus.clone();
-    let settings = (arguments.settings.iter())
-        .map(|text| text.split_once('=').map(|(name, value)| (name.into(), value.into())))
-        .collect::<Option<_>>()
-        .context("--set needs NAME=VALUE")?;
+    let settings = support::parse_settings(&arguments.settings)?;
     let options =
         ClusterOptions { standby_count: 1, cpu_affinity, settings, ..ClusterOptions::default() };
     let cluster = DatabaseCluster::start(options, Some(&seeded))?;
