@@ -275,3 +275,18 @@ cluster never sends its new token to the old one. Neither was measured.
 reached the other standby before that was repointed, it was past the fork and could never follow. The new primary then had no synchronous standby, and the node
 rightly released nothing. The failed run kept no logs, but a delay of 1.2 s after the promotion gave the same hang, with "new timeline 2 forked off" in a server's log.
 The test now disconnects that standby first, and passes with the delay too. Its assertions are unchanged.
+
+## A last review of changed fault tests
+
+| Change | Verdict of a reader who did not write it |
+|---|---|
+| The overload tests have 130 devices and admit 13 | As strict in load, but only one session opens at a time, where two did |
+| The narrowed link between pending writes | Stricter than its parent, and looser than the original rule. No test shows that unrelated writes stay unlinked |
+| H10 disconnects the other standby first; the restarted node's test waits for a whole hint | As strict |
+| `overload.toml`: `push_memory_mb` from 1 to 16 (52d7dac) | Looks weaker. The node refuses a value below 16 |
+| `bulk_transactions.toml`: from 1.5 million rows and 300 devices to 400,000 and 100 (928ac3b) | Looks weaker, and was not restored |
+
+The targeting of `relay_node_*`, F12's `drop_connections` and the process that a database partition freezes have had no review.
+
+I tried 260 devices with two openings in `overload.toml`. The first sync stopped at 131 devices, apparently because their views fill its 64 MB. With 128 MB the first
+sync ended, but I stopped the run at 130 s, without a verdict. The workload stays at 130 devices, which is close to that budget.
