@@ -6,6 +6,7 @@ mod demo;
 mod install;
 mod mobile;
 mod promises;
+mod reproducers;
 mod rust;
 mod test;
 mod upgrade;
@@ -28,6 +29,7 @@ enum Task {
     Demo(demo::Arguments),
     CheckInstall(install::Arguments),
     CheckPromises(promises::Arguments),
+    CheckReproducers(reproducers::Arguments),
     CheckUpgrade(upgrade::Arguments),
     /// Build the web SDK and write its tarball to target/.
     PackWeb,
@@ -42,6 +44,7 @@ fn main() -> ExitCode {
         Task::BenchmarkWeb => web::run_benchmark(),
         Task::Demo(arguments) => demo::run(&arguments),
         Task::CheckInstall(arguments) => install::run(&arguments),
+        Task::CheckReproducers(arguments) => reproducers::run(&arguments),
         Task::CheckPromises(arguments) => promises::run(&arguments),
         Task::CheckUpgrade(arguments) => upgrade::run(&arguments),
         Task::PackWeb => web::pack_sdk(),

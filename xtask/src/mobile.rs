@@ -69,7 +69,7 @@ pub fn check_targets() -> anyhow::Result<()> {
 }
 
 pub struct Kotlin {
-    prefix: PathBuf,
+    pub prefix: PathBuf,
 }
 
 impl Kotlin {

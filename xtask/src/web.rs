@@ -77,7 +77,7 @@ fn run_npm(arguments: &[&str]) -> anyhow::Result<()> {
     run_command(&mut create_npm_command(arguments)?)
 }
 
-fn build_sdk() -> anyhow::Result<()> {
+pub fn build_sdk() -> anyhow::Result<()> {
     let root = get_repository_root();
     let get_modified = |path| root.join(path).metadata().and_then(|data| data.modified()).ok();
     if get_modified("node_modules/.package-lock.json") < get_modified("package-lock.json") {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use clap::builder::PossibleValuesParser;
 
-use crate::{mobile, promises, rust, web};
+use crate::{mobile, promises, reproducers, rust, web};
 
 /// Install what the tests need, then run every check.
 #[derive(clap::Args)]
@@ -27,7 +27,7 @@ struct Step {
 type Stage = &'static [&'static [Step]];
 
 /// No test competes with the compiler, and only one sequence uses the package manager.
-const STAGES: [Stage; 2] = [
+const STAGES: [Stage; 3] = [
     &[
         &[Step { name: "build", run: rust::build_tests }],
         &[
@@ -38,6 +38,7 @@ const STAGES: [Stage; 2] = [
         &[
             Step { name: "web-lint", run: web::run_lints },
             Step { name: "tools", run: install_tools },
+            Step { name: "python-lint", run: reproducers::run_lints },
         ],
     ],
     &[
@@ -49,6 +50,7 @@ const STAGES: [Stage; 2] = [
             Step { name: "newest-postgres", run: rust::run_newest_postgres_tests },
         ],
     ],
+    &[&[Step { name: "reproducers", run: reproducers::run_tests }]],
 ];
 
 fn list_steps() -> impl Iterator<Item = &'static Step> {

@@ -1,0 +1,35 @@
+"""After the function of a stored generated column is redefined, a `current` list shows values that the table never had.
+
+PostgreSQL keeps the stored values of existing rows. Nodes compute the column again from its expression.
+
+Control: the function is not redefined.
+"""
+
+import time
+
+from database_support import require_settled, try_deploy
+from harness import run_reproducer
+
+FUNCTION_SQL = "CREATE OR REPLACE FUNCTION add_tax(net int) RETURNS int LANGUAGE sql IMMUTABLE RETURN net * {percent} / 100;"
+SCHEMA = FUNCTION_SQL.format(percent=121) + """
+CREATE TABLE invoices (id bigint PRIMARY KEY, owner_id int NOT NULL, net int NOT NULL, gross int GENERATED ALWAYS AS (add_tax(net)) STORED);
+CREATE INDEX ON invoices (owner_id);
+INSERT INTO invoices VALUES (1, 1, 10000);
+"""
+QUERIES = {"invoices": "SELECT id, gross FROM invoices WHERE owner_id = :auth_owner_id ORDER BY id"}
+MUTATIONS = {"set_net": "UPDATE invoices SET net = :net WHERE id = :id AND owner_id = :auth_owner_id"}
+
+
+def check(cluster, has_trigger):
+    cluster.start_database(SCHEMA)
+    if refusal := try_deploy(cluster, QUERIES, MUTATIONS):
+        return refusal
+    cluster.start_node()
+    device = cluster.open_device("invoices")
+    if has_trigger:
+        cluster.run_sql(FUNCTION_SQL.format(percent=123))
+    time.sleep(4)
+    require_settled(device, is_error_allowed=has_trigger)
+
+
+run_reproducer(check)

@@ -1,0 +1,80 @@
+"""Backups, restores and shards for the reproducers of the operator's commands."""
+
+import json
+import shutil
+import time
+
+from harness import Cluster, Node, create_data_directory, run_command
+
+# Longer than the half second before a backup in which a changed row counts as written after it.
+CLOCK_MARK_DELAY_S = 1.5
+
+
+def run_muster(cluster, *arguments):
+    return run_command("muster", *arguments, "--database-url", cluster.database.url)
+
+
+def create_base_backup(cluster, name="backup"):
+    time.sleep(CLOCK_MARK_DELAY_S)
+    backup_directory = cluster.directory / name
+    create_data_directory(backup_directory)
+    cluster.database.run_tool("pg_basebackup", "-d", cluster.database.url, "-D", backup_directory, "-c", "fast", "--no-sync")
+    return backup_directory
+
+
+def restore_base_backup(cluster, backup_directory):
+    """Follows docs/restores.md: stops the nodes, restores, declares the restore and starts the nodes."""
+    for node in cluster.nodes:
+        node.stop()
+    cluster.database.stop("immediate")
+    shutil.rmtree(cluster.database.directory)
+    run_command("cp", "-a", backup_directory, cluster.database.directory)
+    cluster.database.start()
+    run_muster(cluster, "restore", "--no-revocations")
+    for node in cluster.nodes:
+        node.start()
+
+
+def wait_for_verdicts(device, timeout_s=30):
+    """Waits until every query is current and no write is pending, twice, so that a replay has time to start."""
+    for _ in range(2):
+        time.sleep(1)
+        device.wait_until_settled(timeout_s=timeout_s)
+
+
+def list_rejection_codes(device):
+    return [(rejection["mutation"], rejection["code"]) for rejection in device.get_rejections()]
+
+
+class ShardSet:
+    """Shards with one node each. The shard key is the claim `region_id`."""
+
+    def __init__(self, cluster, schema, queries, mutations):
+        self.cluster, self.schema, self.queries, self.mutations, self.shards = cluster, schema, queries, mutations, []
+
+    def add_shard(self):
+        shard = Cluster(self.cluster.stack, self.cluster.directory / f"shard{len(self.shards)}")
+        shard.start_database(self.schema)
+        shard.deploy_application(self.queries, self.mutations)
+        shard.nodes.append(Node(shard, shard.database.url, {}))
+        self.shards.append(shard)
+        return shard
+
+    def restart_nodes(self):
+        """Gives each node the URLs of all shards, and starts or restarts it."""
+        urls = json.dumps([shard.database.url for shard in self.shards])
+        for node in (shard.nodes[0] for shard in self.shards):
+            path = node.directory / "muster.toml"
+            path.write_text(path.read_text().split("[routing]")[0] + f'[routing]\nshard_claim = "region_id"\nshard_database_urls = {urls}\n')
+            if hasattr(node, "process"):
+                node.stop()
+            node.start()
+
+    def get_command(self, *arguments):
+        return ["muster", "shards", *(word for shard in self.shards for word in ("--database-url", shard.database.url)), *arguments]
+
+    def run_command(self, *arguments):
+        return run_command(*self.get_command(*arguments))
+
+    def create_token(self, owner_id, region_id):
+        return self.cluster.create_token(owner_id, extra_claims=("--claim", f"region_id={region_id}"))

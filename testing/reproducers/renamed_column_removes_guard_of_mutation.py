@@ -1,0 +1,46 @@
+"""After a migration renames a column, a deployed mutation deletes the rows of every user.
+
+The mutation's subquery reads `assignments.job_id`. Once that column has another name, the write must wait, as for any
+missing column. Instead PostgreSQL resolves the name to the outer `drafts.job_id`, so the restriction is true for all rows.
+
+Control: no migration.
+"""
+
+import time
+
+from harness import require_promise, run_reproducer
+
+SCHEMA = """
+CREATE TABLE assignments (job_id int PRIMARY KEY, owner_id int NOT NULL);
+CREATE TABLE drafts (id int PRIMARY KEY, job_id int NOT NULL REFERENCES assignments, body text NOT NULL);
+INSERT INTO assignments SELECT n, n FROM generate_series(1, 50) n;
+INSERT INTO drafts SELECT n, n, 'draft' FROM generate_series(1, 50) n"""
+OWN_JOBS = "job_id IN (SELECT job_id FROM assignments WHERE owner_id = :auth_owner_id)"
+QUERIES = {"drafts": f"-- keys: assignments\nSELECT id, body FROM drafts WHERE {OWN_JOBS} ORDER BY id"}
+MUTATIONS = {"clear_drafts": f"DELETE FROM drafts WHERE {OWN_JOBS}"}
+
+
+def check(cluster, has_trigger):
+    cluster.start_database(SCHEMA)
+    try:
+        cluster.deploy_application(QUERIES, MUTATIONS)
+    except AssertionError as error:
+        if "job_id" in str(error):
+            return f"(the deployment is refused: {error})"
+        raise
+    cluster.start_node()
+    device = cluster.open_device("drafts")
+    device.set_online(False)
+    device.run_mutation("clear_drafts")
+    if has_trigger:
+        cluster.run_sql("ALTER TABLE assignments RENAME job_id TO id_of_job")
+    time.sleep(3)
+    device.set_online(True)
+    time.sleep(4)
+    row_count = int(cluster.run_sql("SELECT count(*) FROM drafts WHERE job_id <> 1"))
+    status = device.get_status()
+    require_promise(row_count == 49, f"the write of user 1 deleted {49 - row_count} of the other users' 49 drafts; "
+                                     f"blocked_write is {status['blocked_write']}, and rejection_count is {status['rejection_count']}")
+
+
+run_reproducer(check)

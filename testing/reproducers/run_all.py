@@ -1,0 +1,87 @@
+"""Runs reproducers, and prints one line for each. docs/contributing/reproducers.md has the usage."""
+
+import argparse
+import os
+import queue
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+DIRECTORY = Path(__file__).resolve().parent
+
+
+@dataclass
+class Run:
+    exit_code: int
+    output: str
+
+    def find_line(self, prefix):
+        """Returns the rest of the last line that starts with `prefix`, or None."""
+        return next((line.removeprefix(prefix) for line in reversed(self.output.splitlines()) if line.startswith(prefix)), None)
+
+    def is_promise_kept(self):
+        return self.exit_code == 0 and self.find_line("holds") is not None
+
+    def describe(self):
+        return f"exit code {self.exit_code}\n{self.output[-3000:]}"
+
+
+def run_script(path, arguments, port_ranges):
+    port_range = port_ranges.get()
+    environment = {**os.environ, "REPRODUCER_PORTS": port_range, "PYTHONPATH": str(DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
+    result = subprocess.run(["timeout", "-k", "60", "900", sys.executable, "-u", path, *arguments], env=environment,
+                            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace", check=False)
+    port_ranges.put(port_range)
+    return Run(result.returncode, result.stdout)
+
+
+def check_script(path, has_control, port_ranges):
+    """Returns "ok", "known" or "FAILED", and a description. A known failure always runs its control."""
+    run = run_script(path, [], port_ranges)
+    known_failure, message = run.find_line("known failure: "), run.find_line("BROKEN: ")
+    if known_failure is None and not run.is_promise_kept():
+        return "FAILED", run.describe()
+    if known_failure is not None and not (run.exit_code == 1 and known_failure in (message or "")):
+        return "FAILED", f"expected the known failure; remove known_failure if the bug is fixed: {run.describe()}"
+    if has_control or known_failure:
+        control = run_script(path, ["--control"], port_ranges)
+        if not control.is_promise_kept():
+            return "FAILED", f"the control failed with {control.describe()}"
+    return ("known", message[:400]) if known_failure else ("ok", "")
+
+
+def list_scripts():
+    return [path for path in sorted(DIRECTORY.glob("*.py"))
+            if path.stem not in ("harness", "run_all") and not path.stem.endswith("_support")]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scripts", nargs="*", help="names or paths; by default every reproducer in this directory")
+    parser.add_argument("--jobs", type=int, default=6)
+    parser.add_argument("--controls", action="store_true", help="also run the controls of fixed bugs")
+    options = parser.parse_args()
+    paths = [Path(name) if name.endswith(".py") else DIRECTORY / f"{name}.py" for name in options.scripts] or list_scripts()
+    first_port, last_port = map(int, os.environ.get("REPRODUCER_PORTS", "20000-32000").split("-"))
+    port_count = (last_port - first_port + 1) // options.jobs
+    port_ranges = queue.Queue()
+    for index in range(options.jobs):
+        port_ranges.put(f"{first_port + index * port_count}-{first_port + (index + 1) * port_count - 1}")
+
+    def report_script(path):
+        start_time = time.monotonic()
+        outcome, detail = check_script(path, options.controls, port_ranges)
+        print(f"{outcome:6} {time.monotonic() - start_time:4.0f} s  {path.stem}  {detail}", flush=True)
+        return outcome
+
+    with ThreadPoolExecutor(options.jobs) as executor:
+        outcomes = list(executor.map(report_script, paths))
+    failed_names = [path.stem for path, outcome in zip(paths, outcomes) if outcome == "FAILED"]
+    print(f"{outcomes.count('ok')} hold, {outcomes.count('known')} fail as expected, {len(failed_names)} failed", *failed_names)
+    sys.exit(bool(failed_names))
+
+
+main()
