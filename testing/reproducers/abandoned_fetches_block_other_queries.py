@@ -41,4 +41,4 @@ def check(cluster, has_trigger):
     return f"current after {time.monotonic() - start_time:.1f} s"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="s, the only subscribed query of the node is")

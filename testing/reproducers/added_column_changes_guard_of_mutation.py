@@ -41,4 +41,4 @@ def check(cluster, has_trigger):
                     f"the write is confirmed without a rejection, and the body is {body!r}; expected 'edited'")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the write is confirmed without a rejection, and the body is")

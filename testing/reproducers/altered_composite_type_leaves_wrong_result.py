@@ -42,4 +42,4 @@ def check(cluster, has_trigger):
     require_promise(not problem, f"12 s after the reconnect, {problem}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="12 s after the reconnect")

@@ -27,4 +27,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, SCHEMA, queries, has_trigger)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="sorted_names")

@@ -31,4 +31,4 @@ def check(cluster, has_trigger):
     require_settled(device)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="all_tickets")

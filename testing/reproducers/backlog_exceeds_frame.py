@@ -42,4 +42,4 @@ def check(cluster, has_trigger):
     require_promise(applied_count == WRITE_COUNT, f"{applied_count} of {WRITE_COUNT} writes are applied")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="are applied, and the list is")

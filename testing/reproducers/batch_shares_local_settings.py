@@ -47,4 +47,4 @@ def check(cluster, has_trigger):
     require_promise(audited_ids == "1,3,4", f"all writes were confirmed, and audit_log has the tickets {audited_ids}; expected 1,3,4")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="all writes were confirmed, and audit_log has the tickets")

@@ -44,4 +44,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"got {actual}; expected {expected}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="rejection_codes")

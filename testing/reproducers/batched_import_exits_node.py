@@ -41,4 +41,4 @@ def check(cluster, has_trigger):
     return f"the node is running {elapsed_s:.0f} s after the import"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the node exited with status")

@@ -40,4 +40,4 @@ def check(cluster, has_trigger):
     return detail
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="one transaction of 50 MB raised the node's peak memory from")

@@ -20,4 +20,4 @@ def check(cluster, has_trigger):
     return check_dependent_edits(cluster, has_trigger, mutations)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the first edit was rejected and the second overwrote the other writer, with")

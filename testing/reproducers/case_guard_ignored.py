@@ -32,4 +32,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, SCHEMA.format(quantity=0 if has_trigger else 5), QUERIES, True, is_error_allowed=False)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="with_aggregate")

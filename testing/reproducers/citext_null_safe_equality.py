@@ -26,4 +26,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, SCHEMA.format(email="Ann@Example.com" if has_trigger else "ann@example.com"), QUERIES, True)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="Ann@Example.com")

@@ -27,4 +27,4 @@ def check(cluster, has_trigger):
                     f"recent_visits is {result['status']} with {result['row_count']} of {ROW_COUNT} rows: {result.get('message')}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="recent_visits is")

@@ -31,4 +31,4 @@ def check(cluster, has_trigger):
                     f"region_assets is {result['status']} with {result['row_count']} of {ROW_COUNT} rows: {result.get('message')}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="region_assets is")

@@ -33,4 +33,4 @@ def check(cluster, has_trigger):
                     f"the edited row's title in successive results (None: absent) was {titles}; is_awaiting_confirmation was {flags}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the edited row's title in successive results (None: absent) was")

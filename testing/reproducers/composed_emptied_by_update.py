@@ -36,4 +36,4 @@ def check(cluster, has_trigger):
     require_promise(not list_failures(), f"expected the titles {expected_titles}, got {list_failures()}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="is_awaiting_confirmation")

@@ -26,4 +26,4 @@ def check(cluster, has_trigger):
     require_promise(result["rows"] in (expected_rows, []), f"expected {expected_rows}, got {format_result(result)}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="is_awaiting_confirmation")

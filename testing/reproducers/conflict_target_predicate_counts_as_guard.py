@@ -29,4 +29,4 @@ def check(cluster, has_trigger):
     require_promise(body == "text of tenant 2", f"the note of tenant 2 has the body {body!r}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the note of tenant 2 has the body")

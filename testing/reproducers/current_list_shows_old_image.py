@@ -39,4 +39,4 @@ def check(cluster, has_trigger):
                     f"all_stock has {format_result(all_stock)}, and low_stock has {format_result(low_stock)}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="is_awaiting_confirmation")

@@ -38,4 +38,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT note FROM stops WHERE id = 1") == "later write", "the later write is not applied")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="writes are pending; blocked_write is")

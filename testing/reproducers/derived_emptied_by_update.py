@@ -38,4 +38,4 @@ def check(cluster, has_trigger):
     require_promise(not failed_names, "; ".join(f"{name}: {format_result(device.last_results[name])}" for name in failed_names))
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="is_awaiting_confirmation")

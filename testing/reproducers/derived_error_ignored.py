@@ -35,4 +35,4 @@ def check(cluster, has_trigger):
     require_promise(not problems, "; ".join(problems) + "; expected the status error")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="is current and complete with rows")

@@ -31,4 +31,4 @@ def check(cluster, has_trigger):
         raise BrokenPromise(f"{error}, got {format_result(device.last_results['job_detail'])}") from error
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="is_awaiting_confirmation")

@@ -57,4 +57,4 @@ def check(cluster, has_trigger):
     require_promise(not failures, "; ".join(failures))
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="and is_complete")

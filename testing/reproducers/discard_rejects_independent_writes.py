@@ -38,4 +38,4 @@ def check(cluster, has_trigger):
     require_promise(not unexpected, f"{len(unexpected)} of 5 independent writes were rejected: {unexpected}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="of 5 independent writes were rejected")

@@ -39,4 +39,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"three writes stored {actual}; the same SQL in PostgreSQL stores {expected}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the same SQL in PostgreSQL stores")

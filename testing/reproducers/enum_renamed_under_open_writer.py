@@ -39,4 +39,4 @@ def check(cluster, has_trigger):
     require_settled(device, is_error_allowed=True)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="jobs_by_status")

@@ -39,4 +39,4 @@ def check(cluster, has_trigger):
 
 
 os.environ["MUSTER_POSTGRES_BIN"] = os.environ["MUSTER_NEWEST_POSTGRES_BIN"]
-run_reproducer(check)
+run_reproducer(check, known_failure="Failure")

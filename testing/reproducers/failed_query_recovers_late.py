@@ -25,4 +25,4 @@ def check(cluster, has_trigger):
         raise BrokenPromise(error) from error
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="ticket_count")

@@ -38,4 +38,4 @@ def check(cluster, has_trigger):
                     f"{max(ages_s):.1f} s before the write was made")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="separately committed writes stored a time up to")

@@ -29,4 +29,4 @@ def check(cluster, has_trigger):
                             f"last_error is {device.get_status()['last_error']!r}") from error
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="of which 1 is reassigned; last_error is")

@@ -29,4 +29,4 @@ def check(cluster, has_trigger):
     assert cluster.run_sql("SELECT title FROM tickets WHERE id = 1") == "edited"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="expected the stored list, got")

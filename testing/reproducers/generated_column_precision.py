@@ -23,4 +23,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, schema, queries, has_trigger)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="padded_code")

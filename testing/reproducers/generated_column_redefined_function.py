@@ -32,4 +32,4 @@ def check(cluster, has_trigger):
     require_settled(device, is_error_allowed=has_trigger)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="is current")

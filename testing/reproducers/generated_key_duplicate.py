@@ -44,4 +44,4 @@ def check(cluster, has_trigger):
                         f"expected one row with 8 hours, got {format_result(result)}; the totals were {totals}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="expected one row with 8 hours, got")

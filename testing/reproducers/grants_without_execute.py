@@ -24,4 +24,4 @@ def check(cluster, has_trigger):
     require_verdicts(device)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="42501")

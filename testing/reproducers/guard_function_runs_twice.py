@@ -43,4 +43,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"one write consumed {actual} credits; its SQL consumes {expected} in psql")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="credits; its SQL consumes")

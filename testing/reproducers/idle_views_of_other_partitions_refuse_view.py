@@ -42,4 +42,4 @@ def check(cluster, has_trigger):
     device.wait_until_settled()
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="s, the node's only subscribed query is")

@@ -30,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise(result["rows"] == [{"id": 1}], f"the result is {result}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the token has the claim")

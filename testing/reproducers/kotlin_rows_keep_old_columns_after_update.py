@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
     require_promise(lines[-1] == "Current: Success(Known(value=ticket))" and not any("Failure" in line for line in lines), "; ".join(lines))
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="Failure")

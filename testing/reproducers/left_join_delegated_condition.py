@@ -25,4 +25,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, SCHEMA, {"late_jobs": JOIN_SQL if has_trigger else EXISTS_SQL}, has_trigger)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="is current")

@@ -61,4 +61,4 @@ def check(cluster, has_trigger):
     require_promise(row_count == "0", f"{row_count} of {write_count} writes of tenant 2 to notes of tenant 1 passed the policy")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="writes of tenant 2 to notes of tenant 1 passed the policy")

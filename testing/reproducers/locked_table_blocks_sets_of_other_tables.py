@@ -53,4 +53,4 @@ def check(cluster, has_trigger):
     return f"settled in {time.monotonic() - start_time:.1f} s"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="s after reconnecting, a set of 200 rows of an unlocked table is")

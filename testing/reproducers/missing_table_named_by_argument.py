@@ -29,4 +29,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT count(*) FROM comments") == "1", f"the write was rejected: {rejections}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the write was rejected")

@@ -48,4 +48,4 @@ def check(cluster, has_trigger):
     require_no_wrong_current_result(device, delay_s=0)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="jobs is current with ids")

@@ -29,4 +29,4 @@ def check(cluster, has_trigger):
     require_promise(row_count == "0", "a user of tenant 1 added an expense to job 2 of tenant 2")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="a user of tenant 1 added an expense to job 2 of tenant 2")

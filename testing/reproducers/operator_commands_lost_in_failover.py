@@ -125,4 +125,4 @@ def check(cluster, has_trigger):
                     f"and {row_counts[1]} after a restart of the node; the column of the rejected write is {note}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="exited with 0 and the failover undid them; the revoked subject reads")

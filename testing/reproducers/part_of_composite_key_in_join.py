@@ -28,4 +28,4 @@ def check(cluster, has_trigger):
     require_promise("tenant 2" not in str(rows), f"the list of tenant 1 is {rows}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the list of tenant 1 is")

@@ -46,4 +46,4 @@ def check(cluster, has_trigger):
                     f"after 30 s the store has {count_stored_samples(device)} of the {initial_count} sampled rows of tenant 1")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="after 30 s the store has")

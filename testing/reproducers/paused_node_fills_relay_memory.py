@@ -41,4 +41,4 @@ def check(cluster, has_trigger):
     return detail
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the relay node's peak memory is")

@@ -40,4 +40,4 @@ def check(cluster, has_trigger):
                         f"the first wrong result has {format_result(result)}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="expected the ids [1, 5, 2] throughout, got")

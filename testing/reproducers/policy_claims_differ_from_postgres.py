@@ -45,4 +45,4 @@ def check(cluster, has_trigger):
     require_promise(not differences, "; ".join(differences))
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="boolean_claim")

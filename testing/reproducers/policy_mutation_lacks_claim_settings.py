@@ -33,4 +33,4 @@ def check(cluster, has_trigger):
     require_promise(not rejection, f"the edit of the user's own note is rejected as {rejection and rejection['code']}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the edit of the user's own note is rejected as")

@@ -55,4 +55,4 @@ def check(cluster, has_trigger):
     require_promise(is_true_within(lambda: not list_differences(), 30), "; ".join(list_differences()))
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="disabled_security")

@@ -50,4 +50,4 @@ def check(cluster, has_trigger):
     require_promise(not list_blocked_devices(), f"no verdict after {VERDICT_TIMEOUT_S} s: {'; '.join(list_blocked_devices())}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="writes are pending, blocked_write is")

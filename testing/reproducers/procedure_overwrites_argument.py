@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"the write with amount = 3 was confirmed and stored {actual}; psql stores {expected}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the write with amount = 3 was confirmed and stored")

@@ -44,4 +44,4 @@ def check(cluster, has_trigger):
                     f"the verdict is {verdicts[0]} for an email that tenant 2 has, and {verdicts[1]} for one that it lacks")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="for an email that tenant 2 has, and")

@@ -30,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise(notes == "offline note|", f"public.tickets and v2.tickets have the notes {notes.split('|')}; rejections: {device.get_rejections()}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="public.tickets and v2.tickets have the notes")

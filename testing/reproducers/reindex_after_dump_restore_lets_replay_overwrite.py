@@ -33,4 +33,4 @@ def check(cluster, has_trigger):
     return f"(rejections {rejections})"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the replay overwrote a later write: the title is")

@@ -43,4 +43,4 @@ def check(cluster, has_trigger):
                                      f"blocked_write is {status['blocked_write']}, and rejection_count is {status['rejection_count']}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="of the other users' 49 drafts; blocked_write is")

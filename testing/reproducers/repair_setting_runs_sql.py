@@ -34,4 +34,4 @@ def check(cluster, has_trigger):
                     "the statement in muster.repairs ran as the function's owner: role reporter now has SELECT on tickets")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the statement in muster.repairs ran as the function's owner: role reporter now h")

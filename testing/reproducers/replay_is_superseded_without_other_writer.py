@@ -38,4 +38,4 @@ def check(cluster, has_trigger):
     require_promise(title == "after the backup", f"the title is {title!r}; rejections: {[report['code'] for report in device.get_rejections()]}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="before the backup")

@@ -48,4 +48,4 @@ def check(cluster, has_trigger):
     return f"({rows})"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the replay charged another customer's invoice: customer|total|line count is")

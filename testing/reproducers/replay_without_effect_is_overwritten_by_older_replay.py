@@ -56,4 +56,4 @@ def check(cluster, has_trigger):
                                           f"rejections: {[list_rejection_codes(device) for device in devices]}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="older replays undid the later confirmed writes")

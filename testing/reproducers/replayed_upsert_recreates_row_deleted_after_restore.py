@@ -31,4 +31,4 @@ def check(cluster, has_trigger):
     return f"(rejections {rejections})"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the replay undid a later write: expected the values")

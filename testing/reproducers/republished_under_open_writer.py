@@ -29,4 +29,4 @@ def check(cluster, has_trigger):
     require_settled(device, is_error_allowed=True)
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="all_tickets")

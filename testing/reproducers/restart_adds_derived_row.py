@@ -35,4 +35,4 @@ def check(cluster, has_trigger):
                     f"the ids were {expected_ids} before the restart, and are {device.get_ids('first_jobs')}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="before the restart, and are")

@@ -57,4 +57,4 @@ def check(cluster, has_trigger):
                                               f"muster restore printed {output!r}; the device was {connection}; reports: {reports}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="confirmed writes are gone from the database and the device; muster restore print")

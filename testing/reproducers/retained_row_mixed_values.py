@@ -43,4 +43,4 @@ def check(cluster, has_trigger):
                             f"the pending write gives; all_tickets shows {full_list_row}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="which no database state plus the pending write gives; all_tickets shows")

@@ -35,4 +35,4 @@ def check(cluster, has_trigger):
                     f"it receives new rows: {has_new_row}; its deletion is applied: {is_write_applied}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="20 s after muster revoke, the device is")

@@ -35,4 +35,4 @@ def check(cluster, has_trigger):
                     f"expected the titles ['office', 'office'] and 3 rejections, got {titles} and the rejections {codes}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="expected the titles ['office', 'office'] and 3 rejections, got")

@@ -50,4 +50,4 @@ def check(cluster, has_trigger):
                     f"id() of ticket 1 returned {output}, which is its site_id, and the server deleted ticket {deleted_ids}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="which is its site_id, and the server deleted ticket")

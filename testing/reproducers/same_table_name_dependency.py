@@ -46,4 +46,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"draft 1 and published note 2 are {actual}; expected {expected}; rejections: {verdicts}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="draft 1 and published note 2 are")

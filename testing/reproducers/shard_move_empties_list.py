@@ -39,4 +39,4 @@ def check(cluster, has_trigger):
         require_promise(not empty_results, f"move {move_number} emptied a list of 60 rows; (status, is_complete) was {empty_results}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="emptied a list of 60 rows; (status, is_complete) was")

@@ -46,4 +46,4 @@ def check(cluster, has_trigger):
                     f"{status['connection']}, with {status['pending_write_count']} pending writes and the rejections {list_rejection_codes(device)}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the confirmed ticket 100 is on no shard, 30 s after the device returned to the r")

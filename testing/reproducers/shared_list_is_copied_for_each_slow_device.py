@@ -42,4 +42,4 @@ def check(cluster, has_trigger):
     return detail
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="with one view of 30 MB, the node's memory reached")

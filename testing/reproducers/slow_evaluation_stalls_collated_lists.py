@@ -44,4 +44,4 @@ def check(cluster, has_trigger):
     return f"settled in {time.monotonic() - start_time:.1f} s"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="expected [6, 2, 3, 4, 5]")

@@ -48,4 +48,4 @@ def check(cluster, has_trigger):
     return f"settled in {time.monotonic() - start_time:.1f} s while the join is {join_device.last_results['faulty_assets']['status']}"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="of 8 fetch connections run the other user's join")

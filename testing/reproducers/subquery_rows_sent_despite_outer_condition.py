@@ -32,4 +32,4 @@ def check(cluster, has_trigger):
                     "the member's result is empty, and the member's store contains the administrators' value")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the member's result is empty, and the member's store contains the administrators")

@@ -41,4 +41,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"the quantities are {actual}; the same calls in one psql session give {expected}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the same calls in one psql session give")

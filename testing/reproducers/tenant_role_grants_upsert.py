@@ -27,4 +27,4 @@ def check(cluster, has_trigger):
     require_promise(price == "100", f"the administrator of tenant 1 set the price of tenant 2's product to {price}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the administrator of tenant 1 set the price of tenant 2's product to")

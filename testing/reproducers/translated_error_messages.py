@@ -54,4 +54,4 @@ def check(cluster, has_trigger):
     require_promise(not problems, "; ".join(problems))
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the write with the renamed label was rejected with")

@@ -41,4 +41,4 @@ def check(cluster, has_trigger):
     require_promise(not problems, "; ".join(problems))
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="sequence beyond its column")

@@ -54,4 +54,4 @@ def check(cluster, has_trigger):
     require_promise(not unreported_names, f"these writes changed no row and were not rejected: {unreported_names}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="these writes changed no row and were not rejected")

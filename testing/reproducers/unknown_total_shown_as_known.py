@@ -39,4 +39,4 @@ def check(cluster, has_trigger):
                             f"pending_rows is {result['pending_rows']} and is_complete is {result['is_complete']}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="unknown or predicted; pending_rows is")

@@ -41,4 +41,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT count(note) FROM assets") == "2", "a later write is not applied")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="writes are pending; blocked_write is")

@@ -32,4 +32,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT note FROM tickets WHERE id = 1") == "done", f"rejections: {device.get_rejections()}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="writes are pending; blocked_write is")

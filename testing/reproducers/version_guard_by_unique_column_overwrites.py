@@ -30,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise(body == "office edit", f"the body is {body!r}, and {len(device.get_rejections())} of 2 edits were rejected")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="of 2 edits were rejected")

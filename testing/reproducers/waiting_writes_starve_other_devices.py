@@ -51,4 +51,4 @@ def check(cluster, has_trigger):
     return f"applied after {elapsed_s:.1f} s"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="), and was applied only when the other devices' row locks ended")

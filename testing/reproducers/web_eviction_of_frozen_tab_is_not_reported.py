@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
     return f"({lost_count} lost, {reported_counts} reported)"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="saved writes are lost; lostWriteCount is")

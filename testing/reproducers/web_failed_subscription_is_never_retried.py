@@ -31,4 +31,4 @@ def check(cluster, has_trigger):
                     f"with {len(result['rows'])} of 2 rows: {result.get('error')}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="35 s after setToken, connection is")

@@ -49,4 +49,4 @@ def check(cluster, has_trigger):
                                   f"although the store keeps {store_size / 1e6:.0f} MB of downloaded data and reserve")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="MB of downloaded data and reserve")

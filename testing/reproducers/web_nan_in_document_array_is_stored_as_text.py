@@ -20,4 +20,4 @@ def check(cluster, has_trigger):
                     f"{document} was accepted, and PostgreSQL has {cluster.run_sql('SELECT readings FROM tickets WHERE id = 1')}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="SELECT readings FROM tickets WHERE id = 1")

@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
                     f"all {write_count} writes are applied, but after opening {opening_count} the tabs have lostWriteCount {lost_counts}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="writes are applied, but after opening")

@@ -28,4 +28,4 @@ def check(cluster, has_trigger):
     return f"({result['status']})"
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="s after its reassignment, row 1 is shown with the status current, and connection")

@@ -28,4 +28,4 @@ def check(cluster, has_trigger):
                     f"the result is {tab.get_result('tickets_by_id')['status']} with the rows {get_rows()}; expected {expected}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="the result is")

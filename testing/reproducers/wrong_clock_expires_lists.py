@@ -42,4 +42,4 @@ def check(cluster, has_trigger):
                     f"expected the 5 stored rows, got {format_result(device.last_results['next_tickets'])}")
 
 
-run_reproducer(check)
+run_reproducer(check, known_failure="expected the 5 stored rows, got")
