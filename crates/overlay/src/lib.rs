@@ -3,6 +3,7 @@
 //! Pure and in memory; `docs/display-rules.md` states the rules. [`Overlay`] gives the call order.
 
 mod affected_roots;
+mod ambiguity;
 mod capture;
 mod checkpoint;
 mod column_index;

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use muster_overlay::{EntriesChange, OverlayError, QueryUpdate};
-use muster_protocol::{Checkpoint, MembershipUpdate, Position, Rejection};
+use muster_protocol::{
+    Checkpoint, EntryChange, MembershipChange, MembershipUpdate, Position, Rejection,
+};
 
 use super::Queries;
 use crate::error::ReceiveError;
@@ -21,6 +23,10 @@ const STAGING_TIMEOUT: Duration = Duration::from_secs(1);
 /// A list that is behind decides its written rows again at each checkpoint. With fewer writes than
 /// this, that costs less than waiting for the list (journal/device-cpu.md).
 const AWAITED_WRITE_COUNT_MIN: u64 = 16;
+/// How long a checkpoint that may remove a row waits for the verdicts that could bring it back.
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Later checkpoints extend that wait up to this total, within which a list stays `current`.
+const VERDICT_TIMEOUT_MAX: Duration = Duration::from_secs(2);
 
 /// The merge of the checkpoints that are received but not stored. Their changes are staged in the
 /// subscriptions.
@@ -33,7 +39,25 @@ pub(super) struct StagedCheckpoint {
     query_ids: BTreeSet<QueryId>,
     /// Each large set that shows a rejected update, with the last such mutation.
     awaited_sets: BTreeMap<QueryId, MutationId>,
-    pub deadline: Duration,
+    received_at: Duration,
+    /// The mutation whose verdict the merge waits for, and the deadline of that wait.
+    awaited_verdict: Option<(MutationId, Duration)>,
+}
+
+impl StagedCheckpoint {
+    pub fn get_deadline(&self) -> Duration {
+        self.awaited_verdict.map_or(self.received_at + STAGING_TIMEOUT, |(_, deadline)| deadline)
+    }
+}
+
+fn may_delete_entry(change: &MembershipChange) -> bool {
+    match change {
+        MembershipChange::Replace(_) => true,
+        MembershipChange::Reconcile { removed_indexes, .. } => !removed_indexes.is_empty(),
+        MembershipChange::Delta { changes, .. } => {
+            changes.iter().any(|change| matches!(change, EntryChange::Delete(_)))
+        }
+    }
 }
 
 impl Queries {
@@ -51,15 +75,20 @@ impl Queries {
             self.close_link();
             return Ok(());
         }
-        let (mut rejections, deadline) = match connection.staged.take() {
+        let (mut rejections, received_at, mut awaited_verdict) = match connection.staged.take() {
             Some(staged) if watermark < staged.watermark => {
                 return Err(ReceiveError::WatermarkDecreased);
             }
-            Some(staged) => (staged.rejections, staged.deadline),
-            None => (BTreeMap::new(), self.now.monotonic + STAGING_TIMEOUT),
+            Some(staged) => (staged.rejections, staged.received_at, staged.awaited_verdict),
+            None => (BTreeMap::new(), self.now.monotonic, None),
         };
+        let decided_id = log.get_verdicts().decided_id;
+        let mut is_ambiguous = false;
         for rejection in checkpoint.rejections {
-            rejections.extend(log.find_rejected_id(&rejection).map(|id| (id, rejection)));
+            let Some(id) = log.find_rejected_id(&rejection) else { continue };
+            is_ambiguous |= rejections.insert(id, rejection).is_none()
+                && id > decided_id
+                && self.overlay.may_restore_rollback(id, watermark);
         }
 
         let mut query_ids = BTreeSet::new();
@@ -67,15 +96,23 @@ impl Queries {
         let updates = checkpoint.updates.into_iter().map(|update| (update.id, Some(update)));
         for (subscription_id, update) in unchanged.chain(updates) {
             let Some(id) = self.find_query_id(subscription_id) else { continue };
+            is_ambiguous |= update.as_ref().is_some_and(|update| {
+                self.overlay.may_restore_row(id, watermark, may_delete_entry(&update.change))
+            });
             match self.stage_update(id, update) {
                 Some(()) => drop(query_ids.insert(id)),
                 None => self.restart_subscription(id),
             }
         }
+        if is_ambiguous {
+            let deadline =
+                (self.now.monotonic + VERDICT_TIMEOUT).min(received_at + VERDICT_TIMEOUT_MAX);
+            awaited_verdict = Some((log.get_last_pushable_id(), deadline));
+        }
+        awaited_verdict.take_if(|(id, _)| *id <= watermark);
         for (id, query) in &mut self.by_id {
             query.is_current &= query_ids.contains(id) || query.working_set.is_some();
         }
-        let decided_id = log.get_verdicts().decided_id;
         let awaited_sets =
             self.find_sets_to_correct(rejections.range(decided_id + 1..).map(|own| *own.0));
         let Checkpoint { position, time_ms, .. } = checkpoint;
@@ -88,7 +125,8 @@ impl Queries {
                 rejections,
                 query_ids,
                 awaited_sets,
-                deadline,
+                received_at,
+                awaited_verdict,
             });
             self.has_set_work |= connection.set_inbox.is_waiting();
         }
@@ -145,8 +183,9 @@ impl Queries {
         };
         let is_ready = |staged: &mut StagedCheckpoint| {
             let mut omitted = self.by_id.iter().filter(|(id, _)| !staged.query_ids.contains(id));
-            staged.deadline <= self.now.monotonic
-                || staged.awaited_sets.iter().all(is_corrected)
+            staged.get_deadline() <= self.now.monotonic
+                || staged.awaited_verdict.is_none()
+                    && staged.awaited_sets.iter().all(is_corrected)
                     && log.count_backlog_after(staged.watermark) < AWAITED_WRITE_COUNT_MIN
                     && !omitted.any(|(_, query)| is_awaited_list(query))
         };

@@ -207,7 +207,7 @@ impl Queries {
                     .iter()
                     .filter(|connection| connection.clock.is_synchronized())
                     .flat_map(|connection| &connection.staged)
-                    .map(|staged| staged.deadline),
+                    .map(StagedCheckpoint::get_deadline),
             )
             .min()
     }

@@ -55,6 +55,14 @@ impl WriteLog {
         if self.blocked_write.is_some() || deferred_id.is_some() { 0 } else { count }
     }
 
+    /// The last mutation that the connection pushes before another checkpoint is stored.
+    pub fn get_last_pushable_id(&self) -> MutationId {
+        let (verified_id, end_id) =
+            (self.verdicts.verified_id, self.streams.get_range_end(&self.upload.stream_range));
+        let deferred_id = self.dependencies.find_deferred_id(verified_id + 1..=end_id, verified_id);
+        deferred_id.map_or(end_id, |id| id - 1)
+    }
+
     pub fn end_upload(&mut self) {
         self.upload = Upload::default();
     }

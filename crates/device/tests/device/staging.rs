@@ -28,3 +28,52 @@ fn a_derived_query_that_opens_while_its_parents_first_confirmation_waits_gets_ro
     assert_eq!(backend.get_rows("depot_jobs"), "0 1* 2");
     assert_eq!(backend.get_rows("my_jobs"), "1* 2");
 }
+
+fn start_with_peer_jobs(source: Source) -> Backend {
+    let mut backend = Backend::start(source, 2, &[]);
+    backend.upgrade_offline(|queries| queries.to_owned() + PEER_JOBS, &["peer_jobs"]);
+    [(0, 4), (1, 1), (2, 1)].into_iter().for_each(|(number, priority)| {
+        backend.update_job(number, &[("priority", Value::Int(priority))])
+    });
+    backend.assign_job(2, OTHER_TECHNICIAN_ID);
+    backend.connect();
+    backend.send_checkpoint();
+    backend.clear_history();
+    backend
+}
+
+/// With the claim of job 0, job 2 matches before and after its change of priority.
+#[test]
+fn a_checkpoint_that_removes_a_row_waits_for_the_verdict_that_brings_it_back() {
+    let mut backend = start_with_peer_jobs(Source::List);
+    backend.mutate("claim_job", 0);
+    backend.update_job(2, &[("priority", Value::Int(4))]);
+    backend.send_checkpoint();
+    backend.script.advance_time(SECOND * 9 / 10);
+    backend.run_mutation(true);
+    backend.send_checkpoint();
+    assert_eq!(backend.get_history("peer_jobs"), ["1 2", "0 1 2"]);
+}
+
+#[test]
+fn a_checkpoint_waits_at_most_one_second_for_a_verdict() {
+    let mut backend = start_with_peer_jobs(Source::List);
+    backend.mutate("claim_job", 0);
+    backend.update_job(2, &[("priority", Value::Int(2))]);
+    backend.send_checkpoint();
+    backend.script.advance_time(SECOND);
+    assert_eq!(backend.get_rows("peer_jobs"), "1");
+}
+
+#[test]
+fn later_checkpoints_extend_the_wait_for_a_verdict_to_at_most_two_seconds() {
+    let mut backend = start_with_peer_jobs(Source::List);
+    backend.mutate("claim_job", 0);
+    backend.update_job(2, &[("priority", Value::Int(2))]);
+    for _ in 0..4 {
+        backend.send_checkpoint();
+        assert_eq!(backend.get_rows("peer_jobs"), "1 2");
+        backend.script.advance_time(SECOND / 2);
+    }
+    assert_eq!(backend.get_rows("peer_jobs"), "1");
+}

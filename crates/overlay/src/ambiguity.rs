@@ -1,0 +1,39 @@
+//! Whether a checkpoint can remove a row that an undecided write then brings back.
+//!
+//! The overlay keeps such a row only if it can tell it from a ghost. A caller that waits for the
+//! verdicts shows an older membership plus the writes, which is right in both cases.
+
+use crate::registered_query::RegisteredQuery;
+use crate::{MutationId, Overlay, QueryId};
+
+impl Overlay {
+    /// Whether the mutations after `watermark` may undo a change to the membership of query `id`.
+    /// `has_deletion` says that the change may delete an entry.
+    pub fn may_restore_row(&self, id: QueryId, watermark: MutationId, has_deletion: bool) -> bool {
+        let Some(members) = self.get_members(id) else { return false };
+        let (query, log) = (&members.query, &self.log);
+        let is_unpredicted = |table| log.has_unpredicted_write(table, watermark);
+        // A keyed write to the only table keeps its own row and no other, unless a window ends.
+        let has_other_rows = query.sources.len() > 1 || query.plan.limit.is_some();
+        query.is_hashed_table_written(log, watermark)
+            || query.hashed_tables.iter().any(|&table| is_unpredicted(table))
+            || query.sources.iter().any(|source| is_unpredicted(source.table.id))
+            || has_deletion && has_other_rows && query.is_written(log, watermark)
+    }
+
+    /// Whether the mutations after `watermark` may bring back a row that the rejection of mutation
+    /// `id` removes.
+    pub fn may_restore_rollback(&self, id: MutationId, watermark: MutationId) -> bool {
+        let mut rows =
+            self.log.get_mutation(id).into_iter().flat_map(|own| own.iter_written_rows());
+        rows.any(|row| {
+            let may_restore =
+                |(&query_id, RegisteredQuery { query, .. }): (_, &RegisteredQuery)| {
+                    (query.reads_table(row.table) || query.hashed_tables.contains(&row.table))
+                        && (!self.log.get_write_ids(row, watermark).is_empty()
+                            || self.may_restore_row(query_id, watermark, true))
+                };
+            self.queries.iter().any(may_restore)
+        })
+    }
+}
