@@ -1,4 +1,4 @@
-"""After an application update renames a result column, its Kotlin getter throws, also once the result is current.
+"""After an application update renames a result column, its Kotlin getter is `Unknown`, and has the value once the result is current.
 
 Version 2 opens the store of version 1 offline, and then connects. `Unknown` holds for the stale result.
 Control: version 2 opens a store that version 2 has filled.
@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
     require_promise(lines[-1] == "Current: Success(Known(value=ticket))" and not any("Failure" in line for line in lines), "; ".join(lines))
 
 
-run_reproducer(check, known_failure="Failure")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""After an application update changes a query's columns, a generated Rust getter returns another column's value.
+"""After an application update changes a query's columns, a generated Rust getter returns its own column or an error.
 
 Version 2 opens the store of version 1 offline, and deletes the first listed ticket by `id()`. A getter's error holds.
 Control: version 2 reads the rows after they are current.
@@ -50,4 +50,4 @@ def check(cluster, has_trigger):
                     f"id() of ticket 1 returned {output}, which is its site_id, and the server deleted ticket {deleted_ids}")
 
 
-run_reproducer(check, known_failure="which is its site_id, and the server deleted ticket")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""After an application update renames a result column, `current` web rows keep the old column name.
+"""After an application update renames a result column, `current` web rows have the new column name.
 
 Version 2 of the page, with its bundled catalog, opens the store of version 1.
 Control: version 2 opens a new store.
@@ -28,4 +28,4 @@ def check(cluster, has_trigger):
                     f"the result is {tab.get_result('tickets_by_id')['status']} with the rows {get_rows()}; expected {expected}")
 
 
-run_reproducer(check, known_failure="the result is")
+run_reproducer(check)

@@ -44,12 +44,7 @@ impl Dispatcher {
     pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let mut follows_input = false;
         loop {
-            while let Some(output) = self.driver.poll_output() {
-                match output {
-                    Output::Response(response) => self.send_response(response),
-                    Output::Event(event) => self.send_event(event),
-                }
-            }
+            self.send_outputs();
             // A command waits for at most one input, although a large set always has another.
             let accepts_input = !std::mem::take(&mut follows_input) || commands.is_empty();
             tokio::select! {
@@ -68,8 +63,22 @@ impl Dispatcher {
                 }
             }
         }
+        // The subscriptions keep their last results, which must not stay `Current`.
+        self.events = None;
+        self.requesters.push_back(None);
+        self.driver.handle_request(Request::SetOnline(false)).await;
+        self.send_outputs();
         self.driver.close().await;
         drop(commands);
+    }
+
+    fn send_outputs(&mut self) {
+        while let Some(output) = self.driver.poll_output() {
+            match output {
+                Output::Response(response) => self.send_response(response),
+                Output::Event(event) => self.send_event(event),
+            }
+        }
     }
 
     fn release_query(&mut self, (name, arguments): (String, JsonObject)) -> Request {
@@ -83,7 +92,11 @@ impl Dispatcher {
         };
         // It fails only if the caller was cancelled.
         let _ = reply.send(response.map(|response| match response {
-            Response::Subscribed { result, .. } => {
+            Response::Subscribed { result, is_shared } => {
+                // A dropped subscription can unsubscribe before its receiver is closed.
+                if !is_shared {
+                    self.results.remove(&result.query_id);
+                }
                 let sender = self
                     .results
                     .entry(result.query_id)

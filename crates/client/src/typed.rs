@@ -49,8 +49,9 @@ pub type Column<T> = Result<T, ColumnError>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ColumnError {
-    /// A pending write leaves the value to the server.
-    #[error("the value is not known until the server confirms the row's writes")]
+    /// A pending write leaves the value to the server, or the row is from a version of the query
+    /// that has no column of this name and type.
+    #[error("the value is not known until the server confirms the row")]
     Unknown,
     /// An enum label that was added later, or a NULL element of an array.
     #[error("the value does not fit the generated type: {0}")]
@@ -64,14 +65,15 @@ pub struct RowView {
 }
 
 impl RowView {
-    pub fn get_column<T: DeserializeOwned>(&self, index: usize) -> Column<T> {
-        match (self.row.get_values().get(index), self.result.columns.get(index)) {
-            (Some(Value::Unknown), _) => Err(ColumnError::Unknown),
-            (Some(value), Some((_, value_type))) => {
-                serde_json::from_value(value.to_json(value_type))
-                    .map_err(|error| ColumnError::Type(error.to_string()))
-            }
-            _ => Err(ColumnError::Type(format!("the result has no column {index}"))),
+    /// `family` is the [`muster_plan::Type::get_family_name`] of the column in the generated code.
+    pub fn get_column<T: DeserializeOwned>(&self, name: &str, family: &str) -> Column<T> {
+        let mut columns = self.result.columns.iter().zip(self.row.get_values());
+        match columns.find(|((own, value_type), _)| {
+            **own == *name && value_type.get_family_name() == family
+        }) {
+            None | Some((_, Value::Unknown)) => Err(ColumnError::Unknown),
+            Some(((_, value_type), value)) => serde_json::from_value(value.to_json(value_type))
+                .map_err(|error| ColumnError::Type(error.to_string())),
         }
     }
 }

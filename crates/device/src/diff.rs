@@ -19,12 +19,17 @@ pub struct Diff {
 }
 
 impl ResultChange {
-    /// The cost follows the changed rows, because successive results share the others.
+    /// The cost follows the changed rows, because successive results share the others. If the
+    /// columns have changed, every row is removed and added.
     pub fn compute_diff(&self) -> Diff {
         let no_rows = RowList::default();
         let [previous, rows] = [self.previous.as_ref(), Some(&self.result)].map(|result| {
             result.and_then(|result| result.rows.0.as_ref()).map_or(&no_rows, |own| &own.rows)
         });
+        if self.previous.as_ref().is_some_and(|own| own.columns != self.result.columns) {
+            let [removed, added] = [previous, rows].map(|own| (0..own.len()).collect());
+            return Diff { removed, added, changed: Vec::new() };
+        }
         let (mut unmatched, mut new_rows) = (HashMap::default(), Vec::new());
         for RowDifference { old, new } in RowList::iter_differences(previous, rows) {
             if !old.zip(new).is_some_and(|((_, old), (_, new))| is_equal(old, new)) {

@@ -87,9 +87,11 @@ pub struct RowPage {
 }
 
 impl QueryResult {
-    /// Whether both have the same status and share their rows.
+    /// Whether both have the same status and columns, and share their rows.
     pub fn is_same(&self, other: &QueryResult) -> bool {
-        self.status == other.status && self.rows.is_same(&other.rows)
+        self.status == other.status
+            && self.rows.is_same(&other.rows)
+            && self.columns == other.columns
     }
 
     /// The names of the columns of `row` whose values are predicted, such as those of `now()`.

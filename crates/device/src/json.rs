@@ -220,6 +220,8 @@ fn add_rows(line: &mut Json, result: &QueryResult, rows: &[Arc<Row>]) {
     let format_row = |row: &Arc<Row>| -> JsonObject {
         let columns = result.columns.iter().zip(row.read_values());
         columns
+            // Only a pending row has `unknown_columns`, without which `null` would be SQL NULL.
+            .filter(|(_, value)| row.has_pending_writes() || *value != Value::Unknown)
             .map(|((name, own_type), value)| (name.to_string(), value.to_exact_json(own_type)))
             .collect()
     };

@@ -99,6 +99,20 @@ impl Type {
         Type::Other(Arc::new(OtherType { is_text: matches!(&*name.name, "citext" | "text"), name }))
     }
 
+    /// Generated code reads a column only if its type has the expected family. The types of one
+    /// family differ only in their range.
+    pub fn get_family_name(&self) -> String {
+        match self {
+            Type::Int2 | Type::Int4 | Type::Int8 => "integer".into(),
+            Type::Float4 | Type::Float8 => "float".into(),
+            Type::Numeric(_) => "numeric".into(),
+            Type::Text(_) | Type::Char(_) => "text".into(),
+            Type::Json | Type::Jsonb => "json".into(),
+            Type::Array(element) => element.get_family_name() + "[]",
+            _ => self.to_sql(),
+        }
+    }
+
     pub fn to_sql(&self) -> String {
         match self {
             Type::Bool => "boolean",

@@ -50,6 +50,7 @@ pub struct CoreResult {
     row_count: u64,
     revision: Option<u64>,
     columns: Vec<String>,
+    type_families: Vec<String>,
     rows: Vec<CoreRow>,
 }
 
@@ -82,6 +83,7 @@ impl CoreResult {
             row_count: result.row_count,
             revision: result.large_set.map(|set| set.revision),
             columns: result.columns.iter().map(|(name, _)| name.to_string()).collect(),
+            type_families: result.columns.iter().map(|(_, own)| own.get_family_name()).collect(),
             rows: rows.iter().map(convert_row).collect(),
         }
     }

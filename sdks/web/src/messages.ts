@@ -9,7 +9,7 @@ export const MESSAGE_VERSION = 2;
 
 export type Conversion = 'bigint' | 'float' | 'bytes' | 'json' | 'none';
 export type EncodedColumn = readonly [name: string, conversion: Conversion];
-/** The lists of indexes are present exactly if the row has pending writes. */
+/** `predictedIndexes` is present exactly if the row has pending writes. */
 export type EncodedRow = readonly [
   key: string,
   values: Json[],

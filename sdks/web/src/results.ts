@@ -18,7 +18,8 @@ export const LOADING_RESULT: QueryResult<never> = {
 
 export const HIDDEN_RESULT: QueryResult<never> = { ...LOADING_RESULT, status: 'hidden' };
 
-const encodedRows = new WeakMap<Row<object>, EncodedRow>();
+/** What each row was decoded from. */
+const rowSources = new WeakMap<Row<object>, readonly [columnsJson: string, EncodedRow]>();
 
 export function applyChange(previous: Rows, change: ResultChange): QueryResult<object> {
   if (change.removed.length + change.inserted.length === 0) {
@@ -42,6 +43,7 @@ function insertRows(
   { state, columns, inserted }: ResultChange,
 ): QueryResult<object> {
   const reusableRows = new Map(removedRows.map((row) => [row.$key, row]));
+  const columnsJson = JSON.stringify(columns);
   const rows: Row<object>[] = [];
   let keptIndex = 0;
   const appendKeptRows = (length: number) => {
@@ -50,9 +52,10 @@ function insertRows(
   for (const [index, encoded] of inserted) {
     appendKeptRows(index);
     let row = reusableRows.get(encoded[0]);
-    if (!row || JSON.stringify(encodedRows.get(row)) !== JSON.stringify(encoded)) {
+    const source = [columnsJson, encoded] as const;
+    if (!row || JSON.stringify(rowSources.get(row)) !== JSON.stringify(source)) {
       row = decodeRow(columns, encoded);
-      encodedRows.set(row, encoded);
+      rowSources.set(row, source);
     }
     rows.push(row);
   }

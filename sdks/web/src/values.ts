@@ -74,7 +74,7 @@ function getRawText(value: Json): string | undefined {
 
 export function decodeRow(columns: readonly EncodedColumn[], encoded: EncodedRow): Row<object> {
   const [key, values, unknownIndexes, predictedIndexes] = encoded;
-  const row: Record<string, unknown> = { $key: key, $isPending: unknownIndexes !== undefined };
+  const row: Record<string, unknown> = { $key: key, $isPending: predictedIndexes !== undefined };
   columns.forEach(([name, conversion], index) => {
     const isUnknown = unknownIndexes?.includes(index);
     row[name] = isUnknown ? undefined : decodeValue(values[index] ?? null, conversion);

@@ -61,8 +61,9 @@ fn format_query(definition: &Definition) -> Result<String, NameCollision> {
         .map(|(identifier, column)| {
             let (type_name, codec) = describe_member(column);
             format!(
-                "        val {identifier}: muster.Cell<{type_name}> get() = source_row.getCell({}, {codec})\n",
-                quote_string(&column.name)
+                "        val {identifier}: muster.Cell<{type_name}> get() = source_row.getCell({}, {codec}, {})\n",
+                quote_string(&column.name),
+                quote_string(&column.value_type.get_family_name())
             )
         })
         .collect();

@@ -64,10 +64,12 @@ fn format_enum(enum_type: &EnumType) -> Result<String, NameCollision> {
 fn format_row(query: &Definition) -> Result<String, NameCollision> {
     let getters =
         create_identifiers(query.columns.iter().map(|column| &*column.name), to_member_name)?;
-    let lines = query.columns.iter().zip(getters).enumerate().map(|(index, (column, getter))| {
+    let lines = query.columns.iter().zip(getters).map(|(column, getter)| {
         format!(
-            "        pub fn {getter}(&self) -> typed::Column<{}> {{\n            self.0.get_column({index})\n        }}\n",
-            format_member_type(column)
+            "        pub fn {getter}(&self) -> typed::Column<{}> {{\n            self.0.get_column({:?}, {:?})\n        }}\n",
+            format_member_type(column),
+            column.name,
+            column.value_type.get_family_name()
         )
     });
     Ok(format!(

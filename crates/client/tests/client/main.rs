@@ -1,5 +1,6 @@
 //! The SDK's handles, on an offline store. The simulator and `muster device` run it online.
 
+use muster_client::typed::{ColumnError, Query, RowView, serde};
 use muster_client::{Client, Error, Event, Options, QueryStatus};
 use serde_json::json;
 
@@ -74,4 +75,30 @@ async fn bad_options_and_arguments_are_named() {
     assert!(
         client.subscribe(TIMER, json!([])).await.err().unwrap().to_string().contains("JSON object")
     );
+}
+
+#[tokio::test]
+async fn a_getter_finds_its_column_by_name_and_type() {
+    #[derive(serde::Serialize)]
+    #[serde(crate = "muster_client::typed::serde")]
+    struct MyItems {}
+
+    impl Query for MyItems {
+        const NAME: &'static str = "my_items";
+        type Row = RowView;
+        const WRAP_ROW: fn(RowView) -> RowView = std::convert::identity;
+    }
+
+    let directory = tempfile::tempdir().unwrap();
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/../device/tests/fixtures/0.1.0");
+    for name in ["store", "store-confirmed"] {
+        std::fs::copy(format!("{fixture}/{name}"), directory.path().join(name)).unwrap();
+    }
+    let options = Options { token: None, catalog: None, ..create_options(&directory) };
+    let client = Client::open(options).await.unwrap();
+    let row = client.subscribe_to(&MyItems {}).await.unwrap().get_rows().remove(0);
+    assert_eq!(row.get_column::<i64>("id", "integer"), Ok(3));
+    assert_eq!(row.get_column::<String>("title", "text"), Ok("renamed".into()));
+    assert_eq!(row.get_column::<String>("title", "uuid"), Err(ColumnError::Unknown));
+    assert_eq!(row.get_column::<i64>("site_id", "integer"), Err(ColumnError::Unknown));
 }

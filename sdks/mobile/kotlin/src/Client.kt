@@ -143,7 +143,7 @@ private fun <R> applyChange(query: Query<R>, previousRows: List<R>, change: Core
 
 private fun <R> convertResult(query: Query<R>, result: CoreResult): QueryResult<R> {
     val rows = result.rows.map {
-        query.createRow(Row(it.key.toHexString(), it.isPending, result.columns, it.values, it.predictedColumns))
+        query.createRow(Row(it.key.toHexString(), it.isPending, result.columns, it.values, it.predictedColumns, result.typeFamilies))
     }
     return QueryResult(
         result.status,

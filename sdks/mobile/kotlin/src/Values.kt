@@ -11,7 +11,10 @@ import uniffi.muster_mobile.CoreValue
 sealed interface Cell<out T> {
     data class Known<T>(val value: T) : Cell<T>
 
-    /** A pending write set it to something that only the database can compute. */
+    /**
+     * A pending write set it to something that only the database can compute, or the row is from a version of the
+     * query that has no column of this name and type.
+     */
     data object Unknown : Cell<Nothing>
 
     fun getOrNull(): T? = (this as? Known)?.value
@@ -27,19 +30,35 @@ interface Labeled {
     }
 }
 
-/** Converts the values of one SQL type. */
-class Codec<T>(val encode: (T) -> CoreValue, val decode: (CoreValue) -> T) {
-    fun allowNull(): Codec<T?> =
-        Codec({ if (it == null) CoreValue.SqlNull else encode(it) }, { if (it is CoreValue.SqlNull) null else decode(it) })
+/** Converts the values of one SQL type. [canDecode] is false for a value that only another version of a column allows. */
+class Codec<T>(
+    val encode: (T) -> CoreValue,
+    val canDecode: (CoreValue) -> Boolean,
+    val decode: (CoreValue) -> T,
+) {
+    constructor(encode: (T) -> CoreValue, decode: (CoreValue) -> T) : this(encode, { it !is CoreValue.SqlNull }, decode)
 
-    fun toListCodec(): Codec<List<T>> =
-        Codec({ CoreValue.Elements(it.map(encode)) }, { (it as CoreValue.Elements).values.map(decode) })
+    fun allowNull(): Codec<T?> = Codec(
+        { if (it == null) CoreValue.SqlNull else encode(it) },
+        { it is CoreValue.SqlNull || canDecode(it) },
+        { if (it is CoreValue.SqlNull) null else decode(it) },
+    )
+
+    fun toListCodec(): Codec<List<T>> = Codec(
+        { CoreValue.Elements(it.map(encode)) },
+        { it is CoreValue.Elements && it.values.all(canDecode) },
+        { (it as CoreValue.Elements).values.map(decode) },
+    )
 }
 
 object Codecs {
     val boolean = Codec<Boolean>({ CoreValue.Logical(it) }, { (it as CoreValue.Logical).value })
     val long = Codec<Long>({ CoreValue.Integer(it) }, { (it as CoreValue.Integer).value })
-    val int = Codec<Int>({ long.encode(it.toLong()) }, { Math.toIntExact(long.decode(it)) })
+    val int = Codec<Int>(
+        { long.encode(it.toLong()) },
+        { it is CoreValue.Integer && it.value in Int.MIN_VALUE..Int.MAX_VALUE },
+        { Math.toIntExact(long.decode(it)) },
+    )
     val double = Codec<Double>({ CoreValue.Real(it) }, { (it as CoreValue.Real).value })
     val json = Codec<String>({ CoreValue.Document(requireUnicode(it)) }, { (it as CoreValue.Document).json })
     val text = createTextCodec<String>({ it }, { it })
@@ -91,11 +110,14 @@ data class Row(
     val values: List<CoreValue>,
     /** The columns whose values the device has predicted, as it does for `now()`. */
     val predictedColumns: List<String> = emptyList(),
+    /** By column. The types of one family, such as `integer`, differ only in their range. */
+    val typeFamilies: List<String> = emptyList(),
 ) {
-    fun <T> getCell(column: String, codec: Codec<T>): Cell<T> {
+    /** With a [typeFamily], a column of another family is unknown. */
+    fun <T> getCell(column: String, codec: Codec<T>, typeFamily: String? = null): Cell<T> {
         val index = columns.indexOf(column)
-        require(index >= 0) { "column $column is not one of $columns" }
+        if (index < 0 || typeFamily != null && typeFamily != typeFamilies.getOrElse(index) { typeFamily }) return Cell.Unknown
         val value = values[index]
-        return if (value is CoreValue.Unknown) Cell.Unknown else Cell.Known(codec.decode(value))
+        return if (value is CoreValue.Unknown || !codec.canDecode(value)) Cell.Unknown else Cell.Known(codec.decode(value))
     }
 }

@@ -65,18 +65,19 @@ fn format_columns(columns: &[(Name, Type)]) -> Json {
     columns.iter().map(|(name, value_type)| json!([name, get_conversion(value_type)])).collect()
 }
 
-/// The key, the values, and for a row with pending writes the indexes of its unknown values and
-/// those of its predicted values.
+/// The key, the values, the indexes of the unknown values if there are any, and for a row with
+/// pending writes both those and the indexes of its predicted values.
 fn format_row(columns: &[(Name, Type)], row: &Row) -> Json {
-    let values = row.read_values().into_iter().zip(columns);
+    let values = row.read_values();
+    let typed_values = values.iter().zip(columns);
     let mut parts: Vec<Json> = vec![
         hex::encode(row.get_key()).into(),
-        values.map(|(value, (_, value_type))| format_value(&value, value_type)).collect(),
+        typed_values.map(|(value, (_, value_type))| format_value(value, value_type)).collect(),
     ];
+    if row.has_pending_writes() || values.contains(&Value::Unknown) {
+        parts.push((0..values.len()).filter(|&index| values[index] == Value::Unknown).collect());
+    }
     if row.has_pending_writes() {
-        let values = row.get_values().iter().enumerate();
-        let unknown_values = values.filter(|(_, value)| **value == Value::Unknown);
-        parts.push(unknown_values.map(|(index, _)| index).collect());
         parts.push(row.get_predicted_columns().collect());
     }
     parts.into()
