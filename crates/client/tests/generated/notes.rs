@@ -44,28 +44,28 @@ pub mod rows {
 
     impl MyRecentNotes {
         pub fn id(&self) -> typed::Column<std::string::String> {
-            self.0.get_column(0)
+            self.0.get_column("id", "uuid")
         }
         pub fn job_id(&self) -> typed::Column<std::string::String> {
-            self.0.get_column(1)
+            self.0.get_column("job_id", "uuid")
         }
         pub fn body(&self) -> typed::Column<std::string::String> {
-            self.0.get_column(2)
+            self.0.get_column("body", "text")
         }
         pub fn photo_keys(&self) -> typed::Column<std::vec::Vec<std::string::String>> {
-            self.0.get_column(3)
+            self.0.get_column("photo_keys", "text[]")
         }
         pub fn is_customer_visible(&self) -> typed::Column<bool> {
-            self.0.get_column(4)
+            self.0.get_column("is_customer_visible", "boolean")
         }
         pub fn revision(&self) -> typed::Column<i32> {
-            self.0.get_column(5)
+            self.0.get_column("revision", "integer")
         }
         pub fn created_at(&self) -> typed::Column<std::string::String> {
-            self.0.get_column(6)
+            self.0.get_column("created_at", "timestamptz")
         }
         pub fn edited_at(&self) -> typed::Column<std::option::Option<std::string::String>> {
-            self.0.get_column(7)
+            self.0.get_column("edited_at", "timestamptz")
         }
     }
 
@@ -74,10 +74,10 @@ pub mod rows {
 
     impl MyOpenJobCountsByStatus {
         pub fn status(&self) -> typed::Column<super::enums::JobStatus> {
-            self.0.get_column(0)
+            self.0.get_column("status", "\"public\".\"job_status\"")
         }
         pub fn job_count(&self) -> typed::Column<i64> {
-            self.0.get_column(1)
+            self.0.get_column("job_count", "integer")
         }
     }
 }
