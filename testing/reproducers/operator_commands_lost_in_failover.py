@@ -1,4 +1,4 @@
-"""`muster revoke`, `reject`, `retire` and `deploy` report success before a synchronous standby has them.
+"""`muster revoke`, `reject`, `retire` and `deploy` report success only when a synchronous standby has them.
 
 The database has two synchronous standbys and the default `synchronous_commit = local`, which nodes accept and override
 for pushes. The primary is cut off from its standbys, the commands run, and a standby is promoted.
@@ -125,4 +125,4 @@ def check(cluster, has_trigger):
                     f"and {row_counts[1]} after a restart of the node; the column of the rejected write is {note}")
 
 
-run_reproducer(check, known_failure="exited with 0 and the failover undid them; the revoked subject reads")
+run_reproducer(check)

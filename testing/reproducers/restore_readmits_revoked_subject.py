@@ -1,4 +1,4 @@
-"""A node that restarts after a restore serves a subject that was revoked after the backup.
+"""A node that restarts after a restore refuses a subject that was revoked after the backup.
 
 The node keeps its data directory. Control: the operator declares the restore before the node starts.
 """
@@ -42,4 +42,4 @@ def check(cluster, has_trigger):
     require_promise(row_count == 0, f"the revoked token received {row_count} rows")
 
 
-run_reproducer(check, known_failure="the revoked token received")
+run_reproducer(check)

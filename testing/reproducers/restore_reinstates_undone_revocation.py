@@ -1,7 +1,7 @@
-"""A restore brings back a revocation that was undone, and the device erases the writes that it should replay.
+"""A restore that brings back an undone revocation does not make the device erase the writes that it should replay.
 
 The backup is taken while a subject is revoked. The operator undoes the revocation, saves `muster revocations`, and the
-device makes confirmed writes. `muster restore --revocations FILE` keeps the revocation although FILE does not list it.
+device makes confirmed writes. `muster restore --revocations FILE` must not silently keep a revocation that FILE lacks.
 
 Control: the backup is taken after the revocation is undone.
 """
@@ -57,4 +57,4 @@ def check(cluster, has_trigger):
                                               f"muster restore printed {output!r}; the device was {connection}; reports: {reports}")
 
 
-run_reproducer(check, known_failure="confirmed writes are gone from the database and the device; muster restore print")
+run_reproducer(check)

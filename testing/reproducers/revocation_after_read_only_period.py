@@ -1,7 +1,6 @@
-"""After a read-only period of the database has ended, a running node ignores `muster revoke` until it is restarted.
+"""After a read-only period of the database has ended, a running node enforces `muster revoke`.
 
-An operator or a host makes the database read-only and ends its connections, and undoes that 5 s later. The node
-recovers, serves lists and applies writes, but a revoked device keeps receiving rows and its writes are applied.
+An operator or a host makes the database read-only and ends its connections, and undoes that 5 s later.
 
 Control: the connections are ended without the read-only setting.
 """
@@ -35,4 +34,4 @@ def check(cluster, has_trigger):
                     f"it receives new rows: {has_new_row}; its deletion is applied: {is_write_applied}")
 
 
-run_reproducer(check, known_failure="20 s after muster revoke, the device is")
+run_reproducer(check)

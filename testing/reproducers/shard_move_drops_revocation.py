@@ -1,4 +1,4 @@
-"""A revoked subject reads and writes again after its key has moved to a new shard.
+"""A revoked subject stays revoked after its key has moved to a new shard.
 
 The subject is revoked on every shard that exists. The operator then adds a shard and moves the key as docs/shards.md says.
 
@@ -46,4 +46,4 @@ def check(cluster, has_trigger):
                     f"the revoked device received {row_count} rows, and the title that it wrote is {title!r} on the new shard")
 
 
-run_reproducer(check, known_failure="rows, and the title that it wrote is")
+run_reproducer(check)

@@ -1,7 +1,7 @@
-"""A scripted move of a small key empties the list of a connected device, with the status `current`.
+"""A scripted move of a small key never empties the list of a connected device.
 
-The script runs steps 2 to 5 of docs/shards.md without a delay. `muster shards fence` does not wait for the old shard's
-nodes, so one of them still serves the device when step 5 deletes the rows.
+The script runs steps 2 to 5 of docs/shards.md without a delay, so step 5 deletes the rows before the old shard's node
+has polled the keys.
 
 Control: a delay of 2 s before step 5.
 """
@@ -39,4 +39,4 @@ def check(cluster, has_trigger):
         require_promise(not empty_results, f"move {move_number} emptied a list of 60 rows; (status, is_complete) was {empty_results}")
 
 
-run_reproducer(check, known_failure="emptied a list of 60 rows; (status, is_complete) was")
+run_reproducer(check)

@@ -10,8 +10,11 @@ pub struct DatabaseArguments {
 }
 
 impl DatabaseArguments {
+    /// A command's success survives a failover, whatever the database's default.
     pub async fn connect(&self) -> anyhow::Result<Client> {
-        Ok(muster_postgres::connect(&self.database_url).await?)
+        let client = muster_postgres::connect(&self.database_url).await?;
+        client.batch_execute("SET synchronous_commit = on").await?;
+        Ok(client)
     }
 
     /// Connects, and fails unless `muster deploy` has prepared the database.

@@ -32,7 +32,7 @@ pub struct Config {
     /// The address at which the other nodes reach this one. See
     /// `muster_postgres::Options::relay_address`.
     pub relay_listen: Option<SocketAddr>,
-    /// Holds caches only; the node rebuilds them if they are lost.
+    /// Holds caches, which the node rebuilds if they are lost, and its copy of the revocations.
     pub data_directory: Option<PathBuf>,
     /// Allows plaintext on an address other than loopback.
     #[serde(default)]

@@ -61,10 +61,10 @@ impl ControlConnection {
     ) -> Result<Vec<Row>, ServerError> {
         let query = async { Ok(self.get_client().await?.query_typed(sql, parameters).await?) };
         let result = tokio::time::timeout(TIMEOUT, query).await;
-        result.unwrap_or_else(|_| {
-            self.disconnect();
-            Err(ServerError::DatabaseTimeout(TIMEOUT))
-        })
+        // The cause may be a setting of this session, such as `default_transaction_read_only`.
+        result
+            .unwrap_or(Err(ServerError::DatabaseTimeout(TIMEOUT)))
+            .inspect_err(|_| self.disconnect())
     }
 
     /// Makes the next statement look for the primary again.

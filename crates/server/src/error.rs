@@ -10,6 +10,8 @@ use crate::{ConfigError, NodeThread};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
+    #[error("cannot read the revocations in {path}: {source}; repair or delete the file")]
+    RevocationFile { path: std::path::PathBuf, source: std::io::Error },
     #[error("cannot use data_directory: {0}")]
     Sets(#[from] muster_sets::SetError),
     #[error(transparent)]

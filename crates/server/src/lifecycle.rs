@@ -21,6 +21,7 @@ use crate::placement::{exchange_censuses, update_routes};
 use crate::registry::{Registry, register_node, unregister_node};
 use crate::requests::answer_requests;
 use crate::sets::{SetStorage, run_sets};
+use crate::shards::close_fenced_sessions;
 use crate::tls::load_tls;
 use crate::warm_views::{keep_views_warm, wait_for_peer_prefetches};
 use crate::watchdog::watch_threads;
@@ -61,7 +62,11 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         let scheme = if tls.is_some() { "wss" } else { "ws" };
         let url = config.public_url.clone().unwrap_or_else(|| format!("{scheme}://{address}"));
         let node = Arc::new(Node::new(config, url, verifier, set_storage, database));
-        let mut stream = stream_runtime.spawn(node.partitions.follow_stream(events));
+        let sharded_node = node.shards.is_some().then(|| node.clone());
+        let mut stream =
+            stream_runtime.spawn(node.partitions.follow_stream(events, move |event| {
+                sharded_node.iter().for_each(|node| close_fenced_sessions(&node.sessions, event));
+            }));
         let mut registry = tokio::select! {
             registry = retry_until_available(|| Registry::load(&node)) => registry?,
             () = &mut shutdown => return Ok(()),

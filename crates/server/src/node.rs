@@ -29,6 +29,9 @@ use crate::waits::count_blocked_devices;
 use crate::{Config, Limits, ServerError};
 
 const STREAM_LOST: &str = "the node is not following the change stream";
+const REVOCATIONS_UNKNOWN: &str = "the node cannot read the revocations";
+/// How long a node serves without having read the revocations. It exceeds a statement's timeout.
+const REVOCATION_AGE_MAX: Duration = Duration::from_secs(10);
 
 /// The memory for one transaction's decoded rows. The views of a larger one's tables are fetched again.
 fn get_transaction_bytes_max(limits: &Limits) -> usize {
@@ -49,6 +52,7 @@ pub(crate) struct Node {
     /// The definitions that devices have used since the last report.
     pub used_definition_ids: Mutex<HashSet<DefinitionId>>,
     pub revocations: ArcSwap<Revocations>,
+    pub revocations_read_at: Mutex<tokio::time::Instant>,
     /// The rows of `muster.database_ids`.
     pub database_ids: ArcSwap<Vec<Uuid>>,
     pub receipt_key: ArcSwap<ReceiptKey>,
@@ -110,6 +114,7 @@ impl Node {
             definitions: ArcSwap::default(),
             used_definition_ids: Mutex::default(),
             revocations: ArcSwap::default(),
+            revocations_read_at: tokio::time::Instant::now().into(),
             database_ids: ArcSwap::default(),
             receipt_key: ArcSwap::default(),
             router: Router::new(url.clone()).into(),
@@ -153,6 +158,8 @@ impl Node {
             Some("the node is shutting down")
         } else if self.is_stream_lost() {
             Some(STREAM_LOST)
+        } else if self.are_revocations_outdated() {
+            Some(REVOCATIONS_UNKNOWN)
         } else if !self.definitions.load().has_catalog() {
             Some("no catalog is deployed; run muster deploy")
         } else {
@@ -211,9 +218,7 @@ impl Node {
         device_id: DeviceId,
         time_s: u64,
     ) -> Result<(), WireError> {
-        if self.revocations.load().is_revoked(&token.subject, device_id) {
-            return Err(create_error(ErrorCode::Revoked, "the device's access is revoked"));
-        }
+        self.revocations.load().check_device(&token.subject, device_id)?;
         self.verifier.check_validity(token, time_s)
     }
 
@@ -254,6 +259,13 @@ impl Node {
         !self.partitions.get_liveness().is_live() && !self.database.is_failing_over()
     }
 
+    /// The time without a change stream does not count, because the node then has nothing to send.
+    fn are_revocations_outdated(&self) -> bool {
+        let liveness = self.partitions.get_liveness();
+        let age = lock(&self.revocations_read_at).elapsed().min(liveness.get_age());
+        liveness.is_live() && age > REVOCATION_AGE_MAX
+    }
+
     /// Whether an open session may continue.
     pub fn check_session(&self, session: &Session) -> Result<(), Refusal> {
         let token = session.token.load();
@@ -261,6 +273,9 @@ impl Node {
         self.check_shard(&token, session.shard_key.as_deref())?;
         if self.is_stream_lost() {
             return Err(self.refuse_with_urls(&token, ErrorCode::StreamLost, STREAM_LOST));
+        }
+        if self.are_revocations_outdated() {
+            return Err(self.refuse_with_urls(&token, ErrorCode::Unavailable, REVOCATIONS_UNKNOWN));
         }
         if self.partitions.get_watchdogs()[session.partition_index].is_stalled() {
             let reason = "the node's thread for this device does not respond";

@@ -4,6 +4,7 @@
 mod revocations;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,6 +60,8 @@ pub(crate) async fn read_ready_urls(
 pub(crate) struct Registry<'a> {
     node: &'a Node,
     revocation_version: Option<String>,
+    /// The file that keeps the revocations through a restart, with its content.
+    revocation_file: Option<(PathBuf, Arc<Revocations>)>,
     catalogs: Vec<Arc<Catalog>>,
     retired_catalog_ids: Vec<DefinitionId>,
     states_version: String,
@@ -69,9 +72,19 @@ pub(crate) struct Registry<'a> {
 impl<'a> Registry<'a> {
     /// A node serves nobody before it knows the revocations and the catalogs.
     pub async fn load(node: &'a Node) -> Result<Self, ServerError> {
+        let database_id = uuid::Uuid::from_bytes(node.database.get_database_id().0);
+        let mut revocation_file = None;
+        if let Some(directory) = &node.config.data_directory {
+            let path = directory.join(format!("revocations-{database_id}.json"));
+            let revocations = Revocations::read_file(&path)
+                .map_err(|source| ServerError::RevocationFile { path: path.clone(), source })?;
+            node.revocations.store(revocations.into());
+            revocation_file = Some((path, node.revocations.load_full()));
+        }
         let mut registry = Self {
             node,
             revocation_version: None,
+            revocation_file,
             catalogs: Vec::new(),
             retired_catalog_ids: Vec::new(),
             states_version: String::new(),
@@ -121,6 +134,7 @@ impl<'a> Registry<'a> {
             ARRAY(SELECT id FROM muster.catalogs WHERE retired_deployment = deployment ORDER BY id),
             ARRAY(SELECT id FROM muster.database_ids), (SELECT secret FROM muster.hash_secret),
             (SELECT md5(concat(string_agg(own::text, '' ORDER BY id))) FROM muster.definitions AS own)");
+        let started_at = Instant::now();
         let state = control.query(&sql, &[]).await?.remove(0);
         self.node.database_ids.store(Arc::new(state.get(2)));
         self.node.receipt_key.store(ReceiptKey::new(state.try_get(3)?).into());
@@ -130,6 +144,8 @@ impl<'a> Registry<'a> {
             self.node.revocations.store(revocations.into());
             self.revocation_version = revocation_version;
         }
+        *lock(&self.node.revocations_read_at) = started_at;
+        self.save_revocations().await;
         let retired_ids = state.get::<_, Vec<&[u8]>>(1).into_iter();
         let retired_ids: Vec<_> =
             retired_ids.filter_map(|id| id.try_into().ok()).map(DefinitionId).collect();
@@ -160,6 +176,20 @@ impl<'a> Registry<'a> {
             self.report_usage().await?;
         }
         Ok(())
+    }
+
+    /// A failure, as on a full disk, does not stop the node. The next refresh tries again.
+    async fn save_revocations(&mut self) {
+        let revocations = self.node.revocations.load_full();
+        let Some((path, saved)) = &mut self.revocation_file else { return };
+        if *saved != revocations {
+            let (own_path, own) = (path.clone(), revocations.clone());
+            let result = tokio::task::spawn_blocking(move || own.write_file(&own_path)).await;
+            if let Err(error) = result.unwrap_or_else(|error| Err(error.into())) {
+                return tracing::warn!(%error, ?path, "cannot save the revocations");
+            }
+        }
+        *saved = revocations;
     }
 
     /// Also ends the subscriptions to retired queries: the device reconnects and is told why.

@@ -7,6 +7,7 @@ use arc_swap::ArcSwap;
 use foldhash::HashSet;
 use futures_util::future::{join_all, try_join_all};
 use muster_protocol::{DeviceId, ErrorCode, WireError};
+use muster_stream::{Change, StreamEvent};
 use tokio_postgres::types::Type;
 use uuid::Uuid;
 
@@ -15,8 +16,11 @@ use crate::control::{ControlConnection, Durability};
 use crate::error::{create_delayed_error, create_error};
 use crate::placement::rank_nodes;
 use crate::registry::{POLL_INTERVAL, read_ready_urls};
-use crate::session::Session;
+use crate::session::{Session, SessionTable};
 
+/// The change stream reports a fence as the invalidation of a table in the schema `muster`, whose
+/// name is this prefix and the key.
+pub(crate) const FENCE_PREFIX: &str = "shard key ";
 const ATTEMPT_COUNT_MAX: usize = 3;
 /// A ballot's low bits are random, so that two attempts in one millisecond differ.
 const BALLOT_RANDOM_BITS: u32 = 20;
@@ -97,7 +101,15 @@ impl Shards {
         device_id: DeviceId,
         key: &str,
     ) -> Result<(), WireError> {
-        match self.take_ownership(subject, Uuid::from_bytes(device_id.0), key).await {
+        let device_id = Uuid::from_bytes(device_id.0);
+        let result = async {
+            // The node may have read a new key before the revocations that came with it.
+            Ok::<_, ServerError>(
+                !self.is_revoked(subject, device_id).await?
+                    && self.take_ownership(subject, device_id, key).await?,
+            )
+        };
+        match result.await {
             Ok(true) => Ok(()),
             Ok(false) => Err(create_error(ErrorCode::Unavailable, "the device is changing shards")),
             Err(error) => {
@@ -112,6 +124,13 @@ impl Shards {
         let (token, device_id) = (session.token.load_full(), Uuid::from_bytes(session.device_id.0));
         let key = session.shard_key.as_deref().unwrap_or_default();
         matches!(self.is_owner(&token.subject, device_id, key).await, Ok(false))
+    }
+
+    async fn is_revoked(&self, subject: &str, device_id: Uuid) -> Result<bool, ServerError> {
+        let sql =
+            "SELECT FROM muster.revocations WHERE subject = $1 AND (device_id = $2) IS NOT FALSE";
+        let parameters = [(&subject as _, Type::TEXT), (&device_id as _, Type::UUID)];
+        Ok(!self.own.connection.query(sql, &parameters).await?.is_empty())
     }
 
     async fn is_owner(
@@ -172,6 +191,33 @@ impl Shards {
         parameters.extend([(&key as _, Type::TEXT), (&verdicts as _, Type::TEXT_ARRAY)]);
         let sql = "SELECT muster.acquire_device($1, $2, $3, $4, $5)";
         Ok(self.own.connection.query(sql, &parameters).await?[0].get(0))
+    }
+}
+
+/// Runs before the views get `event`, so no session of a fenced key sees what follows the fence,
+/// such as the deletion of the key's rows. A reset may have skipped the fence of any key.
+pub(crate) fn close_fenced_sessions(sessions: &SessionTable, event: &StreamEvent) {
+    let close_sessions = |key: Option<&str>| {
+        for session in sessions.list_sessions() {
+            if key.is_none() || session.shard_key.as_deref() == key {
+                let error = create_error(ErrorCode::Unavailable, "the shard key may have moved");
+                session.close(error.into());
+            }
+        }
+    };
+    match event {
+        StreamEvent::Reset(_) => close_sessions(None),
+        StreamEvent::Transaction(transaction) => {
+            for change in &transaction.changes {
+                if let Change::Invalidate(table) = change
+                    && &*table.schema == "muster"
+                    && let Some(key) = table.name.strip_prefix(FENCE_PREFIX)
+                {
+                    close_sessions(Some(key));
+                }
+            }
+        }
+        StreamEvent::Resume(_) | StreamEvent::Interrupted => {}
     }
 }
 

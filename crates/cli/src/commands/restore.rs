@@ -21,14 +21,14 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let revocations = match &arguments.revocations {
-        Some(path) => read_revocations(path)
-            .with_context(|| format!("cannot read revocations from {}", path.display()))?,
-        None => Vec::new(),
-    };
+    let revocations = arguments.revocations.as_ref().map(|path| {
+        read_revocations(path)
+            .with_context(|| format!("cannot read revocations from {}", path.display()))
+    });
+    let revocations = revocations.transpose()?;
     let mut client = arguments.database.connect_deployed().await?;
     muster_postgres::migrate(&mut client).await?;
-    let added_count = muster_server::declare_restore(&mut client, &revocations).await?;
+    let added_count = muster_server::declare_restore(&mut client, revocations.as_deref()).await?;
     println!("declared a restore; revocations made again: {added_count}");
     Ok(())
 }

@@ -247,7 +247,7 @@ fn declaration_revokes_again_and_a_replay_keeps_the_claims_of_its_time() {
     };
     wait_for_refusal(&cluster, "before.store");
     cluster.restore_database();
-    // A node that was running remembers the revocation, and one that starts afterwards cannot.
+    // A node that was running remembers the revocation, and one with an empty disk cannot.
     devices[0].restart(true);
     devices[0].wait_until_blocked("restore_not_declared");
     let epoch = cluster.run_sql("SELECT muster.get_epoch()");

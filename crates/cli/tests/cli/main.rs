@@ -35,6 +35,7 @@ mod node_warm_views;
 mod non_interference;
 mod query_form_benchmark;
 mod release_upgrade;
+mod revocations;
 mod rolling_upgrade;
 mod schema_changes;
 mod sdk_benchmark;

@@ -133,6 +133,32 @@ fn stream_that_is_pushed_to_two_shards_at_once_applies_each_mutation_once() {
     assert_eq!(ids, (1..=NOTE_COUNT).map(make_id).collect::<Vec<_>>());
 }
 
+#[test]
+fn move_during_a_pause_of_the_old_node_does_not_empty_a_list() {
+    let shards = start_shards();
+    let mut device = shards[0].start_device(1, &[USAGE]);
+    device.log_part(1);
+    shards[0].wait_until_settled(&mut device);
+    let first_event = device.events.len();
+    // The key returns before the node resumes, so no poll of the keys could notice the moves.
+    shards[0].nodes[0].process.pause();
+    for (source, target) in [(0, 1), (1, 0)] {
+        expect_success(run_shards_command(&shards, &["fence", "3"]));
+        copy_depot(&shards[source], &shards[target]);
+        expect_success(run_shards_command(&shards, &["assign", "3", &target.to_string()]));
+        shards[source].run_sql("DELETE FROM part_usage");
+    }
+    let sql = "SELECT count(*) FROM muster.shard_devices WHERE is_owned";
+    shards[0].run_sql("UPDATE muster.shard_devices SET is_owned = false");
+    shards[0].nodes[0].process.resume();
+    wait_until("the device has connected again", || {
+        device.get_status();
+        shards[0].run_sql(sql) == "1"
+    });
+    shards[0].wait_until_settled(&mut device);
+    assert_eq!(device.get_history(USAGE, first_event, |result| read_numbers(result).len()), [1]);
+}
+
 /// Replaces the rows of depot 3 that devices write to.
 fn copy_depot(source: &Cluster, target: &Cluster) {
     for table in ["depot_stock", "part_usage"] {

@@ -46,14 +46,16 @@ pub struct RejectionReport {
     pub detail: Option<String>,
 }
 
-/// Cuts off one device, or every device of the subject. Returns whether that is a change.
+/// Cuts off one device, or every device of the subject. A repeated call writes too, so it also
+/// waits for the standbys. Returns whether the revocation is new.
 pub async fn revoke_access(
     client: &Client,
     subject: &str,
     device_id: Option<Uuid>,
 ) -> Result<bool, ServerError> {
-    let sql = "INSERT INTO muster.revocations VALUES ($1, $2) ON CONFLICT DO NOTHING";
-    Ok(client.execute(sql, &[&subject, &device_id]).await? > 0)
+    let sql = "INSERT INTO muster.revocations VALUES ($1, $2)
+        ON CONFLICT (subject, device_id) DO UPDATE SET revoked_at = now() RETURNING xmax = 0";
+    Ok(client.query_one(sql, &[&subject, &device_id]).await?.get(0))
 }
 
 /// Undoes the [`revoke_access`] with the same arguments. Returns whether there was one.

@@ -5,9 +5,10 @@ use futures_util::{StreamExt, TryStreamExt};
 use muster_postgres::{Client, connect};
 
 use crate::ServerError;
-use crate::shards::Shards;
+use crate::shards::{FENCE_PREFIX, Shards};
 
 const TAKEOVER_CONCURRENCY: usize = 16;
+const FENCE_SQL: &str = "SELECT muster.invalidate_table('muster', $1::text || $2::text)";
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct ShardKey {
@@ -60,6 +61,19 @@ async fn share_database_ids(clients: &[Client]) -> Result<(), ServerError> {
     Ok(())
 }
 
+/// Gives `target` the revocations of every shard: it may be newer than some of them.
+async fn copy_revocations(clients: &[Client], target: &Client) -> Result<(), ServerError> {
+    for client in clients {
+        let sql = "SELECT to_jsonb(ARRAY(SELECT own FROM muster.revocations AS own))";
+        let rows: serde_json::Value = client.query_one(sql, &[]).await?.get(0);
+        let sql = "INSERT INTO muster.revocations
+            SELECT subject, device_id FROM jsonb_populate_recordset(NULL::muster.revocations, $1)
+            ON CONFLICT DO NOTHING";
+        target.execute(sql, &[&rows]).await?;
+    }
+    Ok(())
+}
+
 pub async fn list_shard_keys(urls: &[String]) -> Result<Vec<ShardKey>, ServerError> {
     read_keys(&connect_shards(urls).await?).await
 }
@@ -75,6 +89,7 @@ pub async fn fence_shard_key(urls: &[String], key: &str) -> Result<(), ServerErr
         fenced_count += transaction.execute(sql, &[&key]).await?;
         let sql = "UPDATE muster.shard_devices SET is_owned = false WHERE shard_key = $1";
         transaction.execute(sql, &[&key]).await?;
+        transaction.execute(FENCE_SQL, &[&FENCE_PREFIX, &key]).await?;
         transaction.commit().await?;
     }
     if fenced_count == 0 {
@@ -106,6 +121,7 @@ pub async fn assign_shard_key(
         }
     }
     share_database_ids(&clients).await?;
+    copy_revocations(&clients, target).await?;
     let sql = "CREATE OR REPLACE TRIGGER check_device_owner
         BEFORE INSERT OR UPDATE ON muster.write_streams
         FOR EACH ROW EXECUTE FUNCTION muster.check_device_owner()";
@@ -124,7 +140,12 @@ pub async fn assign_shard_key(
         let takeovers =
             futures_util::stream::iter(takeovers).buffer_unordered(TAKEOVER_CONCURRENCY);
         takeovers.try_for_each(async |_| Ok(())).await?;
-        source.execute("DELETE FROM muster.shard_keys WHERE shard_key = $1", &[&key]).await?;
+        // A session may have opened after the first fence was streamed, and before it was visible.
+        let sql = format!(
+            "WITH deletion AS (DELETE FROM muster.shard_keys WHERE shard_key = $2 RETURNING 1)
+             {FENCE_SQL} FROM deletion"
+        );
+        source.execute(&sql, &[&FENCE_PREFIX, &key]).await?;
     }
     Ok(())
 }

@@ -173,15 +173,16 @@ impl Partitions {
         Self { partitions, context }
     }
 
-    /// Returns when the change stream ends.
-    pub fn follow_stream(
+    /// Returns when the change stream ends. `inspect_event` sees each event before the views do.
+    pub fn follow_stream<F: Fn(&StreamEvent) + Send + Sync>(
         &self,
         events: mpsc::Receiver<StreamEvent>,
-    ) -> impl Future<Output = ()> + use<> {
+        inspect_event: F,
+    ) -> impl Future<Output = ()> + use<F> {
         let context = self.context.clone();
         async move {
             tokio::select! {
-                () = distribute_events(&context, events) => {}
+                () = distribute_events(&context, events, inspect_event) => {}
                 () = take_snapshots(&context) => {}
             }
         }

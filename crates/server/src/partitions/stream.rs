@@ -66,9 +66,14 @@ impl SharedStream {
 }
 
 /// Returns when the change stream ends.
-pub(super) async fn distribute_events(context: &Context, mut events: mpsc::Receiver<StreamEvent>) {
+pub(super) async fn distribute_events(
+    context: &Context,
+    mut events: mpsc::Receiver<StreamEvent>,
+    inspect_event: impl Fn(&StreamEvent),
+) {
     let Context { stream, metrics, .. } = context;
     while let Some(event) = events.recv().await {
+        inspect_event(&event);
         match &event {
             StreamEvent::Transaction(transaction) => {
                 stream.liveness.record_transaction();

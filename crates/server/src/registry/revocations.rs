@@ -1,12 +1,17 @@
-//! The revocations that a node enforces.
+//! The revocations that a node enforces, and remembers through a restore of the database.
+
+use std::io::Write;
+use std::path::Path;
 
 use foldhash::HashMap;
-use muster_protocol::DeviceId;
+use muster_protocol::{DeviceId, ErrorCode, WireError};
+use serde::{Deserialize, Serialize};
 use tokio_postgres::types::Json;
 use uuid::Uuid;
 
 use crate::ServerError;
 use crate::control::ControlConnection;
+use crate::error::create_error;
 
 /// A text that changes whenever [`Revocations::reload`] could have another result.
 pub(super) const VERSION_SQL: &str = "(
@@ -14,29 +19,57 @@ pub(super) const VERSION_SQL: &str = "(
                      (SELECT sum(epoch) FROM muster.epochs), (SELECT max(declared_at) FROM muster.restores))
     FROM muster.revocations)";
 
+/// `get_epoch` writes, so it runs only if the epoch is new: the database may be read-only.
 const STATE_SQL: &str = "
-    SELECT muster.get_epoch(),
+    SELECT coalesce(
+               (SELECT epoch FROM muster.epochs, pg_database
+                WHERE datname = current_database() AND started_at = pg_postmaster_start_time()
+                  AND object_ids = ARRAY[oid, 'muster.epochs'::regclass::oid]),
+               muster.get_epoch()),
            (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores),
            (SELECT coalesce(jsonb_object_agg(epoch, muster.get_microseconds(marked_at)), '{}')
             FROM muster.clock_marks WHERE NOT is_start),
            to_jsonb(ARRAY(SELECT jsonb_build_array(subject, device_id, muster.get_microseconds(revoked_at))
                           FROM muster.revocations))";
 
-/// The revoked devices of each subject. `None` stands for all of them.
-#[derive(Clone, Default)]
-pub(crate) struct Revocations(HashMap<String, HashMap<Option<DeviceId>, Revocation>>);
+/// The last known revocation of each subject and device.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Revocations(HashMap<String, Vec<Revocation>>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Revocation {
+    /// `None` stands for every device of the subject.
+    device_id: Option<Uuid>,
     revoked_at_us: i64,
     /// The last epoch in which the database had it.
     epoch: i64,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum State {
+    Undone,
+    /// It was undone, and a restore has brought it back. The device must keep the writes that it
+    /// has made since, so it is refused without being told to erase anything.
+    Restored,
+    Active,
 }
 
 impl Revocations {
-    pub fn is_revoked(&self, subject: &str, device_id: DeviceId) -> bool {
-        let ids = self.0.get(subject);
-        ids.is_some_and(|ids| ids.contains_key(&None) || ids.contains_key(&Some(device_id)))
+    pub fn check_device(&self, subject: &str, device_id: DeviceId) -> Result<(), WireError> {
+        let revocations = self.0.get(subject).into_iter().flatten();
+        let id = Uuid::from_bytes(device_id.0);
+        let matching = revocations.filter(|own| own.device_id.is_none_or(|own_id| own_id == id));
+        match matching.map(|own| own.state).max() {
+            None | Some(State::Undone) => Ok(()),
+            Some(State::Restored) => Err(create_error(
+                ErrorCode::Unavailable,
+                "a restore has brought back a revocation that was undone; undo or repeat it",
+            )),
+            Some(State::Active) => {
+                Err(create_error(ErrorCode::Revoked, "the device's access is revoked"))
+            }
+        }
     }
 
     /// The database's revocations, and those that it has lost in a restore which is not declared yet.
@@ -46,22 +79,47 @@ impl Revocations {
         let Json::<HashMap<i64, i64>>(epoch_ends_us) = state.try_get(2)?;
         let Json::<Vec<(String, Option<Uuid>, i64)>>(rows) = state.try_get(3)?;
         let mut revocations = self.clone();
-        revocations.0.retain(|_, devices| {
+        for own in revocations.0.values_mut().flatten() {
             // If the database's history reaches past a revocation that it lacks, an operator undid that.
-            devices.retain(|_, own| {
-                let known_until_us = epoch_ends_us.get(&own.epoch).copied().max(declared_at_us);
-                own.epoch != epoch && known_until_us < Some(own.revoked_at_us)
-            });
-            !devices.is_empty()
-        });
+            let known_until_us = epoch_ends_us.get(&own.epoch).copied().max(declared_at_us);
+            let is_lost = own.epoch != epoch && known_until_us < Some(own.revoked_at_us);
+            if own.state != State::Active || !is_lost {
+                own.state = State::Undone;
+            }
+        }
         for (subject, device_id, revoked_at_us) in rows {
-            let device_id = device_id.map(|id| DeviceId(id.into_bytes()));
-            revocations
-                .0
-                .entry(subject)
-                .or_default()
-                .insert(device_id, Revocation { revoked_at_us, epoch });
+            let has_device = |own: &Revocation| own.device_id == device_id;
+            let previous = self.0.get(&subject).into_iter().flatten().find(|own| has_device(own));
+            let revocation = match previous {
+                Some(&own) if own.state != State::Active && revoked_at_us <= own.revoked_at_us => {
+                    Revocation { state: State::Restored, ..own }
+                }
+                _ => Revocation { device_id, revoked_at_us, epoch, state: State::Active },
+            };
+            let devices = revocations.0.entry(subject).or_default();
+            match devices.iter_mut().find(|own| has_device(own)) {
+                Some(own) => *own = revocation,
+                None => devices.push(revocation),
+            }
         }
         Ok(revocations)
+    }
+
+    /// A missing file has no revocations.
+    pub(super) fn read_file(path: &Path) -> std::io::Result<Self> {
+        match std::fs::read(path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Self::default()),
+            bytes => Ok(serde_json::from_slice(&bytes?)?),
+        }
+    }
+
+    /// Replaces the file atomically and durably.
+    pub(super) fn write_file(&self, path: &Path) -> std::io::Result<()> {
+        let directory = path.parent().expect("the file is in the data directory");
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(&serde_json::to_vec(self)?)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        std::fs::File::open(directory)?.sync_all()
     }
 }
