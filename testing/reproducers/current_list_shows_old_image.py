@@ -1,6 +1,7 @@
-"""A row that a pending `quantity - :amount` brings into a list keeps the values of its old image,
-although another list on the device has the newer confirmed row. Two `current`, complete lists that await nothing
-show different quantities and bins for one part. A row lock keeps the write pending after the reconnect.
+"""DIS3, DIS7, DIS12: a row that a pending `quantity - :amount` brings into a list has the newest values on the device.
+
+Another list has a newer confirmed copy than the write's image, and both `current` lists must show the same quantity
+and bin. A row lock keeps the write pending after the reconnect.
 
 Control: the part is below its reorder level before the write too, so both memberships have it.
 """
@@ -39,4 +40,4 @@ def check(cluster, has_trigger):
                     f"all_stock has {format_result(all_stock)}, and low_stock has {format_result(low_stock)}")
 
 
-run_reproducer(check, known_failure="is_awaiting_confirmation")
+run_reproducer(check)

@@ -1,8 +1,7 @@
-"""A current LIMIT list shows a row that never existed, and disagrees with the current list beside it.
+"""P2, DIS7, DIS19: a row that stays for its pending write never combines values from before and after another change.
 
 While the list is closed, one transaction of another writer moves a row beyond the spare rows and changes its title and
 quantity. The device receives that through another list, increments the quantity offline, opens the list and reconnects.
-Until the verdict, the list combines the old due_at and title with the new quantity.
 
 Control: the list stays open.
 """
@@ -43,4 +42,4 @@ def check(cluster, has_trigger):
                             f"the pending write gives; all_tickets shows {full_list_row}")
 
 
-run_reproducer(check, known_failure="which no database state plus the pending write gives; all_tickets shows")
+run_reproducer(check)

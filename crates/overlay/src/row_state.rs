@@ -181,6 +181,11 @@ impl RowState {
         }
     }
 
+    pub fn iter_known(&self, phase: Phase) -> impl Iterator<Item = (usize, &Datum)> {
+        let data = (0..self.cells.len()).map(move |column| (column, self.get_datum(column, phase)));
+        data.filter(|(_, datum)| !is_unknown(&datum.value))
+    }
+
     /// Returns `Unknown` for a predicted value.
     pub fn get_value(&self, column: usize, phase: Phase) -> &Value {
         let datum = self.get_datum(column, phase);

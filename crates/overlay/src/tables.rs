@@ -171,6 +171,10 @@ impl Image {
         self.set_datum(column, Datum::new(value, 0));
     }
 
+    pub fn set_ordinal(&mut self, ordinal: u64) {
+        self.data.iter_mut().for_each(|datum| datum.ordinal = ordinal);
+    }
+
     pub fn get_values(&self, columns: &[usize]) -> Vec<Value> {
         columns.iter().map(|&column| self.get_value(column).clone()).collect()
     }

@@ -9,7 +9,7 @@ use foldhash::HashSet;
 use muster_plan::{Action, LinkKind, Output, Truth, Value};
 
 use super::Environment;
-use super::entry::{History, PendingEntry, Retention};
+use super::entry::{History, PendingEntry, Retention, ValueOrdinals};
 use super::retention::Reason;
 use super::window::{count_known_sort_keys, is_position_known};
 use crate::Row;
@@ -27,6 +27,19 @@ pub(super) struct Previous<'a> {
     /// `None` if the row was not shown.
     pub row: Option<&'a Arc<Row>>,
     pub recent: RecentChanges<'a>,
+    /// The ordinal of the membership that has `member`.
+    pub ordinal: u64,
+}
+
+impl Previous<'_> {
+    /// The age of the values that `row` has of `source`.
+    pub fn get_value_ordinals(&self, source: usize) -> ValueOrdinals {
+        let ordinals = self.entry.map_or(&[][..], |entry| &entry.value_ordinals);
+        let is_confirmed = self.member.is_some()
+            && (source == 0 || self.entry.is_none_or(|own| !own.has_changed_link));
+        let own = ordinals.get(source).copied().unwrap_or_default();
+        ValueOrdinals { newest: own.newest.max(if is_confirmed { self.ordinal } else { 0 }), ..own }
+    }
 }
 
 pub(super) struct Decider<'a> {
@@ -148,8 +161,10 @@ impl<'a> Decider<'a> {
             entry.history =
                 Some(self.create_history(Some(Retention { former_entry, was_member: true })));
         }
+        self.update_values(key, previous, &mut entry);
         entry.is_undecided |= entry.row.as_ref().is_some_and(|row| self.has_uncertain_group(row));
         entry.depends_on_evidence &= !self.is_settled(key, &mut evaluator, &entry);
+        entry.depends_on_evidence |= entry.has_copied_values;
         if let Some(row) = entry
             .row
             .clone()

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::tables::RowId;
 use crate::{MutationId, Row};
 
@@ -10,6 +12,10 @@ pub(crate) struct PendingEntry {
     pub member: Option<Arc<Row>>,
     /// `None` if the root is not in the result, whatever the LIMIT.
     pub row: Option<Arc<Row>>,
+    /// One per source.
+    pub value_ordinals: Vec<ValueOrdinals>,
+    /// `row` has values of a base row that the membership lacks, and another one may have.
+    pub has_copied_values: bool,
     /// The written rows that the estimate has read.
     pub written_rows: Vec<RowId>,
     /// The rows that the last proof has read, if a write to one of them can change the entry.
@@ -35,6 +41,15 @@ pub(crate) struct PendingEntry {
     pub depends_on_evidence: bool,
     /// The display's `link_version` when the entry was decided.
     pub link_version: u64,
+}
+
+/// The age of the values that a shown row has of one base row. It is a stored format.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct ValueOrdinals {
+    /// The ordinal of the newest copy.
+    pub newest: u64,
+    /// The copies up to this ordinal precede a change of the row.
+    pub outdated: Option<u64>,
 }
 
 /// What an entry keeps from earlier results, because memberships and the log no longer determine it.

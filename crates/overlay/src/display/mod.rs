@@ -1,12 +1,14 @@
 //! The result of one query, maintained as memberships, writes and verdicts change.
 
 mod changes;
+mod copies;
 mod decision;
 mod entry;
 mod hashed;
 mod retained;
 mod retention;
 mod unplaced;
+mod values;
 mod window;
 
 use std::cell::Cell;
@@ -77,6 +79,8 @@ pub(crate) struct Display {
     /// The last mutation, and the environment's version, when `result` was computed.
     shown_id: MutationId,
     evidence_version: Cell<u64>,
+    /// The ordinal of the membership that `result` was computed from.
+    shown_ordinal: u64,
     /// The hash of the evidence when the entries that depend on it were last decided.
     evidence_hash: u64,
     /// Counts the changes of the tables that joins and subqueries read.
@@ -112,6 +116,7 @@ impl Display {
             result: None,
             shown_id: log.get_last_id(),
             evidence_version: Cell::new(0),
+            shown_ordinal: members.progress.ordinal,
             evidence_hash: 0,
             link_version: 0,
             is_history_changed: true,
@@ -234,8 +239,8 @@ impl Display {
         for key in &cut_roots {
             let (member, recent) =
                 (members.get_row(key), RecentChanges { shown_id: 0, rollbacks: &rollbacks });
-            let entry =
-                decider.decide_root(key, &Previous { entry: None, member, row: None, recent });
+            let previous = Previous { entry: None, member, row: None, recent, ordinal: 0 };
+            let entry = decider.decide_root(key, &previous);
             self.replace_entry(key, member, member, false, entry);
         }
         if !cut_roots.is_empty() {
@@ -247,7 +252,8 @@ impl Display {
             self.watched_roots.iter().map(|key| &self.entries[key]).any(|entry| {
                 entry.is_disproved || self.window.is_some() && entry.history.is_some()
             });
-        self.shown_id = environment.log.get_last_id();
+        (self.shown_id, self.shown_ordinal) =
+            (environment.log.get_last_id(), members.progress.ordinal);
         self.evidence_version.set(environment.evidence_version);
         let result = result.share_with(self.result.as_ref());
         self.result.insert(result).clone()
@@ -268,7 +274,8 @@ impl Display {
             shown_id: history.map_or(self.shown_id, |own| own.shown_id),
             rollbacks,
         };
-        let previous = Previous { entry, member, row: self.find_shown_row(entry, member), recent };
+        let (row, ordinal) = (self.find_shown_row(entry, member), self.shown_ordinal);
+        let previous = Previous { entry, member, row, recent, ordinal };
         let is_written = self.query.is_written(log, range.watermark);
         let entry = is_written.then(|| decider.decide_root(key, &previous)).flatten();
         let was_shown = previous.row.is_some();

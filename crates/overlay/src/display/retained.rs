@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use muster_plan::{DefinitionId, Expr, QueryPlan, Value, strip_ranks};
 use serde::{Deserialize, Serialize};
 
-use super::entry::{History, Retention};
+use super::entry::{History, Retention, ValueOrdinals};
 use super::{Display, PendingEntry};
 use crate::compiled::CompiledQuery;
 use crate::entry::check_entry_shape;
@@ -44,6 +44,10 @@ struct RetainedRow {
     #[serde(serialize_with = "serialize_row", deserialize_with = "deserialize_row")]
     former_entry: Vec<Value>,
     was_member: bool,
+    /// [`PendingEntry::value_ordinals`]. Those of all rows follow the encoding of [`RetainedRows`],
+    /// unless a release without them has written it.
+    #[serde(skip)]
+    value_ordinals: Vec<ValueOrdinals>,
 }
 
 impl RetainedRows {
@@ -51,7 +55,9 @@ impl RetainedRows {
         if self.roots.is_empty() && self.overflow.is_empty() {
             return Vec::new();
         }
-        postcard::to_extend(&(plan.id, self), vec![FORMAT_VERSION])
+        let rows = self.roots.iter().filter_map(|root| root.row.as_ref());
+        let ordinals = Vec::from_iter(rows.map(|row| &row.value_ordinals));
+        postcard::to_extend(&(plan.id, self, ordinals), vec![FORMAT_VERSION])
             .expect("serializing to a Vec cannot fail")
     }
 
@@ -59,10 +65,12 @@ impl RetainedRows {
     pub fn from_bytes(plan: &QueryPlan, bytes: &[u8]) -> Result<Self, OverlayError> {
         let refuse =
             |reason: String| OverlayError::for_entry(plan, format!("its retained rows {reason}"));
-        let (id, rows): (DefinitionId, Self) = match bytes.split_first() {
+        let refuse_encoding = |error| refuse(format!("cannot be decoded: {error}"));
+        let ((id, mut rows), rest): ((DefinitionId, Self), _) = match bytes.split_first() {
             None => return Ok(Self::default()),
-            Some((&FORMAT_VERSION, body)) => postcard::from_bytes(body)
-                .map_err(|error| refuse(format!("cannot be decoded: {error}")))?,
+            Some((&FORMAT_VERSION, body)) => {
+                postcard::take_from_bytes(body).map_err(refuse_encoding)?
+            }
             Some((version, _)) => {
                 return Err(refuse(format!(
                     "have format version {version}, expected {FORMAT_VERSION}"
@@ -72,7 +80,11 @@ impl RetainedRows {
         if id != plan.id {
             return Ok(Self::default());
         }
-        for row in rows.roots.iter().filter_map(|root| root.row.as_ref()) {
+        let ordinals =
+            (!rest.is_empty()).then(|| postcard::from_bytes::<Vec<Vec<ValueOrdinals>>>(rest));
+        let mut ordinals = ordinals.transpose().map_err(refuse_encoding)?.into_iter().flatten();
+        for row in rows.roots.iter_mut().filter_map(|root| root.row.as_mut()) {
+            row.value_ordinals = ordinals.next().unwrap_or_default();
             for values in [&row.fields, &row.former_entry] {
                 if strip_ranks(values).len() != plan.fields.len() {
                     check_entry_shape(plan, values)?;
@@ -103,6 +115,10 @@ impl RetainedRows {
                     predicted_fields: Vec::new(),
                     former_entry: member.get_fields().to_vec(),
                     was_member: true,
+                    value_ordinals: vec![ValueOrdinals {
+                        newest: members.progress.ordinal,
+                        outdated: None,
+                    }],
                 };
                 self.roots.push(RetainedRoot { key: key.to_vec(), shown_id, row: Some(row) });
             }
@@ -154,6 +170,7 @@ impl RetainedRows {
             let is_predicted = |field: &usize| {
                 indexes[*field].is_some_and(|index| row.predicted_fields.contains(&index))
             };
+            row.value_ordinals.truncate(1);
             row.predicted_fields = (0..indexes.len()).filter(is_predicted).collect();
         }
         self
@@ -185,6 +202,7 @@ impl Display {
                 predicted_fields: row.get_predicted_fields().to_vec(),
                 former_entry: retention.map_or(row, |own| &own.former_entry).get_fields().to_vec(),
                 was_member: entry.member.is_some() || retention.is_some_and(|own| own.was_member),
+                value_ordinals: entry.value_ordinals.clone(),
             };
             is_exported.then(|| RetainedRoot {
                 key: key.to_vec(),
@@ -210,6 +228,7 @@ impl Display {
             let key = Key::from_vec(key);
             let member = members.get_row(&key);
             let create_row = |fields| Row::from_fields(&members.query.plan, fields, &[], true);
+            let value_ordinals = row.iter().flat_map(|row| row.value_ordinals.clone()).collect();
             let (row, retention) = row
                 .map(|row| {
                     let retention = Retention {
@@ -225,8 +244,13 @@ impl Display {
                 })
                 .unzip();
             let history = Some(History { shown_id, retention });
-            let entry =
-                PendingEntry { member: member.cloned(), row, history, ..PendingEntry::default() };
+            let entry = PendingEntry {
+                member: member.cloned(),
+                row,
+                value_ordinals,
+                history,
+                ..PendingEntry::default()
+            };
             self.replace_entry(&key, member, member, false, Some(entry));
         }
         if let Some(window) = &mut self.window {

@@ -9,6 +9,7 @@ use super::entry::{PendingEntry, Retention};
 use super::window::is_position_known;
 use crate::Row;
 use crate::evaluator::Evaluator;
+use crate::members::Members;
 use crate::proof::{Prover, Standard, find_newest_truth};
 use crate::tables::{Key, RowId};
 
@@ -90,7 +91,8 @@ impl<'a> Decider<'a> {
         let watermark = members.progress.watermark;
         let is_undecided = is_written_after(self.environment.decided_id.max(watermark));
         let is_disproved = outcome.after == Truth::NotTrue && outcome.is_recent
-            || newer_truth == Truth::NotTrue && !is_undecided;
+            || newer_truth == Truth::NotTrue && !is_undecided
+            || outcome.after == Truth::Unknown && self.is_removed_by_set(key, previous, retention);
         let may_match = outcome.after != Truth::NotTrue;
         let mut is_order_changed =
             || rows.query.plan.order.iter().any(|key| prover.evaluate_field(key.index).1);
@@ -121,6 +123,27 @@ impl<'a> Decider<'a> {
         entry.is_disproved = reason.is_some() && !may_match;
         entry.watched_rows.extend(prover.take_visited_rows());
         reason
+    }
+
+    /// Whether a recent write takes a member out, by the values that a large set has for its partners.
+    fn is_removed_by_set(&self, key: &Key, previous: &Previous, retention: &Retention) -> bool {
+        let (rows, query) = (self.rows, self.rows.query);
+        let is_partner_set = |own: &&Members| {
+            own.is_partial
+                && query.iter_sources(own.query.sources[0].table.id).any(|source| source > 0)
+        };
+        if rows.members.get_row(key).is_none() || !rows.memberships.iter().any(is_partner_set) {
+            return false;
+        }
+        let snapshot = self.get_current_snapshot().with_sets();
+        let mut prover = Prover::new(&snapshot, Standard::Strict).with_history(
+            query,
+            &retention.former_entry,
+            previous.recent,
+        );
+        prover.assumes_links = false;
+        let outcome = prover.test_root(key);
+        outcome.after == Truth::NotTrue && outcome.is_recent && outcome.before != Truth::NotTrue
     }
 
     /// Whether a non-member may have owed its presence to a write that has just been rejected.

@@ -21,6 +21,8 @@ pub(crate) struct Snapshot<'a> {
     pub(super) range: LogRange,
     /// Values in images, and those computed from them, count if they were taken at this position.
     pub(super) uses_images: bool,
+    /// The unwritten entries of large sets at other positions count as if they were at this one.
+    assumes_sets: bool,
     cached_rows: RowCache<SnapshotRow>,
 }
 
@@ -42,7 +44,31 @@ impl<'a> Snapshot<'a> {
     pub fn new(rows: &'a QueryRows<'a>, memberships: &'a [&'a Members], uses_images: bool) -> Self {
         let progress = memberships[0].progress;
         let range = rows.log.get_range(progress.watermark);
-        Self { rows, memberships, progress, range, uses_images, cached_rows: RowCache::new() }
+        let cached_rows = RowCache::new();
+        Self { rows, memberships, progress, range, uses_images, assumes_sets: false, cached_rows }
+    }
+
+    /// This position, with the entries of the large sets. A set is confirmed apart from the lists, so
+    /// it is rarely at their position even if it has not changed since.
+    pub fn with_sets(&self) -> Self {
+        Self { assumes_sets: true, ..Self::new(self.rows, self.memberships, self.uses_images) }
+    }
+
+    /// Adds to `image` the values of each set that agrees with it.
+    fn merge_set_entries(&self, id: &RowId, image: &mut Image) {
+        for set in self.rows.memberships.iter().filter(|own| own.is_partial) {
+            let watermark = set.progress.watermark.min(self.progress.watermark);
+            let Some(mut entry) = set.get_image(id).0 else { continue };
+            let is_different = |(column, datum): (usize, &Datum)| {
+                ![&Value::Unknown, &datum.value].contains(&entry.get_value(column))
+            };
+            if self.rows.log.get_stored_write_ids(id, watermark).is_empty()
+                && !image.iter_known().any(is_different)
+            {
+                entry.set_ordinal(self.progress.ordinal);
+                image.merge_older(&entry);
+            }
+        }
     }
 
     /// One snapshot per position of `memberships`, which are in the order of their positions.
@@ -76,6 +102,9 @@ impl<'a> Snapshot<'a> {
                 Some(merged) => merged.merge_older(&image),
                 None => merged = Some(image),
             }
+        }
+        if self.assumes_sets && id.table != self.rows.query.sources[0].table.id {
+            merged.iter_mut().for_each(|image| self.merge_set_entries(&id, image));
         }
         let (estimate, query) = (self.rows.get_state(&id), self.rows.query);
         let key_columns = query

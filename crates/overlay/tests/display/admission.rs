@@ -63,8 +63,10 @@ fn newer_link_of_a_row_with_a_rejected_write_admits_it_through_no_older_partner(
 }
 
 #[test]
-fn retained_row_drops_a_partner_value_that_a_write_replaces() {
-    for queries in [&[ACTIVE_JOBS][..], &[ACTIVE_JOBS, JOB_LINKS]] {
+fn retained_row_has_the_partner_of_its_newest_copy_with_the_writes() {
+    for (queries, names) in
+        [(&[ACTIVE_JOBS][..], ["Harbour", "Quay"]), (&[ACTIVE_JOBS, JOB_LINKS], ["unknown"; 2])]
+    {
         let mut wicklow = Wicklow::with_definitions(queries, MUTATIONS);
         wicklow.put_row("sites", json!({"id": 2, "is_active": false}));
         wicklow.put_job(1, json!({}));
@@ -72,9 +74,9 @@ fn retained_row_drops_a_partner_value_that_a_write_replaces() {
         wicklow.synchronize();
         wicklow.put_job(1, json!({"site_id": 2}));
         wicklow.synchronize();
-        assert_eq!(wicklow.get_column("active_jobs", "name"), json!(["Harbour"]));
+        assert_eq!(wicklow.get_column("active_jobs", "name"), json!([names[0]]));
         wicklow.mutate("rename_site", json!({"site_id": 1}));
-        assert_eq!(wicklow.get_column("active_jobs", "name"), json!(["unknown"]));
+        assert_eq!(wicklow.get_column("active_jobs", "name"), json!([names[1]]));
     }
 }
 

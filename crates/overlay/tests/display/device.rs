@@ -251,20 +251,21 @@ impl TestDevice {
         }
     }
 
-    pub fn mutate(&mut self, plan: Arc<MutationPlan>, parameters: Vec<Value>) -> MutationId {
-        let mutation = Mutation { id: self.mutations.len() as u64 + 1, plan, parameters };
-        for (table, key) in list_targets(&mutation) {
-            let is_new = self.written_rows.insert((table.clone(), key.clone()));
-            for (&id, query) in self.queries.iter().filter(|(_, query)| is_new && query.is_paged) {
-                let confirmed = query
-                    .confirmed
-                    .as_ref()
-                    .filter(|_| query.plan.sources[0].table.name.name == table);
-                if let Some(entry) = confirmed.and_then(|confirmed| confirmed.entries.get(&key)) {
-                    self.overlay.put_entries(id, std::slice::from_ref(entry)).unwrap();
-                }
+    /// Gives the overlay the entries that the paged queries have for a row that a mutation reads.
+    pub fn load_row(&mut self, table: Name, key: Vec<u8>) {
+        let is_new = self.written_rows.insert((table.clone(), key.clone()));
+        for (&id, query) in self.queries.iter().filter(|(_, query)| is_new && query.is_paged) {
+            let confirmed =
+                query.confirmed.as_ref().filter(|_| query.plan.sources[0].table.name.name == table);
+            if let Some(entry) = confirmed.and_then(|confirmed| confirmed.entries.get(&key)) {
+                self.overlay.put_entries(id, std::slice::from_ref(entry)).unwrap();
             }
         }
+    }
+
+    pub fn mutate(&mut self, plan: Arc<MutationPlan>, parameters: Vec<Value>) -> MutationId {
+        let mutation = Mutation { id: self.mutations.len() as u64 + 1, plan, parameters };
+        list_targets(&mutation).into_iter().for_each(|(table, key)| self.load_row(table, key));
         self.overlay.set_time(self.unix_ms);
         let images = self.overlay.prepare_mutation(&mutation, &StoredRows(&self.queries)).unwrap();
         self.overlay.add_mutation(mutation.clone(), &images, false);

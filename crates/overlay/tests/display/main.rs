@@ -4,6 +4,7 @@ mod admission;
 mod device;
 mod history;
 mod newer_data;
+mod newest_copies;
 mod plan_forms;
 mod predictions;
 mod properties;

@@ -18,8 +18,7 @@ pub(super) struct Evidence {
     /// The members after the effects of the pending writes.
     pub expected: Rows,
     pub written_rows: Arc<WrittenRows>,
-    /// For a query with several tables: the whole root row of each shown row that a pending write
-    /// targets, and that is not expected.
+    /// The whole root row of each shown row that a pending write targets, and that is not expected.
     pub images: Rows,
     /// Those of them in which the arguments of pending writes falsify a conjunct.
     pub removed_keys: HashSet<u64>,
@@ -79,7 +78,7 @@ impl Evidence {
         let (images, removed_keys, verdicts, variants) = Default::default();
         let mut evidence =
             Self { confirmed, expected, written_rows, images, removed_keys, verdicts, variants };
-        if !pending.is_empty() && view.query.sources.len() > 1 {
+        if !pending.is_empty() && !view.query.is_count() {
             evidence.add_images(oracle, observation).await?;
         }
         Ok(evidence)

@@ -111,3 +111,8 @@ fn storm_survives_devices_restored_from_old_disks() {
 fn storm_survives_lost_replies() {
     run_fault("lost_replies", 0);
 }
+
+#[test]
+fn storm_survives_checkpoints_that_precede_the_verdicts_of_long_backlogs() {
+    run_workload("faults/late_verdicts", "--set=dataset.devices=20").assert_passed();
+}

@@ -93,7 +93,12 @@ impl Comparison<'_> {
         }
         let own = expected.filter(|_| self.is_affected(key));
         let candidates = Vec::from_iter(own.into_iter().chain(self.list_variant_rows(key)));
+        // A row that stays for its write follows the newest copy of its root, which need not match.
+        let is_newer_copy = expected.is_none() && member.is_none() && self.is_one_image(row);
         let is_explained = |(index, value): (u32, &Value)| {
+            if is_newer_copy && matches!(self.query.outputs[index as usize], Some((0, _))) {
+                return true;
+            }
             let mut values = candidates.iter().filter_map(|c| c.content.values.get(index as usize));
             match content.predicted.contains(&index) {
                 true => !value.is_null() && values.any(|other| !other.is_null()),
@@ -134,6 +139,7 @@ impl Comparison<'_> {
         self.previous_keys.contains(&row.key)
             && row.content.has_pending_writes
             && self.result.is_awaiting_confirmation
+            && self.query.sources.len() > 1
             && (!self.query.opaque_tables.is_empty() || (!is_expected && has_witness_write()))
             && !self.evidence.removed_keys.contains(&row.key)
             && self.has_values_of_image(row)
@@ -153,6 +159,23 @@ impl Comparison<'_> {
         self.evidence.images.iter().any(|image| image.key == row.key)
             && (0..).zip(&row.content.values).all(is_explained)
             && self.find_withheld_column(row).is_none()
+    }
+
+    /// Whether `row` was shown before, and all its root's values are those of one position of the
+    /// device with the pending writes.
+    fn is_one_image(&self, row: &Row) -> bool {
+        let variants = self.evidence.variants.iter().map(|variant| &variant.images);
+        let mut images = variants.chain([&self.evidence.images]).flat_map(|images| images.iter());
+        let has_values = |image: &Row| {
+            (0..).zip(&row.content.values).all(|(index, value)| {
+                let Some((0, column)) = self.query.outputs[index as usize] else { return true };
+                !row.content.is_known(index) || image.content.values[column] == *value
+            })
+        };
+        self.previous_keys.contains(&row.key)
+            && self.result.is_awaiting_confirmation
+            && !self.evidence.removed_keys.contains(&row.key)
+            && images.any(|image| image.key == row.key && has_values(image))
     }
 
     /// A column of the root that is unknown or predicted, although the device has its value.

@@ -1,0 +1,332 @@
+//! Gives a pending row the values of the newest copies that the device has.
+//!
+//! Whether a row is shown is decided on images, which keep the values that a write saw. Another
+//! list, or the last result, may have a newer copy. Values from before and after another writer's
+//! change are never combined: those that the newer copy lacks become unknown.
+
+use std::sync::Arc;
+
+use muster_plan::{ColumnRef, LinkKind, Scope, Value, copy_ranks};
+
+use super::copies::{NewestValues, collect_data, replay_shown};
+use super::decision::{Decider, Previous};
+use super::entry::{PendingEntry, Retention, ValueOrdinals};
+use crate::Row;
+use crate::compiled::{CompiledQuery, Origin, Reads};
+use crate::entry::EntryPath;
+use crate::prediction::evaluate_field;
+use crate::tables::{Datum, Key, RowId, UNKNOWN_DATUM, encode_lookup_key, is_unknown};
+
+/// What is known of the row of the root or of one join.
+#[derive(Clone, Default)]
+struct SourceValues {
+    /// `None` if the source has no row, or an unknown one.
+    row: Option<RowId>,
+    values: NewestValues,
+    /// The ordinal of the last result's copy, if it has this row.
+    shown_ordinal: Option<u64>,
+    /// The decided row has another row at this source, or may have.
+    is_replaced: bool,
+    /// A left join is known to have no partner.
+    is_null: bool,
+    /// The query's own membership has the row.
+    is_confirmed: bool,
+}
+
+impl SourceValues {
+    fn is_shown_valid(&self) -> bool {
+        self.shown_ordinal > self.values.outdated_ordinal
+    }
+
+    fn is_estimate_valid(&self) -> bool {
+        !self.is_replaced && (self.is_confirmed || self.values.outdated_ordinal.is_none())
+    }
+}
+
+struct ValueScope<'a> {
+    query: &'a CompiledQuery,
+    sources: &'a [SourceValues],
+}
+
+impl ValueScope<'_> {
+    fn get_datum(&self, column: ColumnRef) -> &Datum {
+        self.sources[column.source].values.image.get_datum(self.query.get_column_number(column))
+    }
+}
+
+impl Scope for ValueScope<'_> {
+    fn get_column(&self, column: ColumnRef) -> Value {
+        match self.sources[column.source].is_null {
+            true => Value::Null,
+            false => self.get_datum(column).value.clone(),
+        }
+    }
+
+    fn get_parameter(&self, index: usize) -> Value {
+        self.query.parameters[index].clone()
+    }
+
+    fn has_witness(&self, _: usize) -> Value {
+        Value::Unknown
+    }
+}
+
+/// The numbers of the columns of `source` that decide the values of the fields.
+fn list_shown_columns(query: &CompiledQuery, source: usize) -> Vec<usize> {
+    let columns = query.field_reads.iter().flat_map(|reads| &reads.columns);
+    let joins = (query.sources[source].children.iter().map(|&child| &query.sources[child]))
+        .filter(|child| child.kind != Some(LinkKind::Subquery));
+    (columns.filter(|own| own.source == source).map(|&own| query.get_column_number(own)))
+        .chain(joins.flat_map(|child| child.parent_link_columns.iter().copied()))
+        .collect()
+}
+
+/// The entry of `row` with its partner at the join `source`, and that partner's key.
+fn find_partner<'a>(
+    query: &'a CompiledQuery,
+    row: &'a Row,
+    source: usize,
+) -> Option<(EntryPath<'a>, Key)> {
+    let path = EntryPath::new(query, row.get_fields()).iter_children(source).next()?;
+    let key = path.get_lookup_key(source, &query.plan.sources[source].table.key)?;
+    Some((path, key))
+}
+
+impl Decider<'_> {
+    /// Replaces the values of the row of `entry` for which the device has newer ones.
+    pub fn update_values(&self, key: &Key, previous: &Previous, entry: &mut PendingEntry) {
+        let Some(row) = entry.row.clone().filter(|_| !entry.is_disputed) else { return };
+        let query = self.rows.query;
+        let mut sources = Vec::with_capacity(query.sources.len());
+        for source in 0..query.sources.len() {
+            let mut own = self.bind_source(source, key, &row, previous, &sources);
+            self.load_values(source, previous, &mut own);
+            sources.push(own);
+        }
+        self.compare_computed_fields(previous, &mut sources);
+
+        let (mut values, mut predicted_fields) = (Vec::new(), Vec::new());
+        for field in 0..query.plan.fields.len() {
+            let (value, is_predicted) = self.select_value(field, &row, previous, &sources);
+            values.push(value);
+            predicted_fields.extend(is_predicted.then_some(field));
+        }
+        entry.value_ordinals = Vec::from_iter(sources.iter().enumerate().map(|(source, own)| {
+            let shown_ordinal = own.shown_ordinal.filter(|_| own.is_shown_valid());
+            let newest = own.values.get_ordinal(&list_shown_columns(query, source));
+            ValueOrdinals {
+                newest: newest.max(shown_ordinal.unwrap_or(0)),
+                outdated: own.values.outdated_ordinal,
+            }
+        }));
+        let is_copied = |own: &SourceValues| {
+            let is_new = |row| self.rows.get_state(row).is_new;
+            own.row.as_ref().is_some_and(|row| !own.is_confirmed && !is_new(row))
+        };
+        entry.has_copied_values = sources.iter().any(is_copied);
+        if values == row.get_fields()[..values.len()]
+            && predicted_fields == row.get_predicted_fields()
+        {
+            return;
+        }
+        copy_ranks(row.get_fields(), &mut values);
+        let has_unknown_key = query.plan.key_fields.iter().any(|&field| is_unknown(&values[field]));
+        let key_suffix: &[u8] = if has_unknown_key { key } else { &[] };
+        let row = Row::from_fields(&query.plan, values, key_suffix, true);
+        let row = Arc::new(row.with_predicted_fields(predicted_fields));
+        entry.watched_rows.extend(sources.into_iter().skip(1).filter_map(|own| own.row));
+        entry.has_copied_values = true;
+        // The newer copy may be gone at the next checkpoint, or after a restart.
+        if entry.history.is_none() {
+            let former_entry = entry.member.clone().unwrap_or_else(|| row.clone());
+            let retention = Retention { former_entry, was_member: entry.member.is_some() };
+            entry.history = Some(self.create_history(Some(retention)));
+        }
+        entry.row = Some(row);
+    }
+
+    /// Finds the row of `source`. `sources` has those before it.
+    fn bind_source(
+        &self,
+        source: usize,
+        root_key: &Key,
+        row: &Row,
+        previous: &Previous,
+        sources: &[SourceValues],
+    ) -> SourceValues {
+        let (query, compiled) = (self.rows.query, &self.rows.query.sources[source]);
+        let bind_key = |key: Option<Key>, is_replaced| SourceValues {
+            row: key.map(|key| RowId { table: compiled.table.id, key }),
+            is_replaced,
+            ..SourceValues::default()
+        };
+        if source == 0 || compiled.kind == Some(LinkKind::Subquery) {
+            return bind_key((source == 0).then(|| root_key.clone()), false);
+        }
+        let find_key = |row| Some(find_partner(query, row, source)?.1);
+        let parent = &sources[compiled.parent];
+        if parent.is_estimate_valid() {
+            return bind_key(find_key(row), false);
+        }
+        let link = parent.values.image.get_values(&compiled.parent_link_columns);
+        let key = compiled.table.extract_key(&compiled.link_columns, &link);
+        let key = key.and_then(|key| encode_lookup_key(&key));
+        let plan_source = &query.plan.sources[source];
+        let is_left_join = compiled.kind == Some(LinkKind::LeftJoin);
+        let has_partner = !is_left_join
+            || plan_source.link.iter().all(|link| link.has_foreign_key)
+                && plan_source.filter.is_empty()
+                && plan_source.residual.is_empty();
+        match previous.row {
+            _ if key.is_some() && key == find_key(row) => bind_key(key, false),
+            _ if is_left_join && (parent.is_null || link.contains(&Value::Null)) => {
+                SourceValues { is_null: true, ..bind_key(None, true) }
+            }
+            _ if key.is_some() && has_partner => bind_key(key, true),
+            Some(shown)
+                if parent.is_shown_valid() && !self.is_link_changed(source, parent, previous) =>
+            {
+                let key = find_key(shown);
+                let is_null = EntryPath::new(query, shown.get_fields())
+                    .iter_children(source)
+                    .next()
+                    .is_none();
+                SourceValues { is_null, ..bind_key(key, true) }
+            }
+            _ => bind_key(None, true),
+        }
+    }
+
+    fn is_link_changed(&self, source: usize, parent: &SourceValues, previous: &Previous) -> bool {
+        let mut columns = self.rows.query.sources[source].parent_link_columns.iter();
+        columns.any(|&column| self.is_recently_written(parent, column, previous))
+    }
+
+    /// Whether a write or a rollback has changed `column` since the last result.
+    fn is_recently_written(&self, own: &SourceValues, column: usize, previous: &Previous) -> bool {
+        let range = self.rows.log.get_range(previous.recent.shown_id);
+        own.row.iter().any(|row| {
+            previous.recent.rollbacks.changes_value(row, column)
+                || self.rows.log.find_last_assignment(row, column, &range, u64::MAX).is_some()
+        })
+    }
+
+    fn load_values(&self, source: usize, previous: &Previous, own: &mut SourceValues) {
+        let Some(row) = &own.row else { return };
+        let (query, mut data) = (self.rows.query, collect_data(self.rows, row));
+        own.is_confirmed = !self.rows.get_state(row).confirmed_sources.is_empty();
+        let path = previous.row.filter(|_| !own.is_confirmed).and_then(|shown| match source {
+            0 => Some(EntryPath::new(query, shown.get_fields())),
+            _ => find_partner(query, shown, source).filter(|own| own.1 == row.key).map(|own| own.0),
+        });
+        let mut outdated_ordinal = None;
+        if let Some((path, shown)) = path.zip(previous.row) {
+            let ValueOrdinals { newest: ordinal, outdated } = previous.get_value_ordinals(source);
+            outdated_ordinal = outdated;
+            let (compiled, mut image) = (&query.sources[source], path.get_image(source, ordinal));
+            for (origin, &column) in compiled.origins.iter().zip(&compiled.table.columns) {
+                // A pending row need not pass the filter that would imply a constant.
+                let mut datum = image.get_datum(column).clone();
+                match origin {
+                    _ if previous.recent.rollbacks.changes_value(row, column) => {
+                        datum = UNKNOWN_DATUM.clone()
+                    }
+                    Origin::Constant(_) => datum = UNKNOWN_DATUM.clone(),
+                    Origin::Field(field) => datum.is_predicted = shown.is_predicted(*field),
+                    Origin::Missing | Origin::WitnessKey(_) => {}
+                }
+                image.set_datum(column, datum);
+            }
+            data.extend(replay_shown(self.rows, row, image, (ordinal, previous.recent.shown_id)));
+            own.shown_ordinal = Some(ordinal);
+        }
+        own.values = NewestValues::new(data, &list_shown_columns(query, source));
+        outdated_ordinal.into_iter().for_each(|ordinal| own.values.forget_through(ordinal));
+    }
+
+    /// The last result's value of `field`, if no write and no newer copy has changed its inputs.
+    fn find_shown_value(
+        &self,
+        field: usize,
+        previous: &Previous,
+        sources: &[SourceValues],
+    ) -> Option<(Value, bool)> {
+        let (query, shown) = (self.rows.query, previous.row?);
+        let is_valid = |&column: &ColumnRef| {
+            let own = &sources[column.source];
+            (own.is_shown_valid() || own.is_confirmed && !own.is_replaced)
+                && !self.is_recently_written(own, query.get_column_number(column), previous)
+        };
+        let Reads { columns, subqueries } = &query.field_reads[field];
+        let has_copy = columns.iter().any(|own| sources[own.source].is_shown_valid());
+        let value = shown.get_fields()[field].clone();
+        (has_copy && subqueries.is_empty() && columns.iter().all(is_valid) && !is_unknown(&value))
+            .then(|| (value, shown.is_predicted(field)))
+    }
+
+    /// The value of `field`, whether it is predicted, and whether all its inputs are newer than the
+    /// last result's.
+    fn evaluate_newest(&self, field: usize, sources: &[SourceValues]) -> (Value, bool, bool) {
+        let query = self.rows.query;
+        let scope = ValueScope { query, sources };
+        let (value, is_predicted) =
+            evaluate_field(&query.plan.fields[field].expr, &scope, &|column| {
+                scope.get_datum(column).is_predicted
+            });
+        let is_newer = query.field_reads[field].columns.iter().all(|&column| {
+            Some(scope.get_datum(column).ordinal) > sources[column.source].shown_ordinal
+        });
+        (value, is_predicted, is_newer)
+    }
+
+    /// The last result has a computed field without its inputs, so only its value shows a change.
+    fn compare_computed_fields(&self, previous: &Previous, sources: &mut [SourceValues]) {
+        for (field, reads) in self.rows.query.field_reads.iter().enumerate() {
+            let Some((shown, false)) = self.find_shown_value(field, previous, sources) else {
+                continue;
+            };
+            let (value, is_predicted, is_newer) = self.evaluate_newest(field, sources);
+            if value != shown && !is_unknown(&value) && !is_predicted {
+                for column in &reads.columns {
+                    let own = &mut sources[column.source];
+                    let ordinal =
+                        own.shown_ordinal.and_then(|own| own.checked_sub((!is_newer).into()));
+                    ordinal.into_iter().for_each(|ordinal| own.values.forget_through(ordinal));
+                }
+            }
+        }
+    }
+
+    fn select_value(
+        &self,
+        field: usize,
+        row: &Row,
+        previous: &Previous,
+        sources: &[SourceValues],
+    ) -> (Value, bool) {
+        let (query, reads) = (self.rows.query, &self.rows.query.field_reads[field]);
+        let estimate = (row.get_fields()[field].clone(), row.is_predicted(field));
+        let is_confirmed = |&column: &ColumnRef| {
+            let own = &sources[column.source];
+            let is_written =
+                |row| self.rows.get_state(row).get_write_id(query.get_column_number(column)) > 0;
+            own.is_confirmed && !own.is_replaced && !own.row.iter().any(is_written)
+        };
+        if query.plan.key_fields.contains(&field)
+            || reads.columns.iter().all(is_confirmed) && !is_unknown(&estimate.0)
+        {
+            return estimate;
+        }
+        let is_estimate_valid =
+            reads.columns.iter().all(|own| sources[own.source].is_estimate_valid());
+        match (
+            self.evaluate_newest(field, sources),
+            self.find_shown_value(field, previous, sources),
+        ) {
+            ((Value::Unknown, ..) | (_, true, _), Some(shown)) => shown,
+            ((Value::Unknown, ..), None) if is_estimate_valid => estimate,
+            ((value, true, _), None) if is_estimate_valid && value == estimate.0 => estimate,
+            ((value, is_predicted, _), _) => (value, is_predicted),
+        }
+    }
+}

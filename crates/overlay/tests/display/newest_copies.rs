@@ -1,0 +1,138 @@
+//! A pending row is the newest copy that the device has, plus the writes.
+
+use muster_plan::{Value, encode_row};
+use serde_json::{Value as Json, json};
+
+use crate::wicklow::{Wicklow, format_uuid};
+
+const QUERIES: &[(&str, &str)] = &[
+    ("all_jobs", "SELECT id, title, priority, site_id FROM jobs"),
+    ("job_priorities", "SELECT id, priority FROM jobs"),
+    ("all_sites", "SELECT id, name FROM sites"),
+    ("urgent_jobs", "SELECT id, title, priority FROM jobs WHERE priority < 3"),
+    ("my_jobs", "SELECT id, title, priority FROM jobs WHERE technician_id = :auth_technician_id"),
+    (
+        "my_scores",
+        "SELECT id, title, priority * 10 AS priority FROM jobs WHERE technician_id = :auth_technician_id",
+    ),
+    (
+        "urgent_sites",
+        "SELECT j.id, s.name FROM jobs j JOIN sites s ON s.id = j.site_id WHERE j.priority < 3",
+    ),
+];
+const MUTATIONS: &[(&str, &str)] = &[
+    ("expedite_job", "UPDATE jobs SET priority = priority - 1 WHERE id = :job_id"),
+    ("move_job", "UPDATE jobs SET site_id = :site_id WHERE id = :job_id"),
+];
+
+/// Job 1 has the priority 3, and a pending write that lowers it by 1.
+fn create_wicklow(names: &[&str]) -> Wicklow {
+    let queries = Vec::from_iter(QUERIES.iter().copied().filter(|(name, _)| names.contains(name)));
+    let mut wicklow = Wicklow::with_definitions(&queries, MUTATIONS);
+    wicklow.put_job(1, json!({}));
+    wicklow.synchronize();
+    expedite_job(&mut wicklow);
+    wicklow
+}
+
+fn expedite_job(wicklow: &mut Wicklow) {
+    wicklow.mutate("expedite_job", json!({"job_id": format_uuid(1)}));
+}
+
+fn update_job(wicklow: &mut Wicklow, mut changes: Json) {
+    changes["id"] = format_uuid(1).into();
+    wicklow.put_row("jobs", changes);
+    wicklow.synchronize();
+}
+
+/// Requires the title and the priority of the only row, also after a restart.
+#[track_caller]
+fn assert_job(wicklow: &mut Wicklow, query: &str, expected: Json) {
+    for _ in 0..2 {
+        let values =
+            ["title", "priority"].map(|column| wicklow.get_column(query, column)[0].take());
+        assert_eq!(json!(values), expected);
+        wicklow.device.restart();
+    }
+}
+
+#[test]
+fn admitted_row_has_the_values_of_a_newer_list_and_keeps_them_without_it() {
+    let mut wicklow = create_wicklow(&["all_jobs", "urgent_jobs"]);
+    update_job(&mut wicklow, json!({"title": "Flood"}));
+    assert_job(&mut wicklow, "urgent_jobs", json!(["Flood", 2]));
+    wicklow.unsubscribe("all_jobs");
+    wicklow.synchronize();
+    assert_job(&mut wicklow, "urgent_jobs", json!(["Flood", 2]));
+    expedite_job(&mut wicklow);
+    assert_job(&mut wicklow, "urgent_jobs", json!(["Flood", 1]));
+}
+
+#[test]
+fn retained_row_continues_from_its_last_entry() {
+    let mut wicklow = create_wicklow(&["my_jobs"]);
+    update_job(&mut wicklow, json!({"title": "Flood", "priority": 5}));
+    update_job(&mut wicklow, json!({"technician_id": 2}));
+    assert_job(&mut wicklow, "my_jobs", json!(["Flood", 4]));
+    expedite_job(&mut wicklow);
+    assert_job(&mut wicklow, "my_jobs", json!(["Flood", 3]));
+    wicklow.decide_mutation(false);
+    wicklow.synchronize();
+    assert_job(&mut wicklow, "my_jobs", json!(["Flood", 3]));
+}
+
+#[test]
+fn retained_row_follows_a_newer_list() {
+    let mut wicklow = create_wicklow(&["all_jobs", "my_jobs", "my_scores"]);
+    update_job(&mut wicklow, json!({"technician_id": 2, "title": "Flood", "priority": 5}));
+    assert_job(&mut wicklow, "my_jobs", json!(["Flood", 4]));
+    assert_job(&mut wicklow, "my_scores", json!(["Flood", 40]));
+}
+
+#[test]
+fn values_that_a_contradicting_copy_lacks_are_unknown() {
+    let mut wicklow = create_wicklow(&["job_priorities", "my_jobs", "my_scores"]);
+    update_job(&mut wicklow, json!({"technician_id": 2}));
+    assert_job(&mut wicklow, "my_jobs", json!(["Leak", 2]));
+    update_job(&mut wicklow, json!({"title": "Flood", "priority": 5}));
+    assert_job(&mut wicklow, "my_jobs", json!(["unknown", 4]));
+    assert_job(&mut wicklow, "my_scores", json!(["unknown", 40]));
+}
+
+#[test]
+fn admitted_row_has_the_newest_link_and_partner() {
+    let mut wicklow = create_wicklow(&["all_jobs", "all_sites", "urgent_sites"]);
+    wicklow.put_row("sites", json!({"id": 1, "name": "Quay"}));
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_column("urgent_sites", "name"), json!(["Quay"]));
+    update_job(&mut wicklow, json!({"site_id": 2}));
+    assert_eq!(wicklow.get_column("urgent_sites", "name"), json!(["Mill"]));
+}
+
+#[test]
+fn moved_member_has_the_newest_copy_of_its_partner() {
+    let mut wicklow = create_wicklow(&["all_sites", "urgent_sites"]);
+    update_job(&mut wicklow, json!({"priority": 2}));
+    wicklow.mutate("move_job", json!({"job_id": format_uuid(1), "site_id": 2}));
+    wicklow.put_row("sites", json!({"id": 2, "name": "Quay"}));
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_column("urgent_sites", "name"), json!(["Quay"]));
+}
+
+/// Only the large set of the parts has `is_discontinued`, and it trails the list.
+#[test]
+fn write_takes_a_row_out_by_the_values_of_a_trailing_large_set() {
+    let mut wicklow = Wicklow::new();
+    wicklow.put_job(1, json!({}));
+    wicklow.put_stock(2, "Washer", 1, true);
+    wicklow.synchronize();
+    wicklow.synchronize_except(&["parts_catalogue"]);
+    wicklow.device.load_row("parts".into(), encode_row(&[Value::Int(2)]));
+    let arguments =
+        json!({"job_id": format_uuid(1), "usage_id": format_uuid(31), "part_id": 2, "quantity": 1});
+    wicklow.mutate("log_part", arguments);
+    assert_eq!(wicklow.get_column("depot_stock_by_part_name", "part_id"), json!([1]));
+    wicklow.put_stock(2, "Washer", 0, true);
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_column("depot_stock_by_part_name", "part_id"), json!([1]));
+}

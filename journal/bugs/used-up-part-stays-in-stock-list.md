@@ -1,0 +1,18 @@
+# A used-up part stayed in a stock list
+
+**Found by** a run of the fleet's checker with long backlogs whose verdicts arrive after the first checkpoints.
+
+**Symptom.** `depot_stock_by_part_name` showed a discontinued part with a negative quantity, which no state of the database plus the writes
+returns: 28 violations of P2 in one run of `workloads/faults/late_verdicts.toml`. A larger run also showed an old quantity, which is
+`pending-row-shows-old-or-mixed-values.md`.
+
+**Cause.** The list has `quantity_on_hand > 0 OR NOT is_discontinued`, and only the large set of parts selects `is_discontinued`. A proof uses one position, and a set is
+confirmed apart from the lists, so it proved nothing. The row stayed undecided after the write that used the part up. When other devices' writes removed it from
+the membership, it stayed as a shown row with a pending write.
+
+**Fix.** A new write takes a member out if the list's position and the sets' entries for its partners show that it fails. An entry counts only if no
+write concerns it and the list agrees with it. I first looked for a fix at the checkpoint. There the row can neither stay nor leave without breaking a rule.
+
+**Cost.** If the set is behind in exactly that column, the row leaves and returns. The result awaits confirmation.
+
+**Tests.** `write_takes_a_row_out_by_the_values_of_a_trailing_large_set` in `crates/overlay/tests/display`, and the workload, which CI runs with 20 devices.
