@@ -1,4 +1,4 @@
-"""DIS3, DIS7, DIS12: a row that a pending `quantity - :amount` brings into a list has the newest values on the device.
+"""A row that a pending `quantity - :amount` brings into a list has the newest values on the device.
 
 Another list has a newer confirmed copy than the write's image, and both `current` lists must show the same quantity
 and bin. A row lock keeps the write pending after the reconnect.

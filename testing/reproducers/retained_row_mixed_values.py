@@ -1,4 +1,4 @@
-"""P2, DIS7, DIS19: a row that stays for its pending write never combines values from before and after another change.
+"""A row that stays for its pending write never combines values from before and after another change.
 
 While the list is closed, one transaction of another writer moves a row beyond the spare rows and changes its title and
 quantity. The device receives that through another list, increments the quantity offline, opens the list and reconnects.
