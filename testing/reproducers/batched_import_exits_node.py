@@ -1,7 +1,6 @@
-"""An import in batches of 500 rows, as the manual advises, makes the node exit.
+"""An import in batches of 500 rows, as the manual advises, leaves the node running and its other lists updated.
 
-30 devices of one tenant each hold 30 searches. An import commits 240 transactions of 500 rows. The node sends the
-devices away after 10 s, and exits with an error after 60 s, which also disconnects the devices of other tenants.
+30 devices of one tenant each hold 30 searches, all of which must test each of the 120,000 imported rows.
 
 Control: the same rows are committed in one transaction.
 """
@@ -34,11 +33,13 @@ def check(cluster, has_trigger):
     cluster.run_sql("".join(f"INSERT INTO parts SELECT n, 1, '{DESCRIPTION}' FROM generate_series({start}, {start + batch_size - 1}) n;"
                             for start in range(0, ROW_COUNT, batch_size)) + "UPDATE tickets SET title = 'imported' WHERE id = 1")
     start_time = time.monotonic()
-    poll_until(lambda: node.process.poll() is not None or devices[0].get_rows("next_tickets")[0]["title"] == "imported", 100)
+    is_updated = poll_until(lambda: node.process.poll() is not None
+                            or devices[0].get_rows("next_tickets")[0]["title"] == "imported", 100)
     elapsed_s = time.monotonic() - start_time
     require_promise(node.process.poll() is None, f"the node exited with status {node.process.poll()} {elapsed_s:.0f} s after the import: "
                     f"{node.log_path.read_text().splitlines()[-1]}")
+    require_promise(is_updated, f"{elapsed_s:.0f} s after the import, a list of another table lacks the next commit")
     return f"the node is running {elapsed_s:.0f} s after the import"
 
 
-run_reproducer(check, known_failure="the node exited with status")
+run_reproducer(check)

@@ -1,7 +1,7 @@
-"""A node copies one transaction's rows for each large set that they enter, far beyond its memory formula.
+"""A node stays within the memory formula in "Sizing" when one transaction's rows enter many large sets.
 
 60 users each have a large set of one tenant's readings with a start id of their own, and then disconnect. One
-transaction inserts 50 MB. The node's peak memory exceeds the formula in "Sizing", so a node of that size is killed.
+transaction inserts 50 MB.
 
 Control: the inserted rows belong to another tenant.
 """
@@ -40,4 +40,4 @@ def check(cluster, has_trigger):
     return detail
 
 
-run_reproducer(check, known_failure="one transaction of 50 MB raised the node's peak memory from")
+run_reproducer(check)

@@ -1,7 +1,7 @@
-"""A paused node makes the relay's node keep up to 4,096 changed rows of any size in memory.
+"""The relay's node stays within the memory formula in "Sizing" while another node is paused.
 
 A table has attachments of 1 MB, which no query selects. The second node is paused, and 30 transactions each set a flag
-on 100 rows. The healthy node's peak memory exceeds the formula in "Sizing", so a node of that size is killed.
+on 100 rows.
 
 Control: the second node is not paused.
 """
@@ -41,4 +41,4 @@ def check(cluster, has_trigger):
     return detail
 
 
-run_reproducer(check, known_failure="the relay node's peak memory is")
+run_reproducer(check)

@@ -1,7 +1,6 @@
-"""A node encodes and keeps a shared list separately for each device, outside every memory limit.
+"""A node stays within the memory formula in "Sizing" while many slow devices download a large list.
 
-80 devices of one tenant reconnect over links of 20 kB/s, and open the same list of 30 MB. The node holds one view,
-admits all of them at once, and exceeds the memory formula in "Sizing", so a node of that size is killed.
+80 devices of one tenant reconnect over links of 20 kB/s, and open the same list of 30 MB.
 
 Control: the same devices reconnect, and only two open the list.
 """
@@ -42,4 +41,4 @@ def check(cluster, has_trigger):
     return detail
 
 
-run_reproducer(check, known_failure="with one view of 30 MB, the node's memory reached")
+run_reproducer(check)

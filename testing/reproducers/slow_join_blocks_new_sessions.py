@@ -1,7 +1,7 @@
-"""One device's slow join keeps every other device of its partition from connecting.
+"""One device's slow join keeps no other device of its partition from connecting.
 
 One user opens a join of 5,000 rows whose subquery has no index. Another user then reconnects with one offline
-write to an unrelated table. For over 30 s that device gets no list, and its write is not applied.
+write to an unrelated table, and must settle within 30 s.
 
 Control: the join has 1,500 rows and a larger partner table, so its statement takes as long.
 """
@@ -48,4 +48,4 @@ def check(cluster, has_trigger):
     return f"settled in {time.monotonic() - start_time:.1f} s while the join is {join_device.last_results['faulty_assets']['status']}"
 
 
-run_reproducer(check, known_failure="of 8 fetch connections run the other user's join")
+run_reproducer(check)

@@ -13,6 +13,7 @@ mod dedicated_runtime;
 mod definitions;
 mod development;
 mod error;
+mod frame_store;
 mod huge_pages;
 mod jwks;
 mod lifecycle;

@@ -17,6 +17,7 @@ use crate::auth::{Token, Verifier};
 use crate::control::{ControlConnection, Durability, retry_until_available};
 use crate::definitions::Definitions;
 use crate::error::{Refusal, create_delayed_error, create_error};
+use crate::frame_store::FrameStore;
 use crate::metrics::Metrics;
 use crate::partitions::Partitions;
 use crate::placement::{Directory, Router};
@@ -60,6 +61,7 @@ pub(crate) struct Node {
     pub shards: Option<Shards>,
     pub sessions: SessionTable,
     pub transfers: crate::transfers::TransferCache,
+    pub frames: FrameStore,
     pub next_session_id: AtomicU64,
     pub is_draining: AtomicBool,
     pub metrics: Arc<Metrics>,
@@ -120,6 +122,7 @@ impl Node {
             router: Router::new(url.clone()).into(),
             shards: routing.shard_claim.is_some().then(create_shards),
             transfers: Default::default(),
+            frames: FrameStore::new(&config),
             sessions: SessionTable::default(),
             next_session_id: 0.into(),
             is_draining: false.into(),

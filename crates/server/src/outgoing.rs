@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use muster_protocol::ServerMessage;
+use muster_protocol::{ServerMessage, WireError};
 use muster_views::PendingMessage;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::node::Node;
 use crate::partitions::Command;
@@ -20,10 +21,11 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2200);
 const BATCH_MESSAGE_COUNT_MAX: usize = 256;
 /// Frames share a write until it has this size.
 const WRITE_SIZE: usize = 16 << 10;
-/// Messages whose lists have more entries than this are built on a thread that may block.
+/// Messages whose lists have more entries or bytes than this are built on a thread that may block.
 const INLINE_ENTRY_COUNT_MAX: usize = 10_000;
+const INLINE_BYTE_COUNT_MAX: usize = 256 << 10;
 
-/// Keeps the device from timing out before its `Welcome`.
+/// Keeps the device from timing out before its `Welcome`, or while a message is encoded.
 pub(crate) async fn report_waiting(writer: &mut Writer) -> Result<Infallible, Disconnect> {
     loop {
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
@@ -38,6 +40,8 @@ pub(crate) async fn write_frames(
     mut outbox: mpsc::Receiver<Box<PendingMessage>>,
 ) -> Result<Infallible, Disconnect> {
     let mut heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
+    // For the frames of version 1, which are sent whole.
+    let mut memory_permits = Vec::new();
     loop {
         let mut queued = Vec::new();
         tokio::select! {
@@ -52,19 +56,20 @@ pub(crate) async fn write_frames(
         if is_token_expired(node, session) {
             Box::pin(wait_for_token(node, session, writer)).await?;
         }
-        queue_messages(node, session, queued).await?;
+        queue_messages(node, session, writer, queued, &mut memory_permits).await?;
         // New messages come first, but the socket must take a frame for each batch of them.
-        while let Some(frames) = poll_frames(node, session).await {
+        while let Some(frames) = poll_frames(node, session).await? {
             writer.write_frames(frames).await?;
             heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
-            if !outbox.is_empty() {
+            if !outbox.is_empty() && memory_permits.is_empty() {
                 break;
             }
         }
+        memory_permits.clear();
     }
 }
 
-async fn poll_frames(node: &Node, session: &Session) -> Option<Vec<Vec<u8>>> {
+async fn poll_frames(node: &Node, session: &Session) -> Result<Option<Vec<Vec<u8>>>, Disconnect> {
     let (mut frames, mut size, now) = (Vec::new(), 0, session.opened_at.elapsed());
     let events = {
         let mut multiplexer = lock(&session.multiplexer);
@@ -73,6 +78,9 @@ async fn poll_frames(node: &Node, session: &Session) -> Option<Vec<Vec<u8>>> {
         {
             size += frame.len();
             frames.push(frame);
+        }
+        if multiplexer.has_lost_frame() {
+            return Err(Disconnect::Lost);
         }
         Vec::from_iter(std::iter::from_fn(|| multiplexer.poll_event()))
     };
@@ -83,27 +91,64 @@ async fn poll_frames(node: &Node, session: &Session) -> Option<Vec<Vec<u8>>> {
         )
         .await;
     }
-    (!frames.is_empty()).then_some(frames)
+    Ok((!frames.is_empty()).then_some(frames))
 }
 
 #[expect(clippy::vec_box, reason = "the outbox holds boxes, to keep an idle session small")]
 async fn queue_messages(
     node: &Arc<Node>,
     session: &Arc<Session>,
+    writer: &mut Writer,
     messages: Vec<Box<PendingMessage>>,
+    memory_permits: &mut Vec<OwnedSemaphorePermit>,
 ) -> Result<(), Disconnect> {
-    let entry_count: usize = messages.iter().map(|message| message.count_entries()).sum();
-    let (node, session) = (node.clone(), session.clone());
-    let encode = move || {
-        let messages = messages.into_iter().map(|message| build_message(&node, &session, *message));
-        let messages = Vec::from_iter(messages);
-        lock(&session.multiplexer).send_messages(messages, session.opened_at.elapsed())
-    };
-    if entry_count > INLINE_ENTRY_COUNT_MAX {
-        return tokio::task::spawn_blocking(encode).await.map_err(|_| Disconnect::Lost);
+    let mut batch = Vec::new();
+    for message in messages {
+        let size = message.estimate_size();
+        if size <= INLINE_BYTE_COUNT_MAX && message.count_entries() <= INLINE_ENTRY_COUNT_MAX {
+            batch.push(*message);
+            continue;
+        }
+        if writer.is_version_1 {
+            memory_permits.push(node.frames.reserve_memory(size)?);
+        }
+        encode_messages(node, session, std::mem::take(&mut batch))?;
+        Box::pin(encode_large_message(node, session, writer, *message)).await?;
     }
-    encode();
-    Ok(())
+    Ok(encode_messages(node, session, batch)?)
+}
+
+/// Keeps the connection alive while `message` waits for its turn and is encoded.
+async fn encode_large_message(
+    node: &Arc<Node>,
+    session: &Arc<Session>,
+    writer: &mut Writer,
+    message: PendingMessage,
+) -> Result<(), Disconnect> {
+    let (node, session) = (node.clone(), session.clone());
+    let encode = async move {
+        let permit = node.frames.acquire_encoding_permit(message.estimate_size()).await;
+        let encode = move || (encode_messages(&node, &session, vec![message]), drop(permit)).0;
+        tokio::task::spawn_blocking(encode).await
+    };
+    // A device that reads nothing must not keep its place in the queue without using it.
+    let encode = AbortOnDropHandle::new(tokio::spawn(encode));
+    tokio::select! {
+        result = encode => Ok(result.and_then(|result| result).map_err(|_| Disconnect::Lost)??),
+        Err(error) = report_waiting(writer) => Err(error),
+    }
+}
+
+fn encode_messages(
+    node: &Node,
+    session: &Session,
+    messages: Vec<PendingMessage>,
+) -> Result<(), WireError> {
+    let messages = messages.into_iter().map(|message| build_message(node, session, message));
+    let messages = Vec::from_iter(messages);
+    let mut multiplexer = lock(&session.multiplexer);
+    multiplexer.send_messages(messages, session.opened_at.elapsed());
+    multiplexer.store_frames(|bytes| node.frames.store_frame(bytes))
 }
 
 fn build_message(node: &Node, session: &Session, message: PendingMessage) -> ServerMessage {

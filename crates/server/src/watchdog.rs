@@ -12,6 +12,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A thread cannot be stopped, and it keeps its locks and its memory, so the node ends.
 const HANG_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Below the age at which a result is stale.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// A thread that works in steps.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum NodeThread {
@@ -27,8 +30,10 @@ pub type StepHook = Arc<dyn Fn(NodeThread) + Send + Sync>;
 pub(crate) struct Watchdog {
     thread: NodeThread,
     hook: Option<StepHook>,
-    /// 0 between steps, and otherwise 1 plus the checks during the step.
+    /// 0 between steps, and otherwise 1 plus the checks since the step's last progress.
     step_age: AtomicU32,
+    /// 0 while the thread has caught up with its inputs, and otherwise 1 plus the checks since then.
+    backlog_age: AtomicU32,
 }
 
 /// Dropping it ends the step.
@@ -42,7 +47,7 @@ impl Drop for StepGuard<'_> {
 
 impl Watchdog {
     pub fn new(thread: NodeThread, hook: Option<StepHook>) -> Self {
-        Self { thread, hook, step_age: 0.into() }
+        Self { thread, hook, step_age: 0.into(), backlog_age: 0.into() }
     }
 
     pub fn start_step(&self) -> StepGuard<'_> {
@@ -52,18 +57,34 @@ impl Watchdog {
         guard
     }
 
-    pub fn is_stalled(&self) -> bool {
-        self.get_step_duration() >= STALL_TIMEOUT
+    /// Call it during a step. A step that makes progress is neither a stall nor a hang.
+    pub fn record_progress(&self) {
+        self.step_age.store(1, Ordering::Relaxed);
     }
 
-    fn get_step_duration(&self) -> Duration {
-        CHECK_INTERVAL * self.step_age.load(Ordering::Relaxed).saturating_sub(1)
+    pub fn start_backlog(&self) {
+        self.backlog_age.fetch_max(1, Ordering::Relaxed);
+    }
+
+    pub fn end_backlog(&self) {
+        self.backlog_age.store(0, Ordering::Relaxed);
+    }
+
+    /// Whether the backlog has lasted for `BACKLOG_TIMEOUT`.
+    pub fn is_overloaded(&self) -> bool {
+        get_duration(&self.backlog_age) >= BACKLOG_TIMEOUT
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        get_duration(&self.step_age) >= STALL_TIMEOUT
     }
 
     fn check_step(&self) -> Result<(), ServerError> {
         let increment = |age| (age > 0).then_some(age + 1);
-        let _ = self.step_age.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment);
-        let (thread, duration) = (self.thread, self.get_step_duration());
+        for age in [&self.step_age, &self.backlog_age] {
+            let _ = age.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment);
+        }
+        let (thread, duration) = (self.thread, get_duration(&self.step_age));
         if duration == STALL_TIMEOUT {
             tracing::error!(?thread, ?duration, "a thread has not finished its step");
         }
@@ -73,6 +94,10 @@ impl Watchdog {
             Err(ServerError::ThreadHung(thread, duration))
         }
     }
+}
+
+fn get_duration(age: &AtomicU32) -> Duration {
+    CHECK_INTERVAL * age.load(Ordering::Relaxed).saturating_sub(1)
 }
 
 /// Returns when one of the threads has hung.
@@ -92,6 +117,20 @@ mod tests {
     fn check_for(watchdog: &Watchdog, duration: Duration) -> Result<(), ServerError> {
         (0..duration.as_millis() / CHECK_INTERVAL.as_millis())
             .try_for_each(|_| watchdog.check_step())
+    }
+
+    #[test]
+    fn long_step_with_progress_is_an_overload_and_no_stall() {
+        let watchdog = Watchdog::new(NodeThread::Partition(0), None);
+        let _step = watchdog.start_step();
+        for _ in 0..100 {
+            watchdog.start_backlog();
+            watchdog.record_progress();
+            check_for(&watchdog, BACKLOG_TIMEOUT).unwrap();
+            assert!(watchdog.is_overloaded() && !watchdog.is_stalled());
+        }
+        watchdog.end_backlog();
+        assert!(!watchdog.is_overloaded());
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -23,6 +24,8 @@ const TEMPORARY_DIRECTORY: &str = "temporary";
 /// A set that was built or sent this recently is not evicted, because its subscribers' senders may
 /// not have attached to it yet.
 const EVICTION_DELAY: Duration = Duration::from_secs(10);
+/// All logs together may have this size, however small the memory budget is.
+const LOG_BYTES_MIN: u64 = 16 << 20;
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -46,6 +49,8 @@ pub struct SetStore(Arc<Shared>);
 struct Shared {
     options: StoreOptions,
     table: Mutex<Table>,
+    /// The bytes that the logs have got since their total was last measured.
+    unmeasured_byte_count: AtomicU64,
     messages: Cache<MessageKey, EncodedMessage, MessageWeighter>,
 }
 
@@ -94,7 +99,12 @@ impl SetStore {
         let cache_size = options.memory_bytes_max / 8;
         let messages =
             Cache::with_weighter((cache_size / 4096) as usize, cache_size, MessageWeighter);
-        Ok(Self(Arc::new(Shared { options, table: Mutex::default(), messages })))
+        Ok(Self(Arc::new(Shared {
+            options,
+            table: Mutex::default(),
+            unmeasured_byte_count: 0.into(),
+            messages,
+        })))
     }
 
     /// If `error` shows a full disk, the next maintenance evicts every unused set: the budget may be
@@ -105,17 +115,56 @@ impl SetStore {
     }
 
     /// Records of a set that the store has lost are dropped. So is a set whose log grows to half of
-    /// the memory budget because compaction cannot keep up.
+    /// the memory budget because compaction cannot keep up, and so are the sets with the largest logs
+    /// if all of them exceed the budget by half.
     pub fn append_records(&self, set: &SetId, records: Vec<SetRecord>) {
         let Some(stored) = self.get_set(set) else { return };
         let mut content = stored.content.lock();
+        let end = content.log.get_states().end;
         content.log.append(records);
+        let added_size = content.log.get_byte_count(end);
         let size = content.log.get_byte_count(content.log.get_states().start);
         let size_max = (self.0.options.memory_bytes_max / 2).max(2 * content.get_log_size_max());
         drop(content);
         if size > size_max {
             self.discard_set(set, &stored, &SetError::TooDifferent);
         }
+        let Shared { options, unmeasured_byte_count, .. } = &*self.0;
+        let unmeasured_size = unmeasured_byte_count.fetch_add(added_size, Ordering::Relaxed);
+        if unmeasured_size + added_size > options.memory_bytes_max / 16 {
+            unmeasured_byte_count.store(0, Ordering::Relaxed);
+            self.discard_largest_logs(LOG_BYTES_MIN.max(options.memory_bytes_max / 2 * 3));
+        }
+    }
+
+    fn discard_largest_logs(&self, total_size_max: u64) {
+        let sets = self.0.table.lock().sets.clone();
+        let mut sets = Vec::from_iter(sets.into_iter().map(|(set, stored)| {
+            let content = stored.content.lock();
+            let size = content.log.get_byte_count(content.log.get_states().start);
+            drop(content);
+            (size, set, stored)
+        }));
+        sets.sort_unstable_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1)));
+        let mut total_size = 0;
+        for (size, set, stored) in sets {
+            total_size += size;
+            if total_size > total_size_max {
+                self.discard_set(&set, &stored, &SetError::TooDifferent);
+            }
+        }
+    }
+
+    /// The size to which each log is cut while the sets exceed the memory budget.
+    fn get_log_share(&self) -> Option<u64> {
+        let StoreStatistics { set_count, memory_bytes } = self.get_statistics();
+        let budget = LOG_BYTES_MIN.max(self.0.options.memory_bytes_max);
+        (memory_bytes > budget).then(|| budget / 2 / set_count as u64)
+    }
+
+    fn maintain_log(&self, stored: &StoredSet, share_bytes: u64) -> Result<(), SetError> {
+        stored.compact(&self.get_temporary_directory(), share_bytes)?;
+        stored.save_log(share_bytes)
     }
 
     /// Fetches the chunks that a restored set lacks, and calls `pause` between two parts. It blocks.
@@ -150,9 +199,9 @@ impl SetStore {
     /// Returns the sets that the store no longer has; the tracker must be told of each.
     pub fn run_maintenance(&self) -> Vec<SetId> {
         let sets: Vec<_> = self.0.table.lock().sets.clone().into_iter().collect();
+        let share_bytes = self.get_log_share().unwrap_or(u64::MAX);
         for (set, stored) in sets {
-            let save =
-                || stored.compact(&self.get_temporary_directory()).and_then(|()| stored.save_log());
+            let save = || self.maintain_log(&stored, share_bytes);
             let saved = catch_unwind(AssertUnwindSafe(save))
                 .unwrap_or_else(|_| Err(SetError::Corrupt("its maintenance panicked".into())));
             match saved.inspect_err(|error| self.record_failure(error)) {
@@ -209,7 +258,11 @@ impl SetStore {
         };
     }
 
+    /// Loads can be faster than the maintenance, so above the memory budget each cuts its own log.
     pub(crate) fn insert_set(&self, set: &SetId, stored: Arc<StoredSet>) {
+        if let Some(Err(error)) = self.get_log_share().map(|own| self.maintain_log(&stored, own)) {
+            tracing::warn!(%error, "cannot compact a large set");
+        }
         stored.content.lock().used_at = Instant::now();
         let mut table = self.0.table.lock();
         table.lost_sets.retain(|lost| lost != set);

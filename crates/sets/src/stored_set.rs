@@ -167,11 +167,13 @@ impl StoredSet {
         Ok(group_changes(&self.plan, &run.records)?.into_keys().collect())
     }
 
-    /// Writes a new base once the records after the old one are half of the log's limit.
-    pub fn compact(&self, temporary_directory: &Path) -> Result<(), SetError> {
+    /// Writes a new base once the records after the old one are half of the log's limit, which is at
+    /// most `share_bytes`.
+    pub fn compact(&self, temporary_directory: &Path, share_bytes: u64) -> Result<(), SetError> {
         let _file_lock = self.file_lock.lock();
         let content = self.content.lock();
-        if content.log.get_byte_count(content.base_state) < content.get_log_size_max() / 2 {
+        let size_max = content.get_log_size_max().min(share_bytes);
+        if content.log.get_byte_count(content.base_state) <= size_max / 2 {
             return Ok(());
         }
         let digest = content.get_head();
@@ -193,11 +195,12 @@ impl StoredSet {
         content.log.get_byte_count(content.base_state) > content.get_log_size_max()
     }
 
-    /// Trims the log and brings its file up to date.
-    pub fn save_log(&self) -> Result<(), SetError> {
+    /// Trims the log to its limit, which is at most `share_bytes`, and brings its file up to date.
+    pub fn save_log(&self, share_bytes: u64) -> Result<(), SetError> {
         let _file_lock = self.file_lock.lock();
         let mut content = self.content.lock();
-        let (size_max, mut states) = (content.get_log_size_max(), content.log.get_states());
+        let (size_max, mut states) =
+            (content.get_log_size_max().min(share_bytes), content.log.get_states());
         // Trimming rewrites the file, so it leaves room for many appends.
         if content.log.get_byte_count(states.start) > size_max {
             while states.start < content.base_state

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::{Engine, Priority};
 
 /// A job is admitted if its fetches are predicted to wait less than this.
-const QUEUEING_DELAY_MAX: Duration = Duration::from_millis(250);
+pub(crate) const QUEUEING_DELAY_MAX: Duration = Duration::from_millis(250);
 
 /// The jobs that wait for an engine, in the order of their [`Priority`]'s deadlines.
 ///
@@ -45,7 +45,7 @@ impl<Job> AdmissionQueue<Job> {
         let slice_count_max = recent_count.max(engine.options.admitted_slice_count_min);
         let admissible = self.queues.iter().filter_map(|(&priority, queue)| {
             let deadline = priority.get_deadline(queue.front()?.0);
-            (engine.maintainer.get_pending_slice_count(priority) <= slice_count_max)
+            (engine.maintainer.count_slices_ahead(priority, now) <= slice_count_max)
                 .then_some((deadline, priority))
         });
         let (_, priority) = admissible.min()?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use muster_plan::{QualifiedName, QueryPlan};
 use muster_stream::{FetchLimits, FetchRequest, Lane, SliceRequest};
 
+use crate::admission::QUEUEING_DELAY_MAX;
 use crate::encoder::{FetchEncoder, SliceEncoder};
 use crate::ids::ViewId;
 use crate::options::EngineOptions;
@@ -17,10 +18,16 @@ use crate::slice::SliceState;
 
 const RETRY_LANES: [Lane; 2] = [Lane::Retry, Lane::Slow];
 
+struct RunningBatch {
+    batch: QueuedBatch,
+    encoder: FetchEncoder,
+    started_at: Duration,
+}
+
 pub(crate) struct Dispatcher {
     options: EngineOptions,
     /// A fetch that only takes a snapshot has no batch.
-    in_flight: BTreeMap<u64, Option<(QueuedBatch, FetchEncoder)>>,
+    in_flight: BTreeMap<u64, Option<RunningBatch>>,
     pub next_id: u64,
     /// One for each of `RETRY_LANES`.
     retry_queues: [RetryQueue; 2],
@@ -52,26 +59,39 @@ impl Dispatcher {
         self.in_flight.values().any(Option::is_none)
     }
 
-    /// The slices in flight of `priority` or a higher one.
-    pub fn get_slice_count(&self, priority: Priority) -> usize {
-        let batches = self.in_flight.values().flatten().map(|(batch, _)| batch);
-        batches.filter(|batch| batch.key.priority <= priority).map(|batch| batch.slices.len()).sum()
+    fn iter_batches(&self) -> impl Iterator<Item = &QueuedBatch> + Clone {
+        self.in_flight.values().flatten().map(|running| &running.batch)
+    }
+
+    pub fn get_slice_count(&self) -> usize {
+        self.iter_batches().map(|batch| batch.slices.len()).sum()
+    }
+
+    /// The slices in flight of `priority` or a higher one. A slow statement has only a share of the
+    /// connections, so its slices are ahead of no others.
+    pub fn count_slices_ahead(&self, priority: Priority, now: Duration) -> usize {
+        let ahead = self.in_flight.values().flatten().filter(|running| {
+            running.batch.key.priority <= priority
+                && !RETRY_LANES.contains(&running.batch.lane)
+                && now < running.started_at + QUEUEING_DELAY_MAX
+        });
+        ahead.map(|running| running.batch.slices.len()).sum()
     }
 
     pub fn get_encoder(&self, id: u64) -> FetchEncoder {
         let fetch = self.in_flight.get(&id).and_then(Option::as_ref);
-        fetch.map(|(_, encoder)| encoder.clone()).unwrap_or_default()
+        fetch.map(|running| running.encoder.clone()).unwrap_or_default()
     }
 
     /// Returns `None` if fetch `id` is not in flight.
     pub fn finish_fetch(&mut self, id: u64) -> Option<Option<QueuedBatch>> {
-        Some(self.in_flight.remove(&id)?.map(|(batch, _)| batch))
+        Some(self.in_flight.remove(&id)?.map(|running| running.batch))
     }
 
     /// Queues the fetches in flight again, so that their results are ignored.
     pub fn restart_fetches(&mut self, registry: &mut Registry) {
-        for (batch, _) in std::mem::take(&mut self.in_flight).into_values().flatten() {
-            self.queue_batch(batch, registry);
+        for running in std::mem::take(&mut self.in_flight).into_values().flatten() {
+            self.queue_batch(running.batch, registry);
         }
     }
 
@@ -112,9 +132,8 @@ impl Dispatcher {
 
     /// Retries have slots of their own, because they also wait for their share of the connections.
     fn has_slot(&self, lane: Lane) -> bool {
-        let count_lane = |lane: Lane| {
-            self.in_flight.values().flatten().filter(|(batch, _)| batch.lane == lane).count()
-        };
+        let count_lane =
+            |lane: Lane| self.iter_batches().filter(|batch| batch.lane == lane).count();
         let count_max = self.options.fetch_count_max;
         match lane {
             Lane::Shared | Lane::Single => {
@@ -187,14 +206,14 @@ impl Dispatcher {
     /// Its batches are full and those of a storm's arrivals are small, so a share of the batches alone
     /// would give it most of the time.
     fn is_background_below_share(&self) -> bool {
-        let priorities = self.in_flight.values().flatten().map(|(batch, _)| batch.key.priority);
+        let priorities = self.iter_batches().map(|batch| batch.key.priority);
         priorities.filter(|own| own.is_background()).count()
             < self.options.fetch_count_max.div_ceil(4)
     }
 
     /// The routes that have more than half of the slots.
     fn list_busy_routes(&self) -> Vec<usize> {
-        let routes = self.in_flight.values().flatten().map(|(batch, _)| batch.key.route);
+        let routes = self.iter_batches().map(|batch| batch.key.route);
         let count_fetches = |route: usize| routes.clone().filter(|other| *other == route).count();
         routes
             .clone()
@@ -244,11 +263,15 @@ impl Dispatcher {
             row_limit: Some(key.row_count.map_or(row_limit, |count| count.min(row_limit))),
             limits: FetchLimits { lane: batch.lane, byte_count_max },
             slices,
-            id: self.add_fetch(Some((batch, FetchEncoder(Some(encoder.into()))))),
+            id: self.add_fetch(Some(RunningBatch {
+                batch,
+                encoder: FetchEncoder(Some(encoder.into())),
+                started_at: registry.now,
+            })),
         })
     }
 
-    fn add_fetch(&mut self, fetch: Option<(QueuedBatch, FetchEncoder)>) -> u64 {
+    fn add_fetch(&mut self, fetch: Option<RunningBatch>) -> u64 {
         self.in_flight.insert(self.next_id, fetch);
         self.next_id += 1;
         self.next_id - 1

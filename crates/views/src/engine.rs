@@ -22,7 +22,7 @@ use crate::registry::Failure;
 use crate::session::EngineSession;
 use crate::sets::Sets;
 use crate::verdicts::{VerdictPlans, Verdicts};
-use crate::{EncodedFetch, EngineOptions, FetchEncoder, Priority};
+use crate::{EncodedFetch, EngineOptions, FetchEncoder, ProgressCallback};
 
 #[derive(Debug)]
 pub enum Output {
@@ -80,6 +80,11 @@ impl Engine {
             sets: Sets::default(),
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Without a callback, the engine is never overloaded.
+    pub fn set_progress_callback(&mut self, callback: ProgressCallback) {
+        self.maintainer.registry.report_progress = callback;
     }
 
     pub fn handle_stream_event(&mut self, event: StreamEvent) {
@@ -241,6 +246,7 @@ impl Engine {
     pub fn advance(&mut self, now: Duration) {
         self.maintainer.registry.now = now;
         self.activity.advance(now, &self.options);
+        self.maintainer.reload_suspended_views();
         self.maintainer.registry.flush();
         self.report_failures();
         while let Some(request) = self.maintainer.poll_fetch(now) {
@@ -259,6 +265,7 @@ impl Engine {
             self.sets.advance(progress, &mut self.maintainer.registry);
         }
         for session in self.take_due_sessions(now) {
+            (self.maintainer.registry.report_progress)();
             self.serve_session(session, now);
         }
         self.outputs.extend(self.sets.commands.drain(..).map(Output::Set));
@@ -299,7 +306,7 @@ impl Engine {
             view_count: self.maintainer.registry.get_view_count(),
             session_count: self.sessions.len(),
             memory_bytes: self.maintainer.registry.get_memory_bytes(),
-            pending_fetch_count: self.maintainer.get_pending_slice_count(Priority::Prefetch),
+            pending_fetch_count: self.maintainer.get_pending_slice_count(),
             position: self.maintainer.position,
         }
     }

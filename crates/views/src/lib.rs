@@ -50,3 +50,4 @@ pub use row_pool::RowPools;
 pub use scheduler::Priority;
 pub use subscription::SubscriptionState;
 pub use view::ViewName;
+pub use work::ProgressCallback;

@@ -21,10 +21,13 @@ use crate::registry::Registry;
 use crate::retries::QueuedBatch;
 use crate::scheduler::Priority;
 use crate::slice::Delivery;
+use crate::work::{OVERLOADED_VIEW_COUNT_MAX, SUSPENSION_TIMEOUT};
 
 /// How often a snapshot is taken only to empty the transaction buffer.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(250);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// One transaction can enter many views, so their memory is counted whenever they have got this much.
+const UNACCOUNTED_BYTES_MAX: usize = 8 << 20;
 
 pub(crate) struct Maintainer {
     pub registry: Registry,
@@ -42,8 +45,11 @@ pub(crate) struct Maintainer {
     /// Any plan will do for a fetch without slices.
     snapshot_plan: Arc<QueryPlan>,
     link_buffer: Vec<u8>,
-    /// The views that have dropped their rows instead of applying the current transaction.
+    /// The views that have dropped their rows instead of applying changes.
     suspended_views: Vec<ViewId>,
+    /// When they are fetched again even if the engine is still overloaded.
+    next_reload_at: Duration,
+    unaccounted_byte_count: usize,
 }
 
 impl Maintainer {
@@ -62,13 +68,20 @@ impl Maintainer {
             snapshot_plan,
             link_buffer: Vec::new(),
             suspended_views: Vec::new(),
+            next_reload_at: Duration::ZERO,
+            unaccounted_byte_count: 0,
         }
     }
 
-    /// The slices of `priority` or a higher one that are queued or being fetched.
-    pub fn get_pending_slice_count(&self, priority: Priority) -> usize {
-        self.registry.scheduler.get_slice_count(priority)
-            + self.dispatcher.get_slice_count(priority)
+    /// The slices that are queued or being fetched.
+    pub fn get_pending_slice_count(&self) -> usize {
+        self.registry.scheduler.get_slice_count() + self.dispatcher.get_slice_count()
+    }
+
+    /// The pending slices that a new one of `priority` would have to wait for.
+    pub fn count_slices_ahead(&self, priority: Priority, now: Duration) -> usize {
+        self.registry.scheduler.count_slices_ahead(priority)
+            + self.dispatcher.count_slices_ahead(priority, now)
     }
 
     pub fn handle_stream_event(&mut self, event: StreamEvent) {
@@ -109,9 +122,6 @@ impl Maintainer {
                 self.release_change(route, change, transaction.xid);
             }
         }
-        for id in std::mem::take(&mut self.suspended_views) {
-            self.registry.reload_view(id);
-        }
         if let Some(number) = transaction.barrier {
             self.barriers.release(number);
             self.complete_merges();
@@ -121,10 +131,24 @@ impl Maintainer {
         }
     }
 
+    /// An overloaded engine waits, because its next transactions would only suspend them again.
+    pub fn reload_suspended_views(&mut self) {
+        if self.registry.now < self.next_reload_at && (self.registry.report_progress)() {
+            return;
+        }
+        self.next_reload_at = self.registry.now + SUSPENSION_TIMEOUT;
+        for id in std::mem::take(&mut self.suspended_views) {
+            if self.registry.get_view(id).is_some_and(|view| !view.is_loaded()) {
+                self.registry.reload_view(id);
+            }
+        }
+    }
+
     fn release_change(&mut self, route: usize, change: &Change, xid: u32) {
         if self.registry.router.routes[route].is_empty() {
             return;
         }
+        (self.registry.report_progress)();
         let error = match change {
             Change::Row { relation, old, new } => {
                 match self.apply_row_change(route, relation, [old, new], Delivery::Release { xid })
@@ -169,33 +193,43 @@ impl Maintainer {
                 continue;
             }
             let row: Vec<Value> = mapping.iter().map(|&index| image[index].clone()).collect();
-            if row.iter().any(|value| matches!(value, Value::Unknown)) {
-                // No view holds such a row. One that may need it leaves the verdict to its fetch.
-                for id in ids.into_iter().filter(|_| is_insertion) {
-                    let is_excluded = self.registry.get_view(id).is_none_or(|view| {
-                        matches!(
-                            view.program.matches_filter(source, &row, &view.parameters),
-                            Ok(false)
-                        )
-                    });
-                    if !is_excluded {
-                        self.registry.reload_view(id);
-                    }
-                }
+            // No view holds such a row. One that may need it leaves the verdict to its fetch.
+            let is_unknown = row.iter().any(|value| matches!(value, Value::Unknown));
+            if is_unknown && !is_insertion {
                 continue;
             }
             let slice = (source, self.link_buffer.as_slice());
+            let row_bytes: usize = row.iter().map(Value::estimate_size).sum();
             for &id in &ids {
-                if let Delivery::Release { xid } = delivery
-                    && !self.registry.charge_image(id, xid, ids.len())
-                {
+                let is_suspended = match delivery {
+                    _ if ids.len() > OVERLOADED_VIEW_COUNT_MAX
+                        && (self.registry.report_progress)() =>
+                    {
+                        true
+                    }
+                    _ if is_unknown => self.registry.get_view(id).is_some_and(|view| {
+                        let result = view.program.matches_filter(source, &row, &view.parameters);
+                        !matches!(result, Ok(false))
+                    }),
+                    Delivery::Release { xid } => !self.registry.charge_image(id, xid, ids.len()),
+                    Delivery::Replay(_) => false,
+                };
+                if is_suspended {
                     self.suspended_views.push(id);
                     self.registry.clear_view(id);
-                    continue;
+                } else if !is_unknown {
+                    self.registry.update_view(id, |view, events| {
+                        let is_held =
+                            view.apply_row(slice, &row, is_insertion, delivery, events)?;
+                        self.unaccounted_byte_count +=
+                            if is_held && is_insertion { row_bytes } else { 0 };
+                        Ok(is_held)
+                    });
                 }
-                self.registry.update_view(id, |view, events| {
-                    view.apply_row(slice, &row, is_insertion, delivery, events)
-                });
+                if self.unaccounted_byte_count > UNACCOUNTED_BYTES_MAX {
+                    self.unaccounted_byte_count = 0;
+                    self.registry.account_unflushed_views();
+                }
             }
         }
         Ok(())

@@ -41,6 +41,11 @@ impl PendingMessage {
         self.updates.iter().map(|update| update.target.entries.len()).sum()
     }
 
+    /// An upper bound of the rows' bytes that [`Self::build`] copies.
+    pub fn estimate_size(&self) -> usize {
+        self.updates.iter().map(|update| update.base.estimate_update_size(&update.target)).sum()
+    }
+
     pub fn build(mut self) -> ServerMessage {
         if let ServerMessage::Checkpoint(checkpoint) = &mut self.message {
             checkpoint.updates.extend(self.updates.iter().map(PendingUpdate::build));

@@ -21,12 +21,13 @@ use crate::scheduler::{BatchKey, FetchScheduler, Priority, QueuedSlice};
 use crate::slice::{SliceEvent, SliceState};
 use crate::version::Version;
 use crate::view::{View, ViewName};
-use crate::work::WorkMeter;
+use crate::work::{ProgressCallback, WorkMeter};
 use crate::{EngineOptions, LargeSetOptions};
 
 pub(crate) struct Registry {
     /// The time of the last [`crate::Engine::advance`].
     pub now: Duration,
+    pub report_progress: ProgressCallback,
     pub router: Router,
     pub scheduler: FetchScheduler,
     pub evaluations: EvaluationQueue,
@@ -98,6 +99,7 @@ impl Registry {
     pub fn new(options: &EngineOptions) -> Self {
         Self {
             now: Duration::ZERO,
+            report_progress: Box::new(|| false),
             router: Router::default(),
             scheduler: FetchScheduler::default(),
             evaluations: EvaluationQueue::default(),
@@ -310,6 +312,7 @@ impl Registry {
     ) {
         let Some(registered) = self.views.get_mut(id) else { return };
         let mut events = Vec::new();
+        (self.report_progress)();
         let result = catch_panic(|| change(&mut registered.view, &mut events));
         if matches!(result, Ok(true)) && !std::mem::replace(&mut registered.is_unflushed, true) {
             self.unflushed_views.push(id);
@@ -413,6 +416,11 @@ impl Registry {
             }
         }
         self.reclaim_memory(self.memory_bytes_max);
+    }
+
+    /// Applies the memory limits to the changed views without a flush, as within a transaction.
+    pub fn account_unflushed_views(&mut self) {
+        self.unflushed_views.clone().into_iter().for_each(|id| self.account_memory(id));
     }
 
     /// Records a view's size, and fails the view if it has grown while the others fill the budget.

@@ -21,6 +21,8 @@ const ANCHOR_COUNT_MAX: usize = 128;
 /// While background work is below its share of the slots, it gets one batch in this many
 /// (journal/cold-start.md).
 const BACKGROUND_TURN_INTERVAL: u64 = 8;
+/// Admission counts this many consecutive slices of one view. The rest give way to other routes.
+const COUNTED_SLICE_COUNT_MAX: usize = 256;
 
 /// What the slices of one fetch have in common.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,8 +64,17 @@ pub(crate) struct QueuedSlice {
 }
 
 #[derive(Default)]
+struct SliceQueue {
+    /// Each with whether admission counts it.
+    slices: VecDeque<(QueuedSlice, bool)>,
+    counted_slice_count: usize,
+    /// The number of consecutive slices of one view that were pushed last.
+    run_length: usize,
+}
+
+#[derive(Default)]
 pub(crate) struct FetchScheduler {
-    queues: BTreeMap<BatchKey, VecDeque<QueuedSlice>>,
+    queues: BTreeMap<BatchKey, SliceQueue>,
     /// By route, the rows per slice of its last fetch.
     rows_per_slice: HashMap<usize, usize>,
     pub fetched_slice_count: u64,
@@ -73,17 +84,26 @@ pub(crate) struct FetchScheduler {
 
 impl FetchScheduler {
     pub fn push(&mut self, key: BatchKey, slice: QueuedSlice) {
-        self.queues.entry(key).or_default().push_back(slice);
+        let queue = self.queues.entry(key).or_default();
+        let is_same_view = queue.slices.back().is_some_and(|(last, _)| last.view == slice.view);
+        queue.run_length = if is_same_view { queue.run_length + 1 } else { 1 };
+        let is_counted = queue.run_length <= COUNTED_SLICE_COUNT_MAX;
+        queue.counted_slice_count += usize::from(is_counted);
+        queue.slices.push_back((slice, is_counted));
     }
 
     pub fn clear(&mut self) {
         self.queues.clear();
     }
 
-    /// The queued slices of `priority` or a higher one.
-    pub fn get_slice_count(&self, priority: Priority) -> usize {
+    pub fn get_slice_count(&self) -> usize {
+        self.queues.values().map(|queue| queue.slices.len()).sum()
+    }
+
+    /// The counted slices of `priority` or a higher one.
+    pub fn count_slices_ahead(&self, priority: Priority) -> usize {
         let queues = self.queues.iter().filter(|(key, _)| key.priority <= priority);
-        queues.map(|(_, queue)| queue.len()).sum()
+        queues.map(|(_, queue)| queue.counted_slice_count).sum()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -110,7 +130,7 @@ impl FetchScheduler {
                 busy_routes.contains(&key.route),
                 key.priority.is_background() != is_background_turn,
                 key.priority != Priority::Update,
-                queue.front().map(|slice| slice.requested_at),
+                queue.slices.front().map(|(slice, _)| slice.requested_at),
             )
         })?;
         self.foreground_batch_count =
@@ -119,9 +139,13 @@ impl FetchScheduler {
         let rows_per_slice = self.rows_per_slice.get(&key.route).copied().or(key.row_count);
         let slice_count = rows_per_slice.map_or(1, |row_count| BATCH_ROW_COUNT / row_count);
         let slice_count_max = if key.is_anchor { ANCHOR_COUNT_MAX } else { BATCH_ROW_COUNT };
-        let slice_count = slice_count.clamp(1, slice_count_max).min(queue.len());
-        let slices = queue.drain(..slice_count).collect();
-        if queue.is_empty() {
+        let slice_count = slice_count.clamp(1, slice_count_max).min(queue.slices.len());
+        let slices = queue.slices.drain(..slice_count).map(|(slice, is_counted)| {
+            queue.counted_slice_count -= usize::from(is_counted);
+            slice
+        });
+        let slices = slices.collect();
+        if queue.slices.is_empty() {
             self.queues.remove(&key);
         }
         Some((key, slices))

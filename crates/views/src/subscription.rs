@@ -11,6 +11,9 @@ use crate::retention::Retention;
 use crate::version::{SharedChange, Version};
 use crate::view::{View, ViewName};
 
+/// A view keeps no larger delta for its other subscribers, because no budget counts that memory.
+const SHARED_CHANGE_BYTES_MAX: usize = 256 << 10;
+
 pub(crate) struct Subscription {
     pub id: SubscriptionId,
     pub view: ViewId,
@@ -33,6 +36,17 @@ pub(crate) enum Base {
     Version(Arc<Version>),
 }
 
+impl Base {
+    /// An upper bound of the rows' bytes in the update that leads to `target`.
+    pub fn estimate_update_size(&self, target: &Version) -> usize {
+        match self {
+            Self::Version(base) if base.digest == target.digest => 0,
+            Self::Version(base) => target.estimate_delta_size(base),
+            _ => target.byte_count,
+        }
+    }
+}
+
 impl Subscription {
     pub fn is_ready(&self, registry: &mut Registry) -> bool {
         !matches!(self.base, Base::Digest(_) | Base::SummaryRequested)
@@ -50,7 +64,8 @@ impl Subscription {
 
     /// Makes `target`, the latest version of the subscription's view, its base.
     pub fn advance_to(&mut self, target: Arc<Version>, registry: &mut Registry) -> PendingUpdate {
-        let is_shared = registry.get_subscribers(self.view).len() > 1;
+        let is_shared = registry.get_subscribers(self.view).len() > 1
+            && self.base.estimate_update_size(&target) <= SHARED_CHANGE_BYTES_MAX;
         let view = registry.get_view(self.view).expect("the view has just published `target`");
         let base = std::mem::replace(&mut self.base, Base::Version(target.clone()));
         let shared_change = match &base {

@@ -21,6 +21,10 @@ pub(crate) struct Version {
     pub entries: Box<[KeyedRow]>,
     pub is_exhaustive: bool,
     pub digest: Digest,
+    /// The size of the entries.
+    pub byte_count: usize,
+    /// The size of all entries that its view's versions have added or removed, up to this one.
+    changed_byte_count: usize,
     /// By entry. When a node dies, all subscribers of a shared view reconcile with one version.
     short_hashes: OnceLock<Box<[u32]>>,
 }
@@ -58,7 +62,13 @@ impl VersionStore {
         removed.iter().for_each(|entry| digest.remove_entry(entry));
         added.iter().for_each(|entry| digest.add_entry(entry));
         digest.change_exhaustive(was_exhaustive, is_exhaustive);
+        let [removed_bytes, added_bytes] =
+            [removed, added].map(|entries| entries.iter().map(|entry| entry.len()).sum::<usize>());
+        let (byte_count, changed_byte_count) =
+            self.latest.as_ref().map_or((0, 0), |own| (own.byte_count, own.changed_byte_count));
         let version = Arc::new(Version {
+            byte_count: byte_count + added_bytes - removed_bytes,
+            changed_byte_count: changed_byte_count + added_bytes + removed_bytes,
             entries: entries.into(),
             is_exhaustive,
             digest,
@@ -122,6 +132,12 @@ impl VersionStore {
 }
 
 impl Version {
+    /// An upper bound of the rows' bytes in the delta from `base`, an earlier version of its view.
+    pub fn estimate_delta_size(&self, base: &Self) -> usize {
+        let changed_byte_count = self.changed_byte_count.abs_diff(base.changed_byte_count);
+        changed_byte_count.min(self.byte_count + base.byte_count)
+    }
+
     pub fn create_delta(
         &self,
         plan: &QueryPlan,

@@ -10,6 +10,16 @@ const TEST_COUNT_MAX: usize = 100_000;
 /// Fewer images cost less than a fetch.
 const SUBSCRIBED_IMAGE_COUNT_MIN: usize = 512;
 
+/// An overloaded engine no longer follows a key that has more views. Up to this count, a change costs
+/// it about as much as it has cost to decode.
+pub(crate) const OVERLOADED_VIEW_COUNT_MAX: usize = 4;
+/// While the overload lasts, the views of such keys are fetched again only at this interval.
+pub(crate) const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The engine calls it for each unit of work. It returns whether the engine is *overloaded*: it has
+/// been behind its inputs for so long that the views of other keys are about to become stale.
+pub type ProgressCallback = Box<dyn Fn() -> bool + Send>;
+
 /// The images that a view has tested in one period: a transaction, or a second without subscribers.
 #[derive(Default)]
 pub(crate) struct WorkMeter {

@@ -1,6 +1,6 @@
 //! The events of a replication connection, and their encoding on a relay.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
 
 /// Identifies a commit. Another history may reuse its LSN and xid, but not also its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,8 +24,8 @@ pub(super) enum Event {
     },
 }
 
-/// Appends a 32-bit length and a frame.
-pub(super) fn encode_event(event: &Event, buffer: &mut Vec<u8>) {
+/// Writes a 32-bit length and a frame.
+pub(super) fn encode_event(event: &Event, mut write: impl FnMut(&[u8])) {
     let commit_bytes;
     let (tag, content): (u8, &[u8]) = match event {
         Event::Data(content) => (b'D', content),
@@ -37,9 +37,9 @@ pub(super) fn encode_event(event: &Event, buffer: &mut Vec<u8>) {
             (b'C', commit_bytes.as_flattened())
         }
     };
-    buffer.put_u32(content.len() as u32 + 1);
-    buffer.put_u8(tag);
-    buffer.put_slice(content);
+    write(&(content.len() as u32 + 1).to_be_bytes());
+    write(&[tag]);
+    write(content);
 }
 
 /// `frame` is without its length. Returns `None` if it is malformed.

@@ -20,6 +20,8 @@ use crate::pool::{CONTROL_TIMEOUT, DISABLE_TRANSACTION_TIMEOUT_SQL, Primary};
 use crate::schema::{INVALIDATION_PREFIX, PUBLICATION};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+/// The events that the client reads ahead. Each has a whole row of any size.
+const EVENT_COUNT_MAX: usize = 2;
 /// The server ends the walsender of a paused or unreachable node, which frees a temporary slot.
 const REPLICATION_SETTINGS: &str = "-c wal_sender_timeout=15s -c statement_timeout=0 \
     -c lock_timeout=0 -c idle_session_timeout=0 -c client_connection_check_interval=1s";
@@ -105,7 +107,7 @@ impl Upstream {
             .with_ack_lsn(Lsn(0))
             .with_status_interval(STATUS_INTERVAL)
             .with_wakeup_interval(STATUS_INTERVAL)
-            .with_buffer_size(1024)
+            .with_buffer_size(EVENT_COUNT_MAX)
             .with_binary(true);
         let client = ReplicationClient::connect_gated(config).await?;
         let mut replication = Replication { client, xid: 0, slot_maintenance: JoinSet::new() };

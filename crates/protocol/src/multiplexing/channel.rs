@@ -51,6 +51,8 @@ pub(super) struct Channel {
     /// Sent in order, before any other transfer, and without waiting for the window.
     ordered: VecDeque<Ordered>,
     acknowledgement: Option<PieceAcknowledgement>,
+    /// A stored frame could not be read.
+    pub has_lost_frame: bool,
 }
 
 impl Channel {
@@ -96,6 +98,13 @@ impl Channel {
         self.ordered.push_back(Ordered::Frame(frame));
     }
 
+    pub fn iter_ordered_transfers(&mut self) -> impl Iterator<Item = &mut Transfer> {
+        self.ordered.iter_mut().filter_map(|ordered| match ordered {
+            Ordered::Frame(_) => None,
+            Ordered::Transfer(transfer) => Some(transfer),
+        })
+    }
+
     pub fn poll_ordered<M: Message>(&mut self, now: Duration) -> Option<Vec<u8>> {
         match self.ordered.pop_front()? {
             Ordered::Frame(frame) => Some(frame),
@@ -116,6 +125,7 @@ impl Channel {
         now: Duration,
     ) -> Vec<u8> {
         let piece = transfer.take_piece(self.window.get_piece_size(), subscription_id);
+        self.has_lost_frame |= piece.bytes.is_empty();
         self.window.add_piece(piece.bytes.len(), now);
         let acknowledgement = self.acknowledgement.take().map(M::ACKNOWLEDGEMENT);
         M::ENCODE(&Vec::from_iter(acknowledgement.into_iter().chain([M::PIECE(piece)])))

@@ -69,6 +69,10 @@ impl ListSender {
         unacknowledged.chain(queued).chain(&self.interrupted).cloned().collect()
     }
 
+    pub fn iter_queued_transfers(&mut self) -> impl Iterator<Item = &mut Transfer> {
+        self.queues.values_mut().flatten().map(|update| &mut update.transfer)
+    }
+
     pub fn copy_lists(&self) -> PreviousLists {
         let lists = self.lists.iter().map(|(&id, list)| (id, (list.query.clone(), list.digest)));
         PreviousLists { lists: lists.collect(), unacknowledged: self.replaced_digests.clone() }

@@ -19,3 +19,4 @@ mod window;
 pub use device::{DeviceMultiplexer, PushSummary};
 pub use list_sender::ListTransferEvent;
 pub use node::{NodeMultiplexer, UnfinishedTransfers};
+pub use transfer::StoredFrame;

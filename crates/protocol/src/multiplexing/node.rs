@@ -2,7 +2,10 @@
 //! lists, and then large sets.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
+
+use bytes::Bytes;
 
 use crate::frame::encode_with_dictionary;
 use crate::{
@@ -15,7 +18,7 @@ use super::channel::{Channel, get_encoded_size};
 use super::dictionary::PushDictionary;
 use super::list_sender::{ListSender, UpdateTransfer};
 use super::repeated_lists::PreviousLists;
-use super::transfer::{Reassembler, Transfer};
+use super::transfer::{Reassembler, StoredFrame, Transfer};
 use super::window::Window;
 
 /// No checkpoint is compressed whole only to find that it is too large, beyond this ratio.
@@ -83,7 +86,8 @@ impl NodeMultiplexer {
 
     /// The connection has ended, or the device has opened another one. Only the first call has a value.
     pub fn take_unfinished(&mut self, now: Duration) -> Option<UnfinishedTransfers> {
-        (!std::mem::replace(&mut self.is_superseded, true)).then(|| UnfinishedTransfers {
+        let is_first = !std::mem::replace(&mut self.is_superseded, true);
+        (is_first && !self.has_lost_frame()).then(|| UnfinishedTransfers {
             window: self.channel.window.create_successor(now),
             uploads: std::mem::take(&mut self.channel.reassembler),
             updates: self.lists.list_unfinished(),
@@ -245,6 +249,22 @@ impl NodeMultiplexer {
             Some(frame) => self.channel.send_frame(frame),
             None => self.channel.send_frame(encode_server_frame(&batch)),
         }
+    }
+
+    /// Offers `store` each frame of a list or an ordered message that is still in the multiplexer.
+    pub fn store_frames<E>(
+        &mut self,
+        store: impl Fn(&Bytes) -> Result<Option<Arc<dyn StoredFrame>>, E>,
+    ) -> Result<(), E> {
+        let mut transfers =
+            self.lists.iter_queued_transfers().chain(self.channel.iter_ordered_transfers());
+        transfers.try_for_each(|transfer| transfer.store_frame(&store))
+    }
+
+    /// Whether a stored frame could not be read. The connection must then end, without the frames
+    /// that [`Self::poll_frame`] has returned since the last check.
+    pub fn has_lost_frame(&self) -> bool {
+        self.channel.has_lost_frame
     }
 
     pub fn poll_frame(&mut self, now: Duration) -> Option<Vec<u8>> {

@@ -1,5 +1,8 @@
 //! Cuts a frame into pieces, and joins them again.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use crate::{
     FrameError, PARTIAL_TRANSFER_COUNT_MAX, PartialTransfer, Piece, SubscriptionId, TransferId,
 };
@@ -10,23 +13,50 @@ fn get_transfer_id(bytes: &[u8]) -> TransferId {
     xxh3_64(bytes).to_le_bytes()
 }
 
+/// A frame that a node keeps outside its multiplexers, so that it can share it or move it to a disk.
+pub trait StoredFrame: Send + Sync {
+    /// `None` if the frame is lost.
+    fn read_bytes(&self, range: Range<usize>) -> Option<Bytes>;
+}
+
+#[derive(Clone)]
+enum Content {
+    Own(Bytes),
+    Stored(Arc<dyn StoredFrame>),
+}
+
 #[derive(Clone)]
 pub(super) struct Transfer {
     pub id: TransferId,
-    bytes: Bytes,
+    content: Content,
+    size: usize,
     offset: usize,
 }
 
 impl Transfer {
     pub fn new(frame: Vec<u8>) -> Self {
-        Self { id: get_transfer_id(&frame), bytes: frame.into(), offset: 0 }
+        let (id, size) = (get_transfer_id(&frame), frame.len());
+        Self { id, content: Content::Own(frame.into()), size, offset: 0 }
+    }
+
+    /// Replaces its own bytes with the result of `store`, if that has one.
+    pub fn store_frame<E>(
+        &mut self,
+        store: impl FnOnce(&Bytes) -> Result<Option<Arc<dyn StoredFrame>>, E>,
+    ) -> Result<(), E> {
+        if let Content::Own(bytes) = &self.content
+            && let Some(frame) = store(bytes)?
+        {
+            self.content = Content::Stored(frame);
+        }
+        Ok(())
     }
 
     /// Continues after the bytes that the receiver has, if `partials` names this transfer. Returns
     /// whether it does.
     pub fn resume(&mut self, partials: &mut Vec<PartialTransfer>) -> bool {
         let is_start = |partial: &mut PartialTransfer| {
-            partial.transfer_id == self.id && (partial.size as usize) < self.bytes.len()
+            partial.transfer_id == self.id && (partial.size as usize) < self.size
         };
         let partial = partials.extract_if(.., is_start).next();
         self.offset = partial.map_or(0, |partial| partial.size as usize);
@@ -34,13 +64,14 @@ impl Transfer {
     }
 
     pub fn get_size(&self) -> usize {
-        self.bytes.len()
+        self.size
     }
 
     pub fn get_unsent_size(&self) -> usize {
-        self.bytes.len() - self.offset
+        self.size - self.offset
     }
 
+    /// The piece has no bytes if the frame is lost.
     pub fn take_piece(
         &mut self,
         size_max: usize,
@@ -50,10 +81,13 @@ impl Transfer {
         self.offset += size_max.min(self.get_unsent_size());
         Piece {
             transfer_id: self.id,
-            transfer_size: self.bytes.len() as u32,
+            transfer_size: self.size as u32,
             offset: offset as u32,
             subscription_id,
-            bytes: self.bytes.slice(offset..self.offset),
+            bytes: match &self.content {
+                Content::Own(bytes) => bytes.slice(offset..self.offset),
+                Content::Stored(frame) => frame.read_bytes(offset..self.offset).unwrap_or_default(),
+            },
         }
     }
 }

@@ -21,6 +21,8 @@ use crate::session::{Session, lock};
 const BATCH_SIZE: usize = 256;
 /// The same for jobs, each of which costs as much as many other inputs.
 const JOB_BATCH_SIZE: usize = 16;
+/// A step takes no further stream event after this time.
+const STREAM_TIME_SLICE: Duration = Duration::from_millis(50);
 const STATISTICS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns when `commands` has no sender. A panic costs only this partition's views and sessions.
@@ -33,10 +35,16 @@ pub(super) fn run_partition(
     options.large_sets.iter_mut().for_each(|sets| sets.partition_index = index);
     loop {
         let (completion_sender, completions) = mpsc::channel(BATCH_SIZE);
+        let (mut engine, own_context) = (Engine::new(options.clone()), context.clone());
+        engine.set_progress_callback(Box::new(move || {
+            let watchdog = &own_context.watchdogs[index];
+            watchdog.record_progress();
+            watchdog.is_overloaded()
+        }));
         let driver = Driver {
             index,
             context,
-            engine: Engine::new(options.clone()),
+            engine,
             admission: AdmissionQueue::default(),
             completion_sender,
             sessions: HashMap::default(),
@@ -89,7 +97,7 @@ impl Driver<'_> {
     ) -> Option<()> {
         let Context { started_at, stream, watchdogs, .. } = &**self.context;
         let mut set_reports = self.context.sets.subscribe();
-        let (mut statistics_at, mut has_more_jobs) = (*started_at, false);
+        let (mut statistics_at, mut has_more_inputs) = (*started_at, false);
         loop {
             let deadline = self.engine.get_deadline().map(|deadline| *started_at + deadline);
             let (mut command, mut completion) = (None, None);
@@ -98,20 +106,23 @@ impl Driver<'_> {
                 received = completions.recv() => completion = received,
                 Some(report) = set_reports.recv() => completion = Some(Completion::Set(report)),
                 () = stream.wait_for_events(self.index) => {}
-                () = std::future::ready(()), if has_more_jobs => {}
+                () = std::future::ready(()), if has_more_inputs => {}
                 () = tokio::time::sleep_until(deadline.unwrap_or(*started_at)), if deadline.is_some() => {}
             }
             let step_started_at = Instant::now();
-            let _step = watchdogs[self.index].start_step();
-            for event in stream.take_events(self.index, BATCH_SIZE) {
-                self.engine.handle_stream_event(event);
-            }
+            let watchdog = &watchdogs[self.index];
+            let _step = watchdog.start_step();
+            watchdog.start_backlog();
+            let has_backlog = self.handle_stream_events(step_started_at + STREAM_TIME_SLICE);
             take_batch(completion, &mut completions).for_each(|own| self.handle_completion(own));
+            if !has_backlog {
+                watchdog.end_backlog();
+            }
             while let Ok(report) = set_reports.try_recv() {
                 self.engine.handle_set_report(report);
             }
             take_batch(command, commands).for_each(|command| self.handle_command(command));
-            has_more_jobs = self.run_jobs();
+            has_more_inputs = self.run_jobs() || has_backlog;
             self.engine.advance(started_at.elapsed());
             while let Some(output) = self.engine.poll_output() {
                 self.handle_output(output);
@@ -122,6 +133,17 @@ impl Driver<'_> {
             }
             self.metrics.busy_seconds.inc_by(step_started_at.elapsed().as_secs_f64());
         }
+    }
+
+    /// Returns whether more events may be waiting at `deadline`.
+    fn handle_stream_events(&mut self, deadline: Instant) -> bool {
+        while let Some(event) = self.context.stream.take_event(self.index) {
+            self.engine.handle_stream_event(event);
+            if Instant::now() >= deadline {
+                return true;
+            }
+        }
+        false
     }
 
     fn publish_statistics(&mut self) {

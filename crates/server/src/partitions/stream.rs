@@ -40,18 +40,10 @@ impl SharedStream {
         self.event_signals[partition].notified().await;
     }
 
-    pub fn take_events(&self, partition: usize, count_max: usize) -> Vec<StreamEvent> {
-        let mut fanout = lock(&self.fanout);
-        let events: Vec<_> =
-            std::iter::from_fn(|| fanout.poll_event(partition)).take(count_max).collect();
-        drop(fanout);
-        if events.len() == count_max {
-            self.event_signals[partition].notify_one();
-        }
-        if !events.is_empty() {
-            self.capacity_signal.notify_one();
-        }
-        events
+    pub fn take_event(&self, partition: usize) -> Option<StreamEvent> {
+        let event = lock(&self.fanout).poll_event(partition)?;
+        self.capacity_signal.notify_one();
+        Some(event)
     }
 
     pub fn restart_partition(&self, partition: usize) {

@@ -22,11 +22,16 @@ const BATCH_SIZE: usize = 256;
 const QUEUE_DIVISOR: usize = 8;
 const HISTORY_DIVISOR: usize = 64;
 const COLLECTION_DIVISOR: usize = 16;
+/// A transaction that has waited this long for the tracker, and has at least `BULK_BYTES_MIN`, only
+/// invalidates its tables. An import then delays the sets of other tables no further.
+const BULK_DELAY_MAX: Duration = Duration::from_secs(10);
+const BULK_BYTES_MIN: usize = 16 << 10;
 /// Bounds the rate of loads if the same input causes the next panic too.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) enum Input {
-    Event(StreamEvent),
+    /// With its time of arrival.
+    Event(StreamEvent, Instant),
     Command(SetCommand),
     Call(Box<dyn FnOnce(&mut SetTracker) + Send>),
     Stop,
@@ -41,16 +46,19 @@ impl Sets {
             if self.queued_byte_count.load(Ordering::Relaxed)
                 > self.memory_bytes_max / QUEUE_DIVISOR
             {
-                let Transaction { xid, position, .. } = **transaction;
-                let tables = BTreeSet::from_iter(transaction.changes.iter().map(Change::get_table));
-                let changes = tables.into_iter().cloned().map(Change::Invalidate).collect();
-                *transaction =
-                    Arc::new(Transaction { xid, position, changes, barrier: None, size_bytes: 0 });
+                *transaction = create_invalidation(transaction);
             }
             self.queued_byte_count.fetch_add(transaction.size_bytes, Ordering::Relaxed);
         }
-        self.send_input(Input::Event(event));
+        self.send_input(Input::Event(event, Instant::now()));
     }
+}
+
+fn create_invalidation(transaction: &Transaction) -> Arc<Transaction> {
+    let Transaction { xid, position, .. } = *transaction;
+    let tables = BTreeSet::from_iter(transaction.changes.iter().map(Change::get_table));
+    let changes = tables.into_iter().cloned().map(Change::Invalidate).collect();
+    Arc::new(Transaction { xid, position, changes, barrier: None, size_bytes: 0 })
 }
 
 struct StopGuard(Arc<Sets>);
@@ -113,6 +121,7 @@ impl<Deliver: Fn(SetDelivery, Digest)> Driver<'_, Deliver> {
         let step = self.sets.watchdog.start_step();
         while let Some(input) = self.batch.pop_front() {
             self.handle_input(input)?;
+            self.sets.watchdog.record_progress();
             // A call must find every digest of the tracker in the store.
             handle_outputs(self.sets, &mut self.tracker, &self.deliver);
         }
@@ -130,11 +139,16 @@ impl<Deliver: Fn(SetDelivery, Digest)> Driver<'_, Deliver> {
 
     fn handle_input(&mut self, input: Input) -> Option<()> {
         match input {
-            Input::Event(event) => {
-                if let StreamEvent::Transaction(transaction) = &event {
+            Input::Event(mut event, arrived_at) => {
+                if let StreamEvent::Transaction(transaction) = &mut event {
                     self.sets
                         .queued_byte_count
                         .fetch_sub(transaction.size_bytes, Ordering::Relaxed);
+                    if transaction.size_bytes >= BULK_BYTES_MIN
+                        && arrived_at.elapsed() > BULK_DELAY_MAX
+                    {
+                        *transaction = create_invalidation(transaction);
+                    }
                 }
                 self.unfinished_event = Some(event.clone());
                 self.tracker.handle_stream_event(event);

@@ -26,13 +26,15 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval while a load waits for a snapshot.
 const URGENT_SNAPSHOT_INTERVAL: Duration = Duration::from_millis(20);
+/// The least limit for all sets' changes from one transaction.
+const TRANSACTION_BYTES_MIN: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct TrackerOptions {
     /// Recent transactions. A stored set whose position is among them continues without a query.
     pub history_bytes_max: usize,
     /// The changes that all sets collect during their loads. The set that exceeds it catches up
-    /// from the database after its load.
+    /// from the database after its load. The changes of one transaction have the same limit.
     pub collected_bytes_max: usize,
 }
 
@@ -291,7 +293,8 @@ impl SetTracker {
         let size_max =
             (self.options.collected_bytes_max / 2).saturating_sub(self.collected_byte_count);
         for transaction in self.history.iter().flat_map(History::iter_transactions) {
-            let Some((_, writer)) = router.collect_changes(transaction).pop_first() else {
+            let Some((_, writer)) = router.collect_changes(transaction, usize::MAX).pop_first()
+            else {
                 continue;
             };
             let added =
@@ -307,7 +310,8 @@ impl SetTracker {
     }
 
     fn apply_transaction(&mut self, transaction: Arc<Transaction>) {
-        for (id, writer) in self.router.collect_changes(&transaction) {
+        let byte_count_max = self.options.collected_bytes_max.max(TRANSACTION_BYTES_MIN);
+        for (id, writer) in self.router.collect_changes(&transaction, byte_count_max) {
             match writer.map(|writer| SetTransaction::new(&transaction, writer)) {
                 None => self.lose_set(&id),
                 Some(changes) if changes.records.is_empty() => {}

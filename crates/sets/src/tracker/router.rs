@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use muster_plan::{
     Expr, QualifiedName, QueryPlan, RowScope, Truth, Value, encode_equality_key, evaluate_conjuncts,
 };
@@ -16,6 +16,22 @@ use muster_stream::{
 /// The changes of one transaction by set, each from `Digest::new(false)`. `None` means that the
 /// stream cannot tell them, so the set must be loaded again. That load reports any lasting error.
 pub(super) type SetChanges = BTreeMap<SetId, Option<SetRecordWriter>>;
+
+/// The work that the sets of keys with several sets may add to one transaction, in tests of a small row.
+/// It takes a few seconds.
+const TEST_COUNT_MAX: usize = 4_000_000;
+/// A wider row counts as several.
+const TEST_BYTE_COUNT: usize = 512;
+
+/// The changes of one transaction so far. A set that would exceed a limit gets `None`.
+struct Collection {
+    changes: SetChanges,
+    byte_count: usize,
+    byte_count_max: usize,
+    test_count: usize,
+    /// The keys of the current route whose sets all have `None`.
+    lost_keys: HashSet<Vec<u8>>,
+}
 
 #[derive(Default)]
 pub(super) struct Router(HashMap<QualifiedName, Vec<Route>>);
@@ -57,22 +73,35 @@ impl Router {
         routes[index].sets.entry(key).or_default()
     }
 
-    pub fn collect_changes(&mut self, transaction: &Transaction) -> SetChanges {
-        let mut collected = SetChanges::new();
+    /// All sets together get about `byte_count_max` bytes of changes, or one copy of the transaction.
+    pub fn collect_changes(
+        &mut self,
+        transaction: &Transaction,
+        byte_count_max: usize,
+    ) -> SetChanges {
+        let mut collected = Collection {
+            changes: SetChanges::new(),
+            byte_count: 0,
+            byte_count_max: byte_count_max.max(transaction.size_bytes),
+            test_count: 0,
+            lost_keys: HashSet::default(),
+        };
         for changes in
             transaction.changes.chunk_by(|left, right| left.get_table() == right.get_table())
         {
             for route in self.0.get_mut(changes[0].get_table()).into_iter().flatten() {
+                collected.lost_keys.clear();
                 let add_changes = || {
                     changes.iter().try_for_each(|change| route.add_change(change, &mut collected))
                 };
                 if !matches!(catch_unwind(AssertUnwindSafe(add_changes)), Ok(Some(()))) {
                     collected
+                        .changes
                         .extend(route.sets.values().flatten().map(|set| (set.id.clone(), None)));
                 }
             }
         }
-        collected
+        collected.changes
     }
 }
 
@@ -84,7 +113,7 @@ impl Route {
     }
 
     /// `None` if the change invalidates every set of the route.
-    fn add_change(&mut self, change: &Change, collected: &mut SetChanges) -> Option<()> {
+    fn add_change(&mut self, change: &Change, collected: &mut Collection) -> Option<()> {
         let Change::Row { relation, old, new } = change else { return None };
         if !self.mapping.as_ref().is_some_and(|(known, _)| Arc::ptr_eq(known, relation)) {
             let mapping = relation.map_columns(&self.plan.sources[0].table).ok()?;
@@ -99,10 +128,12 @@ impl Route {
         let images = [old.as_deref(), new.as_deref()];
         let [old_key, new_key] = images.map(|image| Some(self.create_key(mapping, image?)));
         let new_key = new_key.filter(|key| old_key.as_ref() != Some(key));
-        for query in old_key.iter().chain(&new_key).filter_map(|key| self.sets.get(key)).flatten() {
-            let create_writer = || Some(SetRecordWriter::new(Digest::new(false)));
-            let writer = collected.entry(query.id.clone()).or_insert_with(create_writer);
-            writer.take_if(|writer| add_images(writer, query, mapping, images).is_none());
+        for key in old_key.into_iter().chain(new_key) {
+            if let Some(sets) = self.sets.get(&key).filter(|_| !collected.lost_keys.contains(&key))
+                && !collected.add_row(sets, mapping, images)
+            {
+                collected.lost_keys.insert(key);
+            }
         }
         Some(())
     }
@@ -113,6 +144,38 @@ impl Route {
             encode_equality_key(&image[mapping[*column]], &mut key);
         }
         key
+    }
+}
+
+impl Collection {
+    /// Adds a changed row to the `sets` of one key. Returns whether any of them still has its changes.
+    fn add_row(
+        &mut self,
+        sets: &[SetQuery],
+        mapping: &[usize],
+        images: [Option<&[Value]>; 2],
+    ) -> bool {
+        let values = images.iter().flatten().flat_map(|row| mapping.iter().map(|&own| &row[own]));
+        let weight = 1 + values.map(Value::estimate_size).sum::<usize>() / TEST_BYTE_COUNT;
+        self.test_count += (sets.len() - 1) * weight;
+        let is_affordable = sets.len() == 1 || self.test_count <= TEST_COUNT_MAX;
+        let mut has_writer = false;
+        for query in sets {
+            let create_writer = || Some(SetRecordWriter::new(Digest::new(false)));
+            let slot = self.changes.entry(query.id.clone()).or_insert_with(create_writer);
+            let Some(writer) = slot else { continue };
+            self.byte_count -= writer.get_byte_count();
+            if is_affordable
+                && add_images(writer, query, mapping, images).is_some()
+                && self.byte_count + writer.get_byte_count() <= self.byte_count_max
+            {
+                self.byte_count += writer.get_byte_count();
+                has_writer = true;
+            } else {
+                *slot = None;
+            }
+        }
+        has_writer
     }
 }
 

@@ -1,6 +1,7 @@
 //! The set tracker, store and sender, on real files.
 
 mod fixture;
+mod memory;
 mod snapshots;
 mod tracker;
 

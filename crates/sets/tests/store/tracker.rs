@@ -36,16 +36,20 @@ impl Script {
     }
 
     fn insert_row(&mut self) {
+        self.insert_named_row("New");
+    }
+
+    fn insert_named_row(&mut self, name: &str) {
         let table = &self.table.plan.sources[0].table;
         let columns =
             table.columns.iter().map(|own| (own.name.clone(), Some(own.value_type.clone())));
         let relation = Arc::new(Relation { name: table.name.clone(), columns: columns.collect() });
         let id = 100 + self.position.lsn as i64;
-        self.table.rows.insert(id, "New".into());
+        self.table.rows.insert(id, name.into());
         self.commit(Change::Row {
             relation,
             old: None,
-            new: Some(self.table.create_row(id, "New")),
+            new: Some(self.table.create_row(id, name)),
         });
     }
 
@@ -265,4 +269,16 @@ fn a_catch_up_from_a_state_with_an_invisible_commit_is_repeated() {
         }
         script.assert_current();
     }
+}
+
+#[test]
+fn sets_beyond_the_byte_limit_of_one_transaction_catch_up_instead() {
+    let mut script = Script::start();
+    for index in 0..40 {
+        script.table.set.1 = vec![index].into();
+        script.request_set();
+        script.finish_load(script.scan_table());
+    }
+    script.insert_named_row(&"x".repeat(1 << 20));
+    assert_eq!(script.loss_count, 40 - 15);
 }

@@ -24,6 +24,10 @@ use crate::verdicts::Verdicts;
 use crate::version::Version;
 use crate::view::ViewName;
 
+/// A checkpoint is built in memory. Beyond this size, it leaves its other large updates to the next.
+const CHECKPOINT_BYTES_MAX: usize = 64 << 20;
+const SMALL_UPDATE_BYTES_MAX: usize = 64 << 10;
+
 pub(crate) struct EngineSession {
     pub verdicts: Verdicts,
     /// Checkpoints follow this barrier, so they have every commit before the connection and before
@@ -219,8 +223,9 @@ impl EngineSession {
             }
             None => self.waiting_since = None,
         }
+        let (versions, has_postponed) = self.publish_versions(&is_ready, registry);
         let checkpoint =
-            self.create_checkpoint((position, time), &is_ready, &rejection_version, registry);
+            self.create_checkpoint((position, time), versions, &rejection_version, registry);
         if checkpoint.is_some() {
             if self.sets.is_empty() || !self.pacer.has_sent() {
                 self.confirmed_at = now;
@@ -230,7 +235,7 @@ impl EngineSession {
                 self.waiting_since = None;
             }
         }
-        (checkpoint, None)
+        (checkpoint, has_postponed.then_some(now))
     }
 
     pub fn inspect(
@@ -299,18 +304,35 @@ impl EngineSession {
         timeouts.max()
     }
 
+    /// By subscription, the version that the next checkpoint names, and whether it postpones any.
+    fn publish_versions(
+        &self,
+        is_ready: &[bool],
+        registry: &mut Registry,
+    ) -> (Vec<Option<Arc<Version>>>, bool) {
+        let (mut byte_count, mut has_postponed) = (0, false);
+        let versions = self.subscriptions.iter().zip(is_ready).map(|(subscription, &is_ready)| {
+            let version = is_ready.then(|| registry.publish(subscription.view))??;
+            let size = subscription.base.estimate_update_size(&version);
+            if size > SMALL_UPDATE_BYTES_MAX {
+                if byte_count > 0 && byte_count + size > CHECKPOINT_BYTES_MAX {
+                    has_postponed = true;
+                    return None;
+                }
+                byte_count += size;
+            }
+            Some(version)
+        });
+        (versions.collect(), has_postponed)
+    }
+
     fn create_checkpoint(
         &mut self,
         (position, time): (Position, Duration),
-        is_ready: &[bool],
+        versions: Vec<Option<Arc<Version>>>,
         rejection_version: &Version,
         registry: &mut Registry,
     ) -> Option<PendingMessage> {
-        let versions: Vec<Option<Arc<Version>>> = (self.subscriptions.iter().zip(is_ready))
-            .map(|(subscription, &is_ready)| {
-                is_ready.then(|| registry.publish(subscription.view))?
-            })
-            .collect();
         let has_news = self.subscriptions.iter().zip(&versions).any(|(subscription, version)| {
             version.as_ref().is_some_and(|v| subscription.is_behind || !subscription.has_version(v))
         });

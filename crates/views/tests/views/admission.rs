@@ -47,3 +47,15 @@ fn jobs_run_by_priority_until_they_have_waited_for_their_deadline() {
     queue.push_job(1, Priority::Urgent, now);
     assert_eq!(admit_sessions(&mut queue, &mut script, now), [0, 1, 2, 3]);
 }
+
+#[test]
+fn slices_of_a_slow_statement_delay_no_session() {
+    let options = EngineOptions { admitted_slice_count_min: 0, ..Default::default() };
+    let (mut script, mut queue) = (Script::new(options), AdmissionQueue::default());
+    script.connect(0, 0);
+    // The fetches start, and get no result.
+    script.engine.advance(Duration::ZERO);
+    queue.push_job(1, Priority::Normal, Duration::ZERO);
+    assert!(admit_sessions(&mut queue, &mut script, STEP).is_empty());
+    assert_eq!(admit_sessions(&mut queue, &mut script, Duration::from_secs(1)), [1]);
+}

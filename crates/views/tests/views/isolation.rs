@@ -1,6 +1,7 @@
 //! What one view may cost the engine and the other views.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use muster_plan::{ColumnRef, Expr, QueryPlan, Value};
@@ -122,4 +123,42 @@ fn bulk_change_of_a_view_is_applied_below_a_limit_and_fetched_above_it() {
         );
         assert_eq!((changes.len(), script.fetched_regions.len()), (ids.count(), fetch_count));
     }
+}
+
+#[test]
+fn overloaded_engine_drops_the_views_of_a_crowded_key_until_it_has_caught_up() {
+    let mut script = Script::new(EngineOptions::default());
+    let is_overloaded = Arc::new(AtomicBool::new(false));
+    let flag = is_overloaded.clone();
+    script.engine.set_progress_callback(Box::new(move || flag.load(Ordering::Relaxed)));
+    script.connect(0, 1);
+    script.plan = compile_range_query();
+    (1..10).for_each(|session| script.connect(session, 10 + session as i64));
+    script.run_for(SECOND);
+    script.take_checkpoints();
+    script.fetched_regions.clear();
+
+    is_overloaded.store(true, Ordering::Relaxed);
+    for id in 0..10 {
+        script.move_site(id, 1);
+        script.run_for(SECOND / 10);
+    }
+    assert!(take_updated_sessions(&mut script).contains(&0));
+    assert!(script.fetched_regions.is_empty());
+    is_overloaded.store(false, Ordering::Relaxed);
+    script.run_for(SECOND);
+    script.fetched_regions.sort_unstable();
+    assert_eq!(script.fetched_regions, Vec::from_iter(11..20));
+}
+
+#[test]
+fn transaction_that_enters_many_views_meets_the_memory_budget_before_its_end() {
+    let mut script = Script::new(EngineOptions { memory_bytes_max: 4 << 20, ..Default::default() });
+    script.plan = compile_range_query();
+    (0..1000).for_each(|session| script.connect(session, session as i64));
+    script.run_for(SECOND);
+    let view_count = script.engine.get_statistics().view_count;
+    script.move_sites(0..500, 5000);
+    let statistics = script.engine.get_statistics();
+    assert!(statistics.view_count < view_count - 500, "{statistics:?}");
 }

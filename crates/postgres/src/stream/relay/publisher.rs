@@ -22,8 +22,8 @@ use crate::stream::context::Upstream;
 use crate::stream::event::{Event, encode_event};
 use crate::stream::pgoutput::get_described_relation;
 
-/// A chunk ends with a commit or at this size. A subscriber that falls behind by more than
-/// `CHUNK_COUNT_MAX` is disconnected, so it never delays this node.
+/// A chunk ends with a commit or at about this size. A subscriber that falls behind by more than
+/// `CHUNK_COUNT_MAX` is disconnected, so it never delays this node or fills its memory.
 const CHUNK_BYTES: usize = 16 << 10;
 const CHUNK_COUNT_MAX: usize = 4096;
 const CONNECTION_COUNT_MAX: usize = 256;
@@ -85,15 +85,31 @@ impl Publisher {
     }
 
     pub fn publish_event(&mut self, event: &Event) {
-        let start = self.chunk.len();
-        encode_event(event, &mut self.chunk);
+        // A subscriber starts under this lock, and therefore never within an event.
+        let mut relations = self.shared.relations.lock().unwrap();
         if let Event::Data(data) = event
             && let Some(relation_id) = get_described_relation(data)
         {
-            self.shared.relations.lock().unwrap().insert(relation_id, self.chunk[start..].to_vec());
+            let mut description = Vec::new();
+            encode_event(event, |bytes| description.extend_from_slice(bytes));
+            relations.insert(relation_id, description);
         }
-        if matches!(event, Event::Commit { .. }) || self.chunk.len() >= CHUNK_BYTES {
-            let _ = self.shared.chunks.send(std::mem::take(&mut self.chunk).into());
+        let send_chunk = |chunk: &mut Vec<u8>| {
+            let _ = self.shared.chunks.send(Bytes::copy_from_slice(chunk));
+            chunk.clear();
+        };
+        let mut is_split = false;
+        encode_event(event, |bytes| {
+            for part in bytes.chunks(CHUNK_BYTES) {
+                if self.chunk.len() >= CHUNK_BYTES {
+                    send_chunk(&mut self.chunk);
+                    is_split = true;
+                }
+                self.chunk.extend_from_slice(part);
+            }
+        });
+        if is_split || matches!(event, Event::Commit { .. }) || self.chunk.len() >= CHUNK_BYTES {
+            send_chunk(&mut self.chunk);
         }
     }
 

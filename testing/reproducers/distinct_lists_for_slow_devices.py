@@ -1,0 +1,54 @@
+"""Slow devices that download distinct large lists delay no other device, and each gets its whole list.
+
+12 devices on links of 20 kB/s each open a list of 20 MB, which is more than a node keeps in memory for transfers. Another
+device gets its list meanwhile. Then the links recover.
+
+Control: all links are fast.
+"""
+
+from harness import Device, Proxy, require_promise, run_reproducer, wait_until
+from stress_support import poll_until
+
+DEVICE_COUNT, ROW_COUNT, TIMEOUT_S = 12, 200, 120
+SCHEMA = f"""
+CREATE TABLE manuals (id bigint PRIMARY KEY, owner_id int NOT NULL, body text NOT NULL);
+INSERT INTO manuals
+SELECT n, 1, (SELECT string_agg(encode(sha512((n || ' ' || part)::bytea), 'base64'), '') FROM generate_series(1, 1150) part)
+FROM generate_series(1, {ROW_COUNT + DEVICE_COUNT + 1}) n;
+"""
+QUERIES = {"manuals": f"SELECT id, body FROM manuals WHERE owner_id = :auth_owner_id AND id > :start_id ORDER BY id LIMIT {ROW_COUNT}"}
+
+
+class ProxiedDevice(Device):
+    def __init__(self, cluster, proxy, subject):
+        super().__init__(cluster, 1, cluster.create_token(1, subject))
+        self.url = f"ws://127.0.0.1:{proxy.port}"
+        self.start()
+
+    def get_command(self):
+        return ["muster", "device", "--store", self.store_path, "--url", self.url, "--token", self.token]
+
+
+def check(cluster, has_trigger):
+    cluster.start_database(SCHEMA)
+    cluster.deploy_application(QUERIES, {})
+    node = cluster.start_node(partition_count=2)
+    # Without the public URL, each device stays on its own link.
+    node.proxy.close()
+    slow_proxy, fast_proxy = (Proxy(cluster.stack, node.proxy.target_port) for _ in range(2))
+    slow_proxy.downstream_bytes_per_s = 20_000 if has_trigger else None
+    devices = [ProxiedDevice(cluster, slow_proxy, f"user{index}") for index in range(DEVICE_COUNT)]
+    for index, device in enumerate(devices):
+        device.subscribe("manuals", start_id=index)
+    if has_trigger:
+        require_promise(poll_until(lambda: any(node.directory.glob("cache/transfers/*")), TIMEOUT_S), "no transfer is kept in a file")
+    other = ProxiedDevice(cluster, fast_proxy, "other")
+    other.subscribe("manuals", start_id=DEVICE_COUNT)
+    other.wait_until_settled(timeout_s=TIMEOUT_S)
+    slow_proxy.downstream_bytes_per_s = None
+    for device in devices:
+        device.wait_until_settled(timeout_s=TIMEOUT_S)
+    wait_until(lambda: not any(node.directory.glob("cache/transfers/*")), "the node has deleted the files")
+
+
+run_reproducer(check)
