@@ -30,7 +30,8 @@ enum Task {
     CheckInstall(install::Arguments),
     CheckPromises(promises::Arguments),
     CheckReproducers(reproducers::Arguments),
-    CheckUpgrade(upgrade::Arguments),
+    /// Upgrade the databases and devices that each release's binary has used.
+    CheckUpgrade,
     /// Build the web SDK and write its tarball to target/.
     PackWeb,
     Test(test::Arguments),
@@ -46,7 +47,7 @@ fn main() -> ExitCode {
         Task::CheckInstall(arguments) => install::run(&arguments),
         Task::CheckReproducers(arguments) => reproducers::run(&arguments),
         Task::CheckPromises(arguments) => promises::run(&arguments),
-        Task::CheckUpgrade(arguments) => upgrade::run(&arguments),
+        Task::CheckUpgrade => upgrade::run(),
         Task::PackWeb => web::pack_sdk(),
         Task::Test(arguments) => test::run(&arguments),
     };

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use muster_cluster::{POSTGRES_DIRECTORY_VARIABLE, install_postgres};
 
 use crate::command::{create_command, get_repository_root, run_command};
-use crate::{mobile, rust, web};
+use crate::{mobile, rust, upgrade, web};
 
 const DIRECTORY: &str = "testing/reproducers";
 const RUFF_VERSION: &str = "0.16.9";
@@ -45,6 +45,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         .env("PATH", env::join_paths(directories.into_iter().chain(env::split_paths(&path)))?)
         .env(POSTGRES_DIRECTORY_VARIABLE, postgres.get_directory())
         .env("MUSTER_NEWEST_POSTGRES_BIN", rust::install_newest_postgres()?)
+        .env("MUSTER_RELEASE", upgrade::install_releases()?.pop().expect("there is a release"))
         .env("MUSTER_CHECKOUT", root)
         .env("MUSTER_KOTLIN_PREFIX", kotlin.prefix);
     run_command(&mut command)

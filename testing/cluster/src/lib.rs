@@ -16,6 +16,7 @@ mod port;
 mod process;
 mod process_tree;
 mod psql;
+mod release;
 mod seed;
 mod server;
 mod shared_memory;
@@ -32,6 +33,7 @@ pub use installation::{Installation, POSTGRES_DIRECTORY_VARIABLE};
 pub use port::PortReservation;
 pub use process::{ProcessOptions, SupervisedProcess};
 pub use psql::Psql;
+pub use release::{RELEASE_COMMITS, install_release};
 pub use seed::{SeedOptions, SeededDatabase, seed_database};
 pub use test_database::TestDatabase;
 pub use tools::{

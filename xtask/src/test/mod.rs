@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use clap::builder::PossibleValuesParser;
 
-use crate::{mobile, promises, reproducers, rust, web};
+use crate::{mobile, promises, reproducers, rust, upgrade, web};
 
 /// Install what the tests need, then run every check.
 #[derive(clap::Args)]
@@ -40,6 +40,7 @@ const STAGES: [Stage; 3] = [
             Step { name: "tools", run: install_tools },
             Step { name: "python-lint", run: reproducers::run_lints },
         ],
+        &[Step { name: "releases", run: || upgrade::install_releases().map(drop) }],
     ],
     &[
         &[Step { name: "rust", run: rust::run_tests }],

@@ -1,8 +1,8 @@
 //! The upgrade of a database that a released binary has deployed, with a device of that release whose
 //! application bundles its catalog.
 //!
-//! `cargo xtask check-upgrade` runs that binary,
-//! writes `tests/releases/VERSION`, and upgrades the very database that it used.
+//! The tests run each release's own binary, and upgrade the very database that it used.
+//! `tests/releases` has a dump of such a database.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -10,7 +10,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::process::Command;
 
-use muster_cluster::{Installation, PortReservation, ProcessOptions, SupervisedProcess};
+use muster_cluster::{
+    Installation, PortReservation, ProcessOptions, RELEASE_COMMITS, SupervisedProcess,
+    install_release,
+};
 
 use crate::harness::*;
 use crate::tickets::*;
@@ -29,6 +32,12 @@ const DEFINITIONS_SQL: &str = "
     UNION ALL SELECT concat(tgrelid::regclass, ' ', tgname) FROM pg_trigger WHERE NOT tgisinternal
     UNION ALL SELECT concat(evtname, evtenabled, evttags) FROM pg_event_trigger
     UNION ALL SELECT concat(pubname, ' ', tablename) FROM pg_publication_tables";
+
+/// The path of the `muster` binary that `commit` released.
+pub fn install_released_program(commit: &str) -> String {
+    let repository_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    install_release(&repository_directory, commit).unwrap().display().to_string()
+}
 
 fn start_empty_cluster() -> Cluster {
     let cluster = Cluster::start(0);
@@ -61,7 +70,9 @@ pub fn start_released_node(
     let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port.get_port()));
     let config = cluster.credentials.create_config(&cluster.database_url, address, false);
     let config: toml::Table = config.to_toml().unwrap().parse().unwrap();
-    let keys = ["database_url", "listen", "auth"];
+    // Version 0.1.0 has no `durability`, and refuses unknown keys.
+    let is_first_release = program.contains(RELEASE_COMMITS[0]);
+    let keys = &["durability", "database_url", "listen", "auth"][usize::from(is_first_release)..];
     let config: toml::Table =
         config.into_iter().filter(|(key, _)| keys.contains(&&**key)).collect();
     fs::write(cluster.get_path(&format!("{name}.toml")), config.to_string()).unwrap();
@@ -157,16 +168,12 @@ fn released_database_migrates_with_its_catalog_and_applies_queued_writes_once() 
 }
 
 #[test]
-#[ignore = "needs MUSTER_RELEASE, and writes tests/releases/VERSION"]
 fn database_of_a_released_binary_migrates_in_place() {
-    let program = std::env::var("MUSTER_RELEASE").expect("MUSTER_RELEASE names no binary");
-    let version = expect_success(Command::new(&program).arg("--version").output().unwrap());
-    let directory = Path::new(RELEASES_DIRECTORY).join(version.split_whitespace().last().unwrap());
-    let mut cluster = start_empty_cluster();
-    run_release(&cluster, &program);
-    copy_files(&DEVICE_FILES, &cluster.get_path(""), &directory);
-    fs::write(directory.join("database.sql"), dump_database(&cluster)).unwrap();
-    check_upgrade(&mut cluster);
+    for program in RELEASE_COMMITS.map(install_released_program) {
+        let mut cluster = start_empty_cluster();
+        run_release(&cluster, &program);
+        check_upgrade(&mut cluster);
+    }
 }
 
 /// The harness's proxy speaks only the current protocol.
@@ -179,14 +186,13 @@ pub fn add_node_without_proxy(cluster: &mut Cluster, set_row_count: usize) -> St
 }
 
 #[test]
-#[ignore = "needs MUSTER_RELEASE"]
 fn released_device_keeps_syncing_with_a_new_node_until_it_is_upgraded() {
-    let program = std::env::var("MUSTER_RELEASE").expect("MUSTER_RELEASE names no binary");
-    for set_row_count in [0, 1] {
+    let programs = RELEASE_COMMITS.map(install_released_program);
+    for (program, set_row_count) in programs.iter().flat_map(|own| [(own, 0), (own, 1)]) {
         let mut cluster = start_empty_cluster();
-        run_release(&cluster, &program);
+        run_release(&cluster, program);
         let urls = vec![add_node_without_proxy(&mut cluster, set_row_count)];
-        let options = DeviceOptions { urls, ..get_released_device_options(&cluster, &program) };
+        let options = DeviceOptions { urls, ..get_released_device_options(&cluster, program) };
         let mut device = start_ticket_device(options, Some(&cluster.get_path("catalog.json")));
         wait_until_equal(&cluster, &mut device, &[]);
         assert_eq!(cluster.run_sql("SELECT stock FROM tickets WHERE id = 1"), "3");

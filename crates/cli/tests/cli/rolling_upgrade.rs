@@ -1,10 +1,13 @@
-//! An upgrade during which nodes of version 0.1.0 keep serving.
+//! An upgrade during which nodes of an earlier release keep serving.
 
 use std::process::Command;
 
+use muster_cluster::RELEASE_COMMITS;
+
 use crate::harness::*;
 use crate::release_upgrade::{
-    RELEASES_DIRECTORY, add_node_without_proxy, get_released_device_options, start_released_node,
+    RELEASES_DIRECTORY, add_node_without_proxy, get_released_device_options,
+    install_released_program, start_released_node,
 };
 use crate::tickets::*;
 
@@ -71,9 +74,18 @@ fn schema_serves_both_versions_until_a_deployment_finds_no_released_node() {
 }
 
 #[test]
-#[ignore = "needs MUSTER_RELEASE"]
 fn released_device_keeps_syncing_while_released_nodes_are_replaced_one_by_one() {
-    let program = std::env::var("MUSTER_RELEASE").expect("MUSTER_RELEASE names no binary");
+    replace_released_nodes(RELEASE_COMMITS[0], "t");
+}
+
+#[test]
+fn nodes_of_the_last_release_are_replaced_one_by_one() {
+    replace_released_nodes(RELEASE_COMMITS[1], "f");
+}
+
+/// `is_upgrading` is the expected result of [`IS_UPGRADING_SQL`] before the last deployment.
+fn replace_released_nodes(commit: &str, is_upgrading: &str) {
+    let program = install_released_program(commit);
     let mut cluster = Cluster::start_empty();
     cluster.run_sql(TICKETS_SCHEMA_SQL);
     let deploy = ["deploy", TICKETS_DIRECTORY, "--database-url", &cluster.database_url];
@@ -104,7 +116,7 @@ fn released_device_keeps_syncing_while_released_nodes_are_replaced_one_by_one() 
         node.stop().unwrap();
         check_synchronization(&cluster, &mut device);
     }
-    assert_eq!(cluster.run_sql(IS_UPGRADING_SQL), "t");
+    assert_eq!(cluster.run_sql(IS_UPGRADING_SQL), is_upgrading);
     cluster.deploy_application(TICKETS_DIRECTORY.as_ref());
     assert_eq!(cluster.run_sql(IS_UPGRADING_SQL), "f");
     check_synchronization(&cluster, &mut device);
