@@ -1,6 +1,5 @@
-"""The check takes the WHERE of a conflict target for a guard, so an upsert overwrites another tenant's row.
+"""The WHERE of a conflict target only selects an index, so it must not count as a guard of the existing row.
 
-PostgreSQL uses that predicate only to infer an index, and never tests the existing row against it.
 Control: the same condition is the WHERE of DO UPDATE.
 """
 
@@ -29,4 +28,4 @@ def check(cluster, has_trigger):
     require_promise(body == "text of tenant 2", f"the note of tenant 2 has the body {body!r}")
 
 
-run_reproducer(check, known_failure="the note of tenant 2 has the body")
+run_reproducer(check)

@@ -1,6 +1,5 @@
-"""A freely written column may be copied to a column that a query compares with a claim, unless one is an identifier.
+"""A freely written column must not be copied to a column that a query compares with a claim.
 
-access.md requires a restricted value for "a column that a mutation copies to one of these".
 Control: the claim's column is named tenant_id instead of tenant, and the check refuses the application.
 """
 
@@ -26,4 +25,4 @@ def check(cluster, has_trigger):
     require_promise(not rows, f"the list of the second tenant has {rows}")
 
 
-run_reproducer(check, known_failure="the list of the second tenant has")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""The check ignores a foreign key that was added as NOT VALID, so a device attaches its row to another tenant's parent.
+"""A foreign key that was added as NOT VALID must keep a device from attaching its row to another tenant's parent.
 
 Control: the same foreign key is validated, and the check refuses the mutation.
 """
@@ -29,4 +29,4 @@ def check(cluster, has_trigger):
     require_promise(row_count == "0", "a user of tenant 1 added an expense to job 2 of tenant 2")
 
 
-run_reproducer(check, known_failure="a user of tenant 1 added an expense to job 2 of tenant 2")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""A join on one column of a key (tenant_id, id) counts as a restriction, so a list has every tenant's rows.
+"""A join on one column of a key (tenant_id, id) must not list the rows of other tenants.
 
 Control: the join also equates tenant_id.
 """
@@ -28,4 +28,4 @@ def check(cluster, has_trigger):
     require_promise("tenant 2" not in str(rows), f"the list of tenant 1 is {rows}")
 
 
-run_reproducer(check, known_failure="the list of tenant 1 is")
+run_reproducer(check)

@@ -1,7 +1,5 @@
-"""An equality with one column of a key (tenant_id, id) counts as a restriction, so a mutation
-deletes every tenant's rows that have the same per-tenant number.
+"""A mutation that equates one column of a key (tenant_id, id) must not delete the rows of other tenants with that number.
 
-The schema declares the foreign key (tenant_id, invoice_id), and the second statement omits tenant_id.
 Control: the second statement also compares tenant_id with the claim.
 """
 
@@ -32,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise(row_count == "1", f"after a write of tenant 1, tenant 2 has {row_count} invoice lines; expected 1")
 
 
-run_reproducer(check, known_failure="after a write of tenant 1, tenant 2 has")
+run_reproducer(check)

@@ -1,6 +1,5 @@
-"""A role beside a claim that restricts the main table grants every tenant's rows in the mutation's other statements.
+"""A role beside a tenant's claim must not grant other tenants' rows in the mutation's other statements.
 
-access.md says that such a role restricts nothing, "since that is a role within one tenant".
 Control: the role condition is omitted, and the check refuses the mutation.
 """
 
@@ -29,4 +28,4 @@ def check(cluster, has_trigger):
     require_promise(row_count == "1", "the administrator of tenant 1 deleted task 20 of tenant 2")
 
 
-run_reproducer(check, known_failure="the administrator of tenant 1 deleted task 20 of tenant 2")
+run_reproducer(check)

@@ -1,5 +1,4 @@
-"""A role condition beside the tenant's claim exempts an upsert's existing row, so a tenant's administrator
-overwrites another tenant's row with a single statement.
+"""A role beside a tenant's claim must not exempt an upsert's existing row.
 
 Control: the role condition is omitted, and the check refuses the mutation.
 """
@@ -27,4 +26,4 @@ def check(cluster, has_trigger):
     require_promise(price == "100", f"the administrator of tenant 1 set the price of tenant 2's product to {price}")
 
 
-run_reproducer(check, known_failure="the administrator of tenant 1 set the price of tenant 2's product to")
+run_reproducer(check)

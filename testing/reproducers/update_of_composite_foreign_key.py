@@ -1,6 +1,5 @@
-"""An UPDATE may write any value to the tenant column of a composite foreign key, and a join then reads that tenant's row.
+"""An UPDATE must not be able to write any value to the tenant column of a composite foreign key.
 
-The check takes each unassigned column of the key for a restricted one, here the per-tenant project number.
 Control: the UPDATE assigns both columns of the key, and the check refuses it.
 """
 
@@ -31,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise("tenant 2" not in str(rows), f"the user attached a task to another tenant's project, and reads {rows}")
 
 
-run_reproducer(check, known_failure="the user attached a task to another tenant's project, and reads")
+run_reproducer(check)

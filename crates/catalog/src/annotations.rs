@@ -325,6 +325,11 @@ fn parse_names(text: &str) -> Option<Vec<Vec<String>>> {
 }
 
 /// A table's name as an annotation accepts it.
+pub(crate) fn format_row_count(count: Option<RowCount>) -> String {
+    let (name, _) = ROW_COUNTS.iter().find(|(_, own)| *own == count).expect("each has a name");
+    format!("-- {ROWS}: {name}")
+}
+
 pub(crate) fn format_table_name(table: &QualifiedName) -> String {
     format_identifier(&table.name)
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use muster_plan::{Parameter, QualifiedName, Type};
 use sqlparser::tokenizer::Token;
 
-use crate::access::{Access, check_row_security};
+use crate::access::{Access, AccessRules, check_row_security};
 use crate::annotations::{Annotations, ROWS};
 use crate::binder::Relation;
 use crate::diagnostic::{Problem, Result};
@@ -24,6 +24,7 @@ pub(crate) struct ParsedDefinition {
     /// With the prefix of claims.
     pub parameter_names: Vec<String>,
     pub is_mutation: bool,
+    pub access_rules: AccessRules,
 }
 
 impl ParsedDefinition {
@@ -55,6 +56,7 @@ impl ParsedDefinition {
             statements,
             parameter_names,
             is_mutation: false,
+            access_rules: AccessRules::default(),
         })
     }
 
@@ -84,6 +86,7 @@ impl ParsedDefinition {
         Access {
             annotations: &self.annotations,
             claims,
+            rules: self.access_rules,
             is_under_role: self.annotations.role.is_some() && self.is_mutation,
         }
     }

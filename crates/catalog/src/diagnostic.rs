@@ -46,13 +46,21 @@ pub(crate) struct Problem {
     /// The SQL may be valid although Muster cannot evaluate it. A mutation leaves such an
     /// expression to the server.
     pub is_unsupported: bool,
+    /// The annotation that exempts the definition from this refusal of the access check.
+    pub exemption: Option<String>,
 }
 
 pub(crate) type Result<T, E = Problem> = std::result::Result<T, E>;
 
 impl Problem {
     pub fn new(line: usize, message: impl Into<String>, fix: impl Into<String>) -> Self {
-        Self { line, message: message.into(), fix: fix.into(), is_unsupported: false }
+        Self {
+            line,
+            message: message.into(),
+            fix: fix.into(),
+            is_unsupported: false,
+            exemption: None,
+        }
     }
 
     pub fn unsupported(line: usize, message: impl Into<String>, fix: impl Into<String>) -> Self {

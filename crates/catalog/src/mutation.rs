@@ -32,8 +32,8 @@ struct BoundStatement<'a> {
     action: Action,
     block: Block,
     assignments: Assignments,
-    /// The arguments of a call.
-    arguments: Vec<Expr>,
+    /// The arguments of each function that a call runs.
+    arguments: Vec<Vec<Expr>>,
 }
 
 /// Each list has `(column of the target's schema, value)`.
@@ -87,7 +87,8 @@ pub(crate) fn compile_mutation<'a>(
         let mut plan =
             bound.plan(&text.sql, declared.map_or_else(|| bound.choose_row_count(), |own| own.1));
         if let syntax::Statement::Insert { target, conflict: Some(clause), .. } = statement {
-            writes.extend(conflict::plan_conflict(&mut bound, (target, clause), text, &mut plan)?);
+            let (clause, rules) = ((target, &**clause), definition.access_rules);
+            writes.extend(conflict::plan_conflict(&mut bound, clause, text, rules, &mut plan)?);
         }
         writes.push(bound.create_write(&plan, text));
         statements.push(plan);
@@ -191,11 +192,13 @@ fn bind_calls<'a>(mut binder: Binder<'a>, select: &Select) -> Result<BoundStatem
             return Err(Problem::new(select.line, message, fix));
         };
         binder.bind(node)?;
+        let mut own_arguments = Vec::new();
         for node in nodes {
             let value =
                 if let NodeKind::NamedArgument(_, value) = &node.kind { value } else { node };
-            arguments.push(binder.clone().bind(value)?.expr);
+            own_arguments.push(binder.clone().bind(value)?.expr);
         }
+        arguments.push(own_arguments);
     }
     Ok(BoundStatement {
         binder,

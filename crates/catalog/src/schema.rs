@@ -90,6 +90,9 @@ pub struct TableSchema {
     pub indexes: Vec<IndexSchema>,
     /// The validated foreign keys.
     pub foreign_keys: Vec<ForeignKey>,
+    /// Those that some rows may violate: they are NOT VALID, or declared on a partition.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unvalidated_foreign_keys: Vec<ForeignKey>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -256,7 +259,12 @@ impl TableSchema {
             primary_key: Vec::new(),
             indexes: Vec::new(),
             foreign_keys: Vec::new(),
+            unvalidated_foreign_keys: Vec::new(),
         }
+    }
+
+    pub(crate) fn iter_declared_foreign_keys(&self) -> impl Iterator<Item = &ForeignKey> {
+        self.foreign_keys.iter().chain(&self.unvalidated_foreign_keys)
     }
 
     pub(crate) fn find_column(&self, name: &str) -> Option<usize> {

@@ -87,15 +87,18 @@ WHERE i.indrelid = ANY ($1) AND i.indisvalid
 ORDER BY c.relname";
 
 const FOREIGN_KEYS_SQL: &str = "
-SELECT k.conrelid AS table_oid, n.nspname::text AS schema, c.relname::text AS name, pairs.*
+SELECT table_oid, n.nspname::text AS schema, c.relname::text AS name, pairs.*,
+       k.convalidated AND table_oid = k.conrelid AS is_validated
 FROM pg_constraint k JOIN pg_class c ON c.oid = k.confrelid
 JOIN pg_namespace n ON n.oid = c.relnamespace,
+LATERAL (SELECT k.conrelid UNION SELECT relid::oid FROM pg_partition_ancestors(k.conrelid)
+         WHERE k.conparentid = 0) AS tables (table_oid),
 LATERAL (SELECT array_agg(a.attname::text ORDER BY a.attnum) AS own_columns,
                 array_agg(r.attname::text ORDER BY a.attnum) AS referenced_columns
          FROM unnest(k.conkey, k.confkey) AS pair (own, referenced)
          JOIN pg_attribute a ON a.attrelid = k.conrelid AND a.attnum = pair.own
          JOIN pg_attribute r ON r.attrelid = k.confrelid AND r.attnum = pair.referenced) AS pairs
-WHERE k.conrelid = ANY ($1) AND k.contype = 'f' AND k.convalidated
+WHERE k.conrelid = ANY ($1) AND k.contype = 'f'
 ORDER BY k.conname";
 
 // The search path, which lasts for this statement, makes the text the same in every session.
@@ -183,7 +186,11 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
     for row in client.query(FOREIGN_KEYS_SQL, &[&table_oids]).await? {
         let Some(table) = tables.get_mut(&row.get("table_oid")) else { continue };
         let columns = read_names(&row, "own_columns").into_iter();
-        table.foreign_keys.push(ForeignKey {
+        let keys = match row.get("is_validated") {
+            true => &mut table.foreign_keys,
+            false => &mut table.unvalidated_foreign_keys,
+        };
+        keys.push(ForeignKey {
             referenced_table: read_name(&row),
             columns: columns.zip(read_names(&row, "referenced_columns")).collect(),
         });
@@ -258,6 +265,7 @@ fn read_table(row: &Row) -> TableSchema {
         primary_key: Vec::new(),
         indexes: Vec::new(),
         foreign_keys: Vec::new(),
+        unvalidated_foreign_keys: Vec::new(),
     }
 }
 

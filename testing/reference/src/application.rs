@@ -69,6 +69,7 @@ pub(crate) fn create_table_schema(
                 columns: vec![(column.into(), "id".into())],
             })
             .collect(),
+        unvalidated_foreign_keys: Vec::new(),
     }
 }
 

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use muster_plan::{ColumnRef, CompareOperator, Expr, Function, Type};
 
+use super::composite_keys::{covers_composite_key, is_whole_link};
 use super::injectivity::{find_injective_parameter, has_inexact_equality};
 use super::keys::are_unrelated;
 use super::references::{References, TableColumn};
@@ -32,12 +33,25 @@ pub(crate) struct Statement<'a> {
     pub parameter_types: Vec<Option<Type>>,
 }
 
+/// Which restricted row a value is read from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RowSource {
+    Relation {
+        statement: usize,
+        relation: usize,
+    },
+    /// The row does not matter, because the value equals a claim.
+    Claim,
+    /// The branches of an OR read it from different rows.
+    Unknown,
+}
+
 /// Why a device cannot choose a value freely.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Origin<'a> {
     Claim,
     /// It is the value of this column in a restricted row.
-    Column(TableColumn<'a>),
+    Column(TableColumn<'a>, RowSource),
     /// An earlier statement inserted it as this primary key. The device chose it, so it restricts
     /// only the rows that refer to that one.
     NewKey(TableColumn<'a>),
@@ -50,10 +64,10 @@ impl<'a> Origin<'a> {
         matches!(self, Self::Optional(_))
     }
 
-    fn get_column(self) -> Option<TableColumn<'a>> {
+    pub fn get_column(self) -> Option<TableColumn<'a>> {
         match self {
             Self::Claim => None,
-            Self::Column(column) | Self::NewKey(column) => Some(column),
+            Self::Column(column, _) | Self::NewKey(column) => Some(column),
             Self::Optional(column) => column,
         }
     }
@@ -69,6 +83,11 @@ impl<'a> Origin<'a> {
             None
         } else if self.is_optional() || other.is_optional() {
             Some(Self::Optional(self.get_column().or(other.get_column())))
+        } else if let (Self::Column(left, _), Self::Column(right, _)) = (self, other)
+            && self != other
+        {
+            let column = if is_whole_link(schema, [left, left], false) { right } else { left };
+            Some(Self::Column(column, RowSource::Unknown))
         } else {
             Some(if self == Self::Claim { other } else { self })
         }
@@ -84,6 +103,14 @@ pub(super) struct Facts<'a> {
     pub relations: BTreeSet<usize>,
     /// A condition such as `:auth_role = 'dispatcher'` grants every row to the tokens that meet it.
     pub has_role: bool,
+    /// The columns that equal a claim.
+    pub claim_columns: BTreeSet<ColumnRef>,
+    /// `(column, row, column of that row)`: an equality that is only a part of a composite key.
+    pub partial_links: BTreeSet<(ColumnRef, RowSource, usize)>,
+    /// The statement of a mutation whose relations these are.
+    pub statement_index: usize,
+    /// See [`super::AccessRules::is_lenient`].
+    pub is_lenient: bool,
 }
 
 impl<'a> Facts<'a> {
@@ -93,7 +120,18 @@ impl<'a> Facts<'a> {
 
     fn get_size(&self) -> usize {
         let required = self.parameters.values().filter(|own| !own.is_optional()).count();
-        self.parameters.len() + required + self.relations.len() + usize::from(self.has_role)
+        let column_count = self.claim_columns.len() + self.partial_links.len();
+        self.parameters.len()
+            + required
+            + self.relations.len()
+            + column_count
+            + usize::from(self.has_role)
+    }
+
+    /// What the statement with `statement_index` may assume of these facts about another.
+    pub fn pass_to_statement(&self, statement_index: usize) -> Self {
+        let (relations, claim_columns, partial_links) = Default::default();
+        Self { relations, claim_columns, partial_links, statement_index, ..self.clone() }
     }
 
     fn intersect(mut self, other: Self, schema: &'a Schema) -> Self {
@@ -101,6 +139,8 @@ impl<'a> Facts<'a> {
             return if self.has_role { other } else { self };
         }
         self.relations.retain(|relation| other.relations.contains(relation));
+        self.claim_columns.retain(|column| other.claim_columns.contains(column));
+        self.partial_links.retain(|link| other.partial_links.contains(link));
         self.parameters.retain(|index, origin| {
             let merged = other.parameters.get(index).and_then(|own| origin.merge(*own, schema));
             merged.map(|merged| *origin = merged).is_some()
@@ -213,10 +253,13 @@ impl<'a> Analysis<'_, 'a> {
     }
 
     fn assume_conjuncts(&mut self, conjuncts: &[Expr], mut facts: Facts<'a>) -> Facts<'a> {
+        let had_role = facts.has_role;
         loop {
             let previous_size = facts.get_size();
             self.apply_conjuncts(conjuncts, &mut facts);
             if facts.get_size() == previous_size {
+                // A role beside a claim that restricts a table is a role within one tenant.
+                facts.has_role &= had_role || facts.relations.is_empty() || facts.is_lenient;
                 return facts;
             }
         }
@@ -252,8 +295,9 @@ impl<'a> Analysis<'_, 'a> {
             Expr::Or(operands) => {
                 let schema = self.statement.schema;
                 let branches = operands.iter().map(|operand| {
-                    let mut branch = facts.clone();
+                    let mut branch = Facts { has_role: false, ..facts.clone() };
                     self.apply_condition(operand, &mut branch);
+                    branch.has_role &= branch.relations == facts.relations || facts.is_lenient;
                     branch
                 });
                 if let Some(mut common) = branches.reduce(|own, other| own.intersect(other, schema))
@@ -262,6 +306,7 @@ impl<'a> Analysis<'_, 'a> {
                     for (&index, &origin) in &facts.parameters {
                         common.parameters.entry(index).or_insert(origin);
                     }
+                    common.has_role |= facts.has_role;
                     *facts = common;
                 }
             }
@@ -329,14 +374,54 @@ impl<'a> Analysis<'_, 'a> {
     fn restrict_column(&mut self, origin: Origin<'a>, column: ColumnRef, facts: &mut Facts<'a>) {
         let own = self.statement.get_table_column(column);
         match origin {
-            Origin::Claim => self.references.add_claim_column(own),
+            Origin::Claim => {
+                self.references.add_claim_column(own);
+                let is_container = matches!(
+                    own.get_schema().value_type,
+                    None | Some(Type::Array(_) | Type::Jsonb | Type::Json)
+                );
+                facts.claim_columns.extend((!is_container).then_some(column));
+            }
             _ if facts.relations.contains(&column.source) => {}
             _ if origin.is_unrelated_to(self.statement.schema, own) => return,
-            Origin::Column(other) if other.can_link(own) => self.references.add_link(other, own),
+            Origin::Column(other, row) => return self.link_column((other, row), column, facts),
             Origin::NewKey(key) if own == key || own.refers_to(key) => {}
             _ => return,
         }
         facts.relations.insert(column.source);
+    }
+
+    /// `column` equals the column `from` of the restricted `row`.
+    fn link_column(
+        &mut self,
+        (from, row): (TableColumn<'a>, RowSource),
+        column: ColumnRef,
+        facts: &mut Facts<'a>,
+    ) {
+        let to = self.statement.get_table_column(column);
+        let is_whole = (!from.is_time() || from.refers_to(to))
+            && is_whole_link(self.statement.schema, [from, to], row == RowSource::Claim);
+        if from.can_link(to) && (is_whole || facts.is_lenient) {
+            self.references.add_link(from, to);
+            facts.relations.insert(column.source);
+        } else if let RowSource::Relation { .. } = row {
+            facts.partial_links.insert((column, row, from.index));
+            let links = facts.partial_links.iter();
+            let links = links.filter(|own| own.0.source == column.source && own.1 == row);
+            let (to_columns, from_columns): (Vec<_>, Vec<_>) =
+                links.map(|own| (own.0.column, own.2)).unzip();
+            if covers_composite_key(to.table, &to_columns)
+                || covers_composite_key(from.table, &from_columns)
+            {
+                for (from_index, to_index) in from_columns.into_iter().zip(to_columns) {
+                    self.references.add_link(
+                        TableColumn { index: from_index, ..from },
+                        TableColumn { index: to_index, ..to },
+                    );
+                }
+                facts.relations.insert(column.source);
+            }
+        }
     }
 }
 
@@ -369,8 +454,15 @@ impl<'a> Statement<'a> {
                     matches!(origin, Origin::NewKey(_)) || self.is_inexact_argument(index, facts);
                 (!needs_injectivity || find_injective_parameter(expr).is_some()).then_some(origin)
             }
-            Term::Column(column) => (facts.relations.contains(&column.source))
-                .then(|| Origin::Column(self.get_table_column(column))),
+            Term::Column(column) => {
+                let (statement, relation) = (facts.statement_index, column.source);
+                let row = match facts.claim_columns.contains(&column) {
+                    true => RowSource::Claim,
+                    false => RowSource::Relation { statement, relation },
+                };
+                let origin = Origin::Column(self.get_table_column(column), row);
+                facts.relations.contains(&relation).then_some(origin)
+            }
         }
     }
 }

@@ -18,25 +18,43 @@ pub(super) fn are_unrelated<'a>(
 
 /// The keys at which the references from `column` end. Empty if none is known.
 fn list_root_keys<'a>(schema: &'a Schema, column: TableColumn<'a>) -> Vec<TableColumn<'a>> {
-    let (mut reached, mut root_keys) = (vec![column], Vec::new());
+    let mut keys = list_terminal_columns(schema, column);
+    keys.retain(|&own| is_row_key(own) || (own != column && own.is_unique()));
+    keys
+}
+
+/// The columns at which the references from `column` end, which is itself if it has none.
+pub(super) fn list_terminal_columns<'a>(
+    schema: &'a Schema,
+    column: TableColumn<'a>,
+) -> Vec<TableColumn<'a>> {
+    let mut columns = list_ancestors(schema, column);
+    columns.retain(|&own| list_parents(schema, own).is_empty());
+    columns
+}
+
+/// `column`, and the columns that it refers to directly or indirectly.
+pub(super) fn list_ancestors<'a>(
+    schema: &'a Schema,
+    column: TableColumn<'a>,
+) -> Vec<TableColumn<'a>> {
+    let mut reached = vec![column];
     let mut index = 0;
     while let Some(&own) = reached.get(index) {
-        let parents = list_parents(schema, own);
-        let is_key = is_row_key(own) || (index > 0 && own.is_unique());
-        root_keys.extend((is_key && parents.is_empty()).then_some(own));
-        for parent in parents {
+        for parent in list_parents(schema, own) {
             reached.extend((!reached.contains(&parent)).then_some(parent));
         }
         index += 1;
     }
-    root_keys
+    reached
 }
 
 /// A primary key of one column, or the `id` of one such as `(tenant_id, id)`.
-fn is_row_key(column: TableColumn) -> bool {
+pub(super) fn is_row_key(column: TableColumn) -> bool {
+    let name = &column.get_schema().name;
     column.is_primary_key()
         || (column.table.primary_key.contains(&column.index)
-            && column.get_schema().name.eq_ignore_ascii_case("id"))
+            && (name.eq_ignore_ascii_case("id") || is_named_after(name, column.table)))
 }
 
 /// The columns that the foreign keys of `column` refer to. Without one, a name such as `job_id`
@@ -44,7 +62,7 @@ fn is_row_key(column: TableColumn) -> bool {
 fn list_parents<'a>(schema: &'a Schema, column: TableColumn<'a>) -> Vec<TableColumn<'a>> {
     let name = &column.get_schema().name;
     let mut parents = Vec::new();
-    for key in &column.table.foreign_keys {
+    for key in column.table.iter_declared_foreign_keys() {
         let table = schema.tables.iter().find(|table| table.name == key.referenced_table);
         let pairs = key.columns.iter().filter(|(own, _)| own == name);
         parents.extend(pairs.filter_map(|(_, referenced)| {

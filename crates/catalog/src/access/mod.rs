@@ -1,18 +1,21 @@
 //! Refuses a definition that lets a device read or write rows that no token claim restricts.
 //!
 //! Every table of every statement must be restricted (`analysis`), and so must every value that a
-//! mutation writes (`writes`) to a column on which a restriction relies (`references`).
+//! mutation writes (`writes`, `values`) to a column on which a restriction relies (`references`).
 
 mod analysis;
+mod composite_keys;
 mod injectivity;
 mod keys;
 mod references;
+mod values;
 mod writes;
 
 pub(crate) use self::analysis::Statement;
 use self::analysis::{Analysis, Facts, Origin};
 pub(crate) use self::references::References;
-pub(crate) use self::writes::{FreeValue, Write, check_mutation_access};
+pub(crate) use self::values::FreeValue;
+pub(crate) use self::writes::{Write, check_mutation_access};
 use crate::annotations::{Annotations, REPLACES_POLICIES, ROLE, UNRESTRICTED, format_table_name};
 use crate::binder::{Binder, Block, Relation};
 use crate::diagnostic::{Problem, Result};
@@ -25,12 +28,27 @@ pub(crate) struct Access<'d> {
     /// The indexes of the parameters that are claims.
     pub claims: Vec<usize>,
     pub is_under_role: bool,
+    pub rules: AccessRules,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AccessRules {
+    /// The statement is a subquery of one that a claim restricts, so no role grants its rows.
+    pub is_beside_claim: bool,
+    /// The unsafe rules of release 5416902. They only recover the annotations of a definition that
+    /// it deployed, which its catalog lacks.
+    pub is_lenient: bool,
 }
 
 impl Access<'_> {
     fn create_facts<'a>(&self) -> Facts<'a> {
         let parameters = self.claims.iter().map(|&index| (index, Origin::Claim)).collect();
-        Facts { parameters, claims: self.claims.clone(), ..Facts::default() }
+        Facts {
+            parameters,
+            claims: self.claims.clone(),
+            is_lenient: self.rules.is_lenient,
+            ..Facts::default()
+        }
     }
 }
 
@@ -68,23 +86,29 @@ impl<'a> Statement<'a> {
     }
 }
 
-/// Checks every table of a query, and adds what it relies on to `references`.
+/// Checks every table of a query, and adds what it relies on to `references`. Returns whether a
+/// claim restricts a table, rather than a role or an annotation.
 pub(crate) fn check_query_access<'a>(
     access: &Access,
     statement: &Statement<'a>,
     root: usize,
     references: &mut References<'a>,
-) -> Result<()> {
+) -> Result<bool> {
     if access.annotations.is_public {
-        return Ok(());
+        return Ok(false);
     }
     // A role beside a tenant's claim is a role within that tenant, so it grants nothing by itself.
     let mut unused = References::default();
     let mut analysis = Analysis { statement, accepts_roles: false, references: &mut unused };
-    let accepts_roles = !analysis.derive_facts(access.create_facts()).has_relation(root);
+    let facts = analysis.derive_facts(access.create_facts());
+    let has_claim = !facts.relations.is_empty();
+    let accepts_roles = match access.rules.is_lenient {
+        true => !facts.has_relation(root),
+        false => !has_claim && !access.rules.is_beside_claim,
+    };
     let mut analysis = Analysis { statement, accepts_roles, references };
     let facts = analysis.derive_facts(access.create_facts());
-    check_relations(access, analysis, &facts, false)
+    check_relations(access, analysis, &facts, false).map(|()| has_claim)
 }
 
 /// Relation 0 is a mutation's target if `is_write`.
@@ -114,7 +138,8 @@ fn check_relations<'a>(
     );
     let mut rewrite = format!(
         "require that a column of {table} equals an :auth_ parameter or a key of a restricted row, \
-         in every branch of an OR and in this or an earlier statement (keys of different tables need a foreign key between them)"
+         in every branch of an OR and in this or an earlier statement (keys of different tables need a foreign key between them, \
+         and a composite key needs all its columns; a role grants nothing beside a claim)"
     );
     let statement = analysis.statement;
     let blocks = statement.subqueries.iter().chain([&statement.block]);
@@ -126,7 +151,8 @@ fn check_relations<'a>(
         true => format!("{rewrite}; or add the line \"-- access: public\" after \"-- name:\""),
         false => format_annotation_fix(&rewrite, "that is intended", &table),
     };
-    Err(Problem::new(relation.line, message, fix))
+    let exemption = Some(format_exemption(&table));
+    Err(Problem { exemption, ..Problem::new(relation.line, message, fix) })
 }
 
 /// Refuses a mutation's condition that could fail on a row before a claim has excluded that row.
@@ -152,9 +178,12 @@ pub(crate) fn check_guard_order(
 }
 
 fn format_annotation_fix(rewrite: &str, condition: &str, name: &str) -> String {
-    format!(
-        "{rewrite}; or, if {condition}, add the line \"-- {UNRESTRICTED}: {name}\" after \"-- name:\""
-    )
+    let line = format_exemption(name);
+    format!("{rewrite}; or, if {condition}, add the line \"{line}\" after \"-- name:\"")
+}
+
+fn format_exemption(name: &str) -> String {
+    format!("-- {UNRESTRICTED}: {name}")
 }
 
 /// Refuses a table with row-level security, unless the definition has or replaces its policies. Nodes read

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use muster_plan::{QualifiedName, Type};
 
 use crate::schema::{ColumnSchema, TableSchema};
+use crate::syntax::{Node, NodeKind, parse_expression};
 
 #[derive(Clone, Copy)]
 pub(crate) struct TableColumn<'a> {
@@ -34,12 +35,12 @@ impl<'a> TableColumn<'a> {
     /// Whether a foreign key leads from this column to `parent`.
     pub fn refers_to(self, parent: TableColumn) -> bool {
         let pair = (self.get_schema().name.clone(), parent.get_schema().name.clone());
-        let mut keys = self.table.foreign_keys.iter();
+        let mut keys = self.table.iter_declared_foreign_keys();
         keys.any(|key| key.referenced_table == parent.table.name && key.columns.contains(&pair))
     }
 
-    fn has_foreign_key(self) -> bool {
-        let mut pairs = self.table.foreign_keys.iter().flat_map(|key| &key.columns);
+    pub(super) fn has_foreign_key(self) -> bool {
+        let mut pairs = self.table.iter_declared_foreign_keys().flat_map(|key| &key.columns);
         pairs.any(|(own, _)| *own == self.get_schema().name)
     }
 
@@ -60,11 +61,31 @@ impl<'a> TableColumn<'a> {
         !is_enumerable(self) && (self.is_identifier() || other.is_identifier())
     }
 
+    pub(super) fn is_time(self) -> bool {
+        let value_type = self.get_schema().value_type.as_ref();
+        matches!(value_type, Some(Type::Date | Type::Timestamp | Type::TimestampTz))
+    }
+
+    pub(super) fn has_identifier_name(self) -> bool {
+        ["_id", "_ids", "Id", "Ids", "ID"].iter().any(|own| self.get_schema().name.ends_with(own))
+    }
+
+    /// The columns from which this generated column is computed.
+    pub(super) fn list_generation_inputs(self) -> Vec<Self> {
+        let expression = self.get_schema().generation.as_deref().and_then(parse_expression);
+        let columns = expression.map(|own| own.list_columns()).unwrap_or_default();
+        let find_column = |node: &Node| match &node.kind {
+            NodeKind::Column(name) => self.table.find_column(name.last()?),
+            _ => None,
+        };
+        columns.iter().filter_map(find_column).map(|index| Self { index, ..self }).collect()
+    }
+
     pub fn is_identifier(self) -> bool {
-        let ColumnSchema { name, value_type, .. } = self.get_schema();
+        let value_type = &self.get_schema().value_type;
         let mut unique_indexes = self.table.indexes.iter().filter(|index| index.is_unique);
         value_type.as_ref().is_some_and(|own| *own.get_scalar_type() == Type::Uuid)
-            || ["_id", "_ids", "Id", "Ids", "ID"].iter().any(|suffix| name.ends_with(suffix))
+            || self.has_identifier_name()
             || self.has_foreign_key()
             || unique_indexes.any(|index| index.columns.contains(&Some(self.index)))
     }
@@ -101,8 +122,7 @@ impl<'a> References<'a> {
 
     pub(super) fn add_copy(&mut self, from: TableColumn<'a>, to: TableColumn<'a>) {
         // A device cannot make a key name another row, and a foreign key is checked by itself.
-        let is_key = from.table.primary_key.contains(&from.index) || to.refers_to(from);
-        if !is_key && !from.has_foreign_key() {
+        if !from.is_primary_key() && !from.has_foreign_key() {
             self.copies.push((from, to));
         }
     }

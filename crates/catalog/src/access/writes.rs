@@ -1,15 +1,12 @@
-//! Checks the statements of a mutation together, and the values that they write.
+//! Checks the statements of a mutation together.
 
-use std::collections::BTreeSet;
-
-use muster_plan::Function::{Add, Multiply, Subtract};
-use muster_plan::{Action, Expr, QualifiedName, Type, Value};
+use muster_plan::{Action, Expr};
 
 use super::analysis::{Analysis, Facts, Origin, Statement};
 use super::injectivity::find_injective_parameter;
 use super::references::{References, TableColumn};
-use super::{Access, check_relations, format_annotation_fix};
-use crate::annotations::{format_identifier, format_table_name};
+use super::values::FreeValue;
+use super::{Access, check_relations};
 use crate::diagnostic::{Problem, Result};
 use crate::expr_tree::contains_unknown;
 
@@ -24,17 +21,9 @@ pub(crate) struct Write<'a> {
     pub key: Vec<Expr>,
     /// The mutation is rejected unless the conditions hold for some row.
     pub is_guard: bool,
-    /// The arguments of a call.
-    pub arguments: Vec<Expr>,
+    /// The arguments of each function that a call runs.
+    pub arguments: Vec<Vec<Expr>>,
     pub line: usize,
-}
-
-/// A written value that the device chooses. It is refused if a restriction relies on its column.
-pub(crate) struct FreeValue<'a> {
-    column: TableColumn<'a>,
-    /// The value is the key of a row that the mutation has inserted.
-    new_key: Option<TableColumn<'a>>,
-    line: usize,
 }
 
 /// Checks every table and foreign key of a mutation, and adds what it relies on to `references`.
@@ -47,42 +36,55 @@ pub(crate) fn check_mutation_access<'a>(
         return Ok(Vec::new());
     }
     // A role beside a tenant's claim is a role within that tenant, so it grants nothing by itself.
-    let mut accepts_roles = false;
-    let (mut facts, mut own_references) = derive_facts(access, writes, accepts_roles);
+    let (facts, _) = derive_facts(access, writes, &vec![false; writes.len()]);
     let is_restricted = |(write, facts): (&Write<'a>, &Facts<'a>)| match write.action {
         Action::Call => access.is_under_role || write.is_call_restricted(facts),
         _ => write.has_policies(access) || facts.has_relation(0),
     };
-    if !writes.iter().zip(&facts).all(is_restricted) {
-        accepts_roles = true;
-        (facts, own_references) = derive_facts(access, writes, accepts_roles);
-    }
+    let has_claim = |index: usize| {
+        let (write, facts) = (&writes[index], &facts[index]);
+        let mut arguments = write.arguments.iter().flatten();
+        is_restricted((write, facts))
+            || !facts.relations.is_empty()
+            || arguments.any(|own| write.statement.find_origin(own, facts).is_some())
+    };
+    // The update of an upsert precedes its insert, and the two are one statement.
+    let is_upsert = |index: usize| writes[index].statement.excluded.is_some();
+    let accepts_roles = Vec::from_iter((0..writes.len()).map(|index| {
+        let first = index - usize::from(index > 0 && is_upsert(index - 1));
+        match access.rules.is_lenient {
+            true => !writes.iter().zip(&facts).all(is_restricted),
+            false => !(first..=index + usize::from(is_upsert(index))).any(has_claim),
+        }
+    }));
+    let (facts, own_references) = derive_facts(access, writes, &accepts_roles);
     references.extend(own_references);
     let mut free_values = Vec::new();
-    for (write, facts) in writes.iter().zip(&facts) {
+    for ((write, facts), accepts_roles) in writes.iter().zip(&facts).zip(accepts_roles) {
         let statement = &write.statement;
         let analysis = Analysis { statement, accepts_roles, references };
         check_relations(access, analysis, facts, write.action != Action::Call)?;
         if write.action == Action::Call && !is_restricted((write, facts)) {
             let message =
                 "no claim restricts the call: every device can make it with any arguments";
-            let fix = "pass an :auth_ parameter that the function checks; or, if it reads \
+            let fix = "pass each function an :auth_ parameter that it checks; or, if it reads \
                        request.jwt.claims itself, add the line \"-- access: public\" after \"-- name:\"";
-            return Err(Problem::new(write.line, message, fix));
+            let exemption = Some("-- access: public".to_owned());
+            return Err(Problem { exemption, ..Problem::new(write.line, message, fix) });
         }
         if !facts.has_role && write.action != Action::Call && !write.has_policies(access) {
-            write.record_copies(references);
+            write.record_copies(facts, references);
             free_values.extend(write.check_values(access, facts)?);
         }
     }
     Ok(free_values)
 }
 
-/// Returns the facts of each statement.
+/// Returns the facts of each statement. `accepts_roles` says whether a role can grant its rows.
 fn derive_facts<'a>(
     access: &Access,
     writes: &[Write<'a>],
-    accepts_roles: bool,
+    accepts_roles: &[bool],
 ) -> (Vec<Facts<'a>>, References<'a>) {
     let mut references = References::default();
     let derive_own_facts = |own_index: usize| {
@@ -96,19 +98,24 @@ fn derive_facts<'a>(
         };
         let others: Vec<usize> = (0..writes.len()).filter(is_independent).collect();
         let mut shared = access.create_facts();
+        let mut derive_one = |index: usize, shared: &Facts<'a>| {
+            let mut facts = shared.pass_to_statement(index);
+            facts.has_role &= accepts_roles[index];
+            writes[index].derive_facts(facts, accepts_roles[index], &mut references)
+        };
         loop {
             let previous = shared.clone();
             for &index in &others {
-                let write = &writes[index];
-                let facts = write.derive_facts(shared, accepts_roles, &mut references);
-                let new_key = write.find_new_key().filter(|_| facts.has_relation(0));
-                shared = Facts { relations: BTreeSet::new(), ..facts };
+                let facts = derive_one(index, &shared);
+                let new_key = writes[index].find_new_key().filter(|_| facts.has_relation(0));
+                shared.has_role |= facts.has_role;
+                shared.parameters = facts.parameters;
                 if let Some((parameter, key)) = new_key.filter(|_| index < own_index) {
                     shared.parameters.entry(parameter).or_insert(Origin::NewKey(key));
                 }
             }
             if shared == previous {
-                return writes[own_index].derive_facts(shared, accepts_roles, &mut references);
+                return derive_one(own_index, &shared);
             }
         }
     };
@@ -121,53 +128,16 @@ impl<'a> Write<'a> {
     }
 
     fn is_call_restricted(&self, facts: &Facts<'a>) -> bool {
-        facts.has_role
-            || self.arguments.iter().any(|own| self.statement.find_origin(own, facts).is_some())
-    }
-
-    fn get_column(&self, index: usize) -> TableColumn<'a> {
-        TableColumn { table: self.statement.relations[0].table, index }
-    }
-
-    /// Returns `None` unless `value` is restricted as a value of the target's `column`.
-    fn find_origin(&self, column: usize, value: &Expr, facts: &Facts<'a>) -> Option<Origin<'a>> {
-        let origin = self.statement.find_origin(value, facts)?;
-        let is_unrelated = origin.is_unrelated_to(self.statement.schema, self.get_column(column));
-        (!is_unrelated && !self.is_inexact_text(column, value, facts)).then_some(origin)
-    }
-
-    /// Whether `value` is an argument whose text form, which a device chooses, is stored in `column`.
-    fn is_inexact_text(&self, column: usize, value: &Expr, facts: &Facts<'a>) -> bool {
-        let column_type = self.get_column(column).get_schema().value_type.as_ref();
-        let is_text = matches!(column_type.map(Type::get_scalar_type), Some(Type::Text(_)));
-        is_text
-            && find_injective_parameter(value)
-                .is_some_and(|index| self.statement.is_inexact_argument(index, facts))
-    }
-
-    /// Whether a device can influence `value`, other than by choosing among its own rows' values
-    /// for the target's `column`.
-    fn is_chosen_by_device(&self, column: usize, value: &Expr, facts: &Facts<'a>) -> bool {
-        if let Expr::Case { branches, otherwise } = value {
-            let mut results = branches.iter().map(|(_, result)| result).chain([&**otherwise]);
-            return results.any(|result| self.is_chosen_by_device(column, result, facts));
-        }
-        let is_unrelated = |origin: Origin<'a>| {
-            origin.is_unrelated_to(self.statement.schema, self.get_column(column))
+        let has_origin = |call: &Vec<Expr>| {
+            call.iter().any(|own| self.statement.find_origin(own, facts).is_some())
         };
-        value.contains(|inner| match inner {
-            Expr::Parameter(index) => match facts.parameters.get(index) {
-                None | Some(Origin::NewKey(_)) => true,
-                Some(origin) => is_unrelated(*origin) || self.is_inexact_text(column, inner, facts),
-            },
-            // The row's own restriction is checked with its relation.
-            Expr::Column(own) => {
-                is_unrelated(Origin::Column(self.statement.get_table_column(*own)))
-            }
-            // Repeated calls step through the keys.
-            Expr::Call { function: Add | Subtract | Multiply, .. } => inner.has_column(),
-            other => matches!(other, Expr::Literal(Value::Unknown, _)),
-        })
+        facts.has_role
+            || self.arguments.iter().all(has_origin)
+            || (facts.is_lenient && self.arguments.iter().any(has_origin))
+    }
+
+    pub(super) fn get_column(&self, index: usize) -> TableColumn<'a> {
+        TableColumn { table: self.statement.relations[0].table, index }
     }
 
     fn derive_facts(
@@ -177,7 +147,13 @@ impl<'a> Write<'a> {
         references: &mut References<'a>,
     ) -> Facts<'a> {
         let statement = &self.statement;
-        let mut facts = Analysis { statement, accepts_roles, references }.derive_facts(facts);
+        let mut analysis = Analysis { statement, accepts_roles, references };
+        let mut facts = analysis.derive_facts(facts);
+        // The keys of the rows that a role grants are restricted values in other statements.
+        if facts.has_role {
+            facts.relations.extend(0..statement.relations.len());
+            facts = analysis.derive_facts(facts);
+        }
         // An inserted row belongs to whoever a restricted value in it names.
         let is_restricted = |(_, value): &(_, _)| statement.find_origin(value, &facts).is_some();
         if self.action == Action::Insert && self.values.iter().any(is_restricted) {
@@ -235,90 +211,5 @@ impl<'a> Write<'a> {
         let (_, value) = self.values.iter().find(|(own, _)| *own == column)?;
         let index = [key, value].into_iter().find_map(find_injective_parameter)?;
         Some((index, self.get_column(column)))
-    }
-
-    fn record_copies(&self, references: &mut References<'a>) {
-        for (column, value) in &self.values {
-            value.visit(&mut |inner| {
-                if let Expr::Column(own) = inner
-                    && let from = self.statement.get_table_column(*own)
-                    && from.can_link(self.get_column(*column))
-                {
-                    references.add_copy(from, self.get_column(*column));
-                }
-            });
-        }
-    }
-
-    fn check_values(&self, access: &Access, facts: &Facts<'a>) -> Result<Vec<FreeValue<'a>>> {
-        let target = &self.statement.relations[0];
-        let values = self.values.iter();
-        let values =
-            values.filter(|(own, _)| !access.annotations.unrestricted.has_column(target, *own));
-        let free_values: Vec<_> = (values
-            .filter(|(column, value)| self.is_chosen_by_device(*column, value, facts)))
-        .map(|(column, value)| FreeValue {
-            column: self.get_column(*column),
-            new_key: match self.statement.find_origin(value, facts) {
-                Some(Origin::NewKey(key)) => Some(key),
-                _ => None,
-            },
-            line: target.line,
-        })
-        .collect();
-        for key in &target.table.foreign_keys {
-            let columns =
-                || key.columns.iter().filter_map(|(own, _)| target.table.find_column(own));
-            // A foreign key that includes the tenant's column restricts the parent by itself.
-            let is_restricted = |column| match self.values.iter().find(|(own, _)| *own == column) {
-                Some((_, value)) => matches!(
-                    self.find_origin(column, value, facts),
-                    Some(Origin::Claim | Origin::Column(_))
-                ),
-                None => self.action == Action::Update,
-            };
-            let free = free_values.iter().find(|free| {
-                columns().any(|column| column == free.column.index)
-                    && !free.new_key.is_some_and(|key| free.column.refers_to(key))
-            });
-            if let Some(free) = free.filter(|_| !columns().any(is_restricted)) {
-                return Err(free.create_problem(Some(&key.referenced_table)));
-            }
-        }
-        Ok(free_values)
-    }
-}
-
-impl<'a> FreeValue<'a> {
-    /// `references` has those of every definition of the catalog.
-    pub fn check_references(&self, references: &References<'a>) -> Result<()> {
-        match (references.find_parent(self.column), self.new_key) {
-            (None, _) | (Some(None), Some(_)) => Ok(()),
-            (Some(Some(parent)), Some(key)) if parent == key || self.column.refers_to(key) => {
-                Ok(())
-            }
-            (Some(parent), _) => Err(self.create_problem(parent.map(|own| &own.table.name))),
-        }
-    }
-
-    fn create_problem(&self, parent: Option<&QualifiedName>) -> Problem {
-        let table = format_table_name(&self.column.table.name);
-        let column = format!("{table}.{}", format_identifier(&self.column.get_schema().name));
-        let (consequence, rewrite) = match parent.map(format_table_name) {
-            Some(parent) => (
-                format!("a device can name any row of {parent}"),
-                format!(
-                    "write a claim, or read the value from a row of {parent} that a claim restricts \
-                     (INSERT ... SELECT ... FROM {parent} WHERE ..., or UPDATE ... FROM {parent})"
-                ),
-            ),
-            None => (
-                "that column decides who can reach the row".to_owned(),
-                "write a claim, or read the value from a row that a claim restricts".to_owned(),
-            ),
-        };
-        let message = format!("no claim restricts the value written to {column}: {consequence}");
-        let fix = format_annotation_fix(&rewrite, "any value is allowed", &column);
-        Problem::new(self.line, message, fix)
     }
 }

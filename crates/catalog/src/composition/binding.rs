@@ -43,6 +43,7 @@ impl<'a> Composer<'_, 'a> {
         mut block: LoweredBlock<'a>,
         is_outermost: bool,
     ) -> Result<BoundBlock> {
+        let first_query = self.queries.len();
         let rows = self.compile_parts(&mut block, is_outermost)?;
         let columns = rows.columns.into_iter().zip(&block.inputs);
         let columns =
@@ -55,6 +56,9 @@ impl<'a> Composer<'_, 'a> {
                 (!rows.mixed_inputs.contains(&index)).then_some(layout.table.columns.len());
             layout.table.columns.push(ColumnSchema::new("".into(), Type::Bytes, true, None));
         }
+        let outer_rules = self.definition.access_rules;
+        self.definition.access_rules.is_beside_claim |=
+            self.queries[first_query..].iter().any(|own| own.has_claim);
         let mut subqueries = Vec::new();
         for (index, subquery) in std::mem::take(&mut block.subqueries).into_iter().enumerate() {
             let BoundBlock { block, columns, .. } = self.compile_block(subquery.block, false)?;
@@ -73,6 +77,7 @@ impl<'a> Composer<'_, 'a> {
             }));
             subqueries.push(Subquery { block, key: subquery.key });
         }
+        self.definition.access_rules = outer_rules;
         let filter = self.bind_optional(&layout, &block.select.condition, &Type::Bool)?;
         let grouping =
             block.is_grouped().then(|| self.bind_grouping(&block, &mut layout)).transpose()?;

@@ -3,7 +3,7 @@
 use muster_plan::{Action, ColumnRef, Conflict, Expr, RowCount, Statement};
 
 use super::{Assignments, BoundStatement, TARGET, bind_updates, find_target_column};
-use crate::access::Write;
+use crate::access::{AccessRules, Write};
 use crate::binder::{Block, replace_excluded};
 use crate::diagnostic::Result;
 use crate::schema::ColumnDefault;
@@ -15,6 +15,7 @@ pub(super) fn plan_conflict<'a>(
     insert: &mut BoundStatement<'a>,
     (target, clause): (&FromItem, &ConflictClause),
     text: &StatementText,
+    rules: AccessRules,
     plan: &mut Statement,
 ) -> Result<Option<Write<'a>>> {
     let is_update = !clause.assignments.is_empty();
@@ -50,6 +51,10 @@ pub(super) fn plan_conflict<'a>(
         let mut update_plan = update.plan("", None);
         update_plan.filter.iter_mut().for_each(|own| own.truncate(key_conjunct_count));
         if is_update {
+            // The target's WHERE only selects an index, so the existing row need not satisfy it.
+            if !rules.is_lenient {
+                update.block.conjuncts.drain(columns.len()..key_conjunct_count);
+            }
             update.block.conjuncts.extend(condition);
             let write = write.insert(update.create_write(&update_plan, text));
             (write.is_guard, write.statement.excluded) = (false, Some(excluded));

@@ -37,6 +37,8 @@ pub(crate) struct CompiledQuery {
     pub replaced_policies: Vec<QualifiedName>,
     /// The definition declares that devices may have the inputs of its first table.
     has_declared_inputs: bool,
+    /// A claim restricts one of its tables, rather than a role or an annotation.
+    pub has_claim: bool,
 }
 
 /// The parameters of `definition` must start with those of `parent`. Adds the columns on which
@@ -123,11 +125,13 @@ pub(crate) fn compile_select<'a>(
             }
         }));
 
+    let mut has_claim = false;
     let (sources, warnings) = match parent {
         Some(parent) => (vec![create_derived_source(&parent.plan, tree)], Vec::new()),
         None => {
             let statement = Statement::new(&binder, block, &definition.statements[0].0);
-            check_query_access(&definition.get_access(), &statement, joined[0], references)?;
+            has_claim =
+                check_query_access(&definition.get_access(), &statement, joined[0], references)?;
             let warnings = index_usage::check_indexes(&binder, &tree, &output);
             (renumber_sources(&binder, tree, &mut output, &mut generated_columns), warnings)
         }
@@ -157,7 +161,14 @@ pub(crate) fn compile_select<'a>(
         hashing::check_sort_fields(&plan, &sort_fields, &declared_sources, &input_sources)?;
     }
     let has_declared_inputs = input_sources.contains(&0);
-    Ok(CompiledQuery { plan, result_table, warnings, replaced_policies, has_declared_inputs })
+    Ok(CompiledQuery {
+        plan,
+        result_table,
+        warnings,
+        replaced_policies,
+        has_declared_inputs,
+        has_claim,
+    })
 }
 
 /// Replaces the binder's relations, columns and blocks with the plan's sources and columns.

@@ -1,4 +1,5 @@
 mod access;
+mod access_proofs;
 mod annotations;
 mod guard_order;
 mod mutations;
@@ -9,4 +10,5 @@ mod rewrites;
 mod rows;
 mod source_text;
 mod support;
+mod tenant_isolation;
 mod wicklow;

@@ -1,8 +1,8 @@
 //! Which definitions of the earlier catalogs are still served.
 //!
 //! A deployment that may take access away from a definition must be told to keep or to retire the old
-//! one. A definition that version 0.1.0 deployed has not passed today's access check, and its
-//! annotations are not known, so it is *suspended* if it would need one.
+//! one. A definition that an earlier release deployed has not passed today's access check, and its
+//! annotations are not known, so it is *suspended* if it would need one that it may not have had.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +11,9 @@ use muster_plan::{Catalog, DefinitionId, Name};
 use tokio_postgres::Client;
 
 use crate::error::Error;
+
+/// Increase it when the access check refuses more, so that deployed definitions are checked again.
+const CHECK_VERSION: i32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
@@ -58,23 +61,28 @@ impl DefinitionStates {
                 .catalogs
                 .push(catalog.map_err(|error| Error::InvalidCatalog(error.to_string()))?);
         }
-        let mut settled_ids = BTreeSet::new();
-        let sql = "SELECT id, is_checked, decision = 'retire' FROM muster.definitions";
+        let (mut checked_ids, mut settled_ids) = (BTreeSet::new(), BTreeSet::new());
+        let sql =
+            "SELECT id, is_checked, decision = 'retire', (to_jsonb(own) ->> 'check_version')::int
+            FROM muster.definitions AS own";
         for row in read_table("muster.definitions", sql).await? {
             let Ok(id) = row.get::<_, &[u8]>(0).try_into().map(DefinitionId) else { continue };
             let is_retired: Option<bool> = row.get(2);
             let decision =
                 is_retired.map(|own| if own { Decision::Retire } else { Decision::Keep });
             states.decisions.extend(decision.map(|decision| (id, decision)));
-            settled_ids.extend((row.get(1) || is_retired == Some(true)).then_some(id));
+            checked_ids.extend(row.get::<_, bool>(1).then_some(id));
+            let is_current = row.get::<_, Option<i32>>(3) == Some(CHECK_VERSION);
+            settled_ids.extend((is_current || is_retired == Some(true)).then_some(id));
         }
         let is_unchecked =
             |catalog: &&Catalog| list_ids(catalog).any(|id| !settled_ids.contains(&id));
         let unchecked: Vec<_> = states.catalogs.iter().filter(is_unchecked).collect();
         if !unchecked.is_empty() {
             let schema = load_schema(client).await?;
-            let found =
-                unchecked.iter().flat_map(|catalog| find_unsafe_definitions(&schema, catalog));
+            let found = unchecked
+                .iter()
+                .flat_map(|catalog| find_unsafe_definitions(&schema, catalog, &checked_ids));
             states.suspensions = found.filter(|(id, _)| !settled_ids.contains(id)).collect();
         }
         Ok(states)
@@ -145,12 +153,12 @@ pub(super) fn create_states_sql(
     catalog: &Catalog,
     decisions: &[(DefinitionId, Decision)],
 ) -> String {
-    let checked = list_ids(catalog).map(|id| (id, "true, NULL"));
+    let checked = list_ids(catalog).map(|id| (id, format!("true, {CHECK_VERSION}, NULL")));
     let decided = decisions.iter().map(|&(id, decision)| match decision {
-        Decision::Keep => (id, "false, 'keep'"),
-        Decision::Retire => (id, "false, 'retire'"),
+        Decision::Keep => (id, "false, NULL, 'keep'".to_owned()),
+        Decision::Retire => (id, "false, NULL, 'retire'".to_owned()),
     });
-    let format_row = |(id, values): (DefinitionId, &str)| {
+    let format_row = |(id, values): (DefinitionId, String)| {
         format!("    (decode('{:016x}', 'hex'), {values})", u64::from_be_bytes(id.0))
     };
     let rows: Vec<_> = checked.chain(decided).map(format_row).collect();
@@ -158,9 +166,10 @@ pub(super) fn create_states_sql(
         return String::new();
     }
     format!(
-        "INSERT INTO muster.definitions AS old (id, is_checked, decision) VALUES\n{}\n\
+        "INSERT INTO muster.definitions AS old (id, is_checked, check_version, decision) VALUES\n{}\n\
          ON CONFLICT (id) DO UPDATE\n\
-         SET is_checked = old.is_checked OR excluded.is_checked, decision = excluded.decision;\n",
+         SET is_checked = old.is_checked OR excluded.is_checked, decision = excluded.decision,\n    \
+             check_version = coalesce(excluded.check_version, old.check_version);\n",
         rows.join(",\n")
     )
 }

@@ -1,0 +1,249 @@
+//! Checks the values that a statement writes.
+
+use muster_plan::Function::{Add, Multiply, Subtract};
+use muster_plan::{Action, ColumnRef, Expr, QualifiedName, Type, Value};
+
+use super::analysis::{Facts, Origin, RowSource};
+use super::composite_keys::{KeyPart, classify_column};
+use super::injectivity::find_injective_parameter;
+use super::keys::list_ancestors;
+use super::references::{References, TableColumn};
+use super::writes::Write;
+use super::{Access, format_annotation_fix, format_exemption};
+use crate::annotations::{format_identifier, format_table_name};
+use crate::diagnostic::{Problem, Result};
+use crate::schema::ForeignKey;
+
+/// A written value that the device chooses. It is refused if a restriction relies on its column.
+pub(crate) struct FreeValue<'a> {
+    column: TableColumn<'a>,
+    /// The value is the key of a row that the mutation has inserted.
+    new_key: Option<TableColumn<'a>>,
+    line: usize,
+}
+
+impl<'a> Write<'a> {
+    /// Returns `None` unless `value` is restricted as a value of the target's `column`.
+    fn find_origin(&self, column: usize, value: &Expr, facts: &Facts<'a>) -> Option<Origin<'a>> {
+        let origin = self.statement.find_origin(value, facts)?;
+        let is_unrelated = origin.is_unrelated_to(self.statement.schema, self.get_column(column));
+        (!is_unrelated && !self.is_inexact_text(column, value, facts)).then_some(origin)
+    }
+
+    /// Whether `value` is an argument whose text form, which a device chooses, is stored in `column`.
+    fn is_inexact_text(&self, column: usize, value: &Expr, facts: &Facts<'a>) -> bool {
+        let column_type = self.get_column(column).get_schema().value_type.as_ref();
+        let is_text = matches!(column_type.map(Type::get_scalar_type), Some(Type::Text(_)));
+        is_text
+            && find_injective_parameter(value)
+                .is_some_and(|index| self.statement.is_inexact_argument(index, facts))
+    }
+
+    /// Whether a device can influence `value`, other than by choosing among its own rows' values
+    /// for the target's `column`.
+    fn is_chosen_by_device(&self, column: usize, value: &Expr, facts: &Facts<'a>) -> bool {
+        let is_unrelated = |origin: Origin<'a>| {
+            origin.is_unrelated_to(self.statement.schema, self.get_column(column))
+        };
+        let is_chosen = |inner: &Expr| match inner {
+            Expr::Parameter(index) => match facts.parameters.get(index) {
+                None | Some(Origin::NewKey(_)) => true,
+                Some(origin) => is_unrelated(*origin) || self.is_inexact_text(column, inner, facts),
+            },
+            // The row's own restriction is checked with its relation.
+            Expr::Column(own) => is_unrelated(Origin::Column(
+                self.statement.get_table_column(*own),
+                RowSource::Unknown,
+            )),
+            // Repeated calls step through the keys.
+            Expr::Call { function: Add | Subtract | Multiply, .. } => inner.has_column(),
+            other => matches!(other, Expr::Literal(Value::Unknown, _)),
+        };
+        list_results(value).into_iter().any(|result| result.contains(is_chosen))
+    }
+
+    /// Records each column whose value the statement copies to another, also through a parameter.
+    pub(super) fn record_copies(&self, facts: &Facts<'a>, references: &mut References<'a>) {
+        let mut add_copy = |from: TableColumn<'a>, to: TableColumn<'a>| {
+            let is_key = from.table.primary_key.contains(&from.index);
+            let is_recorded = match facts.is_lenient {
+                true => from.can_link(to) && !is_key && !to.refers_to(from),
+                // A reference to a restricted row names no other row.
+                false => !list_ancestors(self.statement.schema, to).contains(&from),
+            };
+            if is_recorded {
+                references.add_copy(from, to);
+            }
+        };
+        for (column, value) in &self.values {
+            for result in list_results(value) {
+                result.visit(&mut |inner| {
+                    let from = match inner {
+                        Expr::Column(own)
+                            if facts.is_lenient || !facts.claim_columns.contains(own) =>
+                        {
+                            Some(self.statement.get_table_column(*own))
+                        }
+                        Expr::Parameter(index) if !facts.is_lenient => {
+                            match facts.parameters.get(index) {
+                                Some(Origin::Column(_, RowSource::Claim)) | None => None,
+                                Some(origin) => origin.get_column(),
+                            }
+                        }
+                        _ => None,
+                    };
+                    from.into_iter().for_each(|from| add_copy(from, self.get_column(*column)));
+                });
+            }
+        }
+        let column_count = self.statement.relations[0].table.columns.len();
+        for to in (0..column_count).map(|own| self.get_column(own)).filter(|_| !facts.is_lenient) {
+            to.list_generation_inputs().into_iter().for_each(|from| add_copy(from, to));
+        }
+    }
+
+    pub(super) fn check_values(
+        &self,
+        access: &Access,
+        facts: &Facts<'a>,
+    ) -> Result<Vec<FreeValue<'a>>> {
+        let target = &self.statement.relations[0];
+        let values = self.values.iter();
+        let values =
+            values.filter(|(own, _)| !access.annotations.unrestricted.has_column(target, *own));
+        let free_values: Vec<_> = (values
+            .filter(|(column, value)| self.is_chosen_by_device(*column, value, facts)))
+        .map(|(column, value)| FreeValue {
+            column: self.get_column(*column),
+            new_key: match self.statement.find_origin(value, facts) {
+                Some(Origin::NewKey(key)) => Some(key),
+                _ => None,
+            },
+            line: target.line,
+        })
+        .collect();
+        for key in target.table.iter_declared_foreign_keys() {
+            if let Some(column) = self.find_unrestricted_column(key, &free_values, access, facts) {
+                let value = FreeValue { column, new_key: None, line: target.line };
+                return Err(value.create_problem(Some(&key.referenced_table)));
+            }
+        }
+        Ok(free_values)
+    }
+
+    /// Returns a written column of `key` through which a device could name another's row.
+    fn find_unrestricted_column(
+        &self,
+        key: &ForeignKey,
+        free_values: &[FreeValue<'a>],
+        access: &Access,
+        facts: &Facts<'a>,
+    ) -> Option<TableColumn<'a>> {
+        let (schema, target) = (self.statement.schema, &self.statement.relations[0]);
+        let columns = key.columns.iter().filter_map(|(own, _)| target.table.find_column(own));
+        let columns = Vec::from_iter(columns.map(|own| self.get_column(own)));
+        let find_value = |column: TableColumn| {
+            self.values.iter().find(|(own, _)| *own == column.index).map(|(_, value)| value)
+        };
+        // Where each column's value comes from, if it is restricted.
+        let find_row = |column: TableColumn<'a>| {
+            let kept = Expr::Column(ColumnRef { source: 0, column: column.index });
+            let origin = match find_value(column) {
+                Some(value) => self.find_origin(column.index, value, facts)?,
+                // An annotation can exempt the target, which is then no restricted relation.
+                None if self.action == Action::Update => (self.statement.find_origin(&kept, facts))
+                    .unwrap_or(Origin::Column(column, RowSource::Unknown)),
+                None => return None,
+            };
+            match origin {
+                Origin::Claim => Some(RowSource::Claim),
+                Origin::Column(_, row) => Some(row),
+                Origin::NewKey(_) | Origin::Optional(_) => None,
+            }
+        };
+        let free = free_values.iter().filter(|free| {
+            columns.contains(&free.column)
+                && !free.new_key.is_some_and(|key| free.column.refers_to(key))
+        });
+        let free = Vec::from_iter(free.map(|own| own.column));
+        let restricted =
+            Vec::from_iter(columns.iter().filter_map(|&own| Some((own, find_row(own)?))));
+        if facts.is_lenient {
+            return free.first().copied().filter(|_| restricted.is_empty());
+        }
+        let parent = schema.tables.iter().find(|own| own.name == key.referenced_table);
+        let classify = |column| classify_column(schema, column, parent.unwrap_or(target.table));
+        let is_parent_key = |column: TableColumn<'a>| {
+            let mut pairs = key.columns.iter().filter(|(own, _)| *own == column.get_schema().name);
+            pairs.any(|(_, name)| {
+                parent
+                    .is_some_and(|own| own.has_unique_key_within(own.find_column(name).as_slice()))
+            })
+        };
+        // With `(tenant_id, job_id)`, a restricted tenant leaves only a choice among its own jobs.
+        // A restricted `job_id` does not restrict the tenant, if the number repeats.
+        let is_choice_within_scope =
+            free.iter().all(|&own| is_parent_key(own) || classify(own) >= KeyPart::Ambiguous);
+        let restricts_parent = |&(column, row): &(TableColumn<'a>, RowSource)| {
+            is_parent_key(column)
+                || match classify(column) {
+                    KeyPart::RowNumber => false,
+                    KeyPart::Ambiguous => row == RowSource::Claim,
+                    _ => row == RowSource::Claim || is_choice_within_scope,
+                }
+        };
+        if restricted.iter().any(restricts_parent) {
+            return None;
+        }
+        // The parts of two restricted rows' keys can form the key of a third.
+        let is_one_row = restricted.iter().all(|(_, row)| *row == restricted[0].1);
+        let mixed = restricted.iter().map(|(own, _)| *own).find(|&own| {
+            !is_one_row
+                && find_value(own).is_some()
+                && !access.annotations.unrestricted.has_column(target, own.index)
+        });
+        free.first().copied().or(mixed)
+    }
+}
+
+/// The expressions that can be the result of `value`, without the conditions that choose one.
+fn list_results(value: &Expr) -> Vec<&Expr> {
+    let Expr::Case { branches, otherwise } = value else { return vec![value] };
+    let results = branches.iter().map(|(_, result)| result).chain([&**otherwise]);
+    results.flat_map(list_results).collect()
+}
+
+impl<'a> FreeValue<'a> {
+    /// `references` has those of every definition of the catalog.
+    pub fn check_references(&self, references: &References<'a>) -> Result<()> {
+        match (references.find_parent(self.column), self.new_key) {
+            (None, _) | (Some(None), Some(_)) => Ok(()),
+            (Some(Some(parent)), Some(key)) if parent == key || self.column.refers_to(key) => {
+                Ok(())
+            }
+            (Some(parent), _) => Err(self.create_problem(parent.map(|own| &own.table.name))),
+        }
+    }
+
+    fn create_problem(&self, parent: Option<&QualifiedName>) -> Problem {
+        let table = format_table_name(&self.column.table.name);
+        let column = format!("{table}.{}", format_identifier(&self.column.get_schema().name));
+        let (consequence, rewrite) = match parent.map(format_table_name) {
+            Some(parent) => (
+                format!("a device can name any row of {parent}"),
+                format!(
+                    "write a claim, or read the value from a row of {parent} that a claim restricts \
+                     (INSERT ... SELECT ... FROM {parent} WHERE ..., or UPDATE ... FROM {parent})"
+                ),
+            ),
+            None => (
+                "that column decides who can reach the row".to_owned(),
+                "write a claim, or read the value from a row that a claim restricts".to_owned(),
+            ),
+        };
+        let message = format!("no claim restricts the value written to {column}: {consequence}");
+        let fix = format_annotation_fix(&rewrite, "any value is allowed", &column);
+        let exemption = Some(format_exemption(&column));
+        Problem { exemption, ..Problem::new(self.line, message, fix) }
+    }
+}

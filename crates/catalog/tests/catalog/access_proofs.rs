@@ -1,0 +1,193 @@
+//! Composite keys, roles, conflict targets and copied values in the access check.
+
+use std::collections::BTreeSet;
+
+use muster_catalog::{Schema, compile, find_unsafe_definitions, load_schema};
+use muster_plan::Catalog;
+
+use crate::support::{create_database, expect_catalog};
+
+const SCHEMA: &str = "
+    CREATE TABLE users (id int PRIMARY KEY, tenant_id int, nickname text);
+    CREATE TABLE orders (tenant_id int, order_id int, PRIMARY KEY (tenant_id, order_id));
+    CREATE TABLE parcels (id int PRIMARY KEY, tenant_id int, order_id int);
+    CREATE TABLE imports (id int PRIMARY KEY, tenant_id int, external_id int, UNIQUE (tenant_id, external_id));
+    CREATE TABLE exports (id int PRIMARY KEY, tenant_id int, external_id int);
+    CREATE TABLE rooms (building int, number int, user_id int, PRIMARY KEY (building, number));
+    CREATE TABLE desks (id int PRIMARY KEY, building int, room int, user_id int,
+                        FOREIGN KEY (building, room) REFERENCES rooms);
+    CREATE TABLE shifts (user_id int, day date, PRIMARY KEY (user_id, day));
+    CREATE TABLE holidays (day date PRIMARY KEY, user_id int);
+    CREATE TABLE events (id int, at timestamp, tenant_id int, project_id int, PRIMARY KEY (id, at))
+        PARTITION BY RANGE (at);
+    CREATE TABLE all_events PARTITION OF events DEFAULT;
+    ALTER TABLE all_events ADD FOREIGN KEY (project_id) REFERENCES projects;
+    CREATE TABLE remarks (id int PRIMARY KEY, event_id int);
+    CREATE TABLE posts (id int PRIMARY KEY, user_id int, audience text, team text, is_open boolean);
+    CREATE TABLE cards (id int PRIMARY KEY, user_id int, data jsonb,
+                        project int GENERATED ALWAYS AS ((data ->> 'project')::int) STORED REFERENCES projects);
+    CREATE FUNCTION touch(int) RETURNS int LANGUAGE sql AS 'SELECT 1'";
+
+const QUERIES: &str = "-- name: team_posts\nSELECT id FROM posts WHERE team = :auth_team;\n";
+
+/// Release 5416902 accepted these. Each has the exemption that its refusal names.
+const UNSAFE: &[(&str, &str)] = &[
+    (
+        "SELECT l.body FROM lines l JOIN invoices i ON i.id = l.invoice_id WHERE i.tenant_id = :auth_tenant",
+        "lines",
+    ),
+    (
+        "SELECT l.body FROM lines l JOIN invoices i ON i.id = l.invoice_id WHERE i.tenant_id = :auth_tenant AND :auth_is_admin",
+        "lines",
+    ),
+    (
+        "SELECT l.body FROM lines l JOIN invoices i ON i.id = l.invoice_id WHERE i.tenant_id = :auth_tenant AND i.id = :auth_invoice",
+        "lines",
+    ),
+    (
+        "SELECT id FROM parcels WHERE order_id IN (SELECT order_id FROM orders WHERE tenant_id = :auth_tenant)",
+        "parcels",
+    ),
+    (
+        "SELECT id FROM exports e WHERE tenant_id = :auth_tenant AND EXISTS (SELECT FROM imports WHERE external_id = e.external_id)",
+        "imports",
+    ),
+    (
+        "SELECT d.id FROM desks d WHERE d.room IN (SELECT number FROM rooms WHERE user_id = :auth_user)",
+        "desks",
+    ),
+    (
+        "SELECT s.user_id FROM shifts s JOIN holidays h ON h.day = s.day WHERE h.user_id = :auth_user",
+        "shifts",
+    ),
+    (
+        "SELECT id, (SELECT count(*) FROM tasks WHERE :auth_is_admin) AS total FROM projects WHERE tenant_id = :auth_tenant",
+        "tasks",
+    ),
+    (
+        "DELETE FROM desks WHERE building = :b AND room = :n AND EXISTS (SELECT FROM rooms WHERE building = :b AND user_id = :auth_user) AND EXISTS (SELECT FROM rooms WHERE number = :n AND user_id = :auth_user)",
+        "desks",
+    ),
+    (
+        "DELETE FROM tasks WHERE id = :id AND :auth_is_admin AND EXISTS (SELECT FROM projects WHERE tenant_id = :auth_tenant)",
+        "tasks",
+    ),
+    (
+        "DELETE FROM projects WHERE id = :a AND tenant_id = :auth_tenant AND :auth_is_admin; DELETE FROM tasks WHERE id = :b",
+        "tasks",
+    ),
+    (
+        "DELETE FROM users WHERE id = :a AND :auth_is_admin; UPDATE tasks SET project_id = :b WHERE id = :c AND user_id = :auth_user",
+        "tasks.project_id",
+    ),
+    (
+        "INSERT INTO projects SELECT :id, :auth_tenant WHERE :auth_is_admin ON CONFLICT (id) DO UPDATE SET body = 1",
+        "projects",
+    ),
+    (
+        "INSERT INTO projects VALUES (:id, :auth_tenant) ON CONFLICT (id) WHERE projects.tenant_id = :auth_tenant DO UPDATE SET body = 1",
+        "projects",
+    ),
+    ("UPDATE visits SET tenant = :tenant WHERE id = :id AND user_id = :auth_user", "visits.tenant"),
+    (
+        "INSERT INTO lines SELECT :tenant, id, :id FROM invoices WHERE user_id = :auth_user",
+        "lines.tenant_id",
+    ),
+    (
+        "INSERT INTO desks SELECT :id, a.building, b.number, :auth_user FROM rooms a, rooms b WHERE a.user_id = :auth_user AND b.user_id = :auth_user",
+        "desks.building",
+    ),
+    ("INSERT INTO tasks VALUES (:id, :project, :auth_user)", "tasks.project_id"),
+    ("INSERT INTO events VALUES (:id, :at, :auth_tenant, :project)", "events.project_id"),
+    (
+        "UPDATE posts SET audience = :x WHERE id = :id AND user_id = :auth_user; UPDATE posts SET team = audience WHERE id = :id AND user_id = :auth_user",
+        "posts.audience",
+    ),
+    (
+        "UPDATE users SET nickname = :x WHERE id = :auth_user;\n-- name: second\nINSERT INTO posts (id, team) SELECT :id, :x FROM users WHERE id = :auth_user AND nickname = :x",
+        "users.nickname",
+    ),
+    ("UPDATE cards SET data = :data WHERE id = :id AND user_id = :auth_user", "cards.data"),
+    ("SELECT touch(:auth_user), touch(:id)", ""),
+];
+
+const SAFE: &[&str] = &[
+    "SELECT l.body FROM lines l JOIN invoices i ON i.id = l.invoice_id AND i.tenant_id = l.tenant_id WHERE i.user_id = :auth_user",
+    "SELECT i.id FROM invoices i JOIN users u ON u.tenant_id = i.tenant_id WHERE u.id = :auth_user",
+    "SELECT i.id FROM imports i JOIN users u ON u.tenant_id = i.tenant_id WHERE u.id = :auth_user",
+    "SELECT d.id FROM desks d JOIN rooms r ON r.building = d.building AND r.number = d.room WHERE r.user_id = :auth_user",
+    "SELECT v.id FROM visits v WHERE tenant IN (SELECT tenant FROM sites WHERE tenant = :auth_tenant)",
+    "SELECT r.id FROM remarks r WHERE r.event_id IN (SELECT id FROM events WHERE tenant_id = :auth_tenant)",
+    "SELECT id, (SELECT count(*) FROM tasks WHERE :auth_is_admin) AS total FROM projects WHERE :auth_is_admin",
+    "DELETE FROM desks WHERE building = :b AND room = :n; DELETE FROM rooms WHERE building = :b AND number = :n AND user_id = :auth_user",
+    "DELETE FROM projects WHERE id = :a AND :auth_is_admin; DELETE FROM tasks WHERE id = :b",
+    "UPDATE projects SET body = 1 WHERE id = :a AND :auth_is_admin; INSERT INTO tasks VALUES (:b, :a, :auth_user)",
+    "DELETE FROM projects WHERE id = :a AND (tenant_id = :auth_tenant AND :auth_is_admin OR :auth_is_staff)",
+    "UPDATE visits SET site_number = :n WHERE id = :id AND tenant = :auth_tenant",
+    "INSERT INTO lines VALUES (:auth_tenant, :invoice, :id)",
+    "INSERT INTO lines SELECT tenant_id, :invoice, :id FROM users WHERE id = :auth_user",
+    "INSERT INTO desks SELECT :id, building, number, :auth_user FROM rooms WHERE user_id = :auth_user",
+    "UPDATE posts SET is_open = :x WHERE id = :id AND user_id = :auth_user; UPDATE posts SET team = CASE WHEN is_open THEN :auth_team END WHERE id = :id AND user_id = :auth_user",
+    "SELECT touch(:auth_user), touch(:auth_tenant)",
+];
+
+async fn create_schema() -> Schema {
+    let client = create_database(&format!("{}\n{SCHEMA}", include_str!("tenants.sql"))).await;
+    load_schema(&client).await.unwrap()
+}
+
+fn compile_case(schema: &Schema, annotations: &str, sql: &str) -> muster_catalog::Compilation {
+    let text = format!("-- name: subject\n{annotations}\n{sql}");
+    match sql.starts_with("SELECT") && !sql.contains("touch") {
+        true => compile(schema, &format!("{QUERIES}{text}"), ""),
+        false => compile(schema, QUERIES, &text),
+    }
+}
+
+fn format_exemption(name: &str) -> String {
+    if name.is_empty() { "-- access: public".into() } else { format!("-- unrestricted: {name}") }
+}
+
+fn find_suspensions(schema: &Schema, catalog: &Catalog) -> Vec<String> {
+    let queries = catalog.queries.iter().map(|plan| plan.id);
+    let ids = BTreeSet::from_iter(queries.chain(catalog.mutations.iter().map(|plan| plan.id)));
+    find_unsafe_definitions(schema, catalog, &ids).into_iter().map(|(_, reason)| reason).collect()
+}
+
+#[tokio::test]
+async fn unproved_restrictions_are_refused_and_suspended_if_deployed() {
+    let schema = create_schema().await;
+    for (sql, name) in UNSAFE {
+        let compilation = compile_case(&schema, "", sql);
+        let is_named = |fix: &str| fix.contains(&format!("\"{}\"", format_exemption(name)));
+        let diagnostics = &compilation.diagnostics;
+        assert!(diagnostics.iter().any(|own| is_named(&own.fix)), "{sql}\n{diagnostics:?}");
+        // A catalog has no annotations, so this is the one that the earlier release stored.
+        let catalog = expect_catalog(compile_case(&schema, "-- access: public", sql), sql);
+        assert!(!find_suspensions(&schema, &catalog).is_empty(), "{sql} is still served");
+    }
+}
+
+#[tokio::test]
+async fn proved_and_annotated_definitions_stay_served() {
+    let schema = create_schema().await;
+    let annotated = [
+        (
+            "-- unrestricted: posts.team",
+            "UPDATE posts SET team = :x WHERE id = :id AND user_id = :auth_user",
+        ),
+        (
+            "-- unrestricted: projects\n-- keys: all",
+            "SELECT t.body FROM tasks t JOIN projects p ON p.id = t.body WHERE t.user_id = :auth_user",
+        ),
+        ("-- access: public", "SELECT id, :auth_user AS viewer FROM tasks"),
+        (
+            "-- rows: at least one",
+            "DELETE FROM tasks WHERE project_id = :a AND user_id = :auth_user; DELETE FROM projects WHERE id = :a",
+        ),
+    ];
+    for (annotations, sql) in SAFE.iter().map(|sql| ("", *sql)).chain(annotated) {
+        let catalog = expect_catalog(compile_case(&schema, annotations, sql), sql);
+        assert_eq!(find_suspensions(&schema, &catalog), [""; 0], "{sql}");
+    }
+}
