@@ -1,8 +1,7 @@
-"""After `ADD COLUMN`, a pending write is confirmed without its effect.
+"""After `ADD COLUMN`, a pending write is not confirmed without its effect.
 
 In the mutation's subquery, `job_id` is the outer `drafts.job_id`. A migration adds a column of that name to the
-subquery's table, and PostgreSQL then resolves the name to the new column.
-
+subquery's table.
 Control: the new column has another name.
 """
 
@@ -41,4 +40,4 @@ def check(cluster, has_trigger):
                     f"the write is confirmed without a rejection, and the body is {body!r}; expected 'edited'")
 
 
-run_reproducer(check, known_failure="the write is confirmed without a rejection, and the body is")
+run_reproducer(check)

@@ -1,6 +1,4 @@
-"""Valid offline edits of one row are rejected, because a backlog's mutations share one transaction and one now().
-
-A history trigger keys its rows by the ticket and now(). Each write succeeds in a transaction of its own.
+"""Offline edits of one row are all applied although a history trigger's key includes now().
 
 Control: the device makes the same writes online, and waits for each verdict.
 """
@@ -32,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise(row == "boiler|2|done", f"the row is {row}; expected boiler|2|done. Rejections: {rejections}")
 
 
-run_reproducer(check, known_failure="expected boiler|2|done. Rejections")
+run_reproducer(check)

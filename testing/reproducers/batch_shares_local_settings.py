@@ -1,7 +1,4 @@
-"""A transaction-local setting of one write stays in effect for the later writes of the same push transaction.
-
-`import_title` turns the audit trigger off with set_config(..., true), which PostgreSQL undoes at the end of the
-transaction. An ordinary `rename_ticket` that follows it in an offline queue is confirmed without its audit row.
+"""A transaction-local setting of one write of a backlog does not apply to its later writes.
 
 Control: the device is online and each write is confirmed before the next is made.
 """
@@ -47,4 +44,4 @@ def check(cluster, has_trigger):
     require_promise(audited_ids == "1,3,4", f"all writes were confirmed, and audit_log has the tickets {audited_ids}; expected 1,3,4")
 
 
-run_reproducer(check, known_failure="all writes were confirmed, and audit_log has the tickets")
+run_reproducer(check)

@@ -1,9 +1,6 @@
-"""All writes of an offline queue get the same now(), so their order is lost and valid writes are rejected or dropped.
+"""Each write of a backlog has its own now(), so their order is kept and none is rejected or dropped as a duplicate.
 
-A device logs three statuses, readings and samples, 0.3 s apart, into tables whose time column has DEFAULT now().
-The latest status by time is then the first one, two readings are rejected as duplicates of UNIQUE (ticket_id, taken_at),
-and two samples with ON CONFLICT DO NOTHING are confirmed but not stored.
-
+A device logs three statuses, readings and samples into tables whose time column has DEFAULT now().
 Control: the device is online during the same writes.
 """
 
@@ -44,4 +41,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"got {actual}; expected {expected}")
 
 
-run_reproducer(check, known_failure="rejection_codes")
+run_reproducer(check)

@@ -1,8 +1,6 @@
-"""A write that violates a constraint which its function has deferred is never rejected.
+"""A write that violates a constraint which its function has deferred is rejected, and the next write is applied.
 
-The constraint is DEFERRABLE INITIALLY IMMEDIATE, and the mutation's function defers it with SET CONSTRAINTS. The
-violation must reject the write at the end of the mutation, and the device's next write must be applied.
-
+The constraint is DEFERRABLE INITIALLY IMMEDIATE, and the mutation's function defers it with SET CONSTRAINTS.
 Control: the constraint is INITIALLY DEFERRED.
 """
 
@@ -38,4 +36,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT note FROM stops WHERE id = 1") == "later write", "the later write is not applied")
 
 
-run_reproducer(check, known_failure="writes are pending; blocked_write is")
+run_reproducer(check)

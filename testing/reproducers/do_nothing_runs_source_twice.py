@@ -1,7 +1,4 @@
-"""INSERT ... SELECT ... ON CONFLICT DO NOTHING runs its SELECT twice, so a function in it takes effect twice.
-
-`take_stock` subtracts an amount from a ticket's quantity and returns the remainder, which the inserted row stores.
-Three writes of 10 must leave 70 of 100.
+"""`INSERT ... SELECT ... ON CONFLICT DO NOTHING` runs its SELECT once, so a function's effect happens once.
 
 Control: the same statement without ON CONFLICT DO NOTHING.
 """
@@ -39,4 +36,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"three writes stored {actual}; the same SQL in PostgreSQL stores {expected}")
 
 
-run_reproducer(check, known_failure="the same SQL in PostgreSQL stores")
+run_reproducer(check)

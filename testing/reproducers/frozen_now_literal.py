@@ -1,7 +1,5 @@
-"""A mutation that assigns 'now' stores the time of an earlier write.
+"""A mutation that assigns 'now' stores the time of each write.
 
-The literals 'now', 'today', 'tomorrow' and 'yesterday' keep the value that they had when a node's connection
-first ran the mutation. A refusal at `muster deploy` keeps the promise.
 Control: the mutation assigns now().
 """
 
@@ -38,4 +36,4 @@ def check(cluster, has_trigger):
                     f"{max(ages_s):.1f} s before the write was made")
 
 
-run_reproducer(check, known_failure="separately committed writes stored a time up to")
+run_reproducer(check)

@@ -1,6 +1,5 @@
-"""A volatile function in a guard runs several times for one write if its argument is a claim.
+"""A volatile function of a claim in a guard runs once, also beside a condition that can fail.
 
-A refusal at `muster deploy` keeps the promise.
 Control: the guard's other condition is `quantity >= :amount` in place of `quantity - :amount >= 0`.
 """
 
@@ -43,4 +42,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"one write consumed {actual} credits; its SQL consumes {expected} in psql")
 
 
-run_reproducer(check, known_failure="credits; its SQL consumes")
+run_reproducer(check)

@@ -1,7 +1,7 @@
-"""A transaction-local setting of one user's mutation is still set in other users' mutations.
+"""A transaction-local setting of one user's mutation is not set in other users' mutations.
 
-A function that only administrators may call sets app.is_admin with set_config(..., true), which a policy reads.
-The node runs several devices' pushes in one transaction, so the policy lets another tenant update a row that it must hide.
+A function that only administrators may call sets app.is_admin with set_config(..., true), which a policy reads. Another
+tenant updates hidden rows at the same time.
 Control: the administrator's writes are decided before the other users push.
 """
 
@@ -61,4 +61,4 @@ def check(cluster, has_trigger):
     require_promise(row_count == "0", f"{row_count} of {write_count} writes of tenant 2 to notes of tenant 1 passed the policy")
 
 
-run_reproducer(check, known_failure="writes of tenant 2 to notes of tenant 1 passed the policy")
+run_reproducer(check)

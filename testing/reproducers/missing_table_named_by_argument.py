@@ -1,8 +1,6 @@
-"""A write is rejected, instead of waiting for a missing table, if one of its arguments equals that table's name.
+"""A write waits for a missing table also if one of its arguments equals that table's name.
 
-A migration renames `tickets` and then undoes that. The write's `entity` argument is 'tickets', as in a polymorphic
-reference.
-
+A migration renames `tickets` and then undoes that. The write's `entity` argument is 'tickets'.
 Control: the argument is 'ticket'.
 """
 
@@ -29,4 +27,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT count(*) FROM comments") == "1", f"the write was rejected: {rejections}")
 
 
-run_reproducer(check, known_failure="the write was rejected")
+run_reproducer(check)

@@ -1,5 +1,4 @@
-"""A policy that reads current_setting('request.jwt.claim.x'), a form that access.md lists, works in a query,
-but every write to the user's own row is rejected, because a mutation gets only request.jwt.claims.
+"""A policy that reads `request.jwt.claim.NAME` works in a mutation as it does in a query.
 
 Control: the policy reads the claim from request.jwt.claims.
 """
@@ -33,4 +32,4 @@ def check(cluster, has_trigger):
     require_promise(not rejection, f"the edit of the user's own note is rejected as {rejection and rejection['code']}")
 
 
-run_reproducer(check, known_failure="the edit of the user's own note is rejected as")
+run_reproducer(check)

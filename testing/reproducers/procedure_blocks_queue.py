@@ -1,7 +1,5 @@
-"""A deployed CALL that succeeds in psql is never applied or rejected, and blocks the device's later writes.
+"""A deployed CALL with an OUT parameter or a COMMIT gets a verdict, and does not block the device's later writes.
 
-One procedure has an OUT parameter, and the other ends with COMMIT.
-A refusal at `muster deploy`, or any verdict, keeps the promise.
 Control: the procedures have neither.
 """
 
@@ -50,4 +48,4 @@ def check(cluster, has_trigger):
     require_promise(not list_blocked_devices(), f"no verdict after {VERDICT_TIMEOUT_S} s: {'; '.join(list_blocked_devices())}")
 
 
-run_reproducer(check, known_failure="writes are pending, blocked_write is")
+run_reproducer(check)

@@ -1,6 +1,5 @@
-"""A CALL of a procedure with an INOUT parameter changes the argument for the mutation's later statements.
+"""A CALL with an INOUT parameter leaves the argument unchanged for the later statements.
 
-A refusal at `muster deploy` keeps the promise.
 Control: the parameter's mode is IN.
 """
 
@@ -37,4 +36,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"the write with amount = 3 was confirmed and stored {actual}; psql stores {expected}")
 
 
-run_reproducer(check, known_failure="the write with amount = 3 was confirmed and stored")
+run_reproducer(check)

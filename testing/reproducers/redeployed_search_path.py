@@ -1,8 +1,6 @@
-"""A deployment with another `search_path` sends the old application's pending writes to another table.
+"""After a deployment with another `search_path`, the old application's pending writes go to their own table.
 
-Version 2 of the application has its tables in schema `v2`. The old application's offline write is confirmed, but is
-applied to `v2.tickets`, and disappears from the old application's list.
-
+Version 2 of the application has its tables in schema `v2`.
 Control: version 2 qualifies its table names, and is deployed with the same `search_path`.
 """
 
@@ -30,4 +28,4 @@ def check(cluster, has_trigger):
     require_promise(notes == "offline note|", f"public.tickets and v2.tickets have the notes {notes.split('|')}; rejections: {device.get_rejections()}")
 
 
-run_reproducer(check, known_failure="public.tickets and v2.tickets have the notes")
+run_reproducer(check)

@@ -1,8 +1,6 @@
-"""After a migration renames a column, a deployed mutation deletes the rows of every user.
+"""After a migration renames a column of a subquery, a deployed mutation does not reach other users' rows.
 
-The mutation's subquery reads `assignments.job_id`. Once that column has another name, the write must wait, as for any
-missing column. Instead PostgreSQL resolves the name to the outer `drafts.job_id`, so the restriction is true for all rows.
-
+PostgreSQL would resolve the name to the outer `drafts.job_id`, which makes the restriction true for all rows.
 Control: no migration.
 """
 
@@ -43,4 +41,4 @@ def check(cluster, has_trigger):
                                      f"blocked_write is {status['blocked_write']}, and rejection_count is {status['rejection_count']}")
 
 
-run_reproducer(check, known_failure="of the other users' 49 drafts; blocked_write is")
+run_reproducer(check)

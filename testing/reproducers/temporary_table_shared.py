@@ -1,6 +1,5 @@
-"""A temporary table with ON COMMIT DELETE ROWS keeps one write's rows for the next writes of a backlog.
+"""The rows that one write of a backlog puts in a temporary table are gone for the next write.
 
-The function therefore applies the earlier writes' rows again. A refusal at `muster deploy` keeps the promise.
 Control: the device is online and waits for each verdict.
 """
 
@@ -41,4 +40,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"the quantities are {actual}; the same calls in one psql session give {expected}")
 
 
-run_reproducer(check, known_failure="the same calls in one psql session give")
+run_reproducer(check)

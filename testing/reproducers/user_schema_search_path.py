@@ -1,6 +1,4 @@
-"""No write is ever applied if the tables are in the deploying role's own schema and the nodes have another role.
-
-The default `search_path` is `"$user", public`. Pushes keep its text, in which "$user" then means the nodes' role.
+"""Writes are applied if the tables are in the deploying role's own schema and the nodes have another role.
 
 Control: the tables are in `public`.
 """
@@ -32,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT note FROM tickets WHERE id = 1") == "done", f"rejections: {device.get_rejections()}")
 
 
-run_reproducer(check, known_failure="writes are pending; blocked_write is")
+run_reproducer(check)

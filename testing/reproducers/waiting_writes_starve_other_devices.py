@@ -1,9 +1,7 @@
-"""The waiting writes of some devices block another device's unrelated write without a time limit.
+"""The waiting writes of some devices do not block another device's unrelated write.
 
-An application transaction holds row locks. 30 devices reconnect, each with one offline write to a locked row of
-its own, and those writes wait. Another device then makes a write to an unlocked table, whose statement takes 0.3 s.
-It is not applied for as long as the others wait.
-
+An application transaction holds row locks. 30 devices reconnect, each with one offline write to a locked row of its
+own. Another device then makes a write to an unlocked table, whose statement takes 0.3 s.
 Control: the 30 devices make the same writes while they are connected.
 """
 
@@ -51,4 +49,4 @@ def check(cluster, has_trigger):
     return f"applied after {elapsed_s:.1f} s"
 
 
-run_reproducer(check, known_failure="), and was applied only when the other devices' row locks ended")
+run_reproducer(check)

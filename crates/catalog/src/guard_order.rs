@@ -40,6 +40,8 @@ pub(crate) enum UnguardedForm {
 #[derive(Default)]
 struct Rewriter<'a> {
     parameters: &'a [Parameter],
+    /// Whether a condition with a claim may be copied although it calls a function.
+    can_repeat_calls: bool,
     is_changed: bool,
     /// The text of each comparison that can fail.
     fallible_conditions: BTreeSet<String>,
@@ -48,27 +50,33 @@ struct Rewriter<'a> {
 
 /// In each WHERE of `sql`, puts the conjuncts that can fail on a row inside a CASE on copies of all
 /// conditions that cannot, which include every restriction. The result is the same wherever the
-/// original does not fail.
+/// original does not fail, unless a condition with a claim calls a volatile function.
 pub fn order_guards(sql: &str, parameters: &[Parameter]) -> String {
-    Rewriter::run(sql, parameters).0
+    Rewriter::run(sql, parameters, true).0
+}
+
+/// Like [`order_guards`], also for volatile functions. A condition with a claim and a call moves
+/// into the CASE, where no index serves it.
+pub fn order_guards_without_repeated_calls(sql: &str, parameters: &[Parameter]) -> String {
+    Rewriter::run(sql, parameters, false).0
 }
 
 /// Where `sql` has a condition that can fail and that [`order_guards`] cannot protect.
 pub(crate) fn find_unguarded_form(sql: &str, parameters: &[Parameter]) -> Option<UnguardedForm> {
-    Rewriter::run(sql, parameters).1.unguarded_form
+    Rewriter::run(sql, parameters, true).1.unguarded_form
 }
 
 /// The text has no types, so a cast that only widens a number counts too.
 pub(crate) fn count_fallible_conditions(sql: &str) -> usize {
-    Rewriter::run(sql, &[]).1.fallible_conditions.len()
+    Rewriter::run(sql, &[], true).1.fallible_conditions.len()
 }
 
 impl<'a> Rewriter<'a> {
-    fn run(sql: &str, parameters: &'a [Parameter]) -> (String, Self) {
+    fn run(sql: &str, parameters: &'a [Parameter], can_repeat_calls: bool) -> (String, Self) {
         let tokens = tokenize(sql).0.into_iter();
         let mut tokens = (tokens.filter(|(own, _)| !matches!(own.token, Token::Whitespace(_))))
             .map(|(own, range)| (own.token, &sql[range]));
-        let mut rewriter = Rewriter { parameters, ..Rewriter::default() };
+        let mut rewriter = Rewriter { parameters, can_repeat_calls, ..Rewriter::default() };
         let items = rewriter.read_items(&mut tokens);
         let rewritten = rewriter.rewrite_clauses(&items);
         (if rewriter.is_changed { rewritten } else { sql.to_owned() }, rewriter)
@@ -177,7 +185,9 @@ impl<'a> Rewriter<'a> {
                     let guards = std::mem::take(&mut join_guards);
                     return format!("{} {}", first.text, self.rewrite_condition(rest, &guards));
                 }
-                ON if !is_conflict => join_guards.extend(create_join_guard(&clauses[..=index])),
+                ON if !is_conflict => {
+                    join_guards.extend(create_join_guard(&clauses[..=index], self.can_repeat_calls))
+                }
                 JOIN if !has_suffix(clauses[index - 1], &[RIGHT, FULL]) => {}
                 _ => join_guards.clear(),
             }
@@ -226,16 +236,31 @@ impl<'a> Rewriter<'a> {
         let mut texts =
             Vec::from_iter(conjuncts.iter().map(|own| self.rewrite_condition(own, &[])));
         let mut guard = String::new();
+        // The first condition that can be no guard's copy, and all of later ranks, are evaluated in order.
+        let can_repeat_calls = self.can_repeat_calls;
+        let is_moved = |own: &[Item]| !can_repeat_calls && has_claim(own) && has_call(own);
+        let moved_rank =
+            conjuncts.iter().filter(|own| is_moved(own)).map(|own| get_rank(own)).min();
+        let moved_rank =
+            moved_rank.filter(|&rank| conjuncts.iter().any(|own| get_rank(own) > rank));
+        let mut chain = Vec::new();
         for rank in 0..=3 {
             let mut next_guards = Vec::new();
             if rank == 0 {
                 let fallible = conjuncts.iter().filter(|own| check_can_fail(own));
-                next_guards =
-                    [guards, &Vec::from_iter(fallible.filter_map(|own| relax(own)))].concat();
+                next_guards = [
+                    guards,
+                    &Vec::from_iter(fallible.filter_map(|own| relax(own, self.can_repeat_calls))),
+                ]
+                .concat();
             }
             for (own, text) in
                 conjuncts.iter().zip(&mut texts).filter(|(own, _)| get_rank(own) == rank)
             {
+                if moved_rank.is_some_and(|moved| rank > moved || rank == moved && is_moved(own)) {
+                    chain.push(std::mem::take(text));
+                    continue;
+                }
                 if !guard.is_empty() {
                     *text = format!("case when {guard} then {text} end");
                     self.is_changed = true;
@@ -248,6 +273,14 @@ impl<'a> Rewriter<'a> {
             if !next_guards.is_empty() {
                 guard = next_guards.join(" and ");
             }
+        }
+        if !chain.is_empty() {
+            let conditions = [guard].into_iter().chain(chain).filter(|own| !own.is_empty());
+            texts.retain(|own| !own.is_empty());
+            texts.extend(
+                conditions.rev().reduce(|inner, own| format!("case when {own} then {inner} end")),
+            );
+            self.is_changed = true;
         }
         texts.join(" and ")
     }
@@ -269,14 +302,14 @@ fn has_suffix(clause: &[Item], kinds: &[Keyword]) -> bool {
 }
 
 /// A condition that holds for every row of the join whose ON is the last of `clauses`.
-fn create_join_guard(clauses: &[&[Item]]) -> Option<String> {
+fn create_join_guard(clauses: &[&[Item]], can_repeat_calls: bool) -> Option<String> {
     use Keyword::*;
     let [.., before, table, [_, rest @ ..]] = clauses else { return None };
     let is_end = |own: &Item| {
         own.token == Token::Comma
             || [CROSS, FULL, INNER, LEFT, NATURAL, RIGHT].contains(&own.keyword)
     };
-    let condition = relax(rest.split(is_end).next()?)?;
+    let condition = relax(rest.split(is_end).next()?, can_repeat_calls)?;
     if table[0].keyword != JOIN || has_suffix(before, &[RIGHT, FULL]) {
         None
     } else if has_suffix(before, &[LEFT]) {
@@ -288,9 +321,12 @@ fn create_join_guard(clauses: &[&[Item]]) -> Option<String> {
 }
 
 /// A condition that cannot fail and is true whenever `condition` is. `None` stands for true.
-fn relax(condition: &[Item]) -> Option<String> {
+fn relax(condition: &[Item], can_repeat_calls: bool) -> Option<String> {
     use Keyword::*;
-    if !check_can_fail(condition) && (has_claim(condition) || !has_call(condition)) {
+    let relax = |own: &[Item]| relax(own, can_repeat_calls);
+    if !check_can_fail(condition)
+        && (can_repeat_calls && has_claim(condition) || !has_call(condition))
+    {
         return Some(join_text(condition));
     }
     match [OR, AND].map(|own| split_operands(condition, own)) {
@@ -448,6 +484,28 @@ mod tests {
             ),
         ] {
             assert_eq!(rewrite(condition), expected);
+        }
+    }
+
+    #[test]
+    fn call_with_a_claim_is_moved_and_not_copied() {
+        let parameters = [false, true].map(|is_claim| Parameter {
+            name: "p".into(),
+            value_type: Type::Int4,
+            is_claim,
+        });
+        for (condition, expected) in [
+            (
+                "id = $1 and a - $1 > 0 and f ($2) and 1 / b > 0",
+                "id = $1 and case when id = $1 then case when f ($2) then \
+                 case when a - $1 > 0 then 1 / b > 0 end end end",
+            ),
+            ("f (a , $2) and a :: bool", "case when f (a , $2) then a :: bool end"),
+            ("f (a , $2) and t = $2", "case when t = $2 then f (a , $2) end and t = $2"),
+        ] {
+            let sql =
+                order_guards_without_repeated_calls(&format!("where {condition}"), &parameters);
+            assert_eq!(Vec::from_iter(sql.split_whitespace().skip(1)).join(" "), expected);
         }
     }
 

@@ -26,6 +26,7 @@ mod schema;
 mod schema_loader;
 mod set_statement;
 mod source;
+mod statement_text;
 mod stored;
 mod syntax;
 
@@ -34,12 +35,15 @@ pub use compile::{Compilation, MUTATIONS_FILE, QUERIES_FILE, compile};
 pub use diagnostic::{Diagnostic, Severity};
 pub use explain::explain_catalog;
 pub use generate::{Language, NameCollision, generate_code};
-pub use guard_order::order_guards;
+pub use guard_order::{order_guards, order_guards_without_repeated_calls};
 pub use predicate::{ExposedColumns, Predicate};
 pub use schema::*;
 pub use schema_loader::load_schema;
 pub use set_statement::{SetStatement, create_set_statement};
 pub use source::{
     DefinitionSource, RewrittenSql, TokenError, rewrite_parameters, split_definitions,
+};
+pub use statement_text::{
+    StatementNames, create_forwarding_select, has_wildcard, list_statement_names,
 };
 pub use stored::find_unsafe_definitions;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::FutureExt;
+use muster_plan::quote_literal;
 use muster_protocol::DatabaseId;
 use tokio::sync::{Semaphore, watch};
 use tokio_postgres::{Client, Statement};
@@ -60,6 +61,8 @@ pub(crate) struct DatabaseSession {
     /// False once a result is abandoned, since the next statement would wait for the rest of it.
     pub is_reusable: bool,
     statements: HashMap<String, Statement>,
+    /// Restores the role and the settings with which the session began.
+    reset_sql: String,
 }
 
 impl DatabaseSession {
@@ -70,14 +73,19 @@ impl DatabaseSession {
                 biased;
                 client.batch_execute(DISABLE_TRANSACTION_TIMEOUT_SQL),
                 client.batch_execute(SESSION_SETTINGS),
-                client.query_typed_one("SELECT muster.get_epoch(), pg_backend_pid()", &[]),
+                client.query_typed_one("SELECT muster.get_epoch(), pg_backend_pid(), current_setting('muster.epochs_id', true)", &[]),
                 client.batch_execute(settings),
             )?;
             Ok::<_, Error>(row)
         });
         let row = row.await?;
         let (epoch, process_id) = (row.get::<_, i64>(0).cast_unsigned(), row.get(1));
+        let epochs_id = quote_literal(row.get::<_, Option<&str>>(2).unwrap_or_default());
         Ok(Self {
+            reset_sql: format!(
+                "SET SESSION AUTHORIZATION DEFAULT; RESET ROLE; RESET ALL; {SESSION_SETTINGS}
+                 {DISABLE_TRANSACTION_TIMEOUT_SQL}; SET muster.epochs_id = {epochs_id}; {settings}"
+            ),
             connection,
             epoch,
             process_id,
@@ -101,6 +109,12 @@ impl DatabaseSession {
 
     pub fn get_client(&self) -> &Client {
         &self.connection.client
+    }
+
+    /// Undoes whatever the application's SQL has done to the session.
+    pub async fn reset_state(&self) -> Result<(), Error> {
+        let sql = format!("{}; CLOSE ALL; SELECT muster.release_session_state()", self.reset_sql);
+        Ok(self.get_client().batch_execute(&sql).await?)
     }
 
     /// A larger row ends the connection before it is read, which [`Self::explain_error`] reports.

@@ -79,7 +79,7 @@ impl TcpProxy {
         self.state.is_holding.send_replace(is_holding);
     }
 
-    /// The next request that contains `marker` reaches the target without its `suffix`, and its
+    /// The next request that contains `marker` reaches the target up to its last `suffix`, and its
     /// connection drops all later requests.
     pub fn truncate_next_request(&self, marker: &'static [u8], suffix: &'static [u8]) {
         *self.state.truncation.lock().unwrap() = Some([marker, suffix]);
@@ -180,6 +180,7 @@ impl Connection {
             self.has_hold_marker.store(true, SeqCst);
         }
         let [_, suffix] = self.state.truncation.lock().unwrap().take_if(|own| contains(own[0]))?;
-        Some(request.strip_suffix(suffix).expect("the marked request ends with the suffix"))
+        let length = request.windows(suffix.len()).rposition(|bytes| bytes == suffix);
+        Some(&request[..length.expect("the marked request contains the suffix")])
     }
 }

@@ -4,7 +4,9 @@
 -- one without an id is a tombstone. One with a set length above 1 begins that many calls of one
 -- definition. The three arrays of dependencies say which mutation rests on which earlier one.
 -- A status is `committed`, `behind`, `previous_behind` or `restore_not_declared`, with the sequence
--- of that stream. If a mutation must wait, the error names the constraint `muster_wait`.
+-- of that stream. If a mutation must wait, the error names the constraint `muster_wait`. If it needs a
+-- transaction of its own and has none, the error is MU102, and its detail lists the ids of all such.
+-- If it has one, `statuses` ends with the further element `exclusive`.
 CREATE OR REPLACE FUNCTION muster.apply_pushes(
     subjects text[], device_ids uuid[], stream_ids uuid[], previous_stream_ids uuid[],
     previous_sequences bigint[], first_sequences bigint[], mutation_counts integer[],
@@ -47,20 +49,14 @@ DECLARE
     error_constraint text;
     has_deferred_constraints boolean;
     immediate_constraints text;
+    state jsonb;
+    checked_ids bigint[] := '{}';
+    states jsonb[] := '{}';
+    exclusive_ids bigint[];
+    node_role text := current_setting('role');
 BEGIN
     IF current_setting('muster.epochs_id', true) <> 'muster.epochs'::regclass::oid::text THEN
         RAISE cannot_connect_now USING MESSAGE = 'the database was restored from a dump';
-    END IF;
-
-    -- Most databases have none, and starting the aggregation costs more than the scan.
-    IF EXISTS (SELECT FROM pg_constraint WHERE condeferrable) THEN
-        SELECT bool_or(condeferred),
-               string_agg(format('%s.%I', connamespace::regnamespace, conname), ', ')
-                   FILTER (WHERE NOT condeferred AND has_schema_privilege(connamespace, 'USAGE'))
-        INTO has_deferred_constraints, immediate_constraints
-        -- SET CONSTRAINTS acts on every constraint of a name, so a name stays deferred if one of them is.
-        FROM (SELECT connamespace, conname, bool_or(condeferred) AS condeferred
-              FROM pg_constraint WHERE condeferrable GROUP BY connamespace, conname) AS names;
     END IF;
 
     -- Every node takes these in ascending order before any row lock, so pushes cannot deadlock.
@@ -143,13 +139,35 @@ BEGIN
     END IF;
 
     FOREACH checked_id IN ARRAY distinct_mutation_ids LOOP
-        BEGIN
-            CONTINUE WHEN muster.has_current_types(checked_id);
-        EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
-            NULL;  -- A table is gone or forbidden, which the statement itself then reports.
-        END;
-        outdated_ids := outdated_ids || checked_id;
+        CONTINUE WHEN array_position(mutation_ids, checked_id) IS NULL;
+        state := muster.get_state(checked_id);
+        checked_ids := checked_ids || checked_id;
+        states := states || state;
+        IF state -> 'is_outdated' = 'true' THEN
+            outdated_ids := outdated_ids || checked_id;
+        END IF;
+        IF state -> 'is_exclusive' = 'true' OR state ->> 'search_path' <> current_setting('search_path') THEN
+            exclusive_ids := exclusive_ids || checked_id;
+        END IF;
     END LOOP;
+    IF exclusive_ids IS NOT NULL THEN
+        IF mutation_count > 1 THEN
+            RAISE 'a mutation needs a transaction of its own, and the node will repeat the push'
+            USING ERRCODE = 'MU102', DETAIL = array_to_string(exclusive_ids, ' ');
+        END IF;
+        -- A mutation that shares its transaction reads no claims but those of its parameters.
+        PERFORM set_config('search_path', state ->> 'search_path', true), muster.set_claims(claims[push_indexes[1]]);
+        statuses := statuses || 'exclusive'::text;
+    -- Most databases have none, and starting the aggregation costs more than the scan.
+    ELSIF EXISTS (SELECT FROM pg_constraint WHERE condeferrable) THEN
+        SELECT bool_or(condeferred),
+               string_agg(format('%s.%I', connamespace::regnamespace, conname), ', ')
+                   FILTER (WHERE NOT condeferred AND has_schema_privilege(connamespace, 'USAGE'))
+        INTO has_deferred_constraints, immediate_constraints
+        -- SET CONSTRAINTS acts on every constraint of a name, so a name stays deferred if one of them is.
+        FROM (SELECT connamespace, conname, bool_or(condeferred) AS condeferred
+              FROM pg_constraint WHERE condeferrable GROUP BY connamespace, conname) AS names;
+    END IF;
     IF outdated_ids IS NOT NULL OR cardinality(checks) > 0 THEN
         FOR index IN 1 .. mutation_count LOOP
             IF mutation_ids[index] = ANY (outdated_ids) THEN
@@ -214,10 +232,6 @@ BEGIN
                             ELSE least(mutation_count, run_start + savepoint_interval - 1) END;
             BEGIN
                 LOOP
-                    -- The step before may be another device's, or may have changed the setting.
-                    IF current_setting('request.jwt.claims', true) IS DISTINCT FROM claims[push_indexes[mutation_index]] THEN
-                        PERFORM set_config('request.jwt.claims', claims[push_indexes[mutation_index]], true);
-                    END IF;
                     step_length := set_lengths[mutation_index];
                     IF step_length > 1 THEN
                         CASE muster.run_mutation_set(
@@ -241,8 +255,11 @@ BEGIN
                             RAISE '%', no_row_reason USING ERRCODE = 'MU000';
                         END IF;
                     END IF;
-                    -- Check what the mutation's own commit would, then restore the modes.
-                    IF has_deferred_constraints THEN
+                    -- Check what the mutation's own commit would, then restore the role or the modes.
+                    IF exclusive_ids IS NOT NULL THEN
+                        SET CONSTRAINTS ALL IMMEDIATE;
+                        PERFORM set_config('role', node_role, true);
+                    ELSIF has_deferred_constraints THEN
                         SET CONSTRAINTS ALL IMMEDIATE;
                         SET CONSTRAINTS ALL DEFERRED;
                         IF immediate_constraints IS NOT NULL THEN
@@ -268,7 +285,6 @@ BEGIN
                         rejection_detail = PG_EXCEPTION_DETAIL, error_context = PG_EXCEPTION_CONTEXT,
                         error_schema = SCHEMA_NAME, error_table = TABLE_NAME,
                         error_column = COLUMN_NAME, error_constraint = CONSTRAINT_NAME;
-                    PERFORM set_config('request.jwt.claims', claims[push_indexes[mutation_index]], true);
                     rejection_code := muster.classify_error(
                         mutation_ids[mutation_index], SQLSTATE, SQLERRM, error_context, error_schema,
                         error_table, error_column, error_constraint,
@@ -299,9 +315,10 @@ BEGIN
     END LOOP;
 
     -- A statement may have waited for DDL that the first check could not see yet.
-    FOREACH checked_id IN ARRAY distinct_mutation_ids LOOP
-        CONTINUE WHEN checked_id = ANY (outdated_ids) OR muster.has_current_types(checked_id);
-        RAISE serialization_failure USING MESSAGE = 'the type of a column changed during the push';
+    FOR index IN 1 .. cardinality(checked_ids) LOOP
+        IF muster.get_cached_state(checked_ids[index]) - 'name_version' <> states[index] - 'name_version' THEN
+            RAISE serialization_failure USING MESSAGE = 'the schema changed during the push';
+        END IF;
     END LOOP;
 END $$;
 

@@ -38,13 +38,6 @@ BEGIN
         SELECT FROM muster.mutations WHERE id = mutation_id AND column_lists <> muster.format_column_lists(statements));
 END $$;
 
--- Evaluated once per plan, as muster.are_calls_independent is.
-CREATE OR REPLACE FUNCTION muster.are_argument_types_current(mutation_id bigint, VARIADIC tables regclass[])
-RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
-BEGIN
-    RETURN muster.check_argument_types(mutation_id);
-END $$;
-
 -- A timestamp without a zone is UTC, as it is on the device.
 CREATE OR REPLACE FUNCTION muster.format_argument(parameter_use jsonb, argument text) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
@@ -116,13 +109,15 @@ BEGIN
             WHEN 'Call' THEN jsonb_build_array(jsonb_build_object('call', mutation.texts[position])) END;
         IF records_effects AND statement -> 'has_unknown_targets' = 'true' AND written_rows IS NULL THEN
             EXECUTE format(
-                'WITH muster_rows AS (%s RETURNING %I.*)
-                 SELECT (SELECT count(*) FROM (%s) AS source), jsonb_agg(muster_rows.*) FROM muster_rows',
-                mutation.texts[position], statement ->> 'alias', coalesce(mutation.sources[position], 'TABLE muster_rows'))
+                'WITH %s muster_rows AS (%s RETURNING %I.*)
+                 SELECT (SELECT count(*) FROM %s), jsonb_agg(muster_rows.*) FROM muster_rows',
+                'muster_source AS MATERIALIZED (' || mutation.sources[position] || '),',
+                mutation.texts[position], statement ->> 'alias',
+                CASE WHEN mutation.sources[position] IS NULL THEN 'muster_rows' ELSE 'muster_source' END)
             INTO row_count, written_rows;
         ELSIF mutation.sources[position] IS NOT NULL THEN
-            EXECUTE format('WITH muster_insert AS (%s) SELECT count(*) FROM (%s) AS source',
-                           mutation.texts[position], mutation.sources[position]) INTO row_count;
+            EXECUTE format('WITH muster_source AS MATERIALIZED (%s), muster_insert AS (%s) SELECT count(*) FROM muster_source',
+                           mutation.sources[position], mutation.texts[position]) INTO row_count;
         ELSE
             EXECUTE mutation.texts[position];
             GET DIAGNOSTICS row_count = ROW_COUNT;

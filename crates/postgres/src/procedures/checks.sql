@@ -1,5 +1,5 @@
 -- Runs one mutation that needs more than its function. `checks` can have:
---   is_outdated         the types of its columns have changed
+--   is_outdated         its function is not equivalent to its SQL, as after a change of a column's type
 --   recorded_arguments  the arguments with the claims that the device recorded, which the token lacks
 --   latest_us           it is a replay, first decided at some time from earliest_us to this one
 --   keys                for the last two, the key of each statement's target

@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 
-use muster_catalog::order_guards;
+use muster_catalog::{
+    create_forwarding_select, has_wildcard, list_statement_names, order_guards,
+    order_guards_without_repeated_calls,
+};
 use muster_plan::{
-    ArgumentComparison, Expr, MutationPlan, Operand, Parameter, PolicyRole, Statement,
-    StatementOutline, Type,
+    ArgumentComparison, Expr, MutationPlan, Operand, Parameter, ParameterUse, PolicyRole,
+    Statement, StatementOutline, Type,
 };
 use serde_json::{Value as Json, json};
 
@@ -19,6 +22,11 @@ pub(super) fn find_counted_source(
     outline: &StatementOutline,
 ) -> Option<Range<usize>> {
     statement.conflict.as_ref().filter(|own| !own.is_update).and(outline.source_range.clone())
+}
+
+/// What takes the place of the counted SELECT in its insert, so that it runs only once.
+pub(super) fn create_counted_select(source_sql: &str) -> String {
+    create_forwarding_select(source_sql, "muster_source")
 }
 
 /// One element of `muster.mutations.statements`. For an insert, `columns` are those that the table
@@ -54,11 +62,57 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "columns": Vec::from_iter(columns().map(|own| &own.name)),
         "required": Vec::from_iter(columns().filter(|own| !own.is_nullable).map(|own| &own.name)),
     });
+    description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);
     for key in ["uses", "suffix", "source"] {
         description[key] = texts[key].take();
     }
     description
+}
+
+/// What `bindings.sql` needs. `probe` is a format string for the statement, whose arguments are the
+/// column list of an insert without one, and then the type of each of `parameter_uses`.
+fn describe_names(plan: &MutationPlan, statement: &Statement, outline: &StatementOutline) -> Json {
+    let (sql, parameters) = (&statement.sql, &plan.parameters);
+    let parameter_uses =
+        Vec::from_iter(outline.parameter_uses.iter().map(|own| describe_use(plan, outline, own)));
+    let arguments = outline.parameter_uses.iter().zip(&parameter_uses).zip(2..).map(
+        |((usage, own), number)| {
+            let dimensions = own["dimensions"].as_str().unwrap_or_default();
+            (usage.range.clone(), format!("(NULL::%{number}$s{dimensions})"))
+        },
+    );
+    let column_list =
+        outline.omitted_list.map(|(position, _)| (position..position, "%1$s ".to_owned()));
+    let (mut probe, mut text_start) = (String::new(), 0);
+    for (range, placeholder) in column_list.into_iter().chain(arguments) {
+        probe += &(sql[text_start..range.start].replace('%', "%%") + &placeholder);
+        text_start = range.end;
+    }
+    let names = list_statement_names(sql);
+    json!({
+        "probe": probe + &sql[text_start..].replace('%', "%%"),
+        "parameter_uses": parameter_uses,
+        "target": outline.relations.first().map(|own| &own.table_sql),
+        "words": names.words,
+        "calls": names.calls,
+        "has_time_literal": names.has_time_literal,
+        "has_wildcard": outline.source_range.clone().is_some_and(|range| has_wildcard(&sql[range])),
+        "has_repeated_calls":
+            order_guards(sql, parameters) != order_guards_without_repeated_calls(sql, parameters),
+    })
+}
+
+fn describe_use(plan: &MutationPlan, outline: &StatementOutline, usage: &ParameterUse) -> Json {
+    let value_type = plan.parameters[usage.parameter].value_type.strip_modifier();
+    let relations = usage.column.iter().flat_map(|(_, relations)| relations);
+    json!({
+        "number": usage.parameter + 1,
+        "type": value_type.get_scalar_type().to_sql(),
+        "dimensions": if matches!(value_type, Type::Array(_)) { "[]" } else { "" },
+        "column": usage.column.as_ref().map(|(name, _)| name),
+        "tables": Vec::from_iter(relations.map(|&own| &outline.relations[own].table_sql)),
+    })
 }
 
 /// Whether a write can be independent of one that its device names as a dependency. A device knows
@@ -85,7 +139,7 @@ struct Template<'a> {
 }
 
 impl<'a> Template<'a> {
-    /// The statement, and its counted SELECT as `source`.
+    /// The statement, and its counted SELECT as `source`, whose rows it reads from `muster_source`.
     fn describe(
         plan: &'a MutationPlan,
         statement_index: usize,
@@ -94,31 +148,28 @@ impl<'a> Template<'a> {
     ) -> Json {
         let (uses, parameters) = (outline.parameter_uses.iter())
             .map(|usage| {
-                let parameter = plan.parameters[usage.parameter].clone();
-                let value_type = parameter.value_type.strip_modifier();
-                let relations = usage.column.iter().flat_map(|(_, relations)| relations);
-                let description = json!({
-                    "number": usage.parameter + 1,
-                    "type": value_type.get_scalar_type().to_sql(),
-                    "dimensions": if matches!(value_type, Type::Array(_)) { "[]" } else { "" },
-                    "column": usage.column.as_ref().map(|(name, _)| name),
-                    "tables": Vec::from_iter(relations.map(|&own| &outline.relations[own].table_sql)),
-                });
-                (description, parameter)
+                (describe_use(plan, outline, usage), plan.parameters[usage.parameter].clone())
             })
             .unzip();
         let statement @ Statement { sql, .. } = &plan.statements[statement_index];
         let mut template = Self { sql, outline, comparisons, statement_index, uses, parameters };
-        let mut description = template.describe_range(0..sql.len());
-        let source = find_counted_source(statement, outline);
-        description["source"] = source.map(|range| template.describe_range(range)).into();
+        let Some(source) = find_counted_source(statement, outline) else {
+            let text = template.format_range(0..sql.len(), comparisons.len());
+            let mut description = template.describe_text(&text);
+            description["source"] = Json::Null;
+            return description;
+        };
+        let [start, source_text, end] = [0..source.start, source.clone(), source.end..sql.len()]
+            .map(|range| template.format_range(range, comparisons.len()));
+        let mut description = template
+            .describe_text(&format!("{start} {} {end}", create_counted_select(&sql[source])));
+        description["source"] = template.describe_text(&source_text);
         description
     }
 
-    /// The SQL with its guards in order: the `prefix` and the value of each of `uses`, and then `suffix`.
-    fn describe_range(&mut self, range: Range<usize>) -> Json {
-        let sql = self.format_range(range, self.comparisons.len());
-        let sql = order_guards(&sql, &self.parameters);
+    /// `sql` with its guards in order: the `prefix` and the value of each of `uses`, and then `suffix`.
+    fn describe_text(&self, sql: &str) -> Json {
+        let sql = order_guards_without_repeated_calls(sql, &self.parameters);
         let mut text_start = 0;
         let uses = muster_plan::list_placeholders(&sql).into_iter().map(|(index, range)| {
             let mut usage = self.uses[index].clone();

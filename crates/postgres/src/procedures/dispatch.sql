@@ -16,8 +16,8 @@ END $$;
 
 -- muster.run_mutation calls the function of any deployed mutation, and muster.run_mutation_set its
 -- set-based function. The latter returns false, and changes nothing, if the calls must run singly,
--- and NULL if a call has failed and the caller must roll them back. muster.has_current_types is
--- false if the mutation must run dynamically.
+-- and NULL if a call has failed and the caller must roll them back. muster.get_cached_state has
+-- the result of muster.read_state.
 DO $$
 BEGIN
     EXECUTE format(
@@ -40,18 +40,17 @@ BEGIN
                 WHERE to_regproc(name_sql) IS NOT NULL),
                ' RETURN false; END'));
     EXECUTE format(
-        'CREATE OR REPLACE FUNCTION muster.has_current_types(mutation_id bigint)
-         RETURNS boolean LANGUAGE plpgsql AS %L',
+        'CREATE OR REPLACE FUNCTION muster.get_cached_state(mutation_id bigint)
+         RETURNS jsonb LANGUAGE plpgsql AS %L',
         concat('BEGIN ',
                (SELECT muster.create_dispatch_sql(array_agg(id ORDER BY id), array_agg(
-                    format('muster.are_argument_types_current(%L, %s)', id, tables_sql) ORDER BY id))
+                    format('muster.cache_state(%L, %s)', id, tables_sql) ORDER BY id))
                 FROM muster.mutations, LATERAL (
                     SELECT string_agg(DISTINCT format('%L::regclass', table_sql), ', ')
                     FROM jsonb_array_elements_text(
-                        jsonb_path_query_array(statements, '$[*].table')
-                        || jsonb_path_query_array(statements, '$[*].uses[*].tables[*]')) AS table_sql
-                    WHERE to_regclass(table_sql) IS NOT NULL) AS t (tables_sql)
-                WHERE tables_sql IS NOT NULL),
-               ' RETURN true; END'));
+                        jsonb_path_query_array(bindings, '$[*].tables[*].identity') || '"muster.mutations"') AS table_sql
+                ) AS t (tables_sql)
+                WHERE bindings IS NOT NULL),
+               ' RETURN muster.read_state(mutation_id); END'));
 END $$;
 

@@ -128,6 +128,8 @@ BEGIN
                 statements, state, context, failed_schema, failed_table, failed_column, failed_constraint)
             -- A missing privilege has this code too.
             WHEN state = '42501' THEN message LIKE '%violates row-level security policy%'
+            -- A procedure has tried to end the transaction, and a write is atomic.
+            WHEN state = '2D000' THEN true
             -- sequence_generator_limit_exceeded
             WHEN state = '2200H' THEN false
             -- Each label was valid when the definition was compiled.
@@ -162,6 +164,7 @@ RETURNS text LANGUAGE sql IMMUTABLE RETURN left(CASE
     WHEN state IN ('22003', '22008', '22015') THEN 'a value is out of range'
     WHEN left(state, 2) = '22' OR is_rejected AND left(state, 2) IN ('0A', '20', '3F', '42') THEN 'a value is not valid'
     WHEN left(state, 2) = '42' THEN 'the mutation does not fit the schema of the database'
+    WHEN state = '2D000' THEN 'a procedure of a mutation cannot commit or roll back'
     WHEN left(state, 2) = '54' THEN 'a limit of the database is exceeded'
     ELSE format('the database reported SQLSTATE %s', state)
 END, 1000);

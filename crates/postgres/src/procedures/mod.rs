@@ -10,13 +10,20 @@ use muster_plan::{
 };
 use tokio_postgres::Client;
 
-use self::description::{describe_role, describe_statement, find_counted_source};
+use self::description::{
+    create_counted_select, describe_role, describe_statement, find_counted_source,
+};
 use crate::error::Error;
 use crate::sql::join;
 
 /// Undoes `muster.assume_role`. The role may not use the `muster` schema, so this is no function of it.
 const LEAVE_ROLE_SQL: &str =
     "PERFORM set_config('role', muster_role, true), set_config('row_security', 'off', true); ";
+
+/// Names the schemas themselves, because `"$user"` would mean the role of the nodes in a push.
+const SEARCH_PATH_SQL: &str =
+    "SELECT set_config('search_path', coalesce(string_agg(quote_ident(name), ', '), ''), true)
+FROM unnest(current_schemas(false)) AS name WHERE name !~ '^pg_temp_';\n";
 
 /// The key of `plan` in `muster.mutations`.
 pub(crate) fn get_mutation_id(plan: &MutationPlan) -> i64 {
@@ -62,9 +69,11 @@ fn create_functions_sql<'a>(
         true => "excluded.column_lists",
         false => "coalesce(mutations.column_lists, excluded.column_lists)",
     };
-    let mut sql = include_str!("independence.sql").to_owned();
+    let mut sql = SEARCH_PATH_SQL.to_owned() + include_str!("independence.sql");
+    let mut compiled_ids = Vec::new();
     for plan in plans {
         let id = get_mutation_id(plan);
+        compiled_ids.extend(is_compiled.then_some(id));
         let statements = (0..plan.statements.len()).map(|index| describe_statement(plan, index));
         let statements = quote_literal(&serde_json::Value::from_iter(statements).to_string());
         let plan = &move_enum_casts(plan);
@@ -87,13 +96,20 @@ fn create_functions_sql<'a>(
         );
         sql.extend(create_set_function(plan, &format!("muster.mutation_set_{id:016x}")));
     }
-    sql + include_str!("dispatch.sql")
-        + include_str!("errors.sql")
+    sql + include_str!("errors.sql")
         + include_str!("dependencies.sql")
         + include_str!("argument_types.sql")
         + include_str!("targets.sql")
         + include_str!("replays.sql")
         + include_str!("checks.sql")
+        + include_str!("sharing.sql")
+        + include_str!("bindings.sql")
+        + include_str!("states.sql")
+        + &format!(
+            "CALL muster.bind_mutations('{{{}}}');\n",
+            join(compiled_ids, |id| id.to_string())
+        )
+        + include_str!("dispatch.sql")
         + include_str!("apply_pushes.sql")
 }
 
@@ -148,7 +164,7 @@ fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String 
         );
     }
     if plan.policy_role.is_some() {
-        // Deferred triggers run under the role too. The push restores the modes.
+        // Deferred triggers run under the role too.
         body += "SET CONSTRAINTS ALL IMMEDIATE;\n";
     }
     body += &format!("{leave_role_sql}RETURN NULL;\nEND");
@@ -161,15 +177,24 @@ fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String 
 
 /// PL/pgSQL that runs `statement` and sets `muster_row_count`.
 fn create_counting_sql(statement: &Statement, parameters: &[Parameter]) -> String {
-    let sql = order_guards(&statement.sql, parameters);
     if let Some(range) = find_counted_source(statement, &statement.create_outline(parameters)) {
-        let source = order_guards(&statement.sql[range], parameters);
+        let (mut sql, source) = (statement.sql.clone(), &statement.sql[range.clone()]);
+        sql.replace_range(range, &format!(" {} ", create_counted_select(source)));
         return format!(
-            "WITH muster_insert AS ({sql}) SELECT count(*) INTO muster_row_count FROM ({source}) AS source;\n"
+            "WITH muster_source AS MATERIALIZED ({}), muster_insert AS ({sql}) \
+             SELECT count(*) INTO muster_row_count FROM muster_source;\n",
+            order_guards(source, parameters)
         );
     }
-    let sql =
-        sql.strip_prefix("select ").map_or_else(|| sql.clone(), |calls| format!("PERFORM {calls}"));
+    let mut sql = order_guards(&statement.sql, parameters);
+    if let Some(calls) = sql.strip_prefix("select ") {
+        sql = format!("PERFORM {calls}");
+    } else if statement.action == Action::Call {
+        // PL/pgSQL's own CALL assigns the procedure's outputs to its arguments.
+        let arguments = join(1..=parameters.len(), |number| format!("${number}"));
+        let clause = if parameters.is_empty() { "" } else { "USING" };
+        sql = format!("EXECUTE {} {clause} {arguments}", quote_literal(&sql));
+    }
     format!("{sql}\n;\nGET DIAGNOSTICS muster_row_count = ROW_COUNT;\n")
 }
 

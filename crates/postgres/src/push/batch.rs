@@ -55,6 +55,13 @@ pub(super) struct Batch {
     faults: crate::Faults,
 }
 
+pub(super) struct BatchOutcome {
+    /// One per push.
+    pub outcomes: Vec<PushOutcome>,
+    /// The batch had one mutation, which needs a transaction of its own.
+    pub is_exclusive: bool,
+}
+
 impl Batch {
     pub fn new(group: &Group, options: &Options) -> Self {
         let mut batch = Self {
@@ -184,7 +191,7 @@ impl Batch {
     }
 
     /// Commits the batch and returns the outcome of each push.
-    pub async fn apply(&self, session: &mut DatabaseSession) -> Result<Vec<PushOutcome>, Error> {
+    pub async fn apply(&self, session: &mut DatabaseSession) -> Result<BatchOutcome, Error> {
         let parameters: [&(dyn ToSql + Sync); 24] = [
             &self.subjects,
             &self.device_ids,
@@ -217,7 +224,15 @@ impl Batch {
         }
         let sql = format!("CALL muster.push({PARAMETERS_SQL}, NULL, NULL)");
         let statement = session.prepare(&sql).await?;
-        Ok(self.read_outcomes(&session.get_client().query_one(&statement, &parameters).await?))
+        // Only a mutation that is alone can be exclusive. The reset is sent with the call, so that a
+        // paused node keeps no lock of the session either.
+        let (row, reset_result) = tokio::join!(
+            biased;
+            session.get_client().query_one(&statement, &parameters),
+            async { if self.mutation_ids.len() == 1 { session.reset_state().await } else { Ok(()) } },
+        );
+        session.is_reusable &= reset_result.is_ok();
+        Ok(self.read_outcomes(&row?))
     }
 
     /// Moves each stream back to just before its push, in the transaction that applies the batch.
@@ -226,7 +241,7 @@ impl Batch {
         &self,
         session: &DatabaseSession,
         parameters: &[&(dyn ToSql + Sync)],
-    ) -> Result<Vec<PushOutcome>, Error> {
+    ) -> Result<BatchOutcome, Error> {
         const REWIND_SQL: &str = "
             WITH pushes AS (SELECT * FROM unnest($1::uuid[], $2::bigint[]) AS p (id, first)),
             deletion AS (DELETE FROM muster.rejections USING pushes
@@ -245,9 +260,10 @@ impl Batch {
         Ok(self.read_outcomes(&result?))
     }
 
-    fn read_outcomes(&self, row: &tokio_postgres::Row) -> Vec<PushOutcome> {
+    fn read_outcomes(&self, row: &tokio_postgres::Row) -> BatchOutcome {
         let (statuses, sequences): (Vec<&str>, Vec<i64>) = (row.get(0), row.get(1));
-        (statuses.into_iter().zip(sequences).enumerate())
+        let is_exclusive = statuses.last() == Some(&"exclusive");
+        let outcomes = (statuses.into_iter().zip(sequences).enumerate())
             .map(|(index, (status, sequence))| {
                 let create_cursor = |ids: &[Uuid]| StreamCursor {
                     stream_id: StreamId(ids[index].into_bytes()),
@@ -267,6 +283,7 @@ impl Batch {
                     _ => PushOutcome::Behind(create_cursor(&self.previous_stream_ids)),
                 }
             })
-            .collect()
+            .collect();
+        BatchOutcome { outcomes, is_exclusive }
     }
 }

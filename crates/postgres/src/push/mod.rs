@@ -2,6 +2,7 @@
 
 mod batch;
 mod conditions;
+mod exclusion;
 mod locks;
 mod queue;
 mod request;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
 
-use self::batch::Batch;
+use self::batch::{Batch, BatchOutcome};
 pub use self::conditions::{Conditions, DecisionTime, list_target_keys};
 pub(crate) use self::locks::read_key_count_max;
 use self::queue::{Group, GroupLimits, Job, Queue};
@@ -116,13 +117,16 @@ impl Pusher {
     }
 }
 
-async fn apply_group(shared: &Shared, group: &Group) -> Result<Vec<PushOutcome>, Error> {
+async fn apply_group(shared: &Shared, group: &Group) -> Result<BatchOutcome, Error> {
     let apply = async move |session: &mut DatabaseSession, turn: &Turn| {
         turn.set_time_slice(group.get_time_slice());
         // A session's epoch never changes, so the transaction runs in the one that is checked.
         match group.epoch.is_none_or(|expected| expected == session.epoch) {
             true => Batch::new(group, &shared.options).apply(session).await,
-            false => Ok(vec![PushOutcome::OtherEpoch(session.epoch); group.jobs.len()]),
+            false => Ok(BatchOutcome {
+                outcomes: vec![PushOutcome::OtherEpoch(session.epoch); group.jobs.len()],
+                is_exclusive: false,
+            }),
         }
     };
     shared.pool.run(group.get_lane(), apply).await

@@ -10,6 +10,8 @@ use muster_protocol::{DeviceId, StreamCursor, Wait};
 use muster_stream::Lane;
 use tokio::sync::oneshot;
 
+use super::batch::BatchOutcome;
+use super::exclusion::ExclusiveMutations;
 use super::locks::{LockKey, LockSet};
 use super::request::{PushOutcome, PushRequest};
 use crate::error::Error;
@@ -20,6 +22,8 @@ const SHORT_BACKLOG_COUNT_MAX: usize = 16;
 const RANGE_LENGTH_DIVISOR: usize = 8;
 /// Bounds the time spent looking for jobs that can join a group.
 const SKIPPED_JOB_COUNT_MAX: usize = 256;
+/// A job that has waited for a key this many times in a row reserves all of its keys.
+const KEY_WAIT_COUNT_MAX: usize = 8;
 
 type DeviceKey = (Arc<str>, DeviceId);
 /// A time, and a number that orders equal times.
@@ -59,6 +63,8 @@ pub(super) struct Job {
     pub range: Range<usize>,
     /// `Isolated` or `Slow` if the last transaction failed.
     retry_class: Option<Class>,
+    /// How often it has had to wait for a key since its last transaction.
+    key_wait_count: usize,
 }
 
 impl Job {
@@ -66,12 +72,22 @@ impl Job {
         let locks = LockSet::new(&request);
         let retry_class = request.is_isolated.then_some(Class::Isolated);
         let arrival = (request.pending_since.unwrap_or_else(Instant::now), 0);
-        Self { request, locks, reply, arrival, range: 0..0, retry_class }
+        Self { request, locks, reply, arrival, range: 0..0, retry_class, key_wait_count: 0 }
     }
 
     fn set_range(&mut self, start: usize, length_max: usize, limits: GroupLimits) {
         let end = self.request.mutations.len().min(start + length_max.min(limits.size_max));
         self.range = self.locks.limit_range(start..end, limits.key_count_max);
+    }
+
+    /// Ends the range before its first exclusive mutation, or after it if it is the first. Returns
+    /// whether the job may share its transaction.
+    fn split_range(&mut self, exclusive_mutations: &ExclusiveMutations) -> bool {
+        let index = exclusive_mutations.find_first(&self.request.mutations[self.range.clone()]);
+        if let Some(index) = index {
+            self.range.end = self.range.start + index.max(1);
+        }
+        index != Some(0) && self.retry_class.is_none()
     }
 
     fn get_device_key(&self) -> DeviceKey {
@@ -96,6 +112,13 @@ pub(super) struct Group {
 }
 
 impl Group {
+    fn add_job(&mut self, mut job: Job, class: Class, size: usize) {
+        (self.size, self.epoch, self.class) = (self.size + size, job.request.epoch, class);
+        self.lock_keys.extend(job.locks.list_keys(job.range.clone()));
+        job.key_wait_count = 0;
+        self.jobs.push(job);
+    }
+
     pub fn get_lane(&self) -> Lane {
         match self.class {
             Class::Isolated => Lane::Retry,
@@ -113,15 +136,26 @@ impl Group {
     }
 }
 
+/// A job that others have passed too often, by taking its keys in turn. None of them takes another
+/// of its keys before it has started.
+struct Reservation {
+    device: DeviceKey,
+    class: Class,
+    lock_keys: BTreeSet<LockKey>,
+    waiters: Vec<DeviceKey>,
+}
+
 /// Invariant: each device in `jobs_by_device` is in exactly one of `ready_devices`, a list of
-/// `waiters_by_lock`, and a group that is running. Running groups have no lock key in common.
+/// `waiters_by_lock`, `reservation`, and a group that is running. Running groups have no lock key in common.
 pub(super) struct Queue {
     limits: GroupLimits,
     jobs_by_device: HashMap<DeviceKey, VecDeque<Job>>,
-    /// By class, then by the arrival of the device's first job.
+    /// By class, then by the arrival of the device's first job, or the time of its retry.
     ready_devices: [BTreeSet<(Arrival, DeviceKey)>; CLASSES.len()],
     /// Has an entry for each key of a running group.
     waiters_by_lock: HashMap<LockKey, Vec<DeviceKey>>,
+    reservation: Option<Reservation>,
+    exclusive_mutations: ExclusiveMutations,
     /// By class.
     running_counts: [usize; CLASSES.len()],
     /// The jobs of long groups that started while throttled.
@@ -137,6 +171,8 @@ impl Queue {
             jobs_by_device: HashMap::default(),
             ready_devices: Default::default(),
             waiters_by_lock: HashMap::default(),
+            reservation: None,
+            exclusive_mutations: ExclusiveMutations::default(),
             running_counts: Default::default(),
             throttled_job_count: 0,
             arrival_count: 0,
@@ -152,7 +188,12 @@ impl Queue {
         self.arrival_count += 1;
         self.mutation_count += job.get_size();
         job.arrival.1 = self.arrival_count;
-        job.set_range(0, usize::MAX, self.limits);
+        // The write that had to wait is the first, and will probably wait again.
+        job.set_range(
+            0,
+            if job.request.is_isolated { 1 } else { self.limits.size_max },
+            self.limits,
+        );
         let device = job.get_device_key();
         let is_new = !self.jobs_by_device.contains_key(&device);
         self.jobs_by_device.entry(device.clone()).or_default().push_back(job);
@@ -170,7 +211,14 @@ impl Queue {
         let backlog = jobs.iter().map(Job::get_size).sum::<usize>() - first.range.start;
         let class = if backlog > SHORT_BACKLOG_COUNT_MAX { Class::Long } else { Class::Short };
         let class = first.retry_class.unwrap_or(class);
-        self.ready_devices[class as usize].insert((first.arrival, device));
+        // Retries take turns: in order of arrival, the oldest would pass the others at each attempt.
+        self.arrival_count += 1;
+        let arrival = if first.retry_class.is_some() {
+            (Instant::now(), self.arrival_count)
+        } else {
+            first.arrival
+        };
+        self.ready_devices[class as usize].insert((arrival, device));
     }
 
     /// Whether another group of `class` may start. An eighth of the connections is kept for short
@@ -196,6 +244,7 @@ impl Queue {
         let mut group = Group::default();
         let classes =
             CLASSES.map(|class| self.is_below_share(class, is_throttled).then_some(class));
+        self.start_reserved_job(&mut group, &classes);
         for class in classes.into_iter().flatten() {
             self.fill_group(&mut group, class, true);
         }
@@ -214,6 +263,24 @@ impl Queue {
         Some(group)
     }
 
+    /// Makes the reserved job the first of `group` if its keys are free and it has one of `classes`.
+    fn start_reserved_job(&mut self, group: &mut Group, classes: &[Option<Class>]) {
+        let can_start = |own: &mut Reservation| {
+            classes.contains(&Some(own.class))
+                && !own.lock_keys.iter().any(|key| self.waiters_by_lock.contains_key(key))
+        };
+        let Some(Reservation { device, class, waiters, .. }) = self.reservation.take_if(can_start)
+        else {
+            return;
+        };
+        if let Some(mut job) = self.jobs_by_device.get_mut(&device).and_then(VecDeque::pop_front) {
+            let can_share = job.split_range(&self.exclusive_mutations);
+            let size = if can_share { job.range.len().max(1) } else { self.limits.size_max };
+            group.add_job(job, class, size);
+        }
+        waiters.into_iter().for_each(|device| self.schedule_device(device));
+    }
+
     /// Adds ready jobs of `class` in order while they fit. A long backlog joins a short one, which
     /// it delays, only if they have a common key.
     fn fill_group(&mut self, group: &mut Group, class: Class, needs_common_key: bool) {
@@ -224,13 +291,10 @@ impl Queue {
             && skipped_count < SKIPPED_JOB_COUNT_MAX
             && group.size < self.limits.size_max
             && let Some(jobs) = self.jobs_by_device.get_mut(device)
-            && let Some(job) = jobs.front()
+            && let Some(job) = jobs.front_mut()
         {
-            let size = if job.retry_class.is_some() {
-                self.limits.size_max
-            } else {
-                job.range.len().max(1)
-            };
+            let can_share = job.split_range(&self.exclusive_mutations);
+            let size = if can_share { job.range.len().max(1) } else { self.limits.size_max };
             let list_keys = || job.locks.list_keys(job.range.clone());
             let can_join = group.jobs.is_empty()
                 || job.request.epoch == group.epoch
@@ -239,23 +303,33 @@ impl Queue {
                     && (!needs_common_key || list_keys().any(|key| group.lock_keys.contains(&key)));
             if !can_join {
                 skipped_count += 1;
-            } else if let Some(key) = list_keys().find(|key| self.waiters_by_lock.contains_key(key))
+            } else if let Some(reservation) = &mut self.reservation
+                && list_keys().any(|key| reservation.lock_keys.contains(&key))
             {
                 ready_devices.remove(&entry);
-                self.waiters_by_lock.entry(key).or_default().push(device.clone());
-            } else {
+                reservation.waiters.push(device.clone());
+            } else if let held_key = list_keys().find(|key| self.waiters_by_lock.contains_key(key))
+                && let Some(key) = held_key
+            {
                 ready_devices.remove(&entry);
-                (group.size, group.epoch) = (group.size + size, job.request.epoch);
-                group.class = class;
-                group.lock_keys.extend(list_keys());
-                group.jobs.extend(jobs.pop_front());
+                if job.key_wait_count >= KEY_WAIT_COUNT_MAX && self.reservation.is_none() {
+                    let (device, lock_keys) = (device.clone(), list_keys().collect());
+                    self.reservation =
+                        Some(Reservation { device, class, lock_keys, waiters: Vec::new() });
+                } else {
+                    job.key_wait_count += 1;
+                    self.waiters_by_lock.entry(key).or_default().push(device.clone());
+                }
+            } else if let Some(job) = jobs.pop_front() {
+                ready_devices.remove(&entry);
+                group.add_job(job, class, size);
             }
             start = Bound::Excluded(entry);
         }
     }
 
     /// Records the result of a group's transaction, and answers the jobs that it ends.
-    pub fn finish_group(&mut self, group: Group, result: Result<Vec<PushOutcome>, Error>) {
+    pub fn finish_group(&mut self, group: Group, result: Result<BatchOutcome, Error>) {
         self.running_counts[group.class as usize] -= 1;
         for key in group.lock_keys {
             for device in self.waiters_by_lock.remove(&key).unwrap_or_default() {
@@ -263,10 +337,18 @@ impl Queue {
             }
         }
         let is_shared = group.jobs.len() > 1;
+        let must_split =
+            result.as_ref().is_err_and(|error| self.exclusive_mutations.record_refusal(error));
         for (index, mut job) in group.jobs.into_iter().enumerate() {
             let device = job.get_device_key();
             let outcome = match &result {
-                Ok(outcomes) => self.handle_outcome(&mut job, outcomes[index].clone()),
+                Ok(BatchOutcome { outcomes, is_exclusive }) => {
+                    if let [mutation] = &job.request.mutations[job.range.clone()] {
+                        self.exclusive_mutations.record_commit(mutation, *is_exclusive);
+                    }
+                    self.handle_outcome(&mut job, outcomes[index].clone())
+                }
+                Err(_) if must_split => None,
                 Err(error) => handle_error(&mut job, error, is_shared, self.limits),
             };
             match outcome {
@@ -325,15 +407,24 @@ fn handle_error(
 
 /// The outcome if `error` is that of the only mutation in `job.range`.
 fn read_wait(job: &Job, error: &Error) -> Option<PushOutcome> {
-    let Error::Postgres(error) = error else { return None };
-    let error = error.as_db_error().filter(|error| error.constraint() == Some("muster_wait"))?;
-    let sequence = job.request.first_sequence + job.range.start as u64;
-    let wait = Wait {
-        cursor: StreamCursor { stream_id: job.request.stream_id, sequence },
-        code: error.code().code().to_owned(),
-        reason: error.message().to_owned(),
+    let Error::Postgres(cause) = error else { return None };
+    let cause = cause.as_db_error()?;
+    let code = cause.code().code();
+    // The procedure's own statements and its commit can fail too.
+    let is_condition = ["23", "42", "53", "54", "P0", "40P01", "55P03", "57014"]
+        .iter()
+        .any(|own| code.starts_with(own));
+    let (reason, detail) = match cause.constraint() {
+        Some("muster_wait") => (cause.message().to_owned(), cause.detail().unwrap_or_default()),
+        _ if is_condition && !job.range.is_empty() => (error.to_redacted_string(), cause.message()),
+        _ => return None,
     };
-    Some(PushOutcome::Waiting { wait, detail: error.detail().unwrap_or_default().to_owned() })
+    let sequence = job.request.first_sequence + job.range.start as u64;
+    let cursor = StreamCursor { stream_id: job.request.stream_id, sequence };
+    Some(PushOutcome::Waiting {
+        wait: Wait { cursor, code: code.to_owned(), reason },
+        detail: detail.to_owned(),
+    })
 }
 
 #[cfg(test)]
@@ -369,7 +460,7 @@ mod tests {
             PushOutcome::Committed(StreamCursor { stream_id: StreamId::default(), sequence })
         });
         let outcomes = outcomes.collect();
-        queue.finish_group(group, Ok(outcomes));
+        queue.finish_group(group, Ok(BatchOutcome { outcomes, is_exclusive: false }));
     }
 
     #[test]
@@ -399,6 +490,37 @@ mod tests {
         let retry = PushRequest { mutations, pending_since, ..PushRequest::default() };
         queue.add_job(Job::new(retry, oneshot::channel().0));
         assert_eq!(list_jobs(&queue.take_group(false).unwrap()), [(0, 0..40)]);
+    }
+
+    #[test]
+    fn retry_of_an_old_backlog_does_not_pass_an_earlier_retry() {
+        let mut queue = create_queue(1);
+        for (device, age_s) in [(1, 0), (2, 1)] {
+            let request = PushRequest {
+                device_id: DeviceId([device; 16]),
+                mutations: vec![Mutation::Tombstone],
+                is_isolated: true,
+                pending_since: Some(Instant::now() - Duration::from_secs(age_s)),
+                ..PushRequest::default()
+            };
+            queue.add_job(Job::new(request, oneshot::channel().0));
+        }
+        assert_eq!(list_jobs(&queue.take_group(false).unwrap()), [(1, 0..1)]);
+    }
+
+    #[test]
+    fn backlog_gets_its_key_although_short_pushes_always_want_it() {
+        let mut queue = create_queue(2);
+        add_push(&mut queue, 1, 7, 1);
+        let mut running = queue.take_group(false).unwrap();
+        add_push(&mut queue, 2, 7, 50);
+        for _ in 0..=KEY_WAIT_COUNT_MAX {
+            assert!(queue.take_group(false).is_none());
+            add_push(&mut queue, 1, 7, 1);
+            commit_group(&mut queue, running);
+            running = queue.take_group(false).unwrap();
+        }
+        assert_eq!(list_jobs(&running), [(2, 0..50)]);
     }
 
     #[test]

@@ -32,6 +32,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/07_set_snapshots.sql"),
     include_str!("migrations/08_clock.sql"),
     include_str!("migrations/09_check_version.sql"),
+    include_str!("migrations/10_bindings.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the

@@ -101,7 +101,7 @@ INSERT INTO todos (id, due_at) VALUES (:id, :due_at);
 UPDATE todos SET user_id = gen_random_uuid(), due_at = :due_at WHERE id = :id;";
 
 #[tokio::test(flavor = "multi_thread")]
-async fn each_mutation_of_a_shared_transaction_has_its_own_role_and_claims() {
+async fn each_mutation_of_concurrent_pushes_has_its_own_transaction_role_and_claims() {
     let fixture =
         Fixture::start_with(&format!("{SCHEMA} {POLICY_SCHEMA}"), QUERIES, POLICY_MUTATIONS).await;
     let grants = create_grant_sql(&fixture.connect().await, "node").await.unwrap();
@@ -120,7 +120,6 @@ async fn each_mutation_of_a_shared_transaction_has_its_own_role_and_claims() {
             ..request
         })
     };
-    // Returns whether some pushes shared a transaction.
     let check_pushes = async |first_sequence: u64| {
         fixture.run_sql("TRUNCATE items, todos, audit, muster.rejections");
         let pushes = (1..=4).map(|own| {
@@ -142,15 +141,15 @@ async fn each_mutation_of_a_shared_transaction_has_its_own_role_and_claims() {
             "SELECT role_name, count(*) FROM audit WHERE right(user_id::text, 1)::integer = id % 10
                    GROUP BY 1 ORDER BY 1";
         assert_eq!(fixture.run_sql(sql), "member|8\nnode|4");
-        fixture.run_sql("SELECT count(DISTINCT rejected_at) < 4 FROM muster.rejections") == "t"
+        assert_eq!(
+            fixture.run_sql("SELECT count(DISTINCT rejected_at) FROM muster.rejections"),
+            "8"
+        );
     };
-    let mut sequences = (1..200).step_by(5);
+    check_pushes(1).await;
     // After the change of type, the statements run dynamically.
-    for sql in ["SELECT", "ALTER TABLE todos ALTER due_at TYPE timestamptz"] {
-        fixture.run_sql(sql);
-        // A node splits a slow transaction, as on a busy machine.
-        while !check_pushes(sequences.next().expect("no transaction was shared")).await {}
-    }
+    fixture.run_sql("ALTER TABLE todos ALTER due_at TYPE timestamptz");
+    check_pushes(6).await;
     for (sql, expected) in [
         ("REVOKE INSERT ON todos FROM member", "42501"),
         ("ALTER TABLE todos DISABLE ROW LEVEL SECURITY", "MU101"),

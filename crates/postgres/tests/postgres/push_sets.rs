@@ -184,8 +184,9 @@ async fn trigger_that_is_added_after_the_deployment_sees_one_row_at_a_time() {
         "{3,4}"
     );
 
+    // The first write shows the node that the mutation can share a transaction again.
     fixture.run_sql("DROP TRIGGER record_count ON items");
-    push_all(&node, 5, [5, 6].map(create_add).into()).await;
+    push_all(&node, 5, [5, 6, 7].map(create_add).into()).await;
     assert!(has_rows_of_one_statement(&fixture, "items", "id > 4"));
 }
 
@@ -237,21 +238,28 @@ async fn guard_that_is_redefined_after_a_set_has_run_sees_earlier_calls() {
          CREATE TABLE rooms (is_open boolean); INSERT INTO rooms VALUES (true);
          CREATE FUNCTION has_room() RETURNS boolean LANGUAGE sql IMMUTABLE RETURN true;"
     );
-    let mutations = "
-        -- name: take_seat
-        -- access: public
-        INSERT INTO seats SELECT :id WHERE has_room() AND EXISTS (SELECT FROM rooms WHERE is_open);";
-    for change_sql in [
-        "CREATE OR REPLACE FUNCTION has_room() RETURNS boolean LANGUAGE sql STABLE
-         RETURN (SELECT count(*) < 3 FROM seats)",
-        "DROP TABLE rooms; CREATE VIEW rooms AS SELECT count(*) < 3 AS is_open FROM seats",
+    for (guard, is_shared, change_sql) in [
+        (
+            "has_room()",
+            false,
+            "CREATE OR REPLACE FUNCTION has_room() RETURNS boolean LANGUAGE sql STABLE
+             RETURN (SELECT count(*) < 3 FROM seats)",
+        ),
+        (
+            "EXISTS (SELECT FROM rooms WHERE is_open)",
+            true,
+            "DROP TABLE rooms; CREATE VIEW rooms AS SELECT count(*) < 3 AS is_open FROM seats",
+        ),
     ] {
-        let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
+        let mutations = format!(
+            "-- name: take_seat\n-- access: public\nINSERT INTO seats SELECT :id WHERE {guard};"
+        );
+        let fixture = Fixture::start_with(&schema, QUERIES, &mutations).await;
         let options = Options::new(&fixture.server.get_url());
         let node = Node::start(Options { push_connection_count: 1, ..options }).await;
         let create_call = |id| create_mutation(&fixture.catalog, "take_seat", &[("id", id)]);
         push_all(&node, 1, [1, 2].map(create_call).into()).await;
-        assert!(has_rows_of_one_statement(&fixture, "seats", "true"));
+        assert_eq!(has_rows_of_one_statement(&fixture, "seats", "true"), is_shared);
         fixture.run_sql(change_sql);
         push_all(&node, 3, [3, 4].map(create_call).into()).await;
         let seats = fixture.run_sql("SELECT array_agg(id ORDER BY id) FROM seats");
@@ -304,7 +312,7 @@ async fn calls_run_singly_if_a_default_shows_their_order() {
         ("timestamptz DEFAULT clock_timestamp()", false),
         ("ticket", false),
         ("serial", false),
-        ("timestamptz DEFAULT now()", true),
+        ("timestamptz DEFAULT now()", false),
         ("uuid DEFAULT gen_random_uuid()", true),
     ];
     let mut schema = format!(

@@ -1,0 +1,175 @@
+//! Reads what the push functions need to know from the canonical text of a mutation's statement.
+
+use std::collections::BTreeSet;
+
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::Token;
+
+use crate::source::{fold_identifier, tokenize};
+
+/// What PostgreSQL resolves when it parses a statement.
+#[derive(Debug, Default)]
+pub struct StatementNames {
+    /// Every keyword and identifier.
+    pub words: BTreeSet<String>,
+    /// The words that precede a parenthesis.
+    pub calls: BTreeSet<String>,
+    /// A literal such as `'now'` may stand for the time at which the statement is parsed.
+    pub has_time_literal: bool,
+}
+
+pub fn list_statement_names(sql: &str) -> StatementNames {
+    let tokens = list_tokens(sql);
+    let mut names = StatementNames::default();
+    for (index, (token, text)) in tokens.iter().enumerate() {
+        if let Token::Word(word) = token {
+            let name = fold_identifier(&word.value, word.quote_style);
+            if matches!(tokens.get(index + 1), Some((Token::LParen, _))) {
+                names.calls.insert(name.clone());
+            }
+            names.words.insert(name);
+        } else if is_untyped_literal(token) {
+            let mut words = text.split(|own: char| !own.is_ascii_alphabetic());
+            names.has_time_literal |= words.any(|word| {
+                ["now", "today", "tomorrow", "yesterday"].contains(&&*word.to_ascii_lowercase())
+            });
+        }
+    }
+    names
+}
+
+/// Whether the select list of `select_sql` has `*`.
+pub fn has_wildcard(select_sql: &str) -> bool {
+    split_select_list(&list_tokens(select_sql)).iter().any(|item| is_wildcard(item))
+}
+
+/// A SELECT that gives an insert the rows of `select_sql` from the common table expression `name`.
+/// It repeats each untyped literal, which is text there and must take the type of its column.
+pub fn create_forwarding_select(select_sql: &str, name: &str) -> String {
+    let tokens = list_tokens(select_sql);
+    let items = split_select_list(&tokens);
+    if items.is_empty() || items.iter().any(|item| is_wildcard(item)) {
+        return format!("select * from {name}");
+    }
+    let aliases = Vec::from_iter((1..=items.len()).map(|number| format!("muster_{number}")));
+    let values =
+        items.iter().zip(&aliases).map(|(item, alias)| find_literal(item).unwrap_or(alias));
+    format!(
+        "select {} from {name} as {name} ({})",
+        Vec::from_iter(values).join(", "),
+        aliases.join(", ")
+    )
+}
+
+fn list_tokens(sql: &str) -> Vec<(Token, &str)> {
+    let tokens = tokenize(sql).0.into_iter().map(|(own, range)| (own.token, &sql[range]));
+    tokens.filter(|(token, _)| !matches!(token, Token::Whitespace(_))).collect()
+}
+
+fn get_keyword(token: &Token) -> Keyword {
+    match token {
+        Token::Word(word) if word.quote_style.is_none() => word.keyword,
+        _ => Keyword::NoKeyword,
+    }
+}
+
+/// The items of the first select list. The result is empty for a set operation, whose literals are text.
+fn split_select_list<'a, 't>(tokens: &'a [(Token, &'t str)]) -> Vec<&'a [(Token, &'t str)]> {
+    use Keyword::*;
+    let Some(select) = tokens.iter().position(|(own, _)| get_keyword(own) == SELECT) else {
+        return Vec::new();
+    };
+    let (mut items, mut depth, mut start) = (Vec::new(), 0, Some(select + 1));
+    for index in select + 1..tokens.len() {
+        let (token, previous) = (&tokens[index].0, &tokens[index - 1].0);
+        let is_name = *previous == Token::Period || get_keyword(previous) == AS;
+        let is_end = match (token, get_keyword(token)) {
+            (Token::LParen | Token::LBracket, _) => {
+                depth += 1;
+                false
+            }
+            (Token::RParen | Token::RBracket, _) => {
+                depth -= 1;
+                depth < 0
+            }
+            _ if depth > 0 || is_name => false,
+            (_, UNION | INTERSECT | EXCEPT) => return Vec::new(),
+            (_, ALL | DISTINCT) if index == select + 1 => {
+                start = Some(index + 1);
+                false
+            }
+            (Token::Comma, _) => {
+                items.extend(start.map(|start| &tokens[start..index]));
+                start = start.map(|_| index + 1);
+                false
+            }
+            (_, FROM) => get_keyword(previous) != DISTINCT,
+            (_, GROUP) => get_keyword(previous) != WITHIN,
+            (_, keyword) => {
+                [WHERE, HAVING, WINDOW, ORDER, LIMIT, OFFSET, FETCH, FOR].contains(&keyword)
+            }
+        };
+        if is_end {
+            items.extend(start.take().map(|start| &tokens[start..index]));
+        }
+    }
+    items.extend(start.map(|start| &tokens[start..]));
+    items
+}
+
+fn is_wildcard(item: &[(Token, &str)]) -> bool {
+    matches!(item.last(), Some((Token::Mul, _)))
+}
+
+fn is_untyped_literal(token: &Token) -> bool {
+    use Token::{
+        DollarQuotedString, EscapedStringLiteral, SingleQuotedString, UnicodeStringLiteral,
+    };
+    get_keyword(token) == Keyword::NULL
+        || matches!(
+            token,
+            SingleQuotedString(_)
+                | EscapedStringLiteral(_)
+                | DollarQuotedString(_)
+                | UnicodeStringLiteral(_)
+        )
+}
+
+/// The text of the untyped literal that `item` consists of, apart from parentheses and an alias.
+fn find_literal<'t>(item: &[(Token, &'t str)]) -> Option<&'t str> {
+    let tokens = item.iter().filter(|(own, _)| !matches!(own, Token::LParen | Token::RParen));
+    let tokens = Vec::from_iter(tokens.take_while(|(own, _)| get_keyword(own) != Keyword::AS));
+    match tokens[..] {
+        [(literal, text)] | [(literal, text), (Token::Word(_), _)]
+            if is_untyped_literal(literal) =>
+        {
+            Some(text)
+        }
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forwarding_select_repeats_only_untyped_literals() {
+        for (sql, expected) in [
+            (
+                "select $1, 'a', (null) as b, 'c' :: text from t, u",
+                "1, 'a', null, 4 from s as s (1, 2, 3, 4)",
+            ),
+            ("(select distinct 'a' b, f ('x', y) order by x, y)", "'a', 2 from s as s (1, 2)"),
+            (
+                "select a is distinct from b, t.from, e'x' where c",
+                "1, 2, e'x' from s as s (1, 2, 3)",
+            ),
+            ("select 'a', t.* from t", "* from s"),
+            ("select 'a' from t union select 'b'", "* from s"),
+        ] {
+            let actual = create_forwarding_select(sql, "s").replace("muster_", "");
+            assert_eq!(actual, format!("select {expected}"));
+        }
+    }
+}

@@ -1,0 +1,92 @@
+-- How a mutation must run in the schema as it is now. A *state* has:
+--   search_path    that of its deployment
+--   change         the result of muster.compare_bindings, for which it waits
+--   is_exclusive   it needs a transaction of its own
+--   is_outdated    it must run dynamically
+--   name_version   the result of muster.read_name_version for `words` and `has_application_calls`
+
+-- Changes with the DDL that discards no plan: a new table or function of one of the names, and the
+-- redefinition of a function whose result is a constant of a plan through an inlined one.
+CREATE OR REPLACE FUNCTION muster.read_name_version(words name[], has_application_calls boolean) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT concat(
+        (SELECT sum(oid::bigint + relnamespace::bigint) FROM pg_class WHERE relname = ANY (words) AND relpersistence <> 't'), ' ',
+        (SELECT sum(xmin::text::bigint) FROM pg_proc WHERE proname = ANY (words)), ' ',
+        (SELECT sum(xmin::text::bigint) FROM pg_proc WHERE has_application_calls AND oid >= 16384)));
+END $$;
+
+CREATE OR REPLACE FUNCTION muster.read_state(mutation_id bigint) RETURNS jsonb
+LANGUAGE plpgsql VOLATILE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    mutation muster.mutations := (SELECT own FROM muster.mutations AS own WHERE id = mutation_id);
+    statement jsonb;
+    binding jsonb;
+    change jsonb;
+    is_exclusive boolean := false;
+    is_outdated boolean;
+    has_application_calls boolean := false;
+    words name[] := '{}';
+BEGIN
+    IF mutation.search_path IS NULL THEN
+        RAISE undefined_function USING MESSAGE = 'the mutation is not deployed';
+    END IF;
+    PERFORM set_config('search_path', mutation.search_path, true);
+    is_outdated := NOT muster.check_argument_types(mutation_id);
+    FOR index IN 0 .. jsonb_array_length(mutation.statements) - 1 LOOP
+        statement := mutation.statements -> index;
+        binding := mutation.bindings -> index;
+        -- The search skips a schema that the role may not use, and could find the name in another.
+        change := coalesce(change, (
+            SELECT jsonb_build_object('code', '42501', 'message', 'permission denied for schema ' || (own ->> 'schema'))
+            FROM jsonb_array_elements(binding -> 'tables' || (binding -> 'objects')) AS own
+            WHERE own ->> 'kind' IS DISTINCT FROM 'type' AND NOT own ? 'argument_count' AND NOT has_schema_privilege(
+                coalesce(statement #>> '{role,name}', current_user), to_regnamespace(own ->> 'schema'), 'USAGE') LIMIT 1));
+        EXIT WHEN change IS NOT NULL;
+        IF binding ->> 'fingerprint' IS DISTINCT FROM muster.hash_candidates(statement -> 'names', binding -> 'tables') THEN
+            binding := muster.resolve_statement_as_owner(mutation_id, index + 1, muster.list_argument_types(statement));
+            change := muster.compare_bindings(mutation.bindings -> index, binding);
+        END IF;
+        is_exclusive := is_exclusive OR muster.is_shareable(statement, binding) IS NOT TRUE;
+        -- Its function parses a literal only once, and has copies of the conditions with claims.
+        is_outdated := is_outdated OR statement #> '{names,has_time_literal}' = 'true'
+            OR (statement #> '{names,has_repeated_calls}' = 'true' AND binding -> 'has_volatile_calls' = 'true') IS TRUE;
+        has_application_calls := has_application_calls OR (binding -> 'has_application_calls' = 'true') IS TRUE OR EXISTS (
+            SELECT FROM muster.list_called_functions(muster.list_table_expressions(statement)) AS own
+            WHERE NOT muster.is_native(own));
+        words := ARRAY(SELECT unnest(words) UNION SELECT jsonb_array_elements_text(statement #> '{names,calls}')
+                       UNION SELECT own ->> 'name' FROM jsonb_array_elements(binding -> 'tables') AS own ORDER BY 1);
+    END LOOP;
+    RETURN jsonb_strip_nulls(jsonb_build_object(
+        'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
+        'words', words::text, 'has_application_calls', has_application_calls,
+        'name_version', muster.read_name_version(words, has_application_calls)));
+END $$;
+
+-- Evaluated once per plan, as muster.are_calls_independent is.
+CREATE OR REPLACE FUNCTION muster.cache_state(mutation_id bigint, VARIADIC tables regclass[])
+RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN muster.read_state(mutation_id);
+END $$;
+
+-- The present state, or the error with which the mutation waits.
+CREATE OR REPLACE FUNCTION muster.get_state(mutation_id bigint) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    state jsonb;
+BEGIN
+    state := muster.get_cached_state(mutation_id);
+    IF state ->> 'name_version' <> muster.read_name_version(
+        (state ->> 'words')::name[], (state -> 'has_application_calls')::boolean)
+    THEN
+        DISCARD PLANS;
+        state := muster.get_cached_state(mutation_id);
+    END IF;
+    IF state ? 'change' THEN
+        RAISE USING ERRCODE = state #>> '{change,code}', MESSAGE = state #>> '{change,message}';
+    END IF;
+    RETURN state;
+EXCEPTION WHEN OTHERS OR query_canceled THEN
+    RAISE USING ERRCODE = SQLSTATE, MESSAGE = muster.describe_error(SQLSTATE, SQLERRM, '', false),
+                DETAIL = SQLERRM, CONSTRAINT = 'muster_wait';
+END $$;

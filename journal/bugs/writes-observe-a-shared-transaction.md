@@ -1,0 +1,26 @@
+# Writes observe their shared transaction
+
+**Found by** four independent tests (of access, SQL, the database and pushes), each by a model.
+
+**How it showed.** A local setting of one user's write applied to other users' writes, and passed a policy. A temporary
+table kept its rows. A backlog had one `now()`, so valid writes were rejected as duplicates or dropped by `DO NOTHING`. A
+constraint that a function had deferred failed at `COMMIT`, which blocked the device for ever with no `blocked_write`.
+
+**Cause.** Up to 512 writes ran in one transaction, which imitated only some effects of a commit.
+
+**Fix.** `sharing.sql` lists what provably cannot observe a transaction, from PostgreSQL's own expression trees and
+catalogs. Every other mutation gets one transaction per write, and the node resets the session after it. The database
+enforces this in each transaction, so it also holds for later triggers and for older nodes. An error of the commit itself
+is now reported as a wait.
+
+**Options that were dropped.** Resetting settings between writes leaves `now()` and temporary tables. A `COMMIT` per write
+inside the procedure leaves `statement_timestamp()` and the session's state. Making every deferrable constraint
+exclusive would cost Django's schemas all batching, so the existing check after each write stays for those.
+
+**Limits.** After a reset, PostgreSQL reports a custom setting as `''` and not as missing, as on any pooled connection.
+A node of 5416902 does not reset its sessions.
+
+**Cost.** One commit per exclusive write.
+
+**Tests.** `push_differential.rs`, and the scripts `local_setting_reaches_other_device`, `batch_shares_local_settings`,
+`temporary_table_shared`, `batch_shares_now`, `backlog_shares_transaction_time` and `deferred_by_function`.
