@@ -37,6 +37,7 @@ BEGIN
         $1, $2, $3, $4, $5, $6, $7, '{}', $8, $9, $10, $11, $12, $14, $15, '{}', $13, '{}', '{}', '{}',
         ARRAY(SELECT DISTINCT id FROM unnest($10, $14) AS call (id, code) WHERE id IS NOT NULL AND code IS NULL),
         $16, $17, array_fill('{}'::text, ARRAY[cardinality($1)]));
+    statuses := statuses[:cardinality($1)];
     COMMIT;
 END $$;
 
