@@ -1,14 +1,13 @@
-"""One update of a row with an unselected `ean13[]` column stops every list of the node.
+"""An update of a row with an unselected `ean13[]` column stops no list of the node.
 
-pgoutput cannot send an array of a type without a binary output function, so the change stream fails at that row. The
-node abandons its slot and rebuilds all views. A new slot waits for open transactions, so with one open, a list of
-another table gets no update. `muster deploy` accepts the table, and no query reports an error.
+pgoutput cannot send an array of a type without a binary output function. A writing transaction is open, so a new slot
+would give no updates.
 
 Control: the column is `text[]`. The transaction is open in both runs.
 """
 
-from database_support import require_settled, try_deploy
-from harness import TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, run_reproducer
+from database_support import require_settled
+from harness import TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, require_promise, run_reproducer
 
 SCHEMA = TICKET_SCHEMA + """
 CREATE EXTENSION isn;
@@ -22,13 +21,21 @@ QUERIES = {**TICKET_QUERIES, "parts": "SELECT id, stock FROM parts WHERE owner_i
 
 def check(cluster, has_trigger):
     cluster.start_database(SCHEMA.format(element_type="ean13" if has_trigger else "text"))
-    if refusal := try_deploy(cluster, QUERIES, TICKET_MUTATIONS):
-        return refusal
-    cluster.start_node()
-    device = cluster.open_device("all_tickets")
+    cluster.deploy_application(QUERIES, TICKET_MUTATIONS)
+    nodes = [cluster.start_node() for _ in range(2)]
+    cluster.wait_for_value("SELECT count(*) FROM pg_replication_slots WHERE active", 1)
+    device, parts_device = cluster.open_device("all_tickets"), cluster.open_device("parts", owner_id=2)
     cluster.database.open_session().run_sql("BEGIN; INSERT INTO report_runs VALUES (1)")
     cluster.run_sql("UPDATE parts SET stock = stock + 1; UPDATE tickets SET owner_id = 2 WHERE id = 1")
     require_settled(device)
+    require_settled(parts_device)
+    for ticket_id in range(2, 5):
+        cluster.run_sql(f"""BEGIN; DELETE FROM tickets WHERE id = {ticket_id}; UPDATE parts SET stock = stock + 1;
+                            UPDATE tickets SET quantity = quantity + 1; COMMIT""")
+    require_settled(device)
+    require_settled(parts_device)
+    for node in nodes:
+        require_promise(node.get_metric("muster_stream_resets_total") == 1, "a node has rebuilt all its views")
 
 
-run_reproducer(check, known_failure="all_tickets")
+run_reproducer(check)

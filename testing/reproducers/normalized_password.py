@@ -31,4 +31,4 @@ def check(cluster, has_trigger):
     require_promise(not problems, "; ".join(problems).replace("\n", " "))
 
 
-run_reproducer(check, known_failure="sync node@1")
+run_reproducer(check)

@@ -1,8 +1,7 @@
-"""If the replication connection cannot be reopened for 3 s, the node abandons its valid slot.
+"""A node keeps its valid slot while its replication connection is refused.
 
-Another client, such as a backup, holds the last WAL sender. After three refusals the node creates a new slot and
-rebuilds its views. While a writing transaction is open it gets no updates at all, although docs/replication.md says
-that it resumes with `max_slot_wal_keep_size`.
+Another client, such as a backup, holds the last WAL sender for 3 s. A writing transaction is open, so a new slot
+would give no updates.
 
 Control: the connection is lost in the same way, and no other client takes the WAL sender.
 """
@@ -36,4 +35,4 @@ def check(cluster, has_trigger):
     require_settled(device)
 
 
-run_reproducer(check, known_failure="all_tickets")
+run_reproducer(check)

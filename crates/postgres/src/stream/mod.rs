@@ -18,6 +18,7 @@ mod output;
 mod pgoutput;
 mod reader;
 mod relay;
+mod replication;
 mod retention;
 mod session;
 mod slot;

@@ -1,6 +1,6 @@
 //! Parses the messages of pgoutput's protocol version 1, without copying values.
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use muster_plan::{Name, QualifiedName};
 
 pub(super) enum Message<'a> {
@@ -73,6 +73,16 @@ pub(super) fn parse_message(mut bytes: &[u8]) -> Option<Message<'_>> {
 /// The id of the table that `bytes` describes, if it is a relation message.
 pub(super) fn get_described_relation(bytes: &[u8]) -> Option<u32> {
     bytes.strip_prefix(b"R")?.try_get_u32().ok()
+}
+
+/// Turns the change of a row into a message that invalidates its table. Any other stays.
+pub(super) fn replace_row_with_truncation(message: Bytes) -> Bytes {
+    match message.first_chunk::<5>() {
+        Some([b'I' | b'U' | b'D', relation_id @ ..]) => {
+            [b"T".as_slice(), &1_u32.to_be_bytes(), &[0], relation_id].concat().into()
+        }
+        _ => message,
+    }
 }
 
 fn parse_relation(input: &mut &[u8]) -> Option<RelationMessage> {

@@ -14,6 +14,7 @@ use super::event::Commit;
 use super::gate::Gate;
 use super::output::Output;
 use super::reader::Reader;
+use super::replication::is_decoding_error;
 use super::source::Source;
 use super::{barrier_writer, maintenance, retention, slot};
 use crate::error::{Error, run_with_timeout};
@@ -22,8 +23,8 @@ use crate::settings::{SlotKind, Topology, check_settings};
 
 /// The bound of the queue between the reader and the gate.
 const QUEUE_LENGTH_MAX: usize = 8192;
-/// After this many sessions in a row whose replication failed without a release, the slot's position
-/// is taken to be undecodable and the node starts from a new one.
+/// After this many decoding errors or crashes of the server without a release, the slot's position is
+/// taken to be undecodable and the node starts from a new one.
 const REFUSAL_COUNT_MAX: usize = 3;
 
 /// The state that one session leaves to the next.
@@ -63,6 +64,7 @@ impl Follower {
             epoch: control.epoch,
             generation: release_count,
         };
+        let has_restarted = context.primary.borrow().epoch != primary.epoch;
         context
             .primary
             .send_if_modified(|current| std::mem::replace(current, primary.clone()) != primary);
@@ -79,7 +81,9 @@ impl Follower {
         };
         if self.output.release_count > release_count {
             self.refusal_count = 0;
-        } else if matches!(&error, Error::Replication(_)) {
+        } else if is_decoding_error(&error)
+            || (has_restarted && matches!(error, Error::Replication(_)))
+        {
             self.refusal_count += 1;
         }
         Err(error)

@@ -1,73 +1,19 @@
 //! Where a node reads transactions: its own replication slot, or another node's.
 
-use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
-use pgwire_replication::{Lsn, ReplicationClient, ReplicationEvent};
-use tokio::task::JoinSet;
+use pgwire_replication::Lsn;
 
-use super::barrier::{self, Barrier};
+use super::barrier::Barrier;
 use super::context::{Slot, Upstream};
 use super::decoder::Decoder;
 use super::event::{Commit, Event};
 use super::failover_slot;
 use super::output::DecodedTransaction;
 use super::relay::{Publisher, Subscription};
+use super::replication::Replication;
 use super::slot;
-use crate::error::{Error, run_with_timeout};
-use crate::pool::{CONTROL_TIMEOUT, DISABLE_TRANSACTION_TIMEOUT_SQL, Primary};
-use crate::schema::{INVALIDATION_PREFIX, PUBLICATION};
-
-const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-/// The events that the client reads ahead. Each has a whole row of any size.
-const EVENT_COUNT_MAX: usize = 2;
-/// The server ends the walsender of a paused or unreachable node, which frees a temporary slot.
-const REPLICATION_SETTINGS: &str = "-c wal_sender_timeout=15s -c statement_timeout=0 \
-    -c lock_timeout=0 -c idle_session_timeout=0 -c client_connection_check_interval=1s";
-
-/// A replication connection whose socket closes when it is dropped.
-pub(super) struct Replication {
-    pub client: ReplicationClient,
-    xid: u32,
-    slot_maintenance: JoinSet<Infallible>,
-}
-
-impl Drop for Replication {
-    fn drop(&mut self) {
-        self.client.abort();
-    }
-}
-
-impl Replication {
-    async fn start(&mut self) -> Result<(), Error> {
-        self.client.start().await?;
-        run_with_timeout("starting replication", CONTROL_TIMEOUT, self.client.wait_started()).await
-    }
-
-    async fn read_event(&mut self) -> Result<Event, Error> {
-        let create_end_error = || Error::Interrupted("the replication stream has ended".into());
-        loop {
-            match self.client.recv().await?.ok_or_else(create_end_error)? {
-                ReplicationEvent::Begin { xid, .. } => self.xid = xid,
-                ReplicationEvent::XLogData { data, .. } => return Ok(Event::Data(data)),
-                ReplicationEvent::Message { transactional: true, prefix, content, .. } => {
-                    match prefix.as_str() {
-                        barrier::MESSAGE_PREFIX => return Ok(Event::Barrier(content)),
-                        INVALIDATION_PREFIX => return Ok(Event::Invalidation(content)),
-                        _ => {}
-                    }
-                }
-                ReplicationEvent::Commit { lsn, end_lsn, commit_time_micros } => {
-                    let commit =
-                        Commit { lsn: lsn.0, xid: self.xid, time_microseconds: commit_time_micros };
-                    return Ok(Event::Commit { commit, end_lsn: end_lsn.0 });
-                }
-                _ => {}
-            }
-        }
-    }
-}
+use crate::error::Error;
 
 impl Upstream {
     /// Streams from `commit` on, which the source returns first. Returns `None` if neither the slot
@@ -95,33 +41,6 @@ impl Upstream {
         self.start_source(replication, name).await.map(Some)
     }
 
-    pub async fn connect_replication(
-        &self,
-        slot_name: &str,
-        start_lsn: u64,
-    ) -> Result<Replication, Error> {
-        let Primary { endpoint, epoch, .. } = &self.primary;
-        let config = (self.context.connector)
-            .create_replication_config(endpoint, slot_name, PUBLICATION, REPLICATION_SETTINGS)
-            .with_start_lsn(Lsn(start_lsn))
-            .with_ack_lsn(Lsn(0))
-            .with_status_interval(STATUS_INTERVAL)
-            .with_wakeup_interval(STATUS_INTERVAL)
-            .with_buffer_size(EVENT_COUNT_MAX)
-            .with_binary(true);
-        let client = ReplicationClient::connect_gated(config).await?;
-        let mut replication = Replication { client, xid: 0, slot_maintenance: JoinSet::new() };
-        let disable = replication.client.simple_query(DISABLE_TRANSACTION_TIMEOUT_SQL);
-        run_with_timeout("connecting for replication", CONTROL_TIMEOUT, disable).await?;
-        let sql = format!("SELECT WHERE muster.get_epoch() = {epoch}");
-        let query = replication.client.simple_query(&sql);
-        if run_with_timeout("connecting for replication", CONTROL_TIMEOUT, query).await?.is_empty()
-        {
-            return Err(Error::Interrupted(format!("{endpoint} has restarted")));
-        }
-        Ok(replication)
-    }
-
     /// Streams from this node's slot `name`, and records it as the one to resume from.
     pub async fn start_source(
         self: &Arc<Self>,
@@ -132,13 +51,13 @@ impl Upstream {
         replication.slot_maintenance = failover_slot::start_maintenance(self);
         let publisher = Publisher::start(self, &name);
         self.context.set_slot(Slot { name, is_own: true });
-        Ok(Source::new(self.clone(), Transport::Slot(replication, publisher)))
+        Ok(Source::new(self.clone(), Transport::Slot(replication.into(), publisher)))
     }
 }
 
 pub(super) enum Transport {
     /// With a publisher if this node relays the slot.
-    Slot(Replication, Option<Publisher>),
+    Slot(Box<Replication>, Option<Publisher>),
     Relay(Box<Subscription>),
 }
 
@@ -165,7 +84,7 @@ impl Source {
             let event = match &mut self.transport {
                 Transport::Relay(subscription) => subscription.read_event().await?,
                 Transport::Slot(replication, publisher) => {
-                    let event = replication.read_event().await?;
+                    let event = replication.read_event(&self.upstream).await?;
                     publisher.iter_mut().for_each(|publisher| publisher.publish_event(&event));
                     event
                 }
