@@ -1,4 +1,4 @@
-"""With the documented MUSTER_LOG=debug, a node logs rows, arguments and the token's whole payload.
+"""With MUSTER_LOG=debug or trace, a node logs no row, argument or claim.
 
 Control: MUSTER_LOG=muster_server=debug, the manual's other example.
 """
@@ -11,6 +11,8 @@ from harness import require_promise, run_reproducer, wait_until
 SCHEMA = """
 CREATE TABLE notes (id int PRIMARY KEY, tenant_id int NOT NULL, body text NOT NULL);
 INSERT INTO notes VALUES (1, 1, 'first');
+CREATE FUNCTION report_note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', NEW.body; RETURN NEW; END $$;
+CREATE TRIGGER report_note BEFORE UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION report_note();
 """
 QUERIES = {"search_notes": "SELECT id, body FROM notes WHERE tenant_id = :auth_tenant_id AND body !~ :pattern ORDER BY id"}
 MUTATIONS = {"edit_note": "UPDATE notes SET body = :body WHERE id = :id AND tenant_id = :auth_tenant_id"}
@@ -20,7 +22,7 @@ MARKERS = ["MARKER_CLAIM", "MARKER_QUERY_ARGUMENT", "MARKER_WRITE_ARGUMENT", "MA
 def check(cluster, has_trigger):
     cluster.start_database(SCHEMA)
     cluster.deploy_application(QUERIES, MUTATIONS)
-    os.environ["MUSTER_LOG"] = "debug" if has_trigger else "muster_server=debug"
+    os.environ["MUSTER_LOG"] = "trace" if has_trigger else "muster_server=debug"
     node = cluster.start_node()
     del os.environ["MUSTER_LOG"]
     device = start_device(cluster, "user1", tenant_id=1, email="MARKER_CLAIM")
@@ -33,4 +35,4 @@ def check(cluster, has_trigger):
     require_promise(not logged_markers, f"the node's log contains {logged_markers}")
 
 
-run_reproducer(check, known_failure="the node's log contains")
+run_reproducer(check)

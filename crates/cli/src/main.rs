@@ -14,7 +14,8 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::{Parser, ValueEnum};
 use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 /// An offline-first sync engine with live queries, on PostgreSQL.
 #[derive(Parser)]
@@ -39,9 +40,14 @@ fn initialize_logging(format: LogFormat) -> anyhow::Result<()> {
     let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     // Reporting a failed write uses `eprintln!`, which panics if the log's disk is full.
     let builder = builder.log_internal_errors(false);
+    // Below warnings, libraries log statements' parameters, the database's notices and whole frames.
+    let targets =
+        Targets::new().with_default(LevelFilter::WARN).with_target("muster", LevelFilter::TRACE);
     match format {
-        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => builder.json().init(),
+        LogFormat::Text => {
+            builder.with_ansi(std::io::stderr().is_terminal()).finish().with(targets).init()
+        }
+        LogFormat::Json => builder.json().finish().with(targets).init(),
     }
     Ok(())
 }
