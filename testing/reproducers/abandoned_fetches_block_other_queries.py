@@ -1,7 +1,7 @@
-"""The slow fetches of a device that has left block every other query that takes over 100 ms.
+"""The slow fetches of a device that has left block no other query, and the node ends their statements.
 
-One user opens three slow searches, closes them and exits. The node does not cancel their statements, which keep
-all slow permits. On the now quiet server, another user's query that takes about 0.4 s stays `loading` for over 30 s.
+One user opens three slow searches, closes them and exits. Another user's query that takes about 0.4 s, and therefore
+counts as slow too, must settle.
 
 Control: the first user opens two searches.
 """
@@ -38,7 +38,10 @@ def check(cluster, has_trigger):
     is_current = poll_until(lambda: device.last_results["search"]["status"] == "current", SETTLE_TIMEOUT_S + 5)
     require_promise(is_current, f"after {SETTLE_TIMEOUT_S + 5} s, the only subscribed query of the node is "
                     f"{describe_result(device.last_results['search'])}")
-    return f"current after {time.monotonic() - start_time:.1f} s"
+    detail = f"current after {time.monotonic() - start_time:.1f} s"
+    sql = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE '%is_match%' AND pid <> pg_backend_pid()"
+    require_promise(poll_until(lambda: cluster.run_sql(sql) == "0", SETTLE_TIMEOUT_S), "the closed searches still run")
+    return detail
 
 
-run_reproducer(check, known_failure="s, the only subscribed query of the node is")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""A query that exceeded `view_row_count_max` still fails 30 s after its rows fell, on a connected device.
+"""A query that exceeded `view_row_count_max` settles within 30 s after its rows fell, on a connected device.
 
 Control: the rows never exceed the limit.
 """
@@ -25,4 +25,4 @@ def check(cluster, has_trigger):
         raise BrokenPromise(error) from error
 
 
-run_reproducer(check, known_failure="ticket_count")
+run_reproducer(check)

@@ -1,7 +1,7 @@
-"""A node that cannot store a large set keeps the healthy nodes from building it.
+"""A node that cannot store a large set does not keep the healthy nodes from building it.
 
 The first node cannot write files (a file size limit stands for a full disk), so its build of a set fails and its
-devices retry. It keeps the claim on the set's snapshot. A device of the second, healthy node stays `loading`.
+devices retry. A device of the second, healthy node must get the set.
 
 Control: no device asks the first node for the set.
 """
@@ -64,4 +64,4 @@ def check(cluster, has_trigger):
     return f"current after {time.monotonic() - start_time:.1f} s"
 
 
-run_reproducer(check, known_failure="after 45 s on the healthy node (")
+run_reproducer(check)

@@ -1,7 +1,7 @@
-"""Views without subscribers are not evicted for a new view of another partition, so it is refused for good.
+"""Views without subscribers are evicted for a new view of another partition.
 
 With `view_memory_mb = 64` and 8 partitions, users open and close lists until the budget is full of views without
-subscribers. Another user's list of 16 MB is then refused at every retry, although it is the only subscribed view.
+subscribers. Another user's list of 16 MB must then load, and the node must return to its budget.
 
 Control: the earlier users open no lists.
 """
@@ -40,6 +40,7 @@ def check(cluster, has_trigger):
                     f"{describe_result(device.last_results['recent_notes'])}; views without subscribers take "
                     f"{node.get_metric('muster_view_memory_bytes') / 2**20:.0f} of 64 MB")
     device.wait_until_settled()
+    require_promise(poll_until(lambda: node.get_metric("muster_view_memory_bytes") <= 64 << 20, TIMEOUT_S), "the views exceed 64 MB")
 
 
-run_reproducer(check, known_failure="s, the node's only subscribed query is")
+run_reproducer(check)

@@ -1,7 +1,7 @@
-"""The set builds that wait for one locked table take every scan connection of the node.
+"""The set builds of one locked table delay no set of another table.
 
 Devices hold 150 large sets of the table `assets` (`set_row_count = 100` keeps them small). The node restarts, and a
-migration locks that table. A device that reconnects with a set of another, unlocked table stays stale for over 30 s.
+migration locks that table. A device that reconnects with a set of another, unlocked table must settle.
 
 Control: the table is not locked.
 """
@@ -53,4 +53,4 @@ def check(cluster, has_trigger):
     return f"settled in {time.monotonic() - start_time:.1f} s"
 
 
-run_reproducer(check, known_failure="s after reconnecting, a set of 200 rows of an unlocked table is")
+run_reproducer(check)

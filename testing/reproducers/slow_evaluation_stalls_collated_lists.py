@@ -1,7 +1,7 @@
-"""Two slow delegated expressions stop every list of the node that is sorted under a collation.
+"""One user's slow delegated expressions stop no other list that is sorted under a collation.
 
-One user opens two lists that select an IMMUTABLE function which takes 50 ms per row. Another user, in another
-partition, reconnects with a five-row list ordered by an ICU text column. It stays stale for over 30 s.
+One user opens two lists that select an IMMUTABLE function which takes 50 ms per row. Another user reconnects with a
+five-row list ordered by an ICU text column, which must settle.
 
 Control: the first user opens one such list instead of two.
 """
@@ -44,4 +44,4 @@ def check(cluster, has_trigger):
     return f"settled in {time.monotonic() - start_time:.1f} s"
 
 
-run_reproducer(check, known_failure="expected [6, 2, 3, 4, 5]")
+run_reproducer(check)

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use muster_plan::{Catalog, Value};
 use muster_protocol::DatabaseId;
-use muster_stream::{EvaluationRequest, FetchError, FetchRequest, FetchResult, StreamEvent};
+use muster_stream::{
+    EvaluationRequest, FetchError, FetchRequest, FetchResult, Lane, Owner, StreamEvent,
+};
 use tokio::sync::{mpsc, watch};
 use tokio_postgres::Client;
 
@@ -146,12 +148,31 @@ impl Database {
     }
 
     pub async fn fetch(&self, request: FetchRequest) -> Result<FetchResult, FetchError> {
-        self.inner.fetcher.fetch(request).await
+        self.inner.fetcher.fetch(request, None).await
+    }
+
+    /// Like [`Self::fetch`], but within the share of `owner`. Dropping the future ends the statement.
+    pub async fn fetch_for_owner(
+        &self,
+        request: FetchRequest,
+        owner: &Owner,
+    ) -> Result<FetchResult, FetchError> {
+        self.inner.fetcher.fetch(request, Some(owner)).await
     }
 
     /// Returns one value per row of `request`.
     pub async fn evaluate(&self, request: EvaluationRequest) -> Result<Vec<Value>, FetchError> {
-        self.inner.evaluator.evaluate(request).await
+        self.inner.evaluator.evaluate(request, Lane::Slow, None).await
+    }
+
+    /// Like [`Self::evaluate`], but within the share of `owner`. Dropping the future ends the statement.
+    pub async fn evaluate_for_owner(
+        &self,
+        request: EvaluationRequest,
+        lane: Lane,
+        owner: &Owner,
+    ) -> Result<Vec<Value>, FetchError> {
+        self.inner.evaluator.evaluate(request, lane, Some(owner)).await
     }
 
     pub fn get_sets(&self) -> &SetDatabase {

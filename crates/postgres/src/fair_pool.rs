@@ -2,15 +2,17 @@
 //!
 //! Each statement has a time slice. One that outlasts it, or that is blocked, as by a lock, continues only
 //! if it serves one party and a slow permit is free. Otherwise it is cancelled, and its caller runs
-//! it again: first in parts, and then in [`Lane::Slow`] (journal/isolation.md).
+//! it again: first in parts, and then in [`Lane::Slow`] (journal/isolation.md). One owner never has
+//! all slow permits.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use muster_stream::Lane;
+use muster_stream::{Lane, Owner};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::SemaphoreMap;
 use crate::error::Error;
 use crate::pool::{DatabaseSession, Pool};
 
@@ -34,14 +36,16 @@ pub(crate) struct FairPool {
     monitor: Arc<Pool>,
     retry_permits: Semaphore,
     slow_permits: Arc<Semaphore>,
+    owner_permits: SemaphoreMap<Owner>,
 }
 
 /// A running statement's claim to its connection.
 pub(crate) struct Turn {
     lane: Lane,
     time_slice_us: AtomicU64,
-    slow_permits: Arc<Semaphore>,
-    slow_permit: OnceLock<OwnedSemaphorePermit>,
+    /// The owner's if it has one, and the pool's. A slow statement has a permit of each.
+    semaphores: Vec<Arc<Semaphore>>,
+    slow_permit: OnceLock<Vec<OwnedSemaphorePermit>>,
 }
 
 impl Turn {
@@ -58,9 +62,10 @@ impl Turn {
     pub fn try_extend(&self) -> bool {
         if self.lane != Lane::Shared
             && self.slow_permit.get().is_none()
-            && let Ok(permit) = self.slow_permits.clone().try_acquire_owned()
+            && let Ok(permits) =
+                self.semaphores.iter().map(|own| own.clone().try_acquire_owned()).collect()
         {
-            let _ = self.slow_permit.set(permit);
+            let _ = self.slow_permit.set(permits);
         }
         self.slow_permit.get().is_some()
     }
@@ -68,9 +73,17 @@ impl Turn {
 
 impl FairPool {
     pub fn new(pool: Pool) -> Self {
-        let slow_permits = Semaphore::new(Lane::get_slow_count_max(pool.size)).into();
-        let retry_permits = Semaphore::new(Lane::get_retry_count_max(pool.size));
-        Self { monitor: pool.create_monitor().into(), pool, retry_permits, slow_permits }
+        Self::with_slow_count(Lane::get_slow_count_max(pool.size), pool)
+    }
+
+    pub fn with_slow_count(slow_count_max: usize, pool: Pool) -> Self {
+        Self {
+            monitor: pool.create_monitor().into(),
+            retry_permits: Semaphore::new(Lane::get_retry_count_max(pool.size)),
+            slow_permits: Semaphore::new(slow_count_max).into(),
+            owner_permits: SemaphoreMap::new(Lane::get_owner_count_max(slow_count_max)),
+            pool,
+        }
     }
 
     /// Like [`Pool::run`], but can fail with [`Error::Preempted`] unless `lane` is [`Lane::Slow`].
@@ -79,16 +92,30 @@ impl FairPool {
         lane: Lane,
         operation: impl AsyncFnOnce(&mut DatabaseSession, &Turn) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let slow_permits = self.slow_permits.clone();
-        let turn =
-            Turn { lane, time_slice_us: 0.into(), slow_permits, slow_permit: OnceLock::new() };
+        self.run_for_owner(lane, None, operation).await
+    }
+
+    /// Like [`Self::run`], but within the share of `owner`.
+    pub async fn run_for_owner<T>(
+        &self,
+        lane: Lane,
+        owner: Option<&Owner>,
+        operation: impl AsyncFnOnce(&mut DatabaseSession, &Turn) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let mut semaphores = Vec::from_iter(owner.map(|own| self.owner_permits.get_semaphore(own)));
+        semaphores.push(self.slow_permits.clone());
+        let turn = Turn { lane, time_slice_us: 0.into(), semaphores, slow_permit: OnceLock::new() };
         let _retry_permit = match lane {
             Lane::Retry => Some(self.retry_permits.acquire().await),
             _ => None,
         };
         if lane == Lane::Slow {
-            let permit = self.slow_permits.clone().acquire_owned().await;
-            let _ = turn.slow_permit.set(permit.expect("the semaphore is never closed"));
+            let mut permits = Vec::new();
+            for semaphore in &turn.semaphores {
+                let permit = semaphore.clone().acquire_owned().await;
+                permits.push(permit.expect("the semaphore is never closed"));
+            }
+            let _ = turn.slow_permit.set(permits);
         }
         let supervise = async move |session: &mut DatabaseSession| {
             let process_id = session.process_id;

@@ -9,7 +9,7 @@ use muster_plan::{
     Column, ColumnRef, Expr, Function, QueryPlan, SqlNames, Table, Type, Value, quote_identifier,
     quote_literal,
 };
-use muster_stream::{FetchError, FetchRequest, FetchResult, Snapshot};
+use muster_stream::{FetchError, FetchRequest, FetchResult, Owner, Snapshot};
 use tokio::sync::watch;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{self as postgres_types, FromSql, Kind};
@@ -20,7 +20,7 @@ use crate::adaptation::Adaptations;
 use crate::connection::Connector;
 use crate::error::Error;
 use crate::fair_pool::{FairPool, Turn};
-use crate::pool::{DatabaseSession, Pool, Primary};
+use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Pool, Primary};
 use crate::schema::{RECORD_SQL, TableFacts, check_generated_columns, check_policies};
 use crate::sql::{has_sql_expression, join};
 
@@ -52,25 +52,29 @@ impl Fetcher {
                 primary.clone(),
                 size,
                 STATEMENT_TIMEOUT,
-                SETTINGS,
+                &format!("{SETTINGS}; {CONNECTION_CHECK_SQL}"),
             )),
             adaptations,
         }
     }
 
-    pub async fn fetch(&self, request: FetchRequest) -> Result<FetchResult, FetchError> {
+    pub async fn fetch(
+        &self,
+        request: FetchRequest,
+        owner: Option<&Owner>,
+    ) -> Result<FetchResult, FetchError> {
         let (adaptations, lane) = (self.adaptations.borrow().clone(), request.limits.lane);
         let operation = async move |session: &mut DatabaseSession, turn: &Turn| {
             run_request(session, &request, &adaptations, turn).await
         };
-        flatten_result(self.pool.run(lane, operation).await)
+        flatten_result(self.pool.run_for_owner(lane, owner, operation).await)
     }
 }
 
 /// The outer error is one that is not about the query: of the connection, or a cancellation.
-type PoolResult = Result<Result<FetchResult, FetchError>, Error>;
+pub(crate) type PoolResult<T = FetchResult> = Result<Result<T, FetchError>, Error>;
 
-fn flatten_result(result: PoolResult) -> Result<FetchResult, FetchError> {
+pub(crate) fn flatten_result<T>(result: PoolResult<T>) -> Result<T, FetchError> {
     result.map_err(|error| match error {
         Error::Preempted => FetchError::Preempted,
         Error::Panicked => FetchError::Query(error.to_string()),
@@ -108,6 +112,13 @@ async fn run_request(
         session.discard_statement(&sql);
         result = read_slices(session, request, adaptations, &sql, &arrays, turn).await;
     }
+    finish_statement(session, result)
+}
+
+pub(crate) fn finish_statement<T>(
+    session: &mut DatabaseSession,
+    result: Result<T, Error>,
+) -> PoolResult<T> {
     let result = result.map_err(|error| session.explain_error(error));
     if let Err(Error::Preempted | Error::ResultTooLarge) = result {
         session.is_reusable = false;

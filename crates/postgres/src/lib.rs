@@ -12,6 +12,7 @@ mod pool;
 mod procedures;
 mod push;
 mod schema;
+mod semaphore_map;
 mod sets;
 mod settings;
 mod sql;
@@ -30,6 +31,7 @@ pub use schema::{
     create_grant_sql, create_subscriber_sql, deploy_catalog, deploy_with_decisions, load_catalogs,
     migrate, migrate_with_subscribers,
 };
+pub use semaphore_map::SemaphoreMap;
 pub use sets::{Claims, RowSelection, SetDatabase, SetScan, SnapshotRecord, SnapshotUpdate};
 pub use tokio_postgres::Client;
 pub use uninstall::uninstall;

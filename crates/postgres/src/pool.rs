@@ -35,6 +35,8 @@ const SESSION_SETTINGS: &str = "
     SET jit = off;
     SET max_parallel_workers_per_gather = 0;
     SET plan_cache_mode = force_generic_plan;";
+/// For statements whose futures may be dropped. The server ends them when their connection closes.
+pub(crate) const CONNECTION_CHECK_SQL: &str = "SET client_connection_check_interval = '1s'";
 /// The setting exists from PostgreSQL 17 on. It also ends a walsender in a long transaction.
 pub(crate) const DISABLE_TRANSACTION_TIMEOUT_SQL: &str = "
     SELECT pg_catalog.set_config('transaction_timeout', '0', false)

@@ -55,9 +55,10 @@ pub struct FetchResult {
     pub slices: Vec<Vec<Vec<Value>>>,
 }
 
-/// Evaluations in flight.
-pub const EVALUATION_COUNT_MAX: usize = 2;
-/// Only one evaluation at a time has more rows.
+/// The connections for evaluations.
+pub const EVALUATION_COUNT_MAX: usize = 3;
+pub const SLOW_EVALUATION_COUNT_MAX: usize = EVALUATION_COUNT_MAX - 1;
+/// Only a slow evaluation has more rows.
 pub const EVALUATION_ROW_COUNT_MAX: usize = 8_000;
 
 /// One operation on rows of operands. It reads no table, so it has no snapshot.
@@ -87,6 +88,9 @@ pub enum FetchError {
     TooLarge,
 }
 
+/// The subject for whose device a statement runs. It is empty for a view without subscribers.
+pub type Owner = Arc<str>;
+
 /// How a statement shares the connections of its pool with the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
@@ -108,5 +112,10 @@ impl Lane {
     /// Below the share of retries, so that those which turn out to be slow cannot fill that.
     pub fn get_slow_count_max(connection_count: usize) -> usize {
         (Self::get_retry_count_max(connection_count) - 1).max(1)
+    }
+
+    /// The part of a share of `count` connections that one [`Owner`] or table may have.
+    pub fn get_owner_count_max(count: usize) -> usize {
+        count.saturating_sub(1).max(1)
     }
 }

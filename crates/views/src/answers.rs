@@ -1,9 +1,7 @@
 //! Gives PostgreSQL's answers to the views that asked.
 
-use std::sync::Arc;
-
 use muster_plan::Value;
-use muster_stream::FetchError;
+use muster_stream::{FetchError, Lane};
 
 use crate::engine::Engine;
 use crate::error::ViewError;
@@ -13,7 +11,7 @@ impl Engine {
     /// Takes one value for each row of the [`EvaluationRequest`] with this id.
     pub fn handle_evaluation(&mut self, id: u64, result: Result<Vec<Value>, FetchError>) {
         let registry = &mut self.maintainer.registry;
-        let Some(batch) = registry.evaluations.in_flight.remove(&id) else { return };
+        let Some((batch, _)) = registry.evaluations.in_flight.remove(&id) else { return };
         match result {
             Ok(results) => {
                 let mut results = results.as_slice();
@@ -24,13 +22,14 @@ impl Engine {
                 }
             }
             Err(FetchError::Query(message)) if batch.len() == 1 => {
-                if Arc::strong_count(&batch[0].question) > 1 {
+                if batch[0].is_needed() {
                     registry.fail_view(batch[0].view, &ViewError::Query(message));
                 }
             }
-            // One view's operands can fail a statement that other views share.
-            Err(FetchError::Query(_)) => {
-                let isolated = batch.into_iter().map(|own| Queued { is_isolated: true, ..own });
+            // One view's operands can fail or delay a statement that other views share.
+            Err(FetchError::Query(_) | FetchError::Preempted) => {
+                let lane = if batch.len() == 1 { Lane::Slow } else { Lane::Retry };
+                let isolated = batch.into_iter().map(|own| Queued { lane, ..own });
                 registry.evaluations.queued.extend(isolated);
             }
             Err(_) => {

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_plan::{QualifiedName, QueryPlan};
-use muster_stream::{FetchLimits, FetchRequest, Lane, SliceRequest};
+use muster_stream::{FetchLimits, FetchRequest, Lane, Owner, SliceRequest};
 
 use crate::admission::QUEUEING_DELAY_MAX;
 use crate::encoder::{FetchEncoder, SliceEncoder};
 use crate::ids::ViewId;
 use crate::options::EngineOptions;
 use crate::registry::Registry;
-use crate::retries::{BlockedTables, QueuedBatch, RetryQueue};
-use crate::scheduler::Priority;
+use crate::retention::ABANDONED_STATEMENT_AGE_MIN;
+use crate::retries::{BlockedTables, QueuedBatch, Requester, RetryQueue};
+use crate::scheduler::{Priority, QueuedSlice};
 use crate::slice::SliceState;
 
 const RETRY_LANES: [Lane; 2] = [Lane::Retry, Lane::Slow];
@@ -21,6 +22,7 @@ const RETRY_LANES: [Lane; 2] = [Lane::Retry, Lane::Slow];
 struct RunningBatch {
     batch: QueuedBatch,
     encoder: FetchEncoder,
+    owner: Owner,
     started_at: Duration,
 }
 
@@ -83,6 +85,26 @@ impl Dispatcher {
         fetch.map(|running| running.encoder.clone()).unwrap_or_default()
     }
 
+    /// `None` if fetch `id` is not in flight.
+    pub fn get_owner(&self, id: u64) -> Option<Owner> {
+        Some(self.in_flight.get(&id)?.as_ref().map(|own| own.owner.clone()).unwrap_or_default())
+    }
+
+    /// Forgets the slow fetches that no device waits for.
+    pub fn drop_abandoned_fetches(&mut self, registry: &mut Registry) {
+        self.in_flight.retain(|_, running| {
+            let Some(RunningBatch { batch, started_at, .. }) = running else { return true };
+            if batch.lane == Lane::Shared
+                || registry.now < *started_at + ABANDONED_STATEMENT_AGE_MIN
+            {
+                return true;
+            }
+            registry.clear_if_abandoned(batch.slices[0].view);
+            let source = registry.router.routes[batch.key.route].source;
+            batch.slices.iter().any(|slice| is_requested(slice, source, registry))
+        });
+    }
+
     /// Returns `None` if fetch `id` is not in flight.
     pub fn finish_fetch(&mut self, id: u64) -> Option<Option<QueuedBatch>> {
         Some(self.in_flight.remove(&id)?.map(|running| running.batch))
@@ -121,8 +143,9 @@ impl Dispatcher {
     fn queue_batch(&mut self, batch: QueuedBatch, registry: &mut Registry) {
         match RETRY_LANES.iter().position(|lane| *lane == batch.lane) {
             Some(index) => {
-                let session = registry.get_subscribers(batch.slices[0].view).first().copied();
-                self.retry_queues[index].push(session, batch);
+                let view = batch.slices[0].view;
+                let session = registry.get_subscribers(view).first().copied();
+                self.retry_queues[index].push((session, registry.get_owner(view)), batch);
             }
             None => {
                 batch.slices.into_iter().for_each(|own| registry.scheduler.push(batch.key, own))
@@ -144,9 +167,19 @@ impl Dispatcher {
         }
     }
 
-    fn find_due_retry_queue(&self) -> Option<usize> {
-        let mut queues = self.retry_queues.iter().zip(RETRY_LANES);
-        queues.position(|(queue, lane)| !queue.is_empty() && self.has_slot(lane))
+    /// Slow fetches beyond an owner's share would only wait in the pool, and keep the others' slots.
+    fn has_slow_slot(&self, owner: &Owner) -> bool {
+        let fetches = self.in_flight.values().flatten();
+        fetches.filter(|own| own.batch.lane == Lane::Slow && own.owner == *owner).count()
+            < Lane::get_owner_count_max(Lane::get_slow_count_max(self.options.fetch_count_max))
+    }
+
+    fn find_due_retry_queue(&self) -> Option<(usize, Requester)> {
+        let lanes = RETRY_LANES.into_iter().enumerate();
+        lanes.filter(|(_, lane)| self.has_slot(*lane)).find_map(|(index, lane)| {
+            let has_slot = |owner: &Owner| lane != Lane::Slow || self.has_slow_slot(owner);
+            Some((index, self.retry_queues[index].find_requester(has_slot)?.clone()))
+        })
     }
 
     /// When the next batch can start, if there is one and a free slot for it.
@@ -182,8 +215,8 @@ impl Dispatcher {
     }
 
     fn pop_batch(&mut self, registry: &mut Registry) -> Option<QueuedBatch> {
-        if let Some(index) = self.find_due_retry_queue() {
-            return self.retry_queues[index].pop();
+        if let Some((index, requester)) = self.find_due_retry_queue() {
+            return self.retry_queues[index].pop(requester);
         }
         if !self.has_slot(Lane::Shared) {
             return None;
@@ -229,17 +262,16 @@ impl Dispatcher {
         let (key, route) = (batch.key, &registry.router.routes[batch.key.route]);
         let (source, program) = (route.source, route.program.clone());
         let (mut slices, mut byte_count_max) = (Vec::new(), 0);
-        batch.slices.retain(|slice| {
-            let Some(view) = registry.get_view(slice.view) else { return false };
-            let state = view.get_slice_state(source, &slice.link);
-            let is_requested = matches!(state, Some(SliceState::Requested));
-            if is_requested {
-                byte_count_max = view.get_fetch_byte_count_max(&self.options);
-                let lookup_values = slice.lookup_values.clone();
-                slices.push(SliceRequest { parameters: view.parameters.clone(), lookup_values });
-            }
-            is_requested
-        });
+        if batch.lane == Lane::Slow {
+            registry.clear_if_abandoned(batch.slices[0].view);
+        }
+        batch.slices.retain(|slice| is_requested(slice, source, registry));
+        for slice in &batch.slices {
+            let view = registry.get_view(slice.view)?;
+            byte_count_max = view.get_fetch_byte_count_max(&self.options);
+            let lookup_values = slice.lookup_values.clone();
+            slices.push(SliceRequest { parameters: view.parameters.clone(), lookup_values });
+        }
         let first_view = batch.slices.first()?.view;
         if batch.lane == Lane::Shared && batch.slices.iter().all(|own| own.view == first_view) {
             batch.lane = Lane::Single;
@@ -266,6 +298,7 @@ impl Dispatcher {
             id: self.add_fetch(Some(RunningBatch {
                 batch,
                 encoder: FetchEncoder(Some(encoder.into())),
+                owner: registry.get_owner(first_view),
                 started_at: registry.now,
             })),
         })
@@ -276,6 +309,12 @@ impl Dispatcher {
         self.next_id += 1;
         self.next_id - 1
     }
+}
+
+fn is_requested(slice: &QueuedSlice, source: usize, registry: &mut Registry) -> bool {
+    let state =
+        registry.get_view(slice.view).and_then(|own| own.get_slice_state(source, &slice.link));
+    matches!(state, Some(SliceState::Requested))
 }
 
 fn get_table<'a>(batch: &QueuedBatch, registry: &'a Registry) -> &'a QualifiedName {

@@ -9,7 +9,8 @@ use foldhash::HashMap;
 use muster_plan::{QueryPlan, Value};
 use muster_protocol::{DeviceId, Digest, Position, ServerMessage, StreamState, SubscriptionId};
 use muster_stream::{
-    EvaluationRequest, FetchError, FetchRequest, FetchResult, SetCommand, SetReport, StreamEvent,
+    EvaluationRequest, FetchError, FetchRequest, FetchResult, Lane, Owner, SetCommand, SetReport,
+    StreamEvent,
 };
 
 use crate::error::ViewError;
@@ -23,6 +24,9 @@ use crate::session::EngineSession;
 use crate::sets::Sets;
 use crate::verdicts::{VerdictPlans, Verdicts};
 use crate::{EncodedFetch, EngineOptions, FetchEncoder, ProgressCallback};
+
+/// How often the engine looks for statements that no device waits for.
+const CLEANUP_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub enum Output {
@@ -43,6 +47,8 @@ pub struct Statistics {
     pub session_count: usize,
     /// An estimate of the views' memory.
     pub memory_bytes: usize,
+    /// The part of it that eviction cannot free.
+    pub subscribed_bytes: usize,
     /// Slices that are queued or being fetched.
     pub pending_fetch_count: usize,
     /// `None` while the stream is interrupted.
@@ -62,6 +68,7 @@ pub struct Engine {
     opening_sessions: VecDeque<(u64, SessionId)>,
     timers: BinaryHeap<Reverse<(Duration, SessionId)>>,
     activity: Activity,
+    next_cleanup_at: Duration,
     pub(crate) sets: Sets,
     outputs: VecDeque<Output>,
 }
@@ -77,6 +84,7 @@ impl Engine {
             opening_sessions: VecDeque::new(),
             timers: BinaryHeap::new(),
             activity: Activity::default(),
+            next_cleanup_at: Duration::ZERO,
             sets: Sets::default(),
             outputs: VecDeque::new(),
         }
@@ -112,6 +120,16 @@ impl Engine {
         self.maintainer.get_fetch_encoder(id)
     }
 
+    /// `None` once the engine no longer needs the result of fetch `id`, so that the driver may end it.
+    pub fn get_fetch_owner(&self, id: u64) -> Option<Owner> {
+        self.maintainer.get_fetch_owner(id)
+    }
+
+    /// `None` once the engine no longer needs the result of evaluation `id`.
+    pub fn get_evaluation_lane(&self, id: u64) -> Option<(Lane, Owner)> {
+        self.maintainer.registry.evaluations.get_lane(id)
+    }
+
     pub fn handle_encoded_fetch(&mut self, id: u64, result: Result<EncodedFetch, FetchError>) {
         self.maintainer.handle_fetch_result(id, result);
     }
@@ -128,6 +146,7 @@ impl Engine {
         streams: Vec<StreamState>,
         known_epoch: Option<u64>,
     ) {
+        self.maintainer.registry.owners.insert(session, subject.into());
         let mut verdicts = Verdicts::new(subject, device_id, streams, known_epoch);
         verdicts.subscribe(session, &self.verdict_plans, &mut self.maintainer.registry);
         let barrier = self.maintainer.barriers.request();
@@ -239,6 +258,7 @@ impl Engine {
     pub fn close_session(&mut self, session: SessionId) {
         if let Some(state) = self.sessions.remove(&session) {
             state.close(session, &mut self.maintainer.registry);
+            self.maintainer.registry.owners.remove(&session);
         }
     }
 
@@ -247,6 +267,10 @@ impl Engine {
         self.maintainer.registry.now = now;
         self.activity.advance(now, &self.options);
         self.maintainer.reload_suspended_views();
+        if now >= self.next_cleanup_at {
+            self.next_cleanup_at = now + CLEANUP_INTERVAL;
+            self.maintainer.drop_abandoned_statements();
+        }
         self.maintainer.registry.flush();
         self.report_failures();
         while let Some(request) = self.maintainer.poll_fetch(now) {
@@ -290,13 +314,21 @@ impl Engine {
         self.outputs.pop_front()
     }
 
-    /// Makes [`EngineOptions::memory_bytes_max`] the budget of `partition_count` engines. This one
-    /// has an even share of it, or whatever the others leave if that is more.
-    pub fn share_memory(&mut self, partition_count: usize, other_bytes: usize) {
+    /// Makes [`EngineOptions::memory_bytes_max`] the budget of this engine and the `others`. Its
+    /// subscribed views have an even share of it, or whatever the others' subscribed views leave if
+    /// that is more. Views without subscribers share the rest.
+    pub fn share_memory(&mut self, others: &[Statistics]) {
+        let engine_count = others.len() + 1;
+        let other_bytes: usize = others.iter().map(|other| other.memory_bytes).sum();
+        let subscribed_bytes: usize = others.iter().map(|other| other.subscribed_bytes).sum();
         let get_share =
-            |total: usize| total.saturating_sub(other_bytes).max(total / partition_count);
+            |total: usize| total.saturating_sub(subscribed_bytes).max(total / engine_count);
         let (registry, budget) = (&mut self.maintainer.registry, self.options.memory_bytes_max);
-        registry.memory_bytes_max = get_share(budget);
+        let own_bytes = registry.get_subscribed_bytes();
+        let idle_share = budget.saturating_sub(subscribed_bytes + own_bytes) / engine_count;
+        let guaranteed_bytes = (own_bytes + idle_share).min(budget / engine_count);
+        registry.memory_bytes_max = budget.saturating_sub(other_bytes).max(guaranteed_bytes);
+        registry.hydrated_bytes_max = get_share(budget);
         registry.subscribed_bytes_max =
             get_share(crate::registry::get_subscribed_bytes_max(budget));
     }
@@ -306,6 +338,7 @@ impl Engine {
             view_count: self.maintainer.registry.get_view_count(),
             session_count: self.sessions.len(),
             memory_bytes: self.maintainer.registry.get_memory_bytes(),
+            subscribed_bytes: self.maintainer.registry.get_subscribed_bytes(),
             pending_fetch_count: self.maintainer.get_pending_slice_count(),
             position: self.maintainer.position,
         }

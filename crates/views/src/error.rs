@@ -48,7 +48,7 @@ impl ViewError {
     pub fn to_wire_error(&self, query_name: &str) -> WireError {
         let (code, retry_after_ms) = match self {
             Self::Query(_) | Self::Panicked => (ErrorCode::QueryFailed, 5_000),
-            Self::TooManyRows(_) | Self::TooManyBytes(_) => (ErrorCode::LimitExceeded, 60_000),
+            Self::TooManyRows(_) | Self::TooManyBytes(_) => (ErrorCode::LimitExceeded, 15_000),
             Self::Outdated => (ErrorCode::Unavailable, 1_000),
             Self::OutOfMemory | Self::Large => (ErrorCode::Overloaded, 2_000),
         };

@@ -4,10 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_stream::{EVALUATION_COUNT_MAX, EVALUATION_ROW_COUNT_MAX, EvaluationRequest};
+use foldhash::HashMap;
+use muster_stream::{
+    EVALUATION_COUNT_MAX, EVALUATION_ROW_COUNT_MAX, EvaluationRequest, Lane, Owner,
+    SLOW_EVALUATION_COUNT_MAX,
+};
 
 use crate::delegation::Question;
 use crate::ids::ViewId;
+use crate::retention::ABANDONED_STATEMENT_AGE_MIN;
 
 /// A view's question is never split, so one batch can have more rows.
 const BATCH_ROW_COUNT: usize = EVALUATION_ROW_COUNT_MAX / 2;
@@ -15,63 +20,103 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Queued {
     pub view: ViewId,
+    pub owner: Owner,
     pub question: Arc<Question>,
-    /// It is large or its batch failed, so it is tried alone.
-    pub is_isolated: bool,
+    /// In any but [`Lane::Shared`], it is tried alone.
+    pub lane: Lane,
 }
 
 impl Queued {
-    fn is_large(&self) -> bool {
-        self.question.rows.len() > BATCH_ROW_COUNT
+    /// A view that was cleared has dropped its question.
+    pub fn is_needed(&self) -> bool {
+        Arc::strong_count(&self.question) > 1
     }
 }
 
 #[derive(Default)]
 pub(crate) struct EvaluationQueue {
     pub queued: Vec<Queued>,
-    pub in_flight: BTreeMap<u64, Vec<Queued>>,
+    /// Each batch with its start.
+    pub in_flight: BTreeMap<u64, (Vec<Queued>, Duration)>,
+    /// The id of each owner's last request since the queue was empty. Owners take turns.
+    last_ids: HashMap<Owner, u64>,
     next_id: u64,
     pub next_request_at: Duration,
 }
 
 impl EvaluationQueue {
-    pub fn push(&mut self, view: ViewId, question: Arc<Question>) {
-        let is_isolated = question.rows.len() > BATCH_ROW_COUNT;
-        self.queued.push(Queued { view, question, is_isolated });
+    pub fn push(&mut self, view: ViewId, owner: Owner, question: Arc<Question>) {
+        let lane = match question.rows.len() {
+            count if count <= BATCH_ROW_COUNT => Lane::Shared,
+            count if count <= EVALUATION_ROW_COUNT_MAX => Lane::Single,
+            _ => Lane::Slow,
+        };
+        self.queued.push(Queued { view, owner, question, lane });
+    }
+
+    /// `None` if evaluation `id` is not in flight.
+    pub fn get_lane(&self, id: u64) -> Option<(Lane, Owner)> {
+        match self.in_flight.get(&id)?.0.as_slice() {
+            [own] if own.lane == Lane::Shared => Some((Lane::Single, own.owner.clone())),
+            batch => Some((batch[0].lane, batch[0].owner.clone())),
+        }
+    }
+
+    /// The views whose own evaluations are slow, or wait for their turn among the slow ones.
+    pub fn list_slow_views(&self, now: Duration) -> Vec<ViewId> {
+        let running = self.in_flight.values().filter(|(batch, started_at)| {
+            batch.len() == 1 && now >= *started_at + ABANDONED_STATEMENT_AGE_MIN
+        });
+        let queued = self.queued.iter().filter(|queued| queued.lane == Lane::Slow);
+        running.map(|(batch, _)| &batch[0]).chain(queued).map(|own| own.view).collect()
+    }
+
+    pub fn drop_unneeded_batches(&mut self, now: Duration) {
+        self.in_flight.retain(|_, (batch, started_at)| {
+            now < *started_at + ABANDONED_STATEMENT_AGE_MIN || batch.iter().any(Queued::is_needed)
+        });
     }
 
     /// When the next request can start, if there is one and a free slot for it.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let is_due =
-            self.in_flight.len() < EVALUATION_COUNT_MAX && self.find_next_index().is_some();
-        is_due.then_some(self.next_request_at)
+        self.queued.iter().any(|queued| self.has_slot(queued)).then_some(self.next_request_at)
     }
 
-    /// Large questions run one at a time, which leaves a slot for the others.
-    fn find_next_index(&self) -> Option<usize> {
-        let has_large = self.in_flight.values().any(|batch| batch[0].is_large());
-        self.queued.iter().position(|queued| !(has_large && queued.is_large()))
+    /// Slow questions have slots of their own, because they also wait for their share of the connections.
+    fn has_slot(&self, queued: &Queued) -> bool {
+        let is_slow = queued.lane == Lane::Slow;
+        let running = self.in_flight.values().map(|(batch, _)| &batch[0]);
+        let running = running.filter(|own| (own.lane == Lane::Slow) == is_slow);
+        if !is_slow {
+            return running.count() < EVALUATION_COUNT_MAX;
+        }
+        running.clone().count() < SLOW_EVALUATION_COUNT_MAX
+            && running.filter(|own| own.owner == queued.owner).count()
+                < Lane::get_owner_count_max(SLOW_EVALUATION_COUNT_MAX)
     }
 
     pub fn poll_request(&mut self, now: Duration) -> Option<EvaluationRequest> {
         self.get_deadline().filter(|deadline| *deadline <= now)?;
-        // A view that was cleared has dropped its question.
-        self.queued.retain(|queued| Arc::strong_count(&queued.question) > 1);
-        let index = self.find_next_index()?;
-        let first = &self.queued[index];
-        let (operation, is_isolated) = (first.question.operation.clone(), first.is_isolated);
+        self.queued.retain(Queued::is_needed);
+        let due = self.queued.iter().enumerate().filter(|(_, queued)| self.has_slot(queued));
+        let (index, first) = due.min_by_key(|(_, queued)| self.last_ids.get(&queued.owner))?;
+        let (operation, lane) = (first.question.operation.clone(), first.lane);
         let mut rows = Vec::new();
         let batch = self.queued.extract_if(index.., |queued| {
-            let has_room = !is_isolated && !queued.is_isolated && rows.len() < BATCH_ROW_COUNT;
+            let has_room = [lane, queued.lane] == [Lane::Shared; 2] && rows.len() < BATCH_ROW_COUNT;
             let is_taken = rows.is_empty() || (has_room && queued.question.operation == operation);
             if is_taken {
                 rows.extend_from_slice(&queued.question.rows);
             }
             is_taken
         });
-        let id = self.next_id;
+        let (id, batch) = (self.next_id, Vec::from_iter(batch));
         self.next_id += 1;
-        self.in_flight.insert(id, batch.collect());
+        self.last_ids.insert(batch[0].owner.clone(), id);
+        if self.queued.is_empty() {
+            self.last_ids.clear();
+        }
+        self.in_flight.insert(id, (batch, now));
         Some(EvaluationRequest { id, operation, rows })
     }
 }

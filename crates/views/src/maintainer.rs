@@ -7,7 +7,7 @@ use std::time::Duration;
 use muster_plan::{QualifiedName, QueryPlan, Value};
 use muster_protocol::Position;
 use muster_stream::{
-    Barriers, Change, FetchError, FetchRequest, Relation, Snapshot, StreamEvent, Transaction,
+    Barriers, Change, FetchError, FetchRequest, Owner, Relation, Snapshot, StreamEvent, Transaction,
 };
 use smallvec::SmallVec;
 
@@ -251,6 +251,20 @@ impl Maintainer {
 
     pub fn get_fetch_encoder(&self, id: u64) -> FetchEncoder {
         self.dispatcher.get_encoder(id)
+    }
+
+    pub fn get_fetch_owner(&self, id: u64) -> Option<Owner> {
+        self.dispatcher.get_owner(id)
+    }
+
+    /// Forgets the slow fetches and evaluations that no device waits for.
+    pub fn drop_abandoned_statements(&mut self) {
+        let registry = &mut self.registry;
+        self.dispatcher.drop_abandoned_fetches(registry);
+        for id in registry.evaluations.list_slow_views(registry.now) {
+            registry.clear_if_abandoned(id);
+        }
+        registry.evaluations.drop_unneeded_batches(registry.now);
     }
 
     pub fn handle_fetch_result(&mut self, id: u64, result: Result<EncodedFetch, FetchError>) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use muster_plan::{DefinitionId, QueryPlan, Value, encode_row};
+use muster_stream::Owner;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
 
@@ -13,7 +14,7 @@ use crate::error::{ViewError, catch_panic};
 use crate::evaluation::EvaluationQueue;
 use crate::ids::{SessionId, ViewId};
 use crate::program::Program;
-use crate::retention::{IdleViews, Retention};
+use crate::retention::{IdleViews, Retention, SUBSCRIBER_TIMEOUT};
 use crate::router::Router;
 use crate::row::Key;
 use crate::row_pool::{RowPools, ViewCopy};
@@ -28,6 +29,8 @@ pub(crate) struct Registry {
     /// The time of the last [`crate::Engine::advance`].
     pub now: Duration,
     pub report_progress: ProgressCallback,
+    /// The subject of each open session.
+    pub owners: HashMap<SessionId, Owner>,
     pub router: Router,
     pub scheduler: FetchScheduler,
     pub evaluations: EvaluationQueue,
@@ -51,7 +54,12 @@ pub(crate) struct Registry {
     unflushed_views: Vec<ViewId>,
 
     memory_bytes: usize,
+    /// The part of `memory_bytes` of the views that have subscribers.
+    subscribed_bytes: usize,
+    /// Above it, views without subscribers are evicted.
     pub memory_bytes_max: usize,
+    /// Above it, a large view is not hydrated. Other engines may have to evict views to make that room.
+    pub hydrated_bytes_max: usize,
     pub subscribed_bytes_max: usize,
     next_reclaim_at: Duration,
 }
@@ -75,6 +83,8 @@ struct Registered {
     subscriber_count_peak: usize,
     /// Its key in `idle_views` while it has no subscriber.
     expiry: Duration,
+    /// When it last lost a subscriber or was prefetched.
+    retained_at: Duration,
     /// The priority and the start of its hydration, until it is ready.
     hydration: Option<(Priority, Duration)>,
     is_prefetched: bool,
@@ -100,6 +110,7 @@ impl Registry {
         Self {
             now: Duration::ZERO,
             report_progress: Box::new(|| false),
+            owners: HashMap::default(),
             router: Router::default(),
             scheduler: FetchScheduler::default(),
             evaluations: EvaluationQueue::default(),
@@ -114,7 +125,9 @@ impl Registry {
             unflushed_views: Vec::new(),
 
             memory_bytes: 0,
+            subscribed_bytes: 0,
             memory_bytes_max: options.memory_bytes_max,
+            hydrated_bytes_max: options.memory_bytes_max,
             subscribed_bytes_max: get_subscribed_bytes_max(options.memory_bytes_max),
             next_reclaim_at: Duration::ZERO,
             requested_sets: BTreeSet::new(),
@@ -130,6 +143,26 @@ impl Registry {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.memory_bytes
+    }
+
+    pub fn get_subscribed_bytes(&self) -> usize {
+        self.subscribed_bytes
+    }
+
+    /// The subject of the view's first subscriber.
+    pub fn get_owner(&self, id: ViewId) -> Owner {
+        let owner = self.get_subscribers(id).first().and_then(|session| self.owners.get(session));
+        owner.cloned().unwrap_or_default()
+    }
+
+    /// Discards the rows of a view that needs a slow statement, if no device waits for it.
+    pub fn clear_if_abandoned(&mut self, id: ViewId) {
+        if let Some(Registered { subscribers, expiry, retained_at, .. }) = self.views.get(id)
+            && subscribers.is_empty()
+            && self.now >= (*expiry).min(*retained_at + SUBSCRIBER_TIMEOUT)
+        {
+            self.clear_view(id);
+        }
     }
 
     pub fn get_view(&mut self, id: ViewId) -> Option<&mut View> {
@@ -190,6 +223,7 @@ impl Registry {
         let registered = &mut self.views[id];
         if registered.subscribers.is_empty() {
             self.idle_views.remove(&(registered.expiry, id));
+            self.subscribed_bytes += registered.memory_bytes;
         }
         registered.subscribers.push(session);
         registered.subscriber_count_peak =
@@ -202,6 +236,9 @@ impl Registry {
         let Some(registered) = self.views.get_mut(id) else { return };
         if let Some(index) = registered.subscribers.iter().position(|other| *other == session) {
             registered.subscribers.swap_remove(index);
+            if registered.subscribers.is_empty() {
+                self.subscribed_bytes -= registered.memory_bytes;
+            }
         }
         self.retain_view(id, retention);
     }
@@ -229,6 +266,7 @@ impl Registry {
     fn retain_view(&mut self, id: ViewId, retention: Retention) {
         let registered = &mut self.views[id];
         self.idle_views.remove(&(registered.expiry, id));
+        registered.retained_at = self.now;
         registered.expiry = registered.expiry.max(retention.get_expiry(self.now));
         if registered.subscribers.is_empty() {
             self.idle_views.insert((registered.expiry, id));
@@ -259,6 +297,7 @@ impl Registry {
                 subscribers: SmallVec::new(),
                 subscriber_count_peak: 0,
                 expiry: Duration::ZERO,
+                retained_at: Duration::ZERO,
                 hydration: None,
                 is_prefetched: false,
                 memory_bytes: 0,
@@ -430,10 +469,14 @@ impl Registry {
         let size = registered.view.get_memory_bytes();
         let old_size = std::mem::replace(&mut registered.memory_bytes, size);
         self.memory_bytes = self.memory_bytes - old_size + size;
+        let is_subscribed = !registered.subscribers.is_empty();
+        if is_subscribed {
+            self.subscribed_bytes = self.subscribed_bytes - old_size + size;
+        }
         if size <= old_size || registered.view.program.is_verdict {
             return;
         }
-        let budget = self.memory_bytes_max;
+        let budget = if is_subscribed { self.hydrated_bytes_max } else { self.memory_bytes_max };
         let total_max = match registered.hydration {
             // Large views leave room for the small ones of other devices.
             Some(_) if size > SMALL_VIEW_BYTES_MAX => budget - budget / 32,
@@ -451,10 +494,12 @@ impl Registry {
         self.evict_idle_views(memory_bytes_max);
         if self.memory_bytes > memory_bytes_max && self.next_reclaim_at <= self.now {
             self.next_reclaim_at = self.now + Duration::from_secs(1);
-            for Registered { view, memory_bytes, .. } in self.views.values_mut() {
+            for Registered { view, memory_bytes, subscribers, .. } in self.views.values_mut() {
                 view.versions.release_unused();
                 let size = view.get_memory_bytes().min(*memory_bytes);
-                self.memory_bytes -= std::mem::replace(memory_bytes, size) - size;
+                let released_size = std::mem::replace(memory_bytes, size) - size;
+                self.memory_bytes -= released_size;
+                self.subscribed_bytes -= if subscribers.is_empty() { 0 } else { released_size };
             }
         }
     }
@@ -476,6 +521,9 @@ impl Registry {
         self.ids.remove(&create_view_key(&view.program.plan, &view.parameters, view.is_set()));
         self.idle_views.remove(&(registered.expiry, id));
         self.memory_bytes -= registered.memory_bytes;
+        if !registered.subscribers.is_empty() {
+            self.subscribed_bytes -= registered.memory_bytes;
+        }
         Some(registered)
     }
 
@@ -490,7 +538,9 @@ impl Registry {
                 SliceEvent::Removed { source, link } => {
                     self.router.remove_slice(id, view, source, &link);
                 }
-                SliceEvent::Asked(question) => self.evaluations.push(id, question),
+                SliceEvent::Asked(question) => {
+                    self.evaluations.push(id, self.get_owner(id), question)
+                }
                 SliceEvent::SetNeeded => drop(self.requested_sets.insert(id)),
             }
         }

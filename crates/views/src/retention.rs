@@ -5,6 +5,11 @@ use std::time::Duration;
 
 use crate::ids::ViewId;
 
+/// A statement that has run for less is not worth ending.
+pub(crate) const ABANDONED_STATEMENT_AGE_MIN: Duration = Duration::from_secs(1);
+/// How long slow statements still run for a view whose device may reconnect or fail over.
+pub(crate) const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(15);
+
 /// Why a view may be needed again. Nothing is evicted while the views fit their budget.
 #[derive(Clone, Copy)]
 pub(crate) enum Retention {

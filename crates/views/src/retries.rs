@@ -1,10 +1,11 @@
 //! The fetches that have failed, kept apart so that they delay no others.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use muster_plan::QualifiedName;
-use muster_stream::Lane;
+use muster_stream::{Lane, Owner};
 
 use crate::ids::SessionId;
 use crate::scheduler::{BatchKey, QueuedSlice};
@@ -18,32 +19,36 @@ pub(crate) struct QueuedBatch {
     pub slices: Vec<QueuedSlice>,
 }
 
+/// Views without a subscriber have no session.
+pub(crate) type Requester = (Option<SessionId>, Owner);
+
 /// Batches of one view each. The sessions that need them take turns.
 #[derive(Default)]
 pub(crate) struct RetryQueue {
-    /// No queue is empty. Views without a subscriber have the key `None`.
-    by_session: BTreeMap<Option<SessionId>, VecDeque<QueuedBatch>>,
-    next_session: Option<SessionId>,
+    /// No queue is empty.
+    by_session: BTreeMap<Requester, VecDeque<QueuedBatch>>,
+    last_requester: Requester,
 }
 
 impl RetryQueue {
-    pub fn is_empty(&self) -> bool {
-        self.by_session.is_empty()
+    pub fn push(&mut self, requester: Requester, batch: QueuedBatch) {
+        self.by_session.entry(requester).or_default().push_back(batch);
     }
 
-    pub fn push(&mut self, session: Option<SessionId>, batch: QueuedBatch) {
-        self.by_session.entry(session).or_default().push_back(batch);
+    /// The next in turn among the requesters whose owner `has_slot`.
+    pub fn find_requester(&self, has_slot: impl Fn(&Owner) -> bool) -> Option<&Requester> {
+        let later = (Bound::Excluded(&self.last_requester), Bound::Unbounded);
+        let queues = self.by_session.range(later).chain(&self.by_session);
+        queues.map(|(requester, _)| requester).find(|(_, owner)| has_slot(owner))
     }
 
-    pub fn pop(&mut self) -> Option<QueuedBatch> {
-        let (&session, _) =
-            self.by_session.range(self.next_session..).chain(&self.by_session).next()?;
-        self.next_session = Some(session.map_or(0, |id| id.wrapping_add(1)));
-        let queue = self.by_session.get_mut(&session)?;
+    pub fn pop(&mut self, requester: Requester) -> Option<QueuedBatch> {
+        let queue = self.by_session.get_mut(&requester)?;
         let batch = queue.pop_front();
         if queue.is_empty() {
-            self.by_session.remove(&session);
+            self.by_session.remove(&requester);
         }
+        self.last_requester = requester;
         batch
     }
 }

@@ -8,37 +8,53 @@ use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use muster_plan::{Operation, Type, Value};
 use muster_stream::{
-    EVALUATION_COUNT_MAX, EVALUATION_ROW_COUNT_MAX, EvaluationRequest, FetchError,
+    EVALUATION_COUNT_MAX, EvaluationRequest, FetchError, Lane, Owner, SLOW_EVALUATION_COUNT_MAX,
 };
-use tokio::sync::{Mutex, watch};
+use tokio::sync::watch;
 use tokio_postgres::types::{IsNull, ToSql, Type as PostgresType, to_sql_checked};
 
 use crate::connection::Connector;
 use crate::error::Error;
-use crate::fetch::{Binary, classify_result};
-use crate::pool::{DatabaseSession, Pool, Primary};
+use crate::fair_pool::{FairPool, Turn};
+use crate::fetch::{Binary, finish_statement, flatten_result};
+use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Pool, Primary};
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
+/// An evaluation at this rate is not slow.
+const ROW_TIME_SLICE: Duration = Duration::from_micros(100);
 const PIPELINE_LENGTH: usize = 256;
 
 /// An evaluation takes no lock, so it has connections on which no fetch waits for one.
 pub(super) struct Evaluator {
-    pool: Pool,
-    /// Held by a large evaluation, of whichever partition.
-    large_turn: Mutex<()>,
+    pool: FairPool,
 }
 
 impl Evaluator {
     pub fn new(connector: Arc<Connector>, primary: watch::Receiver<Primary>) -> Self {
-        let pool = Pool::new(connector, primary, EVALUATION_COUNT_MAX, STATEMENT_TIMEOUT, "");
-        Self { pool, large_turn: Mutex::default() }
+        let pool = Pool::new(
+            connector,
+            primary,
+            EVALUATION_COUNT_MAX,
+            STATEMENT_TIMEOUT,
+            CONNECTION_CHECK_SQL,
+        );
+        Self { pool: FairPool::with_slow_count(SLOW_EVALUATION_COUNT_MAX, pool) }
     }
 
-    pub async fn evaluate(&self, request: EvaluationRequest) -> Result<Vec<Value>, FetchError> {
-        let is_large = request.rows.len() > EVALUATION_ROW_COUNT_MAX;
-        let _turn = if is_large { Some(self.large_turn.lock().await) } else { None };
-        let result = self.pool.run(async move |session| Ok(run_statement(session, &request).await));
-        classify_result(result.await.map_err(|error| FetchError::Transient(error.to_string()))?)
+    pub async fn evaluate(
+        &self,
+        request: EvaluationRequest,
+        lane: Lane,
+        owner: Option<&Owner>,
+    ) -> Result<Vec<Value>, FetchError> {
+        let operation = async move |session: &mut DatabaseSession, turn: &Turn| {
+            turn.set_time_slice(ROW_TIME_SLICE * request.rows.len() as u32);
+            let result = run_statement(session, &request).await;
+            // The rest of a pipeline would still run.
+            session.is_reusable &= result.is_ok() || request.operation.to_row_sql().is_none();
+            finish_statement(session, result)
+        };
+        flatten_result(self.pool.run_for_owner(lane, owner, operation).await)
     }
 }
 

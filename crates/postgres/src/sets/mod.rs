@@ -4,9 +4,11 @@ mod blobs;
 mod scan;
 mod snapshots;
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
+use muster_plan::QualifiedName;
 use muster_protocol::Position;
 use muster_stream::SnapshotBounds;
 use tokio::sync::watch;
@@ -37,6 +39,8 @@ pub struct SetDatabase {
     /// One connection, whose process id identifies the node as a writer of snapshots.
     records: Pool,
     blobs: Pool,
+    /// When a scan last found each table locked.
+    locked_tables: Mutex<HashMap<QualifiedName, Instant>>,
 }
 
 impl SetDatabase {
@@ -49,7 +53,7 @@ impl SetDatabase {
             |size, timeout| Pool::new(connector.clone(), primary.clone(), size, timeout, "");
         let records = create_pool(1, RECORD_TIMEOUT);
         let blobs = create_pool(BLOB_CONNECTION_COUNT, BLOB_TIMEOUT);
-        Self { connector, primary, adaptations, records, blobs }
+        Self { connector, primary, adaptations, records, blobs, locked_tables: Mutex::default() }
     }
 
     pub async fn take_snapshot(&self) -> Result<SnapshotBounds, Error> {

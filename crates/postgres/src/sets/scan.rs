@@ -1,13 +1,14 @@
 //! Reads a large set in one snapshot: all of it by key ranges, or what was written since an xid.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
 use muster_plan::{ColumnRef, SqlNames, Table, Value, quote_identifier, quote_literal};
 use muster_protocol::SetKeyEncoder;
 use muster_stream::{FetchError, SetQuery, SnapshotBounds};
 use tokio::sync::watch;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{Row, RowStream, Statement};
 
@@ -19,9 +20,11 @@ use crate::schema::{check_generated_columns, check_policies};
 use crate::sql::join;
 
 const TIMEOUT: Duration = Duration::from_secs(3600);
+/// For this long after a scan has found its table locked, the table's other scans fail at once.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Stream maintenance ends a connection with this name if DDL waits for it. With `row_security`
 /// off, a statement that a policy would filter fails instead.
-const SETTINGS: &str = "SET application_name = muster_scan; SET lock_timeout = '2s';
+const SETTINGS: &str = "SET application_name = muster_scan; SET lock_timeout = '50ms';
     SET row_security = off; SET plan_cache_mode = force_custom_plan;
     SET statement_timeout = '1h'; SET idle_in_transaction_session_timeout = '1h'";
 /// DDL that waits for a scan blocks the table's other users for as long, so the scan gives way and
@@ -64,9 +67,18 @@ impl SetDatabase {
         query: &SetQuery,
         range: Option<&RowSelection>,
     ) -> Result<SetScan, FetchError> {
+        let name = &query.plan.sources[0].table.name;
+        let locked_at = self.locked_tables.lock().unwrap().get(name).copied();
+        if locked_at.is_some_and(|time| time.elapsed() < PROBE_INTERVAL) {
+            return Err(FetchError::Transient(format!("table {name} is locked")));
+        }
         let start =
             self.begin_transaction(query, range.and_then(|range| range.snapshot_name.as_deref()));
-        classify_result(run_with_timeout("starting a scan", CONTROL_TIMEOUT, start).await)
+        let result = run_with_timeout("starting a scan", CONTROL_TIMEOUT, start).await;
+        if result.as_ref().is_err_and(|own| own.get_code() == Some(&SqlState::LOCK_NOT_AVAILABLE)) {
+            self.locked_tables.lock().unwrap().insert(name.clone(), Instant::now());
+        }
+        classify_result(result)
     }
 
     async fn begin_transaction(

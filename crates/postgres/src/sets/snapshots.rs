@@ -100,6 +100,15 @@ impl SetDatabase {
         })
     }
 
+    /// Lets another node become the snapshot's writer, if this one is.
+    pub async fn release_snapshot(&self, epoch: u64, set_id: Uuid) -> Result<(), Error> {
+        let sql = "
+            UPDATE muster.set_snapshots AS s SET writer_pid = 0, written_xid = DEFAULT,
+                manifest = CASE WHEN s.xmin = s.written_xid THEN s.manifest END
+            WHERE set_id = $1 AND writer_pid = pg_backend_pid()";
+        self.query_records(epoch, sql, &[&set_id]).await.map(drop)
+    }
+
     /// Returns false if this node is no longer the snapshot's writer.
     pub async fn save_snapshot(&self, update: SnapshotUpdate) -> Result<bool, Error> {
         let sql = "

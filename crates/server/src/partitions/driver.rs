@@ -9,7 +9,9 @@ use muster_protocol::{ErrorCode, ListTransferEvent};
 use muster_stream::{FetchError, SetCommand, SetId, SetReport};
 use muster_views::{AdmissionQueue, EncodedFetch, Engine, Output};
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{Command, Context, Job, SessionStart};
 use crate::definitions::BoundSubscription;
@@ -47,6 +49,7 @@ pub(super) fn run_partition(
             engine,
             admission: AdmissionQueue::default(),
             completion_sender,
+            statements: HashMap::default(),
             sessions: HashMap::default(),
             metrics: context.metrics.get_partition_metrics(index),
         };
@@ -58,6 +61,12 @@ pub(super) fn run_partition(
         context.metrics.partition_resets.get_or_create(&[("cause", "panic")]).inc();
         context.stream.restart_partition(index);
     }
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum StatementId {
+    Fetch(u64),
+    Evaluation(u64),
 }
 
 enum Completion {
@@ -85,6 +94,8 @@ struct Driver<'a> {
     engine: Engine,
     admission: AdmissionQueue<Job>,
     completion_sender: mpsc::Sender<Completion>,
+    /// Dropping a task ends its statement.
+    statements: HashMap<StatementId, AbortOnDropHandle<()>>,
     sessions: HashMap<u64, OpenSession>,
     metrics: PartitionMetrics,
 }
@@ -129,6 +140,10 @@ impl Driver<'_> {
             }
             if step_started_at >= statistics_at {
                 self.publish_statistics();
+                self.statements.retain(|id, _| match *id {
+                    StatementId::Fetch(id) => self.engine.get_fetch_owner(id).is_some(),
+                    StatementId::Evaluation(id) => self.engine.get_evaluation_lane(id).is_some(),
+                });
                 statistics_at = step_started_at + STATISTICS_INTERVAL;
             }
             self.metrics.busy_seconds.inc_by(step_started_at.elapsed().as_secs_f64());
@@ -150,8 +165,9 @@ impl Driver<'_> {
         let own = self.engine.get_statistics();
         let mut statistics = lock(&self.context.statistics);
         statistics[self.index] = own;
-        let total_bytes: usize = statistics.iter().map(|other| other.memory_bytes).sum();
-        self.engine.share_memory(statistics.len(), total_bytes - own.memory_bytes);
+        let mut others = statistics.clone();
+        others.swap_remove(self.index);
+        self.engine.share_memory(&others);
         self.metrics.queued_jobs.set(self.admission.get_job_count() as i64);
     }
 
@@ -250,14 +266,17 @@ impl Driver<'_> {
             && let Err(error) = self.admit_build(&query.id)
         {
             let report = SetReport::Failed(query.id.clone(), error);
-            return self.spawn_task(async { Completion::Set(report) });
+            return drop(self.spawn_task(async { Completion::Set(report) }));
         }
         self.context.sets.send_command(command);
     }
 
-    fn spawn_task(&self, task: impl Future<Output = Completion> + Send + 'static) {
+    fn spawn_task(
+        &self,
+        task: impl Future<Output = Completion> + Send + 'static,
+    ) -> JoinHandle<()> {
         let sender = self.completion_sender.clone();
-        self.context.runtime.get_handle().spawn(async move { drop(sender.send(task.await).await) });
+        self.context.runtime.get_handle().spawn(async move { drop(sender.send(task.await).await) })
     }
 
     fn handle_output(&mut self, output: Output) {
@@ -265,19 +284,23 @@ impl Driver<'_> {
         match output {
             Output::Fetch(request) => {
                 let (database, fetch_seconds) = (database.clone(), metrics.fetch_seconds.clone());
-                let encoder = self.engine.get_fetch_encoder(request.id);
-                self.spawn_task(async move {
-                    let (id, started_at) = (request.id, Instant::now());
-                    let result = database.fetch(request).await;
+                let (id, encoder) = (request.id, self.engine.get_fetch_encoder(request.id));
+                let Some(owner) = self.engine.get_fetch_owner(id) else { return };
+                let task = self.spawn_task(async move {
+                    let started_at = Instant::now();
+                    let result = database.fetch_for_owner(request, &owner).await;
                     fetch_seconds.observe(started_at.elapsed().as_secs_f64());
                     Completion::Rows(id, result.map(|result| encoder.encode_result(result)))
                 });
+                self.statements.insert(StatementId::Fetch(id), AbortOnDropHandle::new(task));
             }
             Output::Evaluate(request) => {
-                let database = database.clone();
-                self.spawn_task(async move {
-                    Completion::Values(request.id, database.evaluate(request).await)
+                let (id, database) = (request.id, database.clone());
+                let Some((lane, owner)) = self.engine.get_evaluation_lane(id) else { return };
+                let task = self.spawn_task(async move {
+                    Completion::Values(id, database.evaluate_for_owner(request, lane, &owner).await)
                 });
+                self.statements.insert(StatementId::Evaluation(id), AbortOnDropHandle::new(task));
             }
             Output::Barrier(number) => database.request_barrier(number),
             Output::Set(command) => self.handle_set_command(command),

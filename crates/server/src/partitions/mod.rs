@@ -79,6 +79,7 @@ impl Context {
             view_count: sum.view_count + own.view_count,
             session_count: sum.session_count + own.session_count,
             memory_bytes: sum.memory_bytes + own.memory_bytes,
+            subscribed_bytes: sum.subscribed_bytes + own.subscribed_bytes,
             pending_fetch_count: sum.pending_fetch_count + own.pending_fetch_count,
             position: sum.position.or(own.position),
         })

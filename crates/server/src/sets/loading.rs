@@ -26,7 +26,10 @@ const DOWNLOAD_INTERVAL: Duration = Duration::from_millis(25);
 impl Sets {
     pub(super) async fn load_set(self: Arc<Self>, request: LoadRequest) {
         let (query, started_at) = (request.query.clone(), Instant::now());
-        let result = self.run_load(&query, move |sets| sets.find_state(&request)).await;
+        let find_state = move |sets: &Self| {
+            sets.find_state(&request).inspect_err(|_| sets.release_snapshot(&request))
+        };
+        let result = self.run_load(&query, find_state).await;
         let result = result.map(|(loaded, source)| {
             let elapsed = started_at.elapsed();
             tracing::info!(query = %query.plan.name, source, ?elapsed, "loaded a large set");
@@ -50,12 +53,13 @@ impl Sets {
         query: &SetQuery,
         load: impl FnOnce(&Self) -> Result<T, SetError> + Send + 'static,
     ) -> Result<T, FetchError> {
-        let permit = self.load_permits.acquire().await;
+        let table = self.table_load_permits.get_semaphore(&query.plan.sources[0].table.name);
+        let permits = (table.acquire().await, self.load_permits.acquire().await);
         let error = match self.run_worker(load).await {
             Ok(value) => return Ok(value),
             Err(error) => error,
         };
-        drop(permit);
+        drop(permits);
         tracing::warn!(query = %query.plan.name, %error, "cannot load a large set");
         self.store.record_failure(&error);
         tokio::time::sleep(RETRY_DELAY).await;
@@ -147,6 +151,16 @@ impl Sets {
                 None | Some((_, Some(_))) if can_wait => std::thread::sleep(POLL_INTERVAL),
                 _ => return Ok(None),
             }
+        }
+    }
+
+    /// The other nodes wait for the snapshot's writer, and the cause of a failed load may be this node's own.
+    fn release_snapshot(&self, request: &LoadRequest) {
+        let (database, epoch) = (self.database.clone(), request.start.epoch);
+        let id = Uuid::from_bytes(get_storage_id(&request.query));
+        let release = async move { database.get_sets().release_snapshot(epoch, id).await };
+        if let Ok(Err(error)) = wait_for_task(&self.runtime, release) {
+            tracing::debug!(%error, "cannot release the snapshot of a large set");
         }
     }
 

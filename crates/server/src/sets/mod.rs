@@ -14,10 +14,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use foldhash::HashSet;
-use muster_postgres::Database;
+use muster_plan::QualifiedName;
+use muster_postgres::{Database, SemaphoreMap};
 use muster_protocol::Digest;
 use muster_sets::{SetError, SetStore, SetTracker, StoreOptions};
-use muster_stream::{SetCommand, SetId, SetReport};
+use muster_stream::{Lane, SetCommand, SetId, SetReport};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -61,6 +62,9 @@ pub(crate) struct Sets {
     load_permits: Semaphore,
     /// One per connection that reads a table.
     scan_permits: Arc<Semaphore>,
+    /// A load takes its table's permit before one of the node's, so no table has all of those.
+    table_load_permits: SemaphoreMap<QualifiedName>,
+    table_scan_permits: SemaphoreMap<QualifiedName>,
     /// Bases are downloaded one at a time.
     download_permit: Semaphore,
     /// Sets that differed from their SQL, whose next load relies on no earlier state.
@@ -114,6 +118,10 @@ impl Sets {
             report_senders: Mutex::default(),
             load_permits: Semaphore::new(LOAD_COUNT_MAX),
             scan_permits: Semaphore::new(config.limits.set_build_count.max(1)).into(),
+            table_load_permits: SemaphoreMap::new(LOAD_COUNT_MAX / 2),
+            table_scan_permits: SemaphoreMap::new(Lane::get_owner_count_max(
+                config.limits.set_build_count,
+            )),
             download_permit: Semaphore::new(1),
             distrusted_sets: Mutex::default(),
             scanned_sets: Mutex::default(),

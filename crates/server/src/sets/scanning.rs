@@ -28,7 +28,7 @@ impl Sets {
         request: &LoadRequest,
         anchor: &Anchor,
     ) -> Result<Option<LoadedSet>, SetError> {
-        let _permit = self.acquire_scan_permit()?;
+        let _permits = self.acquire_scan_permits(&request.query)?;
         let BlockingScan { scan, runtime } = &self.start_scan(&request.query, None)?;
         // Only this epoch is known to have the anchor in its history.
         if scan.bounds.position.epoch != request.start.epoch {
@@ -59,7 +59,8 @@ impl Sets {
         loader: SetLoader,
         query: &SetQuery,
     ) -> Result<LoadedSet, SetError> {
-        let mut permits = vec![self.acquire_scan_permit()?];
+        let [_table_permit, permit] = self.acquire_scan_permits(query)?;
+        let mut permits = vec![permit];
         let first = self.start_scan(query, None)?;
         while self.scan_permits.available_permits() > 1 {
             permits.extend(self.scan_permits.clone().try_acquire_owned());
@@ -77,9 +78,16 @@ impl Sets {
         Ok(describe_load(&first.scan, loader.finish_scan(writers)?))
     }
 
-    fn acquire_scan_permit(&self) -> Result<OwnedSemaphorePermit, SetError> {
-        let permit = wait_for_task(&self.runtime, self.scan_permits.clone().acquire_owned())?;
-        Ok(permit.expect("the semaphore is never closed"))
+    /// Returns the permit of the set's table, and that of the node.
+    fn acquire_scan_permits(
+        &self,
+        query: &SetQuery,
+    ) -> Result<[OwnedSemaphorePermit; 2], SetError> {
+        let table = self.table_scan_permits.get_semaphore(&query.plan.sources[0].table.name);
+        let node = self.scan_permits.clone();
+        let acquire = async { [table.acquire_owned().await, node.acquire_owned().await] };
+        let permits = wait_for_task(&self.runtime, acquire)?;
+        Ok(permits.map(|permit| permit.expect("the semaphore is never closed")))
     }
 
     fn start_scan(
