@@ -1,4 +1,4 @@
-"""A count ignores the device's own pending deletion, beside a list that shows it.
+"""A count without `-- keys:` shows the device's own pending deletion, like the list beside it.
 
 Control: the device is online, so the server confirms the deletion.
 """
@@ -20,4 +20,4 @@ def check(cluster, has_trigger):
     require_promise(total == row_count, f"the list has {row_count} rows and the count is {total}")
 
 
-run_reproducer(check, known_failure="rows and the count is")
+run_reproducer(check)

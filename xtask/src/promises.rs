@@ -19,5 +19,6 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
 }
 
 pub fn run_quick_check() -> anyhow::Result<()> {
-    run(&Arguments { options: vec!["--quick".into(), "--devices=6".into()] })
+    run(&Arguments { options: vec!["--quick".into(), "--devices=6".into()] })?;
+    run(&Arguments { options: vec!["scenarios".into()] })
 }

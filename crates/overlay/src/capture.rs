@@ -12,7 +12,9 @@ use crate::images::{CompleteLookup, StoredImage};
 use crate::local_rows::LocalRows;
 use crate::members::Members;
 use crate::mutation::{BoundMutation, BoundStatement, ImageSource, Write, append_time};
-use crate::tables::{BoundTable, Datum, Image, Presence, RowId, encode_key, encode_lookup_key};
+use crate::tables::{
+    BoundTable, Datum, Image, Presence, RowId, TableId, encode_key, encode_lookup_key,
+};
 use crate::{Mutation, MutationImages, OverlayError};
 
 /// A join's lookup leaves out the rows that pending mutations insert if there are more than this many.
@@ -211,6 +213,17 @@ impl<'a> Capture<'a> {
 
     /// Stores the rows around each write from which `query` could admit, keep or project an entry.
     pub fn add_query(&mut self, query: &CompiledQuery, members: Option<&Members>) {
+        self.add_plan(query, members, &[]);
+        query.unhashed.iter().for_each(|own| self.add_plan(own, members, &query.hashed_tables));
+    }
+
+    /// No entry links a root to a row of `hashed_tables`, so every write to one needs its roots.
+    fn add_plan(
+        &mut self,
+        query: &CompiledQuery,
+        members: Option<&Members>,
+        hashed_tables: &[TableId],
+    ) {
         if query.sources.len() == 1 {
             return;
         }
@@ -228,6 +241,7 @@ impl<'a> Capture<'a> {
                     test_filter(query, source, &row.after),
                 ) {
                     (Truth::NotTrue, Truth::NotTrue) => false,
+                    _ if hashed_tables.contains(&id.table) => true,
                     (_, Truth::NotTrue) => {
                         !query.sources[source].is_monotone
                             || query.sources[source].needs_complete_lookup

@@ -19,13 +19,27 @@ pub(crate) struct QueryRows<'a> {
     pub range: LogRange,
     /// The memberships that can correct a disputed row, the newest first.
     pub memberships: &'a [&'a Members],
+    /// Memberships at the same position whose rows count as those of `members`.
+    peers: &'a [&'a Members],
     states: RowCache<RowState>,
 }
 
 impl<'a> QueryRows<'a> {
     pub fn new(members: &'a Members, log: &'a Log, memberships: &'a [&'a Members]) -> Self {
         let range = log.get_range(members.progress.watermark);
-        Self { query: &members.query, members, log, range, memberships, states: RowCache::new() }
+        Self {
+            query: &members.query,
+            members,
+            log,
+            range,
+            memberships,
+            peers: &[],
+            states: RowCache::new(),
+        }
+    }
+
+    pub fn with_peers(self, peers: &'a [&'a Members]) -> Self {
+        Self { peers, ..self }
     }
 
     pub fn get_state(&self, row: &RowId) -> Rc<RowState> {
@@ -33,7 +47,9 @@ impl<'a> QueryRows<'a> {
             return state;
         }
         let (image, confirmed_sources) = self.members.get_image(row);
-        let mut state = self.log.replay_row(row, image, &self.range);
+        let images =
+            image.into_iter().chain(self.peers.iter().filter_map(|own| own.get_image(row).0));
+        let mut state = self.log.replay_row(row, Image::merge_all(images), &self.range);
         state.confirmed_sources = confirmed_sources;
         if state.presence_before == Presence::Unknown
             && let Some(source) = self.query.iter_sources(row.table).next()
@@ -71,10 +87,7 @@ impl<'a> QueryRows<'a> {
             let state = self.log.replay_row(row, Some(other.get_image(row).0?), &range);
             Some(state.into_image(other.progress.ordinal))
         });
-        images.reduce(|mut merged, older| {
-            merged.merge_older(&older);
-            merged
-        })
+        Image::merge_all(images)
     }
 
     /// Whether a mutation after the watermark writes `row`, even if it is rejected.
@@ -99,7 +112,9 @@ impl<'a> QueryRows<'a> {
             keys.push(encode_key(&key_values));
             return true;
         }
-        self.members.find_keys(table.id, columns, values, keys);
+        for members in self.peers.iter().chain([&self.members]) {
+            members.find_keys(table.id, columns, values, keys);
+        }
         self.log.find_keys(table.id, (columns, values), &self.range, insert_count_max, keys)
     }
 }

@@ -187,6 +187,14 @@ impl Image {
         self.data.iter().enumerate().filter(|(_, datum)| !is_unknown(&datum.value))
     }
 
+    /// Merges `images`, of which the first is the newest.
+    pub fn merge_all(images: impl Iterator<Item = Image>) -> Option<Image> {
+        images.reduce(|mut merged, older| {
+            merged.merge_older(&older);
+            merged
+        })
+    }
+
     /// Takes from `older` what this image does not know.
     pub fn merge_older(&mut self, older: &Image) {
         if self.presence == Presence::Unknown {

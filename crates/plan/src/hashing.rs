@@ -11,13 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Column, ColumnRef, Expr, QualifiedName, QueryPlan, Table, Type};
 
+const HASH_COLUMN_PREFIX: &str = "#hash ";
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hashing {
     /// Indexes into [`QueryPlan::fields`].
     pub fields: Vec<usize>,
     /// The hashed key columns of subquery sources.
     pub witness_columns: Vec<ColumnRef>,
-    /// The tables of these values. A device cannot predict the effect of a write to one of them.
+    /// The tables of these values. A device can place a write to one of them only by its other data.
     pub tables: Vec<QualifiedName>,
     /// Only in the device form: each source with a hashed value, and its original table.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -57,6 +59,14 @@ impl QueryPlan {
     /// The tables whose pending writes leave this query's result awaiting confirmation.
     pub fn list_hashed_tables(&self) -> &[QualifiedName] {
         self.hashing.as_ref().map_or(&[], |hashing| &hashing.tables)
+    }
+
+    /// Whether the entries of this device form have only a hash in `field`.
+    pub fn is_hash_field(&self, field: usize) -> bool {
+        let Expr::Column(ColumnRef { source, column }) = self.fields[field].expr else {
+            return false;
+        };
+        self.sources[source].table.columns[column].name.starts_with(HASH_COLUMN_PREFIX)
     }
 
     /// Makes each source with a hashed value a table that no write and no other query names, in
@@ -103,7 +113,7 @@ impl QueryPlan {
     fn add_hash_column(&mut self, source: usize, hashed_column: Option<usize>) -> ColumnRef {
         let table = &mut self.sources[source].table;
         let column = table.columns.len();
-        let name = format!("#hash {column}").into();
+        let name = format!("{HASH_COLUMN_PREFIX}{column}").into();
         table.columns.push(Column { name, value_type: Type::Uuid, is_nullable: false });
         for key_column in table.key.iter_mut().filter(|own| Some(**own) == hashed_column) {
             *key_column = column;

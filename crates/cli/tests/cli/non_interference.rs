@@ -307,7 +307,7 @@ fn hashed_views_are_equal_on_all_nodes_and_follow_changes() {
 }
 
 #[test]
-fn write_to_a_table_with_hashed_keys_awaits_confirmation_and_a_declared_key_shows_it_at_once() {
+fn count_shows_a_write_at_once_and_awaits_confirmation_only_if_its_keys_are_hashed() {
     let mut cluster = Cluster::start(0);
     let sql = "SELECT count(*) FROM jobs WHERE technician_id = :auth_technician_id AND status = 'assigned';";
     cluster.deploy_extra_definitions(
@@ -327,7 +327,7 @@ fn write_to_a_table_with_hashed_keys_awaits_confirmation_and_a_declared_key_show
     }
     device.set_online(false);
     device.start_job(2);
-    assert_eq!(read_counts(&device), json!([[2, true], [1, false]]));
+    assert_eq!(read_counts(&device), json!([[1, true], [1, false]]));
     device.set_online(true);
     device.wait_until("the write is confirmed", |device, _| {
         read_counts(device) == json!([[1, false], [1, false]])

@@ -33,8 +33,16 @@ impl Queries {
     fn list_written_tables(&self) -> Vec<(QualifiedName, u64)> {
         let mut tables = Vec::new();
         for confirmed in self.by_id.values().filter_map(|query| query.confirmed.as_ref()) {
-            if confirmed.has_writes(&self.last_write_ids) {
-                let names = confirmed.binding.plan.sources.iter().map(|source| &source.table.name);
+            let plan = &confirmed.binding.plan;
+            let names = plan
+                .sources
+                .iter()
+                .map(|source| &source.table.name)
+                .chain(plan.list_hashed_tables());
+            if names
+                .clone()
+                .any(|name| self.last_write_ids.get(name) > Some(&confirmed.checkpoint.watermark))
+            {
                 tables.extend(names.map(|name| (name.clone(), confirmed.checkpoint.ordinal)));
             }
         }

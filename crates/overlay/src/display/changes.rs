@@ -239,6 +239,7 @@ impl Display {
             let hash = self.hash_evidence(environment);
             std::mem::replace(&mut self.evidence_hash, hash) != hash
         };
+        changes.has_new_evidence = has_new_evidence;
         // Newer data can link a disputed row to any root.
         changes.is_total |=
             has_new_evidence && rows.log.get_last_rejected_id() > progress.watermark;

@@ -37,10 +37,7 @@ pub(super) fn collect_data(rows: &QueryRows, row: &RowId) -> Vec<(usize, Datum)>
     for position in rows.memberships.chunk_by(|left, right| left.progress == right.progress) {
         let images =
             position.iter().copied().filter(is_usable).filter_map(|own| own.get_image(row).0);
-        let image = images.reduce(|mut merged, other| {
-            merged.merge_older(&other);
-            merged
-        });
+        let image = Image::merge_all(images);
         if image.is_some() {
             let range = rows.log.get_range(position[0].progress.watermark);
             let state = rows.log.replay_row(row, image, &range);

@@ -11,6 +11,7 @@ use muster_plan::{Action, LinkKind, Output, Truth, Value};
 use super::Environment;
 use super::entry::{History, PendingEntry, Retention, ValueOrdinals};
 use super::retention::Reason;
+use super::unhashed::Unhashed;
 use super::window::{count_known_sort_keys, is_position_known};
 use crate::Row;
 use crate::entry::EntryPath;
@@ -21,6 +22,7 @@ use crate::query_rows::QueryRows;
 use crate::tables::{Image, Key, RowId, is_unknown};
 
 /// What the last result had for a root row.
+#[derive(Clone, Copy)]
 pub(super) struct Previous<'a> {
     pub entry: Option<&'a PendingEntry>,
     pub member: Option<&'a Arc<Row>>,
@@ -51,6 +53,8 @@ pub(super) struct Decider<'a> {
     pub snapshots: &'a [Snapshot<'a>],
     /// As `snapshots`, but for the unhashed query if there is one.
     pub retention_snapshots: &'a [Snapshot<'a>],
+    /// `Some` if the query has hashed keys, and a mutation writes one of its tables.
+    pub unhashed: Option<Unhashed<'a>>,
     pub split_roots: &'a HashSet<Key>,
     /// A write that the estimate ignores, because its table is hashed, may take rows out.
     pub has_hashed_removal: bool,
@@ -59,11 +63,8 @@ pub(super) struct Decider<'a> {
 }
 
 impl<'a> Decider<'a> {
-    /// Returns `None` if the root is shown, or not, exactly as the membership has it.
-    pub fn decide_root(&self, key: &'a Key, previous: &Previous<'a>) -> Option<PendingEntry> {
-        if let Some(entry) = self.retain_hashed_root(key, previous) {
-            return Some(entry);
-        }
+    /// As [`Self::decide_root`], without the writes to hashed tables.
+    pub fn decide_keyed_root(&self, key: &'a Key, previous: &Previous<'a>) -> Option<PendingEntry> {
         let member = self.rows.members.get_row(key);
         let mut evaluator = Evaluator::new(self.rows, key, member);
         let estimate = evaluator.estimate_root();
@@ -233,7 +234,7 @@ impl<'a> Decider<'a> {
     }
 
     /// Whether the estimate read an image from another position than the query's.
-    fn has_outdated_images(&self, evaluator: &Evaluator) -> bool {
+    pub fn has_outdated_images(&self, evaluator: &Evaluator) -> bool {
         evaluator
             .inputs
             .oldest_ordinal
@@ -278,7 +279,7 @@ impl<'a> Decider<'a> {
     pub fn get_current_snapshot(&self) -> &'a Snapshot<'a> {
         self.snapshots
             .iter()
-            .find(|snapshot| snapshot.has_judged_query())
+            .find(|snapshot| snapshot.progress == self.rows.members.progress)
             .unwrap_or(self.own_snapshot)
     }
 

@@ -1,6 +1,6 @@
 //! Retention of a root whose key is a hash, so that the device cannot match it with a write.
 //!
-//! Such a result shows no pending write to the root's table. It must not show half of a row's
+//! Such a result shows no write to a root that it cannot identify. It must not show half of a row's
 //! writes either: if a checkpoint confirms that a job was closed while its reopening is pending,
 //! the job would leave and return.
 
@@ -10,6 +10,7 @@ use muster_plan::{Output, Truth, Value};
 
 use super::decision::{Decider, Previous};
 use super::entry::{PendingEntry, Retention};
+use super::identities::Identity;
 use crate::Row;
 use crate::proof::{Prover, Standard};
 use crate::tables::Key;
@@ -25,6 +26,10 @@ impl Decider<'_> {
         if previous.entry.is_some_and(|entry| entry.get_retention().is_some()) {
             rows.log.find_keys(table, (&[], &[]), &rows.range, 0, &mut candidates);
         }
+        candidates.retain(|candidate| {
+            let identity = self.unhashed.and_then(|own| own.identities.find_identity(candidate));
+            self.has_hashed_group() || identity.is_none_or(|own| *own == Identity::Unknown)
+        });
         let fields: Vec<usize> = match &plan.output {
             Output::Groups { group_fields, .. } => group_fields.clone(),
             Output::Rows { .. } => {

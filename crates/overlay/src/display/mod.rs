@@ -5,8 +5,10 @@ mod copies;
 mod decision;
 mod entry;
 mod hashed;
+mod identities;
 mod retained;
 mod retention;
+mod unhashed;
 mod unplaced;
 mod values;
 mod window;
@@ -19,7 +21,9 @@ use muster_plan::Output;
 
 use self::decision::{Decider, Previous};
 pub(crate) use self::entry::PendingEntry;
+use self::identities::Identities;
 pub(crate) use self::retained::RetainedRows;
+use self::unhashed::Unhashed;
 use self::unplaced::UnplacedWrites;
 pub(crate) use self::window::{Window, WindowRows, is_position_known};
 use crate::compiled::CompiledQuery;
@@ -58,6 +62,8 @@ struct Changes {
     is_total: bool,
     /// An earlier display has shown the rows that the log admits, except those that it disproved.
     is_resumed: bool,
+    /// A membership that shares a table with the query has changed.
+    has_new_evidence: bool,
 }
 
 pub(crate) struct Display {
@@ -70,6 +76,7 @@ pub(crate) struct Display {
     undecided_count: usize,
     omitted_count: usize,
     unplaced_writes: UnplacedWrites,
+    identities: Identities,
     /// The members and the rows of `entries`, whatever the LIMIT. Empty for a count.
     rows: RowList,
     groups: Groups,
@@ -86,6 +93,8 @@ pub(crate) struct Display {
     /// Counts the changes of the tables that joins and subqueries read.
     link_version: u64,
     is_history_changed: bool,
+    /// A mutation after the watermark writes a table whose keys are hashed.
+    has_hashed_write: bool,
     /// Since the spare rows were used up, a shown row has left that may be just beyond them.
     has_lost_row: bool,
 }
@@ -109,6 +118,7 @@ impl Display {
             undecided_count: 0,
             omitted_count: 0,
             unplaced_writes: UnplacedWrites::default(),
+            identities: Identities::default(),
             window: plan.limit.map(|limit| Window::new(limit as usize, rows.clone())),
             rows,
             groups,
@@ -120,6 +130,7 @@ impl Display {
             evidence_hash: 0,
             link_version: 0,
             is_history_changed: true,
+            has_hashed_write: false,
             has_lost_row: false,
         };
         display.import_rows(members, log, retained);
@@ -148,7 +159,9 @@ impl Display {
             && !is_total
             && !is_resumed
             && (self.evidence_version.get() == evidence_version
-                || self.entries.is_empty() && self.unplaced_writes.evidence_rows.is_empty());
+                || self.entries.is_empty()
+                    && self.unplaced_writes.evidence_rows.is_empty()
+                    && !self.has_hashed_write);
         if is_valid {
             self.evidence_version.set(evidence_version);
         }
@@ -165,13 +178,47 @@ impl Display {
         let snapshots = Snapshot::group_by_position(&rows, environment.memberships);
         let unhashed_members = (self.query.unhashed.clone())
             .filter(|_| self.query.is_written(rows.log, rows.range.watermark))
-            .map(|query| Members::new(query, Vec::new(), false, members.progress));
+            .map(|query| Members::new(query, Vec::new(), members.is_exhaustive, members.progress));
         let unhashed_rows =
             unhashed_members.as_ref().map(|own| QueryRows::new(own, rows.log, rows.memberships));
         let unhashed_snapshots =
             unhashed_rows.as_ref().map(|own| Snapshot::group_by_position(own, rows.memberships));
+        let unhashed_decider =
+            unhashed_rows.as_ref().zip(unhashed_snapshots.as_ref()).map(|(rows, snapshots)| {
+                Decider {
+                    has_hashed_removal: false,
+                    environment,
+                    rows,
+                    own_snapshot: (snapshots.iter().find(|own| own.progress == members.progress))
+                        .expect("the environment has the query's own membership"),
+                    snapshots,
+                    retention_snapshots: snapshots,
+                    unhashed: None,
+                    split_roots: &changes.split_roots,
+                    is_resumed: changes.is_resumed,
+                }
+            });
+        let mut identities = std::mem::take(&mut self.identities);
+        if let Some(unhashed) = &unhashed_decider {
+            let find_shown_row = |key: &Key| {
+                let member = changes
+                    .former_members
+                    .get(key)
+                    .map_or_else(|| members.get_row(key), Option::as_ref);
+                self.find_shown_row(self.entries.get(key), member).cloned()
+            };
+            let is_total = changes.is_total || changes.has_new_evidence;
+            let keys =
+                identities.update((members, unhashed), (&changes.rows, is_total), find_shown_row);
+            changes.roots.extend(keys);
+        } else {
+            changes.roots.extend(std::mem::take(&mut identities).iter_keys().cloned());
+        }
         let mut decider = Decider {
             has_hashed_removal: false,
+            unhashed: unhashed_decider
+                .as_ref()
+                .map(|decider| Unhashed { decider, identities: &identities }),
             environment,
             rows: &rows,
             own_snapshot: &own_snapshot,
@@ -189,6 +236,7 @@ impl Display {
             changes.is_total,
         );
         let has_hashed_write = self.query.is_hashed_table_written(rows.log, rows.range.watermark);
+        self.has_hashed_write = has_hashed_write;
         decider.has_hashed_removal = has_hashed_write && self.unplaced_writes.may_remove_rows();
         if decider.has_hashed_removal != (had_removal && has_hashed_write)
             || changes.rows.iter().any(|row| self.query.hashed_tables.contains(&row.table))
@@ -217,8 +265,11 @@ impl Display {
                 .for_each(|key| self.update_root(&decider, key, members.get_row(key), &rollbacks));
         }
 
-        let mut result =
-            self.compute_rows(&rows, self.evidence_version.get() != environment.evidence_version);
+        let mut result = self.compute_rows(
+            &rows,
+            &identities,
+            self.evidence_version.get() != environment.evidence_version,
+        );
         // A retained row that the LIMIT has cut must not return when there is room again.
         let removal_count = self.unplaced_writes.get_removal_count_max();
         let is_filled =
@@ -244,8 +295,9 @@ impl Display {
             self.replace_entry(key, member, member, false, entry);
         }
         if !cut_roots.is_empty() {
-            result = self.compute_rows(&rows, false);
+            result = self.compute_rows(&rows, &identities, false);
         }
+        self.identities = identities;
         // The store must have the last write that did not remove a disproved row, or a restart
         // would, and it has only the retained rows that a LIMIT shows.
         self.is_history_changed |=
@@ -359,7 +411,12 @@ impl Display {
         }
     }
 
-    fn compute_rows(&mut self, rows: &QueryRows, has_advanced: bool) -> QueryResult {
+    fn compute_rows(
+        &mut self,
+        rows: &QueryRows,
+        identities: &Identities,
+        has_advanced: bool,
+    ) -> QueryResult {
         let (members, plan) = (rows.members, &self.query.plan);
         let mut result = QueryResult {
             rows: RowList::default(),
@@ -389,7 +446,8 @@ impl Display {
                         .map_or_else(|| members.get_row(key), |own| own.row.as_ref())
                 },
                 is_written: &|key| {
-                    rows.log.is_written(&RowId { table, key: key.clone() }, &rows.range)
+                    identities.find_real_key(key).is_some()
+                        || rows.log.is_written(&RowId { table, key: key.clone() }, &rows.range)
                 },
             };
             let selection = match self.entries.is_empty() && !may_remove_rows {

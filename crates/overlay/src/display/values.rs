@@ -29,7 +29,7 @@ struct SourceValues {
     is_replaced: bool,
     /// A left join is known to have no partner.
     is_null: bool,
-    /// The query's own membership has the row.
+    /// The query's own membership has the row at this source.
     is_confirmed: bool,
 }
 
@@ -165,24 +165,23 @@ impl Decider<'_> {
         }
         let find_key = |row| Some(find_partner(query, row, source)?.1);
         let parent = &sources[compiled.parent];
-        if parent.is_estimate_valid() {
-            return bind_key(find_key(row), false);
-        }
         let link = parent.values.image.get_values(&compiled.parent_link_columns);
         let key = compiled.table.extract_key(&compiled.link_columns, &link);
         let key = key.and_then(|key| encode_lookup_key(&key));
         let plan_source = &query.plan.sources[source];
         let is_left_join = compiled.kind == Some(LinkKind::LeftJoin);
+        if parent.is_estimate_valid() {
+            return bind_key(find_key(row).or(key.filter(|_| !is_left_join)), false);
+        }
         let has_partner = !is_left_join
             || plan_source.link.iter().all(|link| link.has_foreign_key)
                 && plan_source.filter.is_empty()
                 && plan_source.residual.is_empty();
         match previous.row {
-            _ if key.is_some() && key == find_key(row) => bind_key(key, false),
             _ if is_left_join && (parent.is_null || link.contains(&Value::Null)) => {
                 SourceValues { is_null: true, ..bind_key(None, true) }
             }
-            _ if key.is_some() && has_partner => bind_key(key, true),
+            _ if key.is_some() && (has_partner || key == find_key(row)) => bind_key(key, true),
             Some(shown)
                 if parent.is_shown_valid() && !self.is_link_changed(source, parent, previous) =>
             {
@@ -214,7 +213,7 @@ impl Decider<'_> {
     fn load_values(&self, source: usize, previous: &Previous, own: &mut SourceValues) {
         let Some(row) = &own.row else { return };
         let (query, mut data) = (self.rows.query, collect_data(self.rows, row));
-        own.is_confirmed = !self.rows.get_state(row).confirmed_sources.is_empty();
+        own.is_confirmed = self.rows.get_state(row).confirmed_sources.contains(&source);
         let path = previous.row.filter(|_| !own.is_confirmed).and_then(|shown| match source {
             0 => Some(EntryPath::new(query, shown.get_fields())),
             _ => find_partner(query, shown, source).filter(|own| own.1 == row.key).map(|own| own.0),

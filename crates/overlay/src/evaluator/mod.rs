@@ -207,12 +207,22 @@ impl<'a> Evaluator<'a> {
     }
 
     pub fn estimate_root(&mut self) -> Estimate {
+        self.estimate_phases(false)
+    }
+
+    /// As `estimate_root`, but the joins and subqueries also count for a root that the writes take out.
+    pub fn estimate_whole_root(&mut self) -> Estimate {
+        self.estimate_phases(true)
+    }
+
+    fn estimate_phases(&mut self, is_whole: bool) -> Estimate {
         let is_member = self.member.is_some();
         let presence =
             self.bindings[0].after.as_deref().map_or(Verdict::TRUE, Verdict::from_presence);
         let mut verdict = presence.and(self.test_filter(0, is_member));
         // An image that fails the filter may be outdated, so the writes to linked rows still count.
-        if verdict.after != Truth::NotTrue
+        if is_whole
+            || verdict.after != Truth::NotTrue
             || self.inputs.written_rows.is_empty() && self.inputs.oldest_ordinal.is_some()
         {
             verdict = verdict.and(self.bind_joins()).and(self.test_residual(0, is_member));
@@ -240,6 +250,11 @@ impl<'a> Evaluator<'a> {
             }
         }
         *self.joins.insert(verdict)
+    }
+
+    /// Whether a write may have changed the value of `field`.
+    pub fn is_field_changed(&mut self, field: usize) -> bool {
+        self.is_changed(&self.rows.query.field_reads[field])
     }
 
     /// Whether a write may have moved the row in the order.

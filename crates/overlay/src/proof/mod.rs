@@ -77,6 +77,8 @@ pub(crate) struct Prover<'a> {
     recent: Option<RecentChanges<'a>>,
     /// The rows of an entry that has left the membership, for their link values, with their sources.
     former_rows: HashMap<RowId, (Image, Vec<usize>)>,
+    /// That entry had hashes, so only the images say which rows it had.
+    has_hashed_entry: bool,
     bindings: Vec<Binding<'a>>,
     /// The outcome of each subquery under the current bindings; computed on first use.
     witnesses: Vec<Option<Outcome>>,
@@ -155,6 +157,7 @@ impl<'a> Prover<'a> {
             assumes_links: true,
             recent: None,
             former_rows: HashMap::default(),
+            has_hashed_entry: false,
             bindings: vec![Binding::default(); query.sources.len()],
             witnesses: vec![None; query.sources.len()],
             visited_rows: RefCell::default(),
@@ -174,6 +177,12 @@ impl<'a> Prover<'a> {
             image.merge_older(&path.get_image(source, 0));
             sources.push(source);
         });
+        self.has_hashed_entry = std::ptr::eq(query, self.query)
+            && query.plan.key_fields.iter().any(|&field| query.plan.is_hash_field(field));
+        self.with_recent(recent)
+    }
+
+    pub fn with_recent(self, recent: RecentChanges<'a>) -> Self {
         Self { recent: Some(recent), ..self }
     }
 
@@ -355,7 +364,7 @@ impl<'a> Prover<'a> {
             && source > 0
             && row.state.is_written
             && compiled.is_monotone
-            && self.former_rows.get(&row.id).is_some_and(|(_, sources)| sources.contains(&source))
+            && self.was_linked(source, row)
             && compiled.table.is_key_covered(&compiled.link_columns)
             && !compiled.filter_reads.is_empty();
         if is_retained && outcome.before != Truth::True && !is_failed_by_writes {
@@ -368,6 +377,19 @@ impl<'a> Prover<'a> {
             return outcome.with_disproof();
         }
         outcome
+    }
+
+    /// Whether the former entry had `row` at `source`, which is linked by its key.
+    fn was_linked(&self, source: usize, row: &SnapshotRow) -> bool {
+        let compiled = &self.query.sources[source];
+        let has_same_link = |parent: &Rc<SnapshotRow>| {
+            let columns = &compiled.parent_link_columns;
+            !columns.iter().any(|&column| self.is_recent(parent, column))
+                && parent.estimate.get_values(columns, Phase::After)
+                    == row.estimate.get_values(&compiled.link_columns, Phase::After)
+        };
+        self.former_rows.get(&row.id).is_some_and(|(_, sources)| sources.contains(&source))
+            || self.has_hashed_entry && self.bindings[compiled.parent].row.iter().any(has_same_link)
     }
 
     /// Whether `row` fails the filter of `source` even with the only values that some conjuncts allow.

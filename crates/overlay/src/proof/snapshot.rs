@@ -54,6 +54,17 @@ impl<'a> Snapshot<'a> {
         Self { assumes_sets: true, ..Self::new(self.rows, self.memberships, self.uses_images) }
     }
 
+    /// This position as the memberships confirm it.
+    pub fn without_writes(&self) -> Self {
+        let range =
+            self.rows.log.get_range(self.rows.log.get_last_id().max(self.progress.watermark));
+        Self { range, ..Self::new(self.rows, self.memberships, false) }
+    }
+
+    pub fn get_memberships(&self) -> &'a [&'a Members] {
+        self.memberships
+    }
+
     /// Adds to `image` the values of each set that agrees with it.
     fn merge_set_entries(&self, id: &RowId, image: &mut Image) {
         for set in self.rows.memberships.iter().filter(|own| own.is_partial) {

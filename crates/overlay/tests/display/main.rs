@@ -2,6 +2,7 @@
 
 mod admission;
 mod device;
+mod hashed_keys;
 mod history;
 mod newer_data;
 mod newest_copies;

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use muster_overlay::Faults;
 
+use crate::history::workload::FIRST_HASHED_COUNT_SEED;
 use crate::history::{Generator, Rule, Violation, describe_failure};
 
 /// The default run, which must also detect each disabled part.
@@ -113,6 +114,12 @@ fn every_rule_holds_in_rare_histories() {
         307_065, 398_326, 408_659, 430_195, 436_503, 562_247, 591_818, 635_380, 718_959, 762_762,
     ];
     seeds.into_iter().for_each(|seed| assert_history_passes(seed, 60));
+}
+
+#[test]
+fn counts_with_hashed_keys_equal_their_lists_in_random_histories() {
+    (0..HISTORY_COUNT / 2)
+        .for_each(|offset| assert_history_passes(FIRST_HASHED_COUNT_SEED + offset, 60));
 }
 
 fn assert_detected(faults: Faults, expected: Rule) {

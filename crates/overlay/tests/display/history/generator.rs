@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use super::steps::Step;
-use super::workload::{Workload, add_future_times};
+use super::workload::{FIRST_HASHED_COUNT_SEED, Workload, add_future_times};
 use super::{History, Violation};
 use crate::device::list_targets;
 
@@ -39,7 +39,8 @@ impl Generator {
             step_count: STEP_COUNT,
             has_other_writers: seed % 4 >= 2,
             has_rejections: seed % 2 == 1,
-            subscribes_tables: !matches!(workload, Workload::Wicklow) && rng.random_bool(0.25),
+            subscribes_tables: !matches!(workload, Workload::Wicklow)
+                && (rng.random_bool(0.25) || seed >= FIRST_HASHED_COUNT_SEED),
             history: History::new(workload, database, clock_error_days, faults),
             rng,
         }

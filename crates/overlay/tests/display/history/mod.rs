@@ -6,7 +6,7 @@ mod script;
 mod shrinker;
 mod steps;
 mod truth;
-mod workload;
+pub mod workload;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

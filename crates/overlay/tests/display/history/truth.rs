@@ -147,7 +147,7 @@ impl History {
         };
         self.device.queries.values().find(|other| {
             let other_root = &other.plan.sources[0];
-            let Some(confirmed) = other.confirmed.as_ref().filter(|own| own.progress.ordinal == self.device.ordinal && other_root.table.name == root.table.name && !other.is_paged) else { return false };
+            let Some(confirmed) = other.confirmed.as_ref().filter(|own| own.progress.ordinal == self.device.ordinal && other.device_plan.sources[0].table.name == root.table.name && !other.is_paged) else { return false };
             let is_unassigned = |table: &Table, conjunct: &Expr| !self.is_assigned(confirmed.progress.watermark, table, key, &get_column_names(table, conjunct));
             let Some(entry) = confirmed.entries.get(key) else {
                 return confirmed.is_exhaustive

@@ -15,6 +15,8 @@ use crate::wicklow::{CATALOG, NOW, Wicklow, bind_mutation, bind_parameters, form
 
 /// Consecutive seeds share a generated application, because compiling one takes longer than a history.
 const SEED_COUNT_PER_APPLICATION: u64 = 64;
+/// From this seed on, the counts hash their keys, and the device has every row in other lists.
+pub const FIRST_HASHED_COUNT_SEED: u64 = 1_000_000_000_000;
 const WICKLOW_JOB_COUNT: u32 = 5;
 const WICKLOW_STATUSES: [&str; 5] = ["unassigned", "assigned", "in_progress", "on_hold", "closed"];
 
@@ -46,8 +48,12 @@ fn create_uuid(number: u32) -> Value {
 /// In every fourth application, the lists without a count hash the keys that they do not select.
 fn generate_application(number: u64) -> GeneratedApplication {
     let mut application = GeneratedApplication::new(number);
-    if number % 4 == 3 {
+    let has_hashed_counts = number >= FIRST_HASHED_COUNT_SEED / SEED_COUNT_PER_APPLICATION;
+    if number % 4 == 3 || has_hashed_counts {
         let mut sql = application.queries_sql.clone();
+        if has_hashed_counts {
+            sql = sql.replace("_count\n-- keys: all", "_count");
+        }
         for plan in &application.catalog.queries {
             let name = plan.name.trim_end_matches("_count");
             if !sql.contains(&format!("{name}_count")) {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use muster_overlay::{MutationId, QueryId, QueryResult, Row};
-use muster_plan::{Expr, LinkKind, Name, Output, QueryPlan, Type, Value};
+use muster_plan::{LinkKind, Name, Output, QueryPlan, Type, Value};
 use muster_reference::ResultRow;
 
 use super::truth::Truth;
@@ -446,11 +446,6 @@ impl Case<'_> {
                         .flat_map(|source| &source.link)
                         .any(|link| !link.has_foreign_key)
             };
-            let is_hashed_partner = |index: usize| {
-                plan.hashing.is_some()
-                    && row.get_values()[index] == Value::Unknown
-                    && !matches!(plan.fields[index].expr, Expr::Column(own) if own.source == 0)
-            };
             let is_computed_by_server = |index: usize| {
                 &*columns[index].0 == "number"
                     || row.get_predicted_columns().any(|own| own == index)
@@ -459,7 +454,6 @@ impl Case<'_> {
                 *value == expected.values[index]
                     || is_computed_by_server(index)
                     || is_missing_partner(index)
-                    || is_hashed_partner(index)
             })
         };
         let is_prefix =

@@ -1,0 +1,186 @@
+//! Shows the writes to tables whose keys a query has only as hashes.
+//!
+//! The entries cannot be matched with such a write. The same query on the real tables can, with the
+//! rows that the other memberships and the images have.
+
+use std::sync::Arc;
+
+use muster_plan::{Output, Truth, Value, copy_ranks};
+
+use super::decision::{Decider, Previous};
+use super::entry::{PendingEntry, Retention};
+use super::identities::{Identities, Identity};
+use super::window::is_position_known;
+use crate::Row;
+use crate::evaluator::Evaluator;
+use crate::proof::{Prover, Standard};
+use crate::tables::{Key, is_unknown};
+
+#[derive(Clone, Copy)]
+pub(super) struct Unhashed<'a> {
+    /// It has no members, so it decides each root as a non-member.
+    pub decider: &'a Decider<'a>,
+    pub identities: &'a Identities,
+}
+
+impl<'a> Decider<'a> {
+    /// Returns `None` if the root is shown, or not, exactly as the membership has it.
+    pub fn decide_root(&self, key: &'a Key, previous: &Previous<'a>) -> Option<PendingEntry> {
+        let Some(Unhashed { decider, identities }) = self.unhashed else {
+            return self.decide_keyed_root(key, previous);
+        };
+        let (plan, member) = (&self.rows.query.plan, self.rows.members.get_row(key));
+        if self.rows.query.get_hashed_root_table().is_none() {
+            let is_affected = identities.find_identity(key).is_some();
+            if member.is_none() && is_affected {
+                let unshown = Previous { row: None, member: None, ..*previous };
+                let admitted =
+                    decider.decide_keyed_root(key, &unshown).filter(|own| own.row.is_some());
+                if admitted.is_some() {
+                    return admitted;
+                }
+            }
+            let entry = self.decide_keyed_root(key, previous);
+            return match member.filter(|_| is_affected) {
+                Some(member) => self.apply_hashed_writes(decider, key, member, previous, entry),
+                None => entry,
+            };
+        }
+        if let Some((real_key, member)) = identities.find_real_key(key).zip(member) {
+            return self.apply_hashed_writes(decider, real_key, member, previous, None);
+        }
+        let has_real_key = |row: &Arc<Row>| {
+            plan.key_fields.iter().any(|&field| is_unknown(&row.get_fields()[field]))
+        };
+        match (identities.find_identity(key), identities.former_rows.get(key)) {
+            (Some(Identity::Member(_)), _) => None,
+            (Some(_), _) if self.has_hashed_group() => None,
+            (Some(Identity::NonMember), Some(row)) => {
+                let previous =
+                    Previous { entry: None, member: Some(row), row: Some(row), ..*previous };
+                decider.decide_keyed_root(key, &previous)
+            }
+            (Some(Identity::NonMember), None) => decider.decide_keyed_root(key, previous),
+            (Some(Identity::Unknown), _) => {
+                previous.row.and_then(|_| decider.decide_keyed_root(key, previous))
+            }
+            (None, _) if previous.row.is_some_and(has_real_key) => None,
+            (None, _) => self
+                .retain_hashed_root(key, previous)
+                .or_else(|| self.decide_keyed_root(key, previous)),
+        }
+    }
+
+    /// Whether the query counts by a value that the entries have only as a hash.
+    pub fn has_hashed_group(&self) -> bool {
+        let plan = &self.rows.query.plan;
+        matches!(&plan.output, Output::Groups { group_fields, .. } if group_fields.iter().any(|&field| plan.is_hash_field(field)))
+    }
+
+    /// Adds to `entry` what the writes to hashed tables do to `member`, whose root has `real_key`.
+    fn apply_hashed_writes(
+        &self,
+        unhashed: &Decider<'a>,
+        real_key: &Key,
+        member: &Arc<Row>,
+        previous: &Previous<'a>,
+        entry: Option<PendingEntry>,
+    ) -> Option<PendingEntry> {
+        let (query, plan) = (self.rows.query, &self.rows.query.plan);
+        let mut evaluator = Evaluator::new(unhashed.rows, real_key, None);
+        let estimate = evaluator.estimate_whole_root();
+        let Some(row) = entry.as_ref().map_or(Some(member), |own| own.row.as_ref()).cloned() else {
+            return entry;
+        };
+        if !evaluator.inputs.disputed_rows.is_empty() {
+            return entry;
+        }
+        let mut prover = Prover::new(unhashed.get_current_snapshot(), Standard::Strict)
+            .with_recent(previous.recent);
+        prover.assumes_links = false;
+        let outcome = prover.test_root(real_key);
+        // An entry that stands for a root is itself an estimate. Otherwise an estimate only continues
+        // what a proof has shown, after the other memberships have lost the rows of that proof.
+        let has_hashed_root = query.get_hashed_root_table().is_some();
+        let was_removed =
+            previous.entry.is_some_and(|own| own.history.is_some() && own.row.is_none());
+        let is_removed = outcome.after == Truth::NotTrue
+            || outcome.after == Truth::Unknown
+                && estimate.after == Truth::NotTrue
+                && estimate.is_changed
+                && (has_hashed_root || was_removed);
+        let is_written =
+            unhashed.rows.log.is_written(&unhashed.get_root_id(real_key), &unhashed.rows.range);
+        let was_shown = match self.unhashed.filter(|_| has_hashed_root) {
+            Some(own) => {
+                own.identities.former_rows.contains_key(real_key)
+                    || previous.entry.is_some_and(|own| own.get_retention().is_some())
+            }
+            None => previous.row.is_some(),
+        };
+        let is_retained =
+            is_written && was_shown && outcome.after == Truth::NotTrue && !outcome.is_recent;
+        if is_removed && !is_retained {
+            return Some(PendingEntry {
+                member: Some(member.clone()),
+                history: (!has_hashed_root).then(|| self.create_history(None)),
+                ..PendingEntry::default()
+            });
+        }
+
+        let (mut values, mut predicted_fields) =
+            (row.get_fields()[..plan.fields.len()].to_vec(), row.get_predicted_fields().to_vec());
+        let is_estimate_current = !self.has_outdated_images(&evaluator);
+        let estimated_row = evaluator.create_row();
+        for field in (0..values.len()).filter(|&field| !is_removed && !plan.is_hash_field(field)) {
+            let estimated = &estimated_row.get_fields()[field];
+            let is_shown =
+                previous.row.is_some_and(|shown| shown.get_fields()[field] == *estimated);
+            let is_trusted = has_hashed_root
+                || !is_unknown(estimated)
+                    && (is_shown || is_estimate_current && estimated_row.is_predicted(field));
+            let (value, is_predicted) = match prover.evaluate_field(field) {
+                (Value::Unknown, _)
+                    if is_trusted
+                        && (evaluator.is_field_changed(field) || is_unknown(&values[field])) =>
+                {
+                    (estimated.clone(), estimated_row.is_predicted(field))
+                }
+                (Value::Unknown, _) => continue,
+                (value, is_changed) if is_changed || is_unknown(&values[field]) => (value, false),
+                _ => continue,
+            };
+            if value != values[field] {
+                values[field] = value;
+                predicted_fields.retain(|own| *own != field);
+                predicted_fields.extend(is_predicted.then_some(field));
+            }
+        }
+        let is_changed = values != row.get_fields()[..values.len()];
+        if !(is_changed || is_removed || has_hashed_root && is_written) {
+            return entry;
+        }
+        predicted_fields.sort_unstable();
+        copy_ranks(row.get_fields(), &mut values);
+        let changed_row = Arc::new(
+            Row::from_fields(plan, values, &[], true).with_predicted_fields(predicted_fields),
+        );
+        let mut entry = entry.unwrap_or_else(|| PendingEntry {
+            member: Some(member.clone()),
+            is_displacing: true,
+            ..PendingEntry::default()
+        });
+        let is_moved = changed_row.get_sort_key() != row.get_sort_key();
+        entry.is_position_unproven |= is_moved && !is_estimate_current;
+        entry.is_displacing &= !is_removed
+            && (!has_hashed_root && !is_moved
+                || outcome.after == Truth::True && !entry.is_position_unproven)
+            && is_position_known(plan, &changed_row);
+        entry.is_disproved |= is_removed;
+        if (is_removed || !has_hashed_root) && entry.history.is_none() {
+            let retention = Retention { former_entry: member.clone(), was_member: true };
+            entry.history = Some(self.create_history(Some(retention)));
+        }
+        Some(PendingEntry { row: Some(changed_row), ..entry })
+    }
+}
