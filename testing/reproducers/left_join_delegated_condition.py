@@ -1,7 +1,6 @@
-"""A LEFT JOIN with a delegated ON condition on both tables drops the rows that WHERE keeps only without a partner.
+"""A LEFT JOIN with a delegated ON condition on both tables keeps the rows that WHERE keeps only without a partner.
 
-The query lists the jobs that have no report from their due day. Jobs whose report is from another day are missing,
-so the list is current and empty.
+The query lists the jobs that have no report from their due day.
 
 Control: the same query with NOT EXISTS.
 """
@@ -25,4 +24,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, SCHEMA, {"late_jobs": JOIN_SQL if has_trigger else EXISTS_SQL}, has_trigger)
 
 
-run_reproducer(check, known_failure="is current")
+run_reproducer(check)

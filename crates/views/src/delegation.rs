@@ -128,6 +128,14 @@ impl Delegation {
         Ok(Value::Unknown)
     }
 
+    /// Discards the misses of `evaluate`, whose operands PostgreSQL might never evaluate.
+    pub fn run_without_questions<T>(&self, evaluate: impl FnOnce() -> T) -> T {
+        let miss_count = self.misses.borrow().len();
+        let result = evaluate();
+        self.misses.borrow_mut().truncate(miss_count);
+        result
+    }
+
     /// Records that a fetch has found the delegated conjuncts of `filter` true for `row`.
     pub fn confirm_filter(&mut self, filter: &[Expr], row: &[Value], parameters: &[Value]) {
         for conjunct in filter {

@@ -109,34 +109,44 @@ fn evaluate_entry(
     parameters: &[Value],
     root: &KeyedRow,
 ) -> Result<Option<Vec<Value>>, ViewError> {
-    let sources = &program.plan.sources;
-    let mut joined_rows = vec![None; sources.len()];
+    let mut joined_rows = vec![None; program.plan.sources.len()];
     joined_rows[0] = Some(decode_row(root.get_row())?);
-    let mut scope = JoinScope { state, program, parameters, rows: joined_rows };
-    let mut subqueries = Vec::new();
-    // It counts only if no other condition excludes the row, which the token may not be allowed to read.
-    let mut deferred_error = None;
-    let mut defer_error = |error| deferred_error = Some(error);
-    for (index, source) in sources.iter().enumerate() {
-        let Some(link) = &source.link else { continue };
-        if link.kind == LinkKind::Subquery {
-            if !scope.is_subquery(link.parent) {
-                subqueries.push(index);
-            }
+    evaluate_joins(JoinScope { state, program, parameters, rows: joined_rows }, 1, None)
+}
+
+/// Continues [`evaluate_entry`] with the source `first_source`. `deferred_error` counts only if no
+/// other condition excludes the row, which the token may not be allowed to read.
+fn evaluate_joins(
+    mut scope: JoinScope,
+    first_source: usize,
+    mut deferred_error: Option<ViewError>,
+) -> Result<Option<Vec<Value>>, ViewError> {
+    let program = scope.program;
+    let sources = &program.plan.sources;
+    for (index, source) in sources.iter().enumerate().skip(first_source) {
+        let Some(link) = source.link.as_ref().filter(|own| own.kind != LinkKind::Subquery) else {
             continue;
-        }
+        };
         if let Some(partner) = scope.get_children(index).first() {
             scope.rows[index] = Some(decode_row(partner.get_row())?);
-            if is_true(&program.sources[index].residual, &scope).map_err(&mut defer_error)
-                == Ok(false)
-            {
-                scope.rows[index] = None;
+            match is_true(&program.sources[index].residual, &scope) {
+                Ok(true) => {}
+                Ok(false) => scope.rows[index] = None,
+                Err(error) if link.kind == LinkKind::LeftJoin => {
+                    return evaluate_undecided_join(scope, index, error);
+                }
+                Err(error) => deferred_error = Some(error),
             }
         }
         if scope.rows[index].is_none() && link.kind == LinkKind::InnerJoin {
             return Ok(None);
         }
     }
+    let mut defer_error = |error| deferred_error = Some(error);
+    let subqueries = Vec::from_iter((0..sources.len()).filter(|&index| {
+        scope.is_subquery(index)
+            && sources[index].link.as_ref().is_some_and(|link| !scope.is_subquery(link.parent))
+    }));
     let witness_lists: Vec<Value> = (subqueries.iter())
         .map(|&subquery| scope.create_witness_list(subquery).map_err(&mut defer_error))
         .map(|list| list.unwrap_or(Value::Unknown))
@@ -153,6 +163,27 @@ fn evaluate_entry(
     }
     values.extend(witness_lists);
     Ok(Some(values))
+}
+
+/// The ON condition of the left join `source` has failed with `error`, or awaits PostgreSQL. The
+/// row is excluded only if it is excluded both with the partner and without it.
+fn evaluate_undecided_join(
+    scope: JoinScope,
+    source: usize,
+    error: ViewError,
+) -> Result<Option<Vec<Value>>, ViewError> {
+    let mut unmatched = scope.clone();
+    unmatched.rows[source] = None;
+    let delegation = scope.state.delegation.as_deref();
+    let is_excluded = || {
+        let mut scopes = [scope, unmatched].into_iter();
+        scopes.all(|own| matches!(evaluate_joins(own, source + 1, None), Ok(None)))
+    };
+    let is_excluded = match delegation {
+        Some(delegation) => delegation.run_without_questions(is_excluded),
+        None => is_excluded(),
+    };
+    if is_excluded { Ok(None) } else { Err(error) }
 }
 
 #[derive(Clone)]
