@@ -1,4 +1,4 @@
-"""ARRAY(SELECT ...) sorts by a table's column where ORDER BY names the result column, and loses an aggregate's row.
+"""ARRAY(SELECT ...) sorts by its result column, and keeps an aggregate as its only element.
 
 Control: ORDER BY repeats the expression, and the count is ARRAY[(SELECT count(*) ...)].
 """
@@ -27,4 +27,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, SCHEMA, queries, has_trigger)
 
 
-run_reproducer(check, known_failure="sorted_names")
+run_reproducer(check)

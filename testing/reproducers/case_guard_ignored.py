@@ -1,7 +1,4 @@
-"""In a composed query, CASE does not protect a branch that shares the expression with an aggregate, a subquery or now().
-
-One row with quantity = 0 gives each query the status error (division by zero) for as long as the row exists.
-PostgreSQL returns rows for all of them.
+"""In a composed query, CASE protects its branches, so a row with quantity = 0 does not fail the list.
 
 Control: no row has quantity = 0.
 """
@@ -32,4 +29,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, SCHEMA.format(quantity=0 if has_trigger else 5), QUERIES, True, is_error_allowed=False)
 
 
-run_reproducer(check, known_failure="with_aggregate")
+run_reproducer(check)

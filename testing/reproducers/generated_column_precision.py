@@ -1,4 +1,4 @@
-"""A generated column of type timestamp(0), interval(0) or char(n) is shown without its rounding or padding.
+"""A generated column of type timestamp(0), interval(0) or char(n) is shown with its rounding or padding.
 
 Control: ordinary columns with the same types and values.
 """
@@ -23,4 +23,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, schema, queries, has_trigger)
 
 
-run_reproducer(check, known_failure="padded_code")
+run_reproducer(check)

@@ -1,6 +1,6 @@
-"""A LEFT JOIN whose ON reads a column of an earlier one-to-many LEFT JOIN is evaluated as if that column were NULL.
+"""A LEFT JOIN whose ON reads a column of an earlier one-to-many LEFT JOIN is evaluated for each child.
 
-A job's rate applies only to its billable visits. The current result has no rate for any visit, and every total is NULL.
+A job's rate applies only to its billable visits.
 
 Control: the same results, with the condition in a CASE instead of the ON clause.
 """
@@ -29,4 +29,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, SCHEMA, queries, has_trigger)
 
 
-run_reproducer(check, known_failure="visit_prices")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""Prefix operators have another precedence than in PostgreSQL, so current results have wrong values and rows.
+"""Operators without parentheses have PostgreSQL's precedence.
 
 Control: parentheses state PostgreSQL's grouping.
 """
@@ -26,4 +26,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, SCHEMA, queries, has_trigger)
 
 
-run_reproducer(check, known_failure="absolute_difference")
+run_reproducer(check)

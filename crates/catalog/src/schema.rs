@@ -189,6 +189,9 @@ pub struct NamedType {
     pub name: QualifiedName,
     pub value_type: Type,
     pub collation: Option<QualifiedName>,
+    /// It is a domain that rounds a time or an interval, which `value_type` does not show.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_time_precision: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

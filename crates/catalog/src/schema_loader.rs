@@ -200,7 +200,12 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
     let types = types.filter_map(|(&oid, row)| {
         let value_type = resolve_type(&type_rows, oid, -1)?;
         let collation = get_collation(row.get("typcollation"));
-        Some(NamedType { name: read_name(row), value_type, collation })
+        let has_time_precision = has_modifier(&type_rows, oid)
+            && matches!(
+                value_type.get_scalar_type(),
+                Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval
+            );
+        Some(NamedType { name: read_name(row), value_type, collation, has_time_precision })
     });
     let read_routine = |row: &tokio_postgres::Row| {
         let types =
@@ -278,6 +283,15 @@ fn read_default(row: &Row) -> ColumnDefault {
         row.get::<_, Option<String>>("default_sql")
             .map_or(ColumnDefault::None, ColumnDefault::Expression)
     }
+}
+
+/// Whether the type is a domain over a type with a modifier, or an array of one.
+fn has_modifier(type_rows: &HashMap<u32, Row>, oid: u32) -> bool {
+    type_rows.get(&oid).is_some_and(|row| {
+        row.get::<_, i32>("typtypmod") >= 0
+            || has_modifier(type_rows, row.get("typbasetype"))
+            || has_modifier(type_rows, row.get("element"))
+    })
 }
 
 /// Returns `None` for a type without a binary form, whose values the change stream does not give.

@@ -160,7 +160,11 @@ impl Binder<'_> {
         });
         let typed = self.bind(&node);
         self.namespaces.pop();
-        let mut expr = self.coerce(typed?, &value_type)?;
+        let typed = match has_untracked_modifier(&value_type, &schema.type_name) {
+            true => self.delegate_cast(typed?, &schema.type_name)?,
+            false => typed?,
+        };
+        let mut expr = self.coerce(typed, &value_type)?;
         let relation = &self.relations[column.source];
         if relation.left_join.is_some() {
             let key = Expr::Column(ColumnRef { column: relation.table.primary_key[0], ..column });
@@ -204,4 +208,19 @@ fn parse_template(sql: &str, numbered_indexes: &[usize]) -> Vec<TemplatePart> {
     }
     parts.push(TemplatePart::Text(sql[start..].into()));
     parts
+}
+
+/// Whether a cast to the declared type `type_name` may round or pad a value, which a conversion to
+/// `value_type` does not. The name of a domain does not show its modifier.
+fn has_untracked_modifier(value_type: &Type, type_name: &str) -> bool {
+    let has_modifier = type_name.contains('(');
+    match value_type.get_scalar_type() {
+        Type::Char(length) => *length > 0,
+        Type::Interval => type_name.trim_end_matches("[]") != "interval",
+        Type::Time | Type::Timestamp | Type::TimestampTz => {
+            has_modifier || !type_name.contains(" time zone")
+        }
+        Type::Other(_) => has_modifier,
+        _ => false,
+    }
 }

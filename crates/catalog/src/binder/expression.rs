@@ -344,7 +344,14 @@ impl Binder<'_> {
     }
 
     fn bind_cast(&mut self, operand: &Node, type_name: &TypeName, line: usize) -> Result<Typed> {
-        let target = self.resolve_type(type_name, line);
+        let target = self.resolve_type(type_name, line).and_then(|target| {
+            let domain = self.schema.find_type(&type_name.name).filter(|_| !self.is_mutation());
+            if domain.is_some_and(|own| own.has_time_precision) {
+                let message = format!("the cast to {} is not supported", type_name.to_sql());
+                return Err(Problem::unsupported(line, message, "cast to its base type"));
+            }
+            Ok(target)
+        });
         // PostgreSQL moves an operand's own COLLATE outside the casts, above a domain's collation.
         let mut innermost = operand;
         while let NodeKind::Cast(inner, _) = &innermost.kind {
@@ -373,7 +380,22 @@ impl Binder<'_> {
         if !matches!(target, Type::Text(_)) {
             self.cast_columns.extend(crate::expr_tree::collect_columns(&operand.expr));
         }
-        let expr = self.coerce_or_defer(operand, &target)?;
+        // Such a cast has an effect as soon as its column is widened. A sum then becomes a numeric.
+        let is_kept = operand.value_type.as_ref() == Some(&target)
+            && !self.is_mutation()
+            && operand.expr.has_column()
+            && match target.get_scalar_type() {
+                Type::Float4 | Type::Numeric(Some(_)) | Type::Text(Some(_)) => true,
+                other => *other == Type::Int8 && self.parent.is_some(),
+            };
+        let expr = match is_kept {
+            true => Expr::Cast {
+                operand: operand.expr.into(),
+                from: target.clone(),
+                to: target.clone(),
+            },
+            false => self.coerce_or_defer(operand, &target)?,
+        };
         Ok(Typed { collation, ..Typed::new(expr, target, line) })
     }
 

@@ -189,7 +189,9 @@ impl<'a> Binder<'a> {
 
     /// Whether `expr` cannot be NULL. If so, the plan records the constraints that guarantee it.
     pub fn rely_on_not_null(&mut self, expr: &Expr) -> bool {
-        let is_guaranteed = !self.is_nullable(expr);
+        // Nodes check the constraints only of the plans that they run.
+        let is_guaranteed =
+            !self.is_nullable(expr) && (self.parent.is_none() || !expr.has_column());
         for column in collect_columns(expr) {
             if is_guaranteed && !self.get_column(column).is_nullable {
                 self.non_null_columns.insert(column);

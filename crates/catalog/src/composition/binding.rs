@@ -261,6 +261,11 @@ impl<'a> Composer<'_, 'a> {
         if own.is_distinct {
             self.bind_keys(layout, &own.arguments)?;
         }
+        // Such an aggregate sorts by its argument before the conversion to JSON.
+        for item in own.order_by.iter().filter(|_| own.is_distinct && own.name.starts_with("json"))
+        {
+            self.bind_node(layout, &item.node, check_distinct_json)?;
+        }
         let separator =
             self.bind_optional(layout, &own.arguments.get(1).cloned(), &Type::Text(None))?;
         let aggregate = Aggregate {
@@ -316,4 +321,16 @@ fn bind_argument(
         Some(typed.collation.get_name()),
     );
     Ok((function, binder.coerce(typed, &argument_type)?, column))
+}
+
+/// Refuses a value that can equal another although their JSON differs.
+fn check_distinct_json(binder: &mut Binder, typed: Typed) -> Result<()> {
+    let is_exact = match typed.value_type.as_ref().map(Type::get_scalar_type) {
+        Some(Type::Jsonb) => true,
+        Some(Type::Interval) => false,
+        _ => binder.check_grouping(&typed).is_ok(),
+    };
+    let message = "DISTINCT in a JSON aggregate cannot recognize the equal values of this type";
+    let fix = "aggregate a text that is the same for equal values, such as lower(value::text)";
+    is_exact.then_some(()).ok_or_else(|| Problem::new(typed.line, message, fix))
 }

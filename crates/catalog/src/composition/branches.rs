@@ -101,8 +101,13 @@ impl<'a> Composer<'_, 'a> {
             nodes.into_iter().map(|node| SelectItem::Expression { node, alias: None }),
         );
         let are_selected = Vec::from_iter(block.inputs.iter().map(|input| input.is_selected));
-        let lowered =
-            LoweredBlock::new(self.schema, block.outer_rows.clone(), select, &are_selected)?;
+        let lowered = LoweredBlock::new(
+            self.schema,
+            block.outer_rows.clone(),
+            select,
+            &are_selected,
+            block.guard_mode,
+        )?;
         Ok(LoweredBlock { has_hidden_rows: block.has_hidden_rows, ..lowered })
     }
 

@@ -24,7 +24,10 @@ pub(super) struct Split<'a> {
     pub parent_key: Vec<Node>,
     /// The tables whose columns are NULL in `parents`.
     pub children: Vec<FromItem>,
-    /// WHERE does not read a child, so `parents` also has the parents of the matched rows.
+    /// `children`, and the tables whose ON condition reads one of these. Their columns can differ
+    /// between the matched rows of one parent.
+    pub dependents: Vec<FromItem>,
+    /// WHERE does not read a dependent, so `parents` also has the parents of the matched rows.
     pub has_every_parent: bool,
 }
 
@@ -115,9 +118,15 @@ impl<'a> Joins<'a> {
             children.extend(is_child.then(|| item.clone()));
             !is_child
         });
+        let mut dependents = children.clone();
+        for item in &parents.from {
+            if list_on_conjuncts(item).iter().any(|own| reads_tables(own, &dependents)) {
+                dependents.push(item.clone());
+            }
+        }
         let child = &children[0];
         let has_every_parent =
-            !self.list_row_conjuncts().into_iter().any(|own| reads_tables(own, &children));
+            !self.list_row_conjuncts().into_iter().any(|own| reads_tables(own, &dependents));
         let is_anti_join =
             parents.conjuncts.extract_if(.., |own| self.is_missing_test(own, child)).count() > 0;
         let mut select = parents.to_select();
@@ -141,7 +150,7 @@ impl<'a> Joins<'a> {
                 .push(Node { kind: NodeKind::Not(Node { kind: exists, line }.into()), line });
         }
         let (matched, parent_key) = ((!is_anti_join).then_some(matched), self.find_key(index)?);
-        Ok(Some(Split { matched, parents, parent_key, children, has_every_parent }))
+        Ok(Some(Split { matched, parents, parent_key, children, dependents, has_every_parent }))
     }
 
     pub fn replace_with_nulls(&self, root: &mut Node, tables: &[FromItem]) {

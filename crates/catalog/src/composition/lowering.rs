@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::guards::{GuardMode, add_guards, can_fail, list_skip_conditions};
 use super::joins::{Joins, OuterRows, reads_tables, take_device_condition};
 use crate::diagnostic::{Problem, Result};
 use crate::schema::Schema;
@@ -23,6 +24,7 @@ pub(super) struct LoweredBlock<'a> {
     pub select: Select,
     /// The query's result can leave out some of its input rows.
     pub has_hidden_rows: bool,
+    pub guard_mode: GuardMode,
 }
 
 pub(super) struct LoweredSubquery<'a> {
@@ -61,6 +63,7 @@ impl<'a> LoweredBlock<'a> {
         outer_rows: Option<OuterRows<'a>>,
         mut select: Select,
         are_selected: &[bool],
+        guard_mode: GuardMode,
     ) -> Result<Self> {
         let has_rows = !(select.is_grouped() && select.group_by.is_empty());
         let mut condition = take_device_condition(&mut select);
@@ -82,6 +85,7 @@ impl<'a> LoweredBlock<'a> {
             windows: Vec::new(),
             select: select.clone(),
             has_hidden_rows: false,
+            guard_mode,
         };
         let mut lowerer = Lowerer {
             condition_columns: None,
@@ -89,10 +93,20 @@ impl<'a> LoweredBlock<'a> {
             subqueries: Vec::new(),
             has_rows: true,
             takes_only_columns,
+            row_guard: None,
+            skip_conditions: Vec::new(),
         };
+        let negate = |own: &Node| Node { kind: NodeKind::Not(own.clone().into()), line: own.line };
+        let [row_guard, group_guard] =
+            [&condition, &select.having].map(|own| own.as_ref().map(negate));
+        let output_count = select.items.len() + select.order_by.len();
         condition.iter_mut().try_for_each(|own| lowerer.lower_node(own, false))?;
+        lowerer.row_guard.clone_from(&row_guard);
         (select.from, select.condition, lowerer.has_rows) = (Vec::new(), None, has_rows);
         for (index, node) in select.list_nodes_mut().into_iter().enumerate() {
+            let guards =
+                row_guard.iter().chain(group_guard.iter().filter(|_| index < output_count));
+            lowerer.skip_conditions = guards.cloned().collect();
             lowerer.lower_node(node, are_selected.get(index) == Some(&true))?;
         }
         let Lowerer { mut block, subqueries, .. } = lowerer;
@@ -157,7 +171,7 @@ impl<'a> LoweredBlock<'a> {
             .transpose()?;
         let key = outer_rows.iter().flat_map(|outer| &outer.key);
         let key = key.map(|column| self.add_input(column, false)).collect();
-        let block = Self::new(schema, outer_rows, select, are_selected)?;
+        let block = Self::new(schema, outer_rows, select, are_selected, self.guard_mode)?;
         self.subqueries.push(LoweredSubquery { block, key });
         Ok(())
     }
@@ -172,19 +186,31 @@ struct Lowerer<'a> {
     takes_only_columns: bool,
     /// The columns of the first FILTER.
     condition_columns: Option<BTreeSet<String>>,
+    /// True for the rows that the device's part of WHERE excludes.
+    row_guard: Option<Node>,
+    /// PostgreSQL does not evaluate the current node if one of these is true.
+    skip_conditions: Vec<Node>,
 }
 
 impl Lowerer<'_> {
     fn lower_node(&mut self, node: &mut Node, is_selected: bool) -> Result<()> {
         let line = node.line;
+        let needs_guard = !self.skip_conditions.is_empty() && can_fail(node);
         let name = match &node.kind {
             NodeKind::Unsupported(problem) => return Err((**problem).clone()),
             NodeKind::Aggregate(_) | NodeKind::Count { .. } => {
+                let outer = self.take_skip_conditions();
                 let aggregate = self.lower_aggregate(node, is_selected)?;
+                self.skip_conditions = outer;
                 self.block.aggregates.push(aggregate);
                 format_aggregate_column(self.block.aggregates.len() - 1)
             }
-            NodeKind::Window(window) => self.lower_window((**window).clone(), line)?,
+            NodeKind::Window(window) => {
+                let outer = self.take_skip_conditions();
+                let name = self.lower_window((**window).clone(), line)?;
+                self.skip_conditions = outer;
+                name
+            }
             NodeKind::InSubquery(..) => {
                 return Err(Problem::new(
                     line,
@@ -210,9 +236,16 @@ impl Lowerer<'_> {
             }
             kind if self.has_rows
                 && is_input(node)
+                && !(needs_guard && self.block.guard_mode == GuardMode::Device)
                 && (!self.takes_only_columns || matches!(kind, NodeKind::Column(_))) =>
             {
-                let index = self.block.add_input(node, is_selected);
+                let guards =
+                    self.skip_conditions.iter().filter(|own| needs_guard && is_row_value(own));
+                let guarded = add_guards(node, guards.cloned());
+                // The guards would show more about the row than the value does.
+                let is_selected =
+                    is_selected && guarded.list_columns().len() == node.list_columns().len();
+                let index = self.block.add_input(&guarded, is_selected);
                 self.block.inputs[index].name.clone()
             }
             NodeKind::ScalarSubquery(_) | NodeKind::Column(_) => {
@@ -225,14 +258,23 @@ impl Lowerer<'_> {
             }
             kind => {
                 let is_transparent = matches!(kind, NodeKind::Call(name, _) if name == "coalesce");
-                let operands = node.get_parts_mut().0;
-                return operands
-                    .into_iter()
-                    .try_for_each(|own| self.lower_node(own, is_selected && is_transparent));
+                let mut skip_conditions = list_skip_conditions(node).into_iter();
+                let outer_count = self.skip_conditions.len();
+                for operand in node.get_parts_mut().0 {
+                    self.skip_conditions.extend(skip_conditions.next().unwrap_or_default());
+                    self.lower_node(operand, is_selected && is_transparent)?;
+                    self.skip_conditions.truncate(outer_count);
+                }
+                return Ok(());
             }
         };
         node.kind = NodeKind::Column(vec![name]);
         Ok(())
+    }
+
+    /// An aggregate or a window function reads every row that passes WHERE, whatever is around it.
+    fn take_skip_conditions(&mut self) -> Vec<Node> {
+        std::mem::replace(&mut self.skip_conditions, self.row_guard.iter().cloned().collect())
     }
 
     fn add_subquery_column(&mut self, select: &Select, is_selected: bool) -> String {
@@ -314,19 +356,23 @@ impl Lowerer<'_> {
 
 /// Whether a part can select it.
 fn is_input(node: &Node) -> bool {
+    !node.list_aliases().is_empty() && is_row_value(node)
+}
+
+/// Whether it reads nothing but the columns of one row, and constants.
+fn is_row_value(node: &Node) -> bool {
     use NodeKind::*;
-    !node.list_aliases().is_empty()
-        && !node.contains(|kind| {
-            matches!(
-                kind,
-                Aggregate(_)
-                    | Count { .. }
-                    | Window(_)
-                    | Exists(_)
-                    | InSubquery(..)
-                    | ScalarSubquery(_)
-            )
-        })
+    !node.contains(|kind| {
+        matches!(
+            kind,
+            Aggregate(_)
+                | Count { .. }
+                | Window(_)
+                | Exists(_)
+                | InSubquery(..)
+                | ScalarSubquery(_)
+        )
+    })
 }
 
 /// `EXISTS (SELECT ...)` is `(SELECT count(*) ...) > 0`.

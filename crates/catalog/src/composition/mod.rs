@@ -1,12 +1,13 @@
 //! Compiles a SELECT with aggregates, children, paging or the time to a [`ComposedQuery`].
 //!
-//! The stages are `names` with `flattening`, `clock`, `lowering` (what parts select), `parts` with
+//! The stages are `names` with `flattening`, `clock`, `lowering` with `guards` (what parts select), `parts` with
 //! `joins` (ordinary queries) or `branches`, and `binding` with `windows` (what the device computes).
 
 mod binding;
 mod branches;
 mod clock;
 mod flattening;
+mod guards;
 mod joins;
 mod lowering;
 mod names;
@@ -16,6 +17,7 @@ mod windows;
 use muster_plan::{BlockInput, Column, ComposedQuery, Part, Type};
 
 use self::binding::BoundBlock;
+use self::guards::GuardMode;
 use self::lowering::LoweredBlock;
 pub(crate) use self::names::qualify_names;
 use crate::access::References;
@@ -74,6 +76,16 @@ pub(crate) fn compile_composed_query<'a>(
     definition: &ParsedDefinition,
     references: &mut References<'a>,
 ) -> Result<(ComposedQuery, Vec<CompiledQuery>)> {
+    compose_query(schema, definition, references, GuardMode::Device)
+        .or_else(|_| compose_query(schema, definition, references, GuardMode::Parts))
+}
+
+fn compose_query<'a>(
+    schema: &'a Schema,
+    definition: &ParsedDefinition,
+    references: &mut References<'a>,
+    guard_mode: GuardMode,
+) -> Result<(ComposedQuery, Vec<CompiledQuery>)> {
     let mut select = definition.get_select()?.clone();
     let relations = names::qualify_names(schema, &mut select)?;
     definition.check_annotations(&Vec::from_iter(&relations))?;
@@ -84,7 +96,7 @@ pub(crate) fn compile_composed_query<'a>(
     }
     let clock = clock::replace_clock(&mut select);
     let line = select.line;
-    let block = LoweredBlock::new(schema, None, select, &vec![true; names.len()])?;
+    let block = LoweredBlock::new(schema, None, select, &vec![true; names.len()], guard_mode)?;
 
     // A part has only some of the statement's tables.
     let mut definition = definition.clone();

@@ -32,6 +32,7 @@ enum Branch<'a> {
         parents: Box<Branch<'a>>,
         key: Vec<usize>,
         children: Vec<FromItem>,
+        dependents: Vec<FromItem>,
         has_every_parent: bool,
     },
 }
@@ -166,9 +167,9 @@ impl<'a> Composer<'_, 'a> {
     ) -> Result<PartRows> {
         let ranked_columns =
             Vec::from_iter((0..block.inputs.len()).filter(|&index| block.inputs[index].is_ranked));
-        let (matched, parents, key, children, has_every_parent) = match branch {
-            Branch::LeftJoin { matched, parents, key, children, has_every_parent } => {
-                (matched, parents, key, children, *has_every_parent)
+        let (matched, parents, key, children, dependents, has_every_parent) = match branch {
+            Branch::LeftJoin { matched, parents, key, children, dependents, has_every_parent } => {
+                (matched, parents, key, children, dependents, *has_every_parent)
             }
             Branch::Part(joins, null_tables) => {
                 let items = block.inputs.iter().map(|input| {
@@ -189,7 +190,7 @@ impl<'a> Composer<'_, 'a> {
         let mut parent_columns = Vec::new();
         for (index, input) in block.inputs.iter().enumerate() {
             rows.columns[index].is_nullable |= parents.columns[index].is_nullable;
-            if has_every_parent && !reads_tables(&input.node, children) {
+            if has_every_parent && !reads_tables(&input.node, dependents) {
                 let rank = ranked_columns.iter().position(|&own| own == index);
                 parent_columns
                     .extend([index].into_iter().chain(rank.map(|own| block.inputs.len() + own)));
@@ -272,6 +273,7 @@ fn split_joins<'a>(
         parents: parents.into(),
         key,
         children: split.children,
+        dependents: split.dependents,
         has_every_parent: split.has_every_parent,
     })
 }

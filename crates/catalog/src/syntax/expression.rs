@@ -3,6 +3,7 @@
 use muster_plan::CompareOperator;
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 
+use super::operators::is_value_operator;
 use super::{Converter, Node, NodeKind, TypeName};
 use crate::diagnostic::{Problem, Result};
 
@@ -52,10 +53,6 @@ impl Converter {
                 | Like { negated: true, .. }
                 | ILike { negated: true, .. }
                 | Exists { negated: true, .. }
-                | BinaryOp {
-                    op: BinaryOperator::PGNotLikeMatch | BinaryOperator::PGNotILikeMatch,
-                    ..
-                }
         );
         Ok(if is_negated { NodeKind::Not(self.create_node(kind)) } else { kind })
     }
@@ -99,6 +96,7 @@ impl Converter {
                 self.refuse_if(escape_char.is_some(), "ESCAPE", "escape with a backslash")?;
                 call
             }
+            _ if is_value_operator(expression) => self.convert_operators(expression)?,
             BinaryOp { left, op, right } => self.convert_binary(left, op, right)?,
             AnyOp { left, compare_op, right, .. } => {
                 self.convert_quantified(left, compare_op, right, false)?
@@ -107,13 +105,6 @@ impl Converter {
                 self.convert_quantified(left, compare_op, right, true)?
             }
             UnaryOp { op: UnaryOperator::Not, expr } => NodeKind::Not(self.convert_boxed(expr)?),
-            UnaryOp { op, expr } => match (op, self.convert_expression(expr)?) {
-                (UnaryOperator::Minus, Node { kind: NodeKind::Number(digits), .. }) => {
-                    let positive = digits.strip_prefix('-').map(str::to_owned);
-                    NodeKind::Number(positive.unwrap_or_else(|| format!("-{digits}")))
-                }
-                (_, operand) => NodeKind::Call(op.to_string(), vec![operand]),
-            },
             Cast {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
                 expr,
@@ -247,6 +238,7 @@ impl Converter {
         Ok(NodeKind::Call(name.to_owned(), self.convert_list(arguments)?))
     }
 
+    /// `operator` is a comparison, AND or OR.
     fn convert_binary(
         &mut self,
         left: &Expr,
@@ -260,31 +252,18 @@ impl Converter {
             let (left, right) = (self.convert_boxed(left)?, self.convert_boxed(right)?);
             return Ok(NodeKind::Compare(operator, left, right));
         }
-        match operator {
-            BinaryOperator::And | BinaryOperator::Or => {
-                // The parser builds a chain to the left; a long one must not count as nesting.
-                let (mut operands, mut rest) = (vec![right], left);
-                while let Expr::BinaryOp { left, op, right } = rest
-                    && op == operator
-                {
-                    operands.push(right);
-                    rest = left;
-                }
-                operands.push(rest);
-                let operands = self.convert_list(operands.into_iter().rev())?;
-                let is_and = *operator == BinaryOperator::And;
-                Ok(if is_and { NodeKind::And(operands) } else { NodeKind::Or(operands) })
-            }
-            // The parser gives these the precedence of LIKE, and PostgreSQL that of `||`.
-            _ if operator.to_string().contains("~~") && matches!(right, Expr::BinaryOp { .. }) => {
-                self.convert_expression(left)?;
-                let feature = format!("{operator} before another operator");
-                Err(self.create_refusal(&feature, "add parentheses, or use LIKE"))
-            }
-            BinaryOperator::PGNotLikeMatch => self.convert_call("like", [left, right]),
-            BinaryOperator::PGNotILikeMatch => self.convert_call("ilike", [left, right]),
-            _ => self.convert_call(&operator.to_string(), [left, right]),
+        // The parser builds a chain to the left; a long one must not count as nesting.
+        let (mut operands, mut rest) = (vec![right], left);
+        while let Expr::BinaryOp { left, op, right } = rest
+            && op == operator
+        {
+            operands.push(right);
+            rest = left;
         }
+        operands.push(rest);
+        let operands = self.convert_list(operands.into_iter().rev())?;
+        let is_and = *operator == BinaryOperator::And;
+        Ok(if is_and { NodeKind::And(operands) } else { NodeKind::Or(operands) })
     }
 
     fn convert_quantified(
@@ -397,7 +376,13 @@ impl Converter {
                 return Err(self.create_refusal("this array type", "use a type such as text[]"));
             }
             ast::DataType::Custom(name, modifiers) => {
-                (self.convert_name(name)?, modifiers.iter().map(ToString::to_string).collect())
+                let is_quoted = name.0[0].as_ident().is_some_and(|own| own.quote_style.is_some());
+                let mut name = self.convert_name(name)?;
+                // Without quotes, these keywords mean char(1) and bit(1).
+                if is_quoted && (name == ["char"] || name == ["bit"]) {
+                    name.insert(0, "pg_catalog".into());
+                }
+                (name, modifiers.iter().map(ToString::to_string).collect())
             }
             _ => {
                 let text = element.to_string().to_ascii_lowercase();
@@ -410,7 +395,7 @@ impl Converter {
     }
 }
 
-fn convert_comparison(operator: &BinaryOperator) -> Option<CompareOperator> {
+pub(super) fn convert_comparison(operator: &BinaryOperator) -> Option<CompareOperator> {
     Some(match operator {
         BinaryOperator::Eq => CompareOperator::Equal,
         BinaryOperator::NotEq => CompareOperator::NotEqual,

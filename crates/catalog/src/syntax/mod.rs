@@ -4,6 +4,7 @@
 //! allowlist. Identifiers are folded, and the depth of a tree is at most [`DEPTH_MAX`].
 
 mod expression;
+mod operators;
 mod query_forms;
 mod statement;
 mod subqueries;

@@ -3,7 +3,7 @@
 use muster_plan::CompareOperator;
 use sqlparser::ast;
 
-use super::{Aggregate, Converter, Node, NodeKind, OrderItem, SelectItem};
+use super::{Aggregate, Converter, Node, NodeKind, OrderItem, SelectItem, infer_name};
 use crate::diagnostic::Result;
 
 const AGGREGATE_NAMES: [&str; 12] = [
@@ -80,15 +80,30 @@ impl Converter {
     /// `ARRAY(SELECT value ...)` is `coalesce((SELECT array_agg(value) ...), '{}')`.
     pub(super) fn convert_array_subquery(&mut self, query: &ast::Query) -> Result<NodeKind> {
         let mut select = self.convert_query(query)?;
-        let order_by = std::mem::take(&mut select.order_by);
-        let is_plain = !select.may_group()
-            && select.limit.is_none()
-            && !order_by.iter().any(|own| matches!(own.node.kind, NodeKind::Number(_)));
-        let ([SelectItem::Expression { node, .. }], true) = (select.items.as_mut_slice(), is_plain)
+        let (has_aggregate, has_window) = (select.has_aggregate(), select.has_window());
+        let mut order_by = std::mem::take(&mut select.order_by);
+        let is_plain = !select.may_group() && select.limit.is_none() && !has_window;
+        let ([SelectItem::Expression { node, alias }], true) =
+            (select.items.as_mut_slice(), is_plain)
         else {
             return Err(self
                 .create_refusal("this form of ARRAY(SELECT ...)", "use array_agg in a subquery"));
         };
+        if has_aggregate {
+            // The subquery has exactly one row.
+            select.order_by = order_by;
+            let kind = NodeKind::ScalarSubquery(select.into());
+            return Ok(NodeKind::Call("array".into(), vec![Node { kind, line: self.line }]));
+        }
+        // ORDER BY prefers the result column to a table's column, and an aggregate's does not.
+        let output_name = alias.clone().or_else(|| infer_name(node));
+        for item in &mut order_by {
+            if item.node.is_number("1")
+                || matches!(&item.node.kind, NodeKind::Column(name) if output_name.as_slice() == name)
+            {
+                item.node.clone_from(node);
+            }
+        }
         let (name, is_distinct) = ("array_agg".into(), std::mem::take(&mut select.is_distinct));
         node.kind = NodeKind::Aggregate(
             Aggregate { name, arguments: vec![node.clone()], is_distinct, filter: None, order_by }

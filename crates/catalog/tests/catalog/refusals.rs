@@ -61,7 +61,7 @@ const REFUSALS: &[(&str, &str)] = &[
     ("SELECT id FROM t\nWHERE random() < 0.5", "random is not IMMUTABLE"),
     ("SELECT\nother_id ISNULL FROM t", "ISNULL"),
     ("SELECT id FROM t\nWHERE c_text = E'\\v'", "escape"),
-    ("SELECT\nc_text ~~ 'a' || 'b' AS text FROM t", "before another operator"),
+    ("SELECT\nc_text LIKE 'a' ~ 'b' AS text FROM t", "before another operator"),
     ("SELECT\nINTERVAL(0) '1.5 seconds' AS span FROM t", "precision"),
     ("SELECT id FROM t WHERE EXISTS\n(SELECT FROM t WHERE false ORDER BY count(*))", "ORDER BY"),
     ("SELECT id FROM t\nWHERE id", "must be boolean"),
