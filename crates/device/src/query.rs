@@ -13,6 +13,7 @@ use muster_protocol::{
 
 use crate::binding::Binding;
 use crate::derived::Derived;
+use crate::queries::windows::WindowSize;
 use crate::sets::{Pages, ShownSet, WorkingSet};
 use crate::staged_change::StagedChange;
 use crate::store::{CheckpointRecord, RecordId};
@@ -44,6 +45,7 @@ pub(crate) struct Query {
     /// The store has a membership that the claims do not cover, so `confirmed` is `None`.
     pub is_hidden: bool,
     pub subscription: Option<Subscription>,
+    pub window_size: WindowSize,
     /// `Some` once a node has served the target's plan as a large set.
     pub working_set: Option<WorkingSet>,
     /// The last reported progress of `working_set`.
@@ -136,6 +138,7 @@ impl Query {
             confirmed: None,
             is_hidden: false,
             subscription: None,
+            window_size: WindowSize::default(),
             needs_replacement: false,
             failure_count: 0,
             retry_at: None,

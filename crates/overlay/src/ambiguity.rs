@@ -21,6 +21,19 @@ impl Overlay {
             || has_deletion && has_other_rows && query.is_written(log, watermark)
     }
 
+    /// How many members of query `id` the mutations after `watermark` may take out of their positions.
+    pub fn count_removals(&self, id: QueryId, watermark: MutationId) -> usize {
+        let Some(RegisteredQuery { query, display: Some(display), .. }) = self.queries.get(&id)
+        else {
+            return 0;
+        };
+        if query.is_written(&self.log, watermark) {
+            display.count_removals(&self.log, watermark)
+        } else {
+            0
+        }
+    }
+
     /// Whether the mutations after `watermark` may bring back a row that the rejection of mutation
     /// `id` removes.
     pub fn may_restore_rollback(&self, id: MutationId, watermark: MutationId) -> bool {

@@ -2,7 +2,27 @@
 
 use std::sync::Arc;
 
-use crate::{Catalog, CompareOperator, Expr, Function, LinkKind, QueryPlan};
+use crate::{Catalog, CompareOperator, DefinitionId, Expr, Function, LinkKind, QueryPlan};
+
+/// Level 1 adds 32 spare rows to a window, and each further one doubles that.
+const WINDOW_LEVEL_MAX: u8 = 8;
+
+fn count_added_rows(level: u8) -> usize {
+    if level == 0 { 0 } else { 16 << level }
+}
+
+impl DefinitionId {
+    /// Converts between a query's id and the one by which a device asks for its window at `level`.
+    pub fn toggle_window_level(mut self, level: u8) -> Self {
+        self.0[0] ^= level;
+        self
+    }
+
+    /// Each `(id, level)` that this one may stand for.
+    pub fn iter_extended_windows(self) -> impl Iterator<Item = (Self, u8)> {
+        (1..=WINDOW_LEVEL_MAX).map(move |level| (self.toggle_window_level(level), level))
+    }
+}
 
 impl Catalog {
     /// The catalog that a node serves: a query whose LIMIT hides rows has no spare rows by default.
@@ -26,6 +46,25 @@ impl QueryPlan {
         self.limit.is_some()
             && self.parent.is_none()
             && (self.spare_count.is_some() || !self.has_only_own_rows())
+    }
+
+    /// `None` unless a device may have any number of spare rows.
+    fn find_extensible_spare_count(&self) -> Option<usize> {
+        let count = self.get_window_size()? - self.limit? as usize;
+        (!self.is_limit_a_boundary()).then_some(count)
+    }
+
+    /// The lowest level with `spare_count` spare rows, or else the highest that a device may have.
+    pub fn find_window_level(&self, spare_count: usize) -> u8 {
+        let Some(count) = self.find_extensible_spare_count() else { return 0 };
+        let is_enough = |&level: &u8| count + count_added_rows(level) >= spare_count;
+        (0..WINDOW_LEVEL_MAX).find(is_enough).unwrap_or(WINDOW_LEVEL_MAX)
+    }
+
+    /// The same query, with its id, and with the spare rows of `level`. `None` if the LIMIT hides them.
+    pub fn extend_window(&self, level: u8) -> Option<Self> {
+        let count = self.find_extensible_spare_count()? + count_added_rows(level);
+        Some(Self { spare_count: Some(count.try_into().ok()?), ..self.clone() })
     }
 
     /// Whether a claim restricts every matching row. A role does not.

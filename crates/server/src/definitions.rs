@@ -140,9 +140,9 @@ impl Definitions {
         subscription: &Subscription,
         token: &Token,
     ) -> Result<BoundSubscription, WireError> {
-        let plan = self
-            .queries
-            .get(&subscription.definition)
+        let extend_window = |(id, level)| self.queries.get(&id)?.extend_window(level).map(Arc::new);
+        let plan = (self.queries.get(&subscription.definition).cloned())
+            .or_else(|| subscription.definition.iter_extended_windows().find_map(extend_window))
             .ok_or_else(|| self.describe_missing(subscription.definition))?;
         if subscription.arguments.len() > QUERY_ARGUMENTS_SIZE_MAX {
             let message =
@@ -157,7 +157,7 @@ impl Definitions {
         let parameters = bind_parameters(&plan.parameters, arguments, &token.claims)
             .map_err(|error| refuse(&error))?;
         let Subscription { id, digest, is_large_set, .. } = *subscription;
-        Ok(BoundSubscription { id, plan: plan.clone(), parameters, digest, is_large_set })
+        Ok(BoundSubscription { id, plan, parameters, digest, is_large_set })
     }
 
     /// A view that a node has named, with its claims. `None` if its query is not deployed.

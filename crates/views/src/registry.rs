@@ -47,7 +47,7 @@ pub(crate) struct Registry {
     large_sets: Option<LargeSetOptions>,
     view_byte_count_max: usize,
     row_pools: RowPools,
-    programs: HashMap<DefinitionId, Arc<Program>>,
+    programs: HashMap<ProgramKey, Arc<Program>>,
     views: SlotMap<ViewId, Registered>,
     ids: HashMap<ViewKey, ViewId>,
     idle_views: IdleViews,
@@ -65,7 +65,9 @@ pub(crate) struct Registry {
 }
 
 /// A definition, its encoded parameters, and whether the view is a large set.
-type ViewKey = (DefinitionId, Key, bool);
+type ViewKey = (ProgramKey, Key, bool);
+/// A definition and its number of spare rows, which a device can raise.
+type ProgramKey = (DefinitionId, Option<u32>);
 
 /// A view that was removed while it had subscribers.
 pub(crate) struct Failure {
@@ -279,7 +281,7 @@ impl Registry {
         parameters: Arc<[Value]>,
         prefers_set: bool,
     ) -> ViewId {
-        let program = self.programs.entry(plan.id).or_insert_with(|| {
+        let program = self.programs.entry((plan.id, plan.spare_count)).or_insert_with(|| {
             let row_pool = self.row_pools.get_pool(plan.id);
             let program =
                 Program::new(plan.clone(), self.router.routes.len(), self.large_sets, row_pool);
@@ -570,5 +572,5 @@ pub(crate) fn get_subscribed_bytes_max(memory_bytes_max: usize) -> usize {
 }
 
 fn create_view_key(plan: &QueryPlan, parameters: &[Value], is_set: bool) -> ViewKey {
-    (plan.id, Key::from_slice(&encode_row(parameters)), is_set)
+    ((plan.id, plan.spare_count), Key::from_slice(&encode_row(parameters)), is_set)
 }

@@ -282,8 +282,13 @@ impl World {
 
     fn subscribe(&mut self, index: usize, subscriptions: Vec<Subscription>) {
         for Subscription { id, definition, digest, is_large_set, .. } in subscriptions {
-            let (plan, connection) =
-                (self.application.find_plan(definition), &mut self.connections[index]);
+            // The judge knows only the ordinary windows, so these nodes extend none.
+            let Some(plan) = self.application.find_plan(definition) else {
+                let error = create_wire_error(ErrorCode::UnknownDefinition);
+                self.send_to_device(index, ServerMessage::SubscriptionError { id, error });
+                continue;
+            };
+            let connection = &mut self.connections[index];
             connection.subscriptions.insert(id, (plan.clone(), digest));
             let parameters = bind_query(plan, connection.user_id);
             let subscribe = if is_large_set { Engine::subscribe_to_set } else { Engine::subscribe };

@@ -191,12 +191,13 @@ impl Queries {
         };
         let connection =
             self.connection.as_mut().filter(|connection| connection.clock.is_synchronized());
-        let Some(staged) = connection.and_then(|own| own.staged.take_if(is_ready)) else {
+        let Some(mut staged) = connection.and_then(|own| own.staged.take_if(is_ready)) else {
             return;
         };
         for (_, query) in self.by_id.iter_mut().filter(|(id, _)| !staged.query_ids.contains(id)) {
             query.subscription.iter_mut().for_each(|own| own.is_overdue = true);
         }
+        staged.query_ids.retain(|&id| !self.extend_window(id, staged.watermark));
         if let Err(error) = self.store_checkpoint(log, staged) {
             self.fail_link(error.to_string(), Duration::ZERO);
             self.recover_confirmed_store(&error);

@@ -15,6 +15,7 @@ mod set_reads;
 mod sets;
 mod status;
 mod subscriptions;
+pub(crate) mod windows;
 mod writes;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -184,6 +185,7 @@ impl Queries {
 
     pub fn start_connection(&mut self, opened_at: Duration) {
         self.ordinals.start_connection();
+        self.reset_windows();
         self.connection = Some(ConnectionState { opened_at, ..ConnectionState::default() });
     }
 

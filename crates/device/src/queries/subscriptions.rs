@@ -169,7 +169,7 @@ impl Queries {
             let digest = set.map_or(base.map(|(digest, _)| digest), WorkingSet::get_digest);
             subscriptions.push(muster_protocol::Subscription {
                 id,
-                definition: target.plan.id,
+                definition: query.window_size.get_definition_id(&target.plan),
                 arguments,
                 digest,
                 is_large_set: set.is_some(),
@@ -214,6 +214,9 @@ impl Queries {
     ) {
         let Some(id) = self.find_query_id(subscription_id) else { return };
         self.end_subscription(id);
+        if self.refuse_window(id, &error) {
+            return;
+        }
         let retry_after = Duration::from_millis(error.retry_after_ms.into());
         if matches!(error.code, ErrorCode::Overloaded | ErrorCode::Unavailable) {
             self.schedule_retry(id, retry_after, REFUSAL_BACKOFF_MAX);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
-use muster_plan::{Catalog, QueryPlan, Value, decode_row};
+use muster_plan::{Catalog, DefinitionId, QueryPlan, Value, decode_row};
 use muster_reference::Database;
 
 use crate::script::*;
@@ -91,6 +91,8 @@ pub fn compile_catalog(source: Source, edit_queries: impl FnOnce(&str) -> String
 
 pub struct Backend {
     pub script: Script,
+    /// False for a node of release 5416902.
+    pub has_extended_windows: bool,
     source: Source,
     /// Every deployed catalog, oldest first.
     catalogs: Vec<Catalog>,
@@ -117,6 +119,7 @@ impl Backend {
         });
         let mut backend = Self {
             script,
+            has_extended_windows: true,
             source,
             database: Database::new(&catalog),
             catalogs: vec![catalog],
@@ -259,6 +262,14 @@ impl Backend {
         self.send_set_messages(set_messages);
     }
 
+    fn find_plan(&self, id: DefinitionId) -> Option<QueryPlan> {
+        let plans = self.catalogs.iter().flat_map(|catalog| &catalog.queries);
+        let find_plan = |id| plans.clone().find(|plan| plan.id == id);
+        let mut windows = id.iter_extended_windows().filter(|_| self.has_extended_windows);
+        (find_plan(id).map(|plan| QueryPlan::clone(plan)))
+            .or_else(|| windows.find_map(|(id, level)| find_plan(id)?.extend_window(level)))
+    }
+
     /// Returns the messages that confirm the large sets at the same position.
     pub fn confirm_lists(&mut self, is_ready: impl Fn(&str) -> bool) -> Vec<SetMessage> {
         self.read_messages();
@@ -276,8 +287,12 @@ impl Backend {
         }
         let mut set_messages = Vec::new();
         for subscription in Vec::from_iter(self.subscriptions.values().cloned()) {
-            let mut plans = self.catalogs.iter().flat_map(|catalog| &catalog.queries);
-            let plan = plans.find(|plan| plan.id == subscription.definition).unwrap().clone();
+            let Some(plan) = self.find_plan(subscription.definition) else {
+                let (id, error) = (subscription.id, create_error(ErrorCode::UnknownDefinition, 0));
+                self.subscriptions.remove(&id);
+                self.script.receive(ServerMessage::SubscriptionError { id, error });
+                continue;
+            };
             if !is_ready(&plan.name) {
                 continue;
             }

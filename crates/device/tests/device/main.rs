@@ -13,4 +13,5 @@ mod sources;
 mod staging;
 mod storage;
 mod upgrades;
+mod windows;
 mod writes;

@@ -146,6 +146,20 @@ impl Display {
         self.entries.get(key).is_some_and(|entry| entry.is_undecided)
     }
 
+    /// The members that the last result removes, moves back or doubts for a write after `watermark`.
+    pub fn count_removals(&self, log: &Log, watermark: MutationId) -> usize {
+        let is_removed = |entry: &&PendingEntry| {
+            let is_kept = |member: &Arc<Row>| {
+                entry.is_displacing
+                    && entry.row.iter().any(|row| row.get_sort_key() <= member.get_sort_key())
+            };
+            let is_pending = |row| !log.get_write_ids(row, watermark).is_empty();
+            entry.member.as_ref().is_some_and(|member| !is_kept(member))
+                && (entry.written_rows.is_empty() || entry.written_rows.iter().any(is_pending))
+        };
+        self.entries.values().filter(is_removed).count()
+    }
+
     /// Returns whether `export_rows` may have changed since the last call.
     pub fn take_history_change(&mut self) -> bool {
         std::mem::take(&mut self.is_history_changed)

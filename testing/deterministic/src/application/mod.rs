@@ -85,9 +85,9 @@ impl Application {
         &self.versions[0].catalog
     }
 
-    pub fn find_plan(&self, id: DefinitionId) -> &Arc<QueryPlan> {
+    pub fn find_plan(&self, id: DefinitionId) -> Option<&Arc<QueryPlan>> {
         let mut plans = self.versions.iter().flat_map(|version| &version.catalog.queries);
-        plans.find(|plan| plan.id == id).expect("the device uses a catalog")
+        plans.find(|plan| plan.id == id)
     }
 
     /// The queries among which a history chooses.
