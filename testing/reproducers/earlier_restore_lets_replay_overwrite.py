@@ -1,8 +1,8 @@
-"""The record of an earlier restore's replay lets a later restore's replay overwrite a newer write.
+"""The record of an earlier restore's replay does not let a later restore's replay overwrite a newer write.
 
 A first restore replays a write to a ticket whose title is 'ticket'. The title is then changed to 'on_hold', a second
-backup is taken, and a device sets the title to 'closed'. After the second restore another writer sets it to 'ticket'.
-The replay takes that for an unchanged value, and overwrites it.
+backup is taken, and a device sets the title to 'closed'. After the second restore another writer sets it to 'ticket',
+which the replay must not take for an unchanged value.
 
 Control: no first restore, and the replay is rejected as `superseded`.
 """
@@ -35,4 +35,4 @@ def check(cluster, has_trigger):
     return f"(rejections {rejections})"
 
 
-run_reproducer(check, known_failure="the replay overwrote a later write: the title is")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""After a restore from a dump, `REINDEX CONCURRENTLY` lets a replay overwrite a write made since the restore.
+"""After a restore from a dump and `REINDEX CONCURRENTLY`, a replay overwrites no write made since the restore.
 
 Control: no REINDEX, and the replay is rejected as `superseded`.
 """
@@ -33,4 +33,4 @@ def check(cluster, has_trigger):
     return f"(rejections {rejections})"
 
 
-run_reproducer(check, known_failure="the replay overwrote a later write: the title is")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""After a restore, a confirmed write is rejected as `superseded` although nobody else wrote its row.
+"""After a restore, a confirmed write is applied again if only its own device has written its row.
 
 The backup is a crash-consistent copy, like a disk snapshot, and the same device changed the row just before it.
 Control: 3 s pass between that write and the backup.
@@ -38,4 +38,4 @@ def check(cluster, has_trigger):
     require_promise(title == "after the backup", f"the title is {title!r}; rejections: {[report['code'] for report in device.get_rejections()]}")
 
 
-run_reproducer(check, known_failure="before the backup")
+run_reproducer(check)

@@ -1,8 +1,8 @@
-"""After a restore, replayed writes change another row than the one that the user changed.
+"""After a restore, replayed writes change no other row than the one that the user changed.
 
 The server generates the keys of `invoices`. A device creates an invoice, receives its key and adds a line to it. The
-restore resets the sequence, so the next invoice of another writer gets that key. The replayed insert then gets a new
-key, and the replayed line and amount go to the other writer's invoice. The device reports nothing.
+restore resets the sequence, so the next invoice of another writer gets that key. The replayed line and amount must not
+go to the other writer's invoice.
 
 Control: the other writer creates its invoice after the replay.
 """
@@ -48,4 +48,4 @@ def check(cluster, has_trigger):
     return f"({rows})"
 
 
-run_reproducer(check, known_failure="the replay charged another customer's invoice: customer|total|line count is")
+run_reproducer(check)

@@ -1,8 +1,8 @@
-"""An older replay overwrites a later one that found its value already in the backup. Nothing is reported.
+"""A later write that finds its result already in the backup is not silently undone by an older replay.
 
 The backup has a star and an unlocked ticket. One device removes the star and locks the ticket. Later, another device
 adds the star again (`ON CONFLICT DO NOTHING`) and unlocks all locked tickets. After a restore the later device returns
-first, and its replays change no row. The older replays then remove the star and lock the ticket.
+first, and its replays change no row. Each of its writes must be in effect at the end, or be reported.
 
 Control: the devices return in the order of their writes.
 """
@@ -56,4 +56,4 @@ def check(cluster, has_trigger):
                                           f"rejections: {[list_rejection_codes(device) for device in devices]}")
 
 
-run_reproducer(check, known_failure="older replays undid the later confirmed writes")
+run_reproducer(check)

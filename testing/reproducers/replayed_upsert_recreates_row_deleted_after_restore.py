@@ -1,4 +1,4 @@
-"""A replayed upsert creates a row again that another writer deleted after the restore.
+"""A replayed upsert does not create a row again that another writer deleted after the restore.
 
 Control: the other writer updates the row instead of deleting it, and the replay is rejected as `superseded`.
 """
@@ -31,4 +31,4 @@ def check(cluster, has_trigger):
     return f"(rejections {rejections})"
 
 
-run_reproducer(check, known_failure="the replay undid a later write: expected the values")
+run_reproducer(check)

@@ -1,7 +1,7 @@
-"""A second restore brings a write back, and the device goes on reporting it as rejected.
+"""If a second restore brings a write back, the device withdraws its report, also after a sign-out.
 
 An older backup is restored, and the replay is rejected as `superseded`. The user signs out and in, which keeps the
-report. A newer backup that has the write is then restored, and the report is not withdrawn.
+report. A newer backup that has the write is then restored.
 
 Control: the user does not sign out.
 """
@@ -38,4 +38,4 @@ def check(cluster, has_trigger):
     require_promise((title == "device") != bool(rejections), f"the title is {title!r}, and the device reports {rejections}")
 
 
-run_reproducer(check, known_failure="and the device reports")
+run_reproducer(check)

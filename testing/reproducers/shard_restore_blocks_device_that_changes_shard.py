@@ -1,7 +1,6 @@
-"""After a declared restore of one shard, a device that returns with another shard key is blocked.
+"""After a declared restore of one shard, a device that returns with another shard key is not blocked.
 
-Its lost write goes to the other shard, where no restore is declared, and waits as `restore_not_declared`. If the
-operator declares a restore there too, the write is applied on that shard, which never had it.
+Its lost write goes to the other shard, where no restore is declared, and must be replayed or reported.
 
 Control: the device returns with its old key.
 """
@@ -39,4 +38,4 @@ def check(cluster, has_trigger):
                     f"30 s after a declared restore, the write is neither replayed nor reported: {device.get_status()['blocked_write']}")
 
 
-run_reproducer(check, known_failure="30 s after a declared restore, the write is neither replayed nor reported")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""A restore of a shard loses the confirmed writes of a device that has since changed shard, without a report.
+"""After a restore of a shard, the confirmed writes of a device that has since changed shard are replayed or reported.
 
 Control: the device keeps its shard key, so it replays the write.
 """
@@ -46,4 +46,4 @@ def check(cluster, has_trigger):
                     f"{status['connection']}, with {status['pending_write_count']} pending writes and the rejections {list_rejection_codes(device)}")
 
 
-run_reproducer(check, known_failure="the confirmed ticket 100 is on no shard, 30 s after the device returned to the r")
+run_reproducer(check)

@@ -25,7 +25,10 @@ pub use connection::connect;
 pub use database::{Database, Statistics};
 pub use error::Error;
 pub use options::*;
-pub use push::{Conditions, DecisionTime, Mutation, PushOutcome, PushRequest, list_target_keys};
+pub use push::{
+    Conditions, DecisionTime, EffectCheck, KnownState, Mutation, PushOutcome, PushRequest,
+    list_target_keys,
+};
 pub use schema::{
     Decision, DefinitionStates, OutdatedDefinition, check_subscribers, create_deployment_sql,
     create_grant_sql, create_subscriber_sql, deploy_catalog, deploy_with_decisions, load_catalogs,

@@ -112,7 +112,7 @@ impl Connection {
             streams,
             mut subscriptions,
             partial_transfers,
-            known_epoch,
+            mut known_epoch,
             database_id,
             ..
         } = hello;
@@ -162,13 +162,17 @@ impl Connection {
         let (session, queues) =
             Session::new(id, device_id, token, shard_key, streams, profile, partition_index);
         *lock(&session.multiplexer) = multiplexer;
+        known_epoch.inspect(|&epoch| _ = session.known_epoch.set(epoch));
         lock(&session.hint).route = route.clone();
         node.sessions.insert(&session, node.config.limits.subject_connection_count_max)?;
         node.metrics.sessions.inc();
         let connection = Self { node: node.clone(), session: session.clone(), hello_received_at };
         if let (Some(shards), Some(shard_key)) = (&node.shards, &session.shard_key) {
             let subject = session.token.load().subject.clone();
-            shards.acquire_device(&subject, device_id, shard_key).await?;
+            if shards.acquire_device(&subject, device_id, shard_key).await?.has_lost_writes {
+                // The first checkpoint then repeats the rejections of writes that had other verdicts.
+                known_epoch = None;
+            }
         }
 
         session.send_message(ServerMessage::Welcome {

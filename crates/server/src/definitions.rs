@@ -31,6 +31,8 @@ pub(crate) struct Definitions {
     query_claims: Vec<Parameter>,
     /// The claims that some mutation reads, once per type.
     mutation_claims: Vec<Parameter>,
+    /// Whether the database records the effect of some mutation.
+    pub has_recorded_effects: bool,
     /// By deployed id: what devices get, and its JSON once one has needed that.
     catalogs: HashMap<DefinitionId, (Arc<Catalog>, OnceLock<Bytes>)>,
     pub newest_catalog_id: Option<DefinitionId>,
@@ -75,6 +77,7 @@ impl Definitions {
                 definitions.retired_ids.remove(&plan.id);
                 definitions.mutations.insert(plan.id, plan.clone());
                 add_claims(&plan.parameters, &mut definitions.mutation_claims);
+                definitions.has_recorded_effects |= crate::effects::has_recorded_effect(plan);
             }
         }
         let entries = active.iter().map(|&own| (own.id, (own.clone(), OnceLock::new())));

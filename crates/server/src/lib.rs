@@ -12,6 +12,7 @@ mod control;
 mod dedicated_runtime;
 mod definitions;
 mod development;
+mod effects;
 mod error;
 mod frame_store;
 mod huge_pages;

@@ -85,7 +85,8 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         }
         tracing::info!(%address, url = node.url, "listening");
         let refresh = async {
-            let shards = node.shards.as_ref().map(|shards| shards.refresh_periodically());
+            let shards =
+                node.shards.as_ref().map(|shards| shards.refresh_periodically(&node.sessions));
             let key_set = node.verifier.key_set.reload_periodically();
             tokio::join!(registry.refresh_periodically(), OptionFuture::from(shards), key_set)
         };

@@ -1,13 +1,15 @@
 //! Turns a device's push into the database's request.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 use muster_plan::Value;
-use muster_postgres::{Conditions, DecisionTime, Mutation, PushRequest};
-use muster_protocol::{ErrorCode, Push, PushedMutation, Receipt, WireError};
+use muster_postgres::{Conditions, DecisionTime, EffectCheck, KnownState, Mutation, PushRequest};
+use muster_protocol::{ErrorCode, Push, PushedMutation, Receipt, StreamCursor, WireError};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::claims::apply_claims;
+use crate::effects::has_recorded_effect;
 use crate::error::create_error;
 use crate::node::Node;
 use crate::session::{Session, lock};
@@ -25,6 +27,8 @@ pub(crate) fn bind_push(
     let mut mutations = Vec::with_capacity(push.mutations.len());
     let mut conditions = BTreeMap::<usize, Conditions>::new();
     let mut unbound_error = None;
+    let (mut verified_receipt, mut proven, mut is_foreign) = (None, None, false);
+    let backlog_state = find_backlog_state(node, session, push);
     for (index, pushed) in push.mutations.iter().enumerate() {
         let bound = match pushed {
             PushedMutation::Tombstone if push.replay.is_some() => Ok(Mutation::Reject {
@@ -44,17 +48,54 @@ pub(crate) fn bind_push(
                 break;
             }
         };
-        let receipt = find_receipt(push, push.first_sequence + index as u64);
-        let proven = receipt
-            .and_then(|own| receipt_key.verify_receipt(own, &token.subject, session.device_id));
+        let cursor = StreamCursor {
+            stream_id: push.stream_id,
+            sequence: push.first_sequence + index as u64,
+        };
+        let receipt = find_receipt(push, cursor.sequence);
+        // A proof is as large as the effects of all its mutations, so it is verified once.
+        if receipt.map(std::ptr::from_ref) != verified_receipt.map(std::ptr::from_ref) {
+            verified_receipt = receipt;
+            proven = receipt
+                .and_then(|own| receipt_key.verify_receipt(own, &token.subject, session.device_id));
+            is_foreign = (receipt.filter(|_| proven.is_none()).zip(node.shards.as_ref()))
+                .is_some_and(|(own, shards)| {
+                    shards.is_foreign_receipt(own, &token.subject, session.device_id)
+                });
+        }
+        let mutation = if is_foreign { reject_foreign_replay(mutation) } else { mutation };
         let (mutation, recorded_parameters) = apply_claims(mutation, &token, proven.as_ref());
+        let effect = match &mutation {
+            Mutation::Run { plan, .. } if has_recorded_effect(plan) && push.replay.is_some() => {
+                let effects = proven.as_mut().map(|own| &mut own.effects);
+                Some(EffectCheck::Compare(effects.and_then(|own| own.remove(&cursor.sequence))))
+            }
+            Mutation::Run { plan, .. } if has_recorded_effect(plan) => {
+                session.effects.has_pushed.store(true, Ordering::Relaxed);
+                Some(EffectCheck::Record(token.subject.clone(), cursor))
+            }
+            _ => None,
+        };
         mutations.push(mutation);
-        if recorded_parameters.is_some() || push.replay.is_some() {
+        let known_state =
+            backlog_state.filter(|_| session.is_backlog(cursor.stream_id, cursor.sequence));
+        if recorded_parameters.is_some()
+            || push.replay.is_some()
+            || effect.is_some()
+            || known_state.is_some()
+        {
             let first_decision =
                 push.replay.as_ref().map(|_| receipt.map(get_decision_time).unwrap_or_default());
+            let dependencies = Vec::new();
             conditions.insert(
                 index,
-                Conditions { recorded_parameters, first_decision, ..Conditions::default() },
+                Conditions {
+                    dependencies,
+                    recorded_parameters,
+                    first_decision,
+                    effect,
+                    known_state,
+                },
             );
         }
     }
@@ -77,8 +118,12 @@ pub(crate) fn bind_push(
             .map(|receipt| receipt.decided_at_us)
             .fold(replay.lost_after_us, i64::max)
     });
-    let is_backlog = (session.streams.iter())
-        .any(|own| own.stream_id == push.stream_id && push.first_sequence <= own.last_sequence);
+    // The declaration of any shard is enough for a replay that only reports the losses.
+    let lost_after_us = lost_after_us.filter(|&time_us| {
+        mutations.iter().any(|own| matches!(own, Mutation::Run { .. }))
+            || !node.shards.as_ref().is_some_and(|shards| shards.has_other_restore_after(time_us))
+    });
+    let is_backlog = session.is_backlog(push.stream_id, push.first_sequence);
     let request = PushRequest {
         subject: token.subject.clone(),
         claims_json: token.payload.clone(),
@@ -95,6 +140,33 @@ pub(crate) fn bind_push(
         pending_since: is_backlog.then_some(session.opened_at),
     };
     Ok((request, unbound_error))
+}
+
+/// What the device knew when it made the writes with which it connected, if a restore has come since.
+fn find_backlog_state(node: &Node, session: &Session, push: &Push) -> Option<KnownState> {
+    if let Some(replay) = &push.replay {
+        // A device has no time for the writes that version 0.1.0 confirmed.
+        if replay.lost_after_us > 0 {
+            session.lost_after_us.get_or_init(|| replay.lost_after_us);
+        }
+        return None;
+    }
+    let has_restore = node.has_declared_restore.load(Ordering::Relaxed);
+    let epoch = session.known_epoch.get().filter(|&&own| has_restore && own != push.epoch);
+    let time = session.lost_after_us.get().map(|&own| KnownState::Time(own));
+    time.or(epoch.map(|&own| KnownState::Epoch(own)))
+}
+
+/// This shard does not have the rows that the write changed.
+fn reject_foreign_replay(mutation: Mutation) -> Mutation {
+    let Mutation::Run { plan, parameters } = mutation else { return mutation };
+    let reason =
+        "a shard lost this write in a restore, and the device has changed to another shard";
+    Mutation::Reject {
+        code: "lost".to_owned(),
+        reason: reason.to_owned(),
+        call: Some((plan, parameters)),
+    }
 }
 
 /// A device sends the receipts in order. A mutation whose receipt is out of order counts as having none.

@@ -1,14 +1,18 @@
-//! Proves, after a restore, which claims a device had when its lost writes were decided.
+//! Proves, after a restore, which claims a device had when its lost writes were decided, and what
+//! those writes did.
 //!
 //! A proof is a signature of the receipt and of one digest per claim, followed by those digests. It
 //! covers only sequences that were decided, so it lets a device run nothing but a write that is lost.
+//! A separator and the JSON of the effects may follow, which earlier versions take for more digests.
 
 use muster_plan::{Parameter, Value, encode_row};
 use muster_protocol::{DeviceId, Receipt};
 
 use crate::auth::{Token, bind_claim};
+use crate::effects::Effects;
 
 const DIGEST_SIZE: usize = 8;
+const EFFECTS_SEPARATOR: [u8; DIGEST_SIZE] = *b"effects\0";
 
 /// Equal on every node of a shard, and in every backup.
 #[derive(Default)]
@@ -18,6 +22,7 @@ pub(crate) struct ReceiptKey([u8; 32]);
 pub(crate) struct ProvenClaims<'a> {
     key: &'a ReceiptKey,
     digests: &'a [u8],
+    pub effects: Effects,
 }
 
 impl ReceiptKey {
@@ -32,11 +37,16 @@ impl ReceiptKey {
         token: &Token,
         device_id: DeviceId,
         claims: &[Parameter],
+        effects: &Effects,
     ) {
         let digests = claims
             .iter()
             .filter_map(|claim| Some(self.hash_claim(claim, &bind_claim(claim, token)?)));
-        let digests: Vec<u8> = digests.flatten().collect();
+        let mut digests: Vec<u8> = digests.flatten().collect();
+        if !effects.is_empty() {
+            digests.extend(EFFECTS_SEPARATOR);
+            serde_json::to_writer(&mut digests, effects).expect("serializing to a Vec cannot fail");
+        }
         let signature = self.create_signature(receipt, &token.subject, device_id, &digests);
         receipt.proof = [signature.as_bytes(), &digests[..]].concat().into();
     }
@@ -49,8 +59,18 @@ impl ReceiptKey {
     ) -> Option<ProvenClaims<'a>> {
         let (signature, digests) = receipt.proof.split_first_chunk::<{ blake3::OUT_LEN }>()?;
         // The comparison of a `blake3::Hash` takes constant time.
-        (self.create_signature(receipt, subject, device_id, digests) == *signature)
-            .then_some(ProvenClaims { key: self, digests })
+        if self.create_signature(receipt, subject, device_id, digests) != *signature {
+            return None;
+        }
+        let separator_index =
+            digests.as_chunks().0.iter().position(|own| *own == EFFECTS_SEPARATOR);
+        let (digests, effects) = match separator_index
+            .map(|index| digests.split_at(index * DIGEST_SIZE))
+        {
+            Some((digests, rest)) => (digests, serde_json::from_slice(&rest[DIGEST_SIZE..]).ok()?),
+            None => (digests, Effects::new()),
+        };
+        Some(ProvenClaims { key: self, digests, effects })
     }
 
     fn create_signature(

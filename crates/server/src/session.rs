@@ -1,20 +1,22 @@
 //! The state of authenticated connections that other tasks read.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Instant;
 
 use arc_swap::ArcSwap;
 use foldhash::HashMap;
 use muster_plan::DefinitionId;
 use muster_protocol::{
-    DeviceId, ErrorCode, NodeMultiplexer, ServerMessage, StreamState, SubscriptionId, WireError,
+    DeviceId, ErrorCode, NodeMultiplexer, ServerMessage, StreamId, StreamState, SubscriptionId,
+    WireError,
 };
 use muster_views::PendingMessage;
 use tokio::sync::{Notify, SetOnce, mpsc};
 
 use crate::auth::Token;
 use crate::catalog_delivery::CatalogDelivery;
+use crate::effects::SessionEffects;
 use crate::error::{Refusal, create_error};
 use crate::placement::Profile;
 use crate::sets::SetInput;
@@ -41,6 +43,11 @@ pub(crate) struct Session {
     pub opened_at: Instant,
     /// The streams as the device reported them when it connected.
     pub streams: Vec<StreamState>,
+    /// The epoch of the device's last checkpoint when it connected.
+    pub known_epoch: OnceLock<u64>,
+    /// That of the device's first replay in this session.
+    pub lost_after_us: OnceLock<i64>,
+    pub effects: SessionEffects,
     /// The id under which the query of each was deployed.
     pub subscriptions: Mutex<HashMap<SubscriptionId, DefinitionId>>,
     /// The checkpoints that were written to the socket and not acknowledged.
@@ -90,6 +97,9 @@ impl Session {
             partition_index,
             opened_at: Instant::now(),
             streams,
+            known_epoch: OnceLock::new(),
+            lost_after_us: OnceLock::new(),
+            effects: SessionEffects::default(),
             subscriptions: Mutex::default(),
             unacknowledged_count: 0.into(),
             unacknowledged_set_bytes: 0.into(),
@@ -105,6 +115,11 @@ impl Session {
             refusal: SetOnce::new(),
         };
         (Arc::new(session), SessionQueues { outbox: receiver, set_inputs: set_receiver })
+    }
+
+    /// Whether the device had the mutation when it connected.
+    pub fn is_backlog(&self, stream_id: StreamId, sequence: u64) -> bool {
+        self.streams.iter().any(|own| own.stream_id == stream_id && sequence <= own.last_sequence)
     }
 
     /// Never blocks. A device that lets its outbox fill is disconnected, and it gets no message

@@ -1,58 +1,95 @@
 //! Finding a token's shard, and taking a device's write streams over from the other shards.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use arc_swap::ArcSwap;
-use foldhash::HashSet;
+use foldhash::HashMap;
 use futures_util::future::{join_all, try_join_all};
-use muster_protocol::{DeviceId, ErrorCode, WireError};
+use muster_protocol::{DeviceId, ErrorCode, Receipt, WireError};
 use muster_stream::{Change, StreamEvent};
-use tokio_postgres::types::Type;
+use serde::Deserialize;
+use tokio_postgres::types::{Json, Type};
 use uuid::Uuid;
 
 use crate::ServerError;
 use crate::control::{ControlConnection, Durability};
 use crate::error::{create_delayed_error, create_error};
 use crate::placement::rank_nodes;
+use crate::receipts::ReceiptKey;
 use crate::registry::{POLL_INTERVAL, read_ready_urls};
 use crate::session::{Session, SessionTable};
 
 /// The change stream reports a fence as the invalidation of a table in the schema `muster`, whose
 /// name is this prefix and the key.
 pub(crate) const FENCE_PREFIX: &str = "shard key ";
+/// The generation of the key `$1`, which is 0 in the schema of an earlier version.
+pub(crate) const GENERATION_SQL: &str =
+    "SELECT coalesce(max((to_jsonb(own) -> 'generation')::bigint), 0)
+    FROM muster.shard_keys AS own WHERE shard_key = $1";
 const ATTEMPT_COUNT_MAX: usize = 3;
 /// A ballot's low bits are random, so that two attempts in one millisecond differ.
 const BALLOT_RANDOM_BITS: u32 = 20;
 
 #[derive(Default)]
 struct ShardState {
-    /// The keys that the shard serves and has not fenced.
-    keys: HashSet<String>,
+    /// The keys that the shard lists.
+    keys: HashMap<String, KeyState>,
     urls: Vec<String>,
+    database_id: Option<Uuid>,
+    receipt_key: Option<ReceiptKey>,
+    /// The time of its last declaration of a restore.
+    restored_at_us: Option<i64>,
+}
+
+#[derive(Deserialize)]
+struct KeyState {
+    is_fenced: bool,
+    /// A shard of an earlier version has none.
+    #[serde(default)]
+    generation: i64,
+}
+
+/// What the shard that owns a device knows about it.
+pub(crate) struct Acquisition {
+    /// A write that the device may have seen accepted is rejected as `lost`.
+    pub has_lost_writes: bool,
 }
 
 struct Shard {
     connection: ControlConnection,
     state: ArcSwap<ShardState>,
+    /// The first attempt to read `state` has ended.
+    is_polled: AtomicBool,
 }
 
 impl Shard {
     fn new(url: &str) -> Self {
         let connection = ControlConnection::new(url, Durability::Replicated);
-        Self { connection, state: ArcSwap::default() }
+        Self { connection, state: ArcSwap::default(), is_polled: false.into() }
     }
 
     async fn refresh_state(&self) -> Result<(), ServerError> {
-        let sql = "SELECT shard_key FROM muster.shard_keys WHERE NOT is_fenced";
-        let (keys, urls) =
+        let sql = "SELECT (SELECT coalesce(jsonb_object_agg(shard_key, own), '{}') FROM muster.shard_keys AS own),
+            (SELECT id FROM muster.database_ids WHERE is_own), (SELECT secret FROM muster.hash_secret),
+            (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores)";
+        let (rows, urls) =
             tokio::try_join!(self.connection.query(sql, &[]), read_ready_urls(&self.connection))?;
         // A deposed primary still answers, but the nodes have left it.
         if urls.is_empty() {
             self.connection.disconnect();
         }
-        let keys = keys.iter().map(|row| row.get(0)).collect();
-        self.state.store(Arc::new(ShardState { keys, urls }));
+        let (Json(keys), database_id) = (rows[0].try_get(0)?, rows[0].get(1));
+        let receipt_key = rows[0].get::<_, Option<&[u8]>>(2).map(ReceiptKey::new);
+        let restored_at_us = rows[0].get(3);
+        self.state.store(Arc::new(ShardState {
+            keys,
+            urls,
+            database_id,
+            receipt_key,
+            restored_at_us,
+        }));
         Ok(())
     }
 }
@@ -70,11 +107,20 @@ impl Shards {
     }
 
     /// Polls each shard by itself, so that one that is down delays no other.
-    pub async fn refresh_periodically(&self) {
+    pub async fn refresh_periodically(&self, sessions: &SessionTable) {
         join_all(self.others.iter().chain([&self.own]).map(async |shard| {
+            let mut handled_restore_us = None;
             loop {
                 if let Err(error) = shard.refresh_state().await {
                     tracing::warn!(%error, "cannot read a shard's keys and nodes");
+                }
+                shard.is_polled.store(true, Ordering::Release);
+                let state = shard.state.load_full();
+                if state.restored_at_us > handled_restore_us {
+                    match self.release_former_devices(&state, sessions).await {
+                        Ok(()) => handled_restore_us = state.restored_at_us,
+                        Err(error) => tracing::warn!(%error, "cannot act on a shard's restore"),
+                    }
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
@@ -82,14 +128,71 @@ impl Shards {
         .await;
     }
 
+    /// Makes this shard take over again the devices whose writes `restored` has decided. That finds
+    /// and reports the writes that it has lost.
+    async fn release_former_devices(
+        &self,
+        restored: &ShardState,
+        sessions: &SessionTable,
+    ) -> Result<(), ServerError> {
+        let sql = "
+            WITH former AS (SELECT DISTINCT subject, device_id FROM muster.stream_origins WHERE database_id = $1),
+            released AS (
+                UPDATE muster.shard_devices AS own SET is_owned = false FROM former
+                WHERE (own.subject, own.device_id) = (former.subject, former.device_id)
+                  AND is_owned AND muster.get_microseconds(acquired_at) < $2)
+            TABLE former";
+        let parameters =
+            [(&restored.database_id as _, Type::UUID), (&restored.restored_at_us as _, Type::INT8)];
+        for row in self.own.connection.query(sql, &parameters).await? {
+            let device_id = DeviceId(row.get::<_, Uuid>(1).into_bytes());
+            for session in sessions.find_sessions(row.get(0)) {
+                if session.device_id == device_id {
+                    session
+                        .close(create_error(ErrorCode::Unavailable, "a shard was restored").into());
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub fn is_own_key(&self, key: &str) -> bool {
-        self.own.state.load().keys.contains(key)
+        self.others.iter().all(|shard| shard.is_polled.load(Ordering::Acquire))
+            && self.is_served(&self.own.state.load(), key)
+    }
+
+    /// A shard that is restored to a time before a move lists the key too, with a lower generation.
+    fn is_served(&self, state: &ShardState, key: &str) -> bool {
+        let get_generation = |shard: &Shard| Some(shard.state.load().keys.get(key)?.generation);
+        let generation_max = self.others.iter().chain([&self.own]).filter_map(get_generation).max();
+        state
+            .keys
+            .get(key)
+            .is_some_and(|own| !own.is_fenced && Some(own.generation) >= generation_max)
+    }
+
+    /// Whether another shard has signed `receipt`.
+    pub fn is_foreign_receipt(
+        &self,
+        receipt: &Receipt,
+        subject: &str,
+        device_id: DeviceId,
+    ) -> bool {
+        self.others.iter().any(|shard| {
+            let state = shard.state.load();
+            (state.receipt_key.iter())
+                .any(|key| key.verify_receipt(receipt, subject, device_id).is_some())
+        })
+    }
+
+    pub fn has_other_restore_after(&self, time_us: i64) -> bool {
+        self.others.iter().any(|shard| shard.state.load().restored_at_us > Some(time_us))
     }
 
     /// The nodes of the other shard that serves `key`.
     pub fn find_urls(&self, key: &str, placement_key: u64) -> Vec<String> {
         let mut states = self.others.iter().map(|shard| shard.state.load());
-        let state = states.find(|state| state.keys.contains(key));
+        let state = states.find(|state| self.is_served(state, key));
         let urls = state.as_ref().map_or(&[][..], |state| &state.urls);
         rank_nodes(urls, placement_key).into_iter().map(|index| urls[index].clone()).collect()
     }
@@ -100,18 +203,17 @@ impl Shards {
         subject: &str,
         device_id: DeviceId,
         key: &str,
-    ) -> Result<(), WireError> {
+    ) -> Result<Acquisition, WireError> {
         let device_id = Uuid::from_bytes(device_id.0);
         let result = async {
-            // The node may have read a new key before the revocations that came with it.
-            Ok::<_, ServerError>(
-                !self.is_revoked(subject, device_id).await?
-                    && self.take_ownership(subject, device_id, key).await?,
-            )
+            if !self.take_ownership(subject, device_id, key).await? {
+                return Ok(None);
+            }
+            self.read_acquisition(subject, device_id).await
         };
         match result.await {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(create_error(ErrorCode::Unavailable, "the device is changing shards")),
+            Ok(Some(acquisition)) => Ok(acquisition),
+            Ok(None) => Err(create_error(ErrorCode::Unavailable, "the device is changing shards")),
             Err(error) => {
                 tracing::warn!(%error, "cannot take a device over from the other shards");
                 let message = "a shard that may hold the device's writes is unreachable";
@@ -126,11 +228,17 @@ impl Shards {
         matches!(self.is_owner(&token.subject, device_id, key).await, Ok(false))
     }
 
-    async fn is_revoked(&self, subject: &str, device_id: Uuid) -> Result<bool, ServerError> {
-        let sql =
-            "SELECT FROM muster.revocations WHERE subject = $1 AND (device_id = $2) IS NOT FALSE";
+    /// `None` if the device is revoked: a node can read a new key before the revocations that came with it.
+    async fn read_acquisition(
+        &self,
+        subject: &str,
+        device_id: Uuid,
+    ) -> Result<Option<Acquisition>, ServerError> {
+        let sql = "SELECT EXISTS (SELECT FROM muster.rejections WHERE (subject, device_id, code) = ($1, $2, 'lost'))
+            WHERE NOT EXISTS (SELECT FROM muster.revocations WHERE subject = $1 AND (device_id = $2) IS NOT FALSE)";
         let parameters = [(&subject as _, Type::TEXT), (&device_id as _, Type::UUID)];
-        Ok(!self.own.connection.query(sql, &parameters).await?.is_empty())
+        let rows = self.own.connection.query(sql, &parameters).await?;
+        Ok(rows.first().map(|row| Acquisition { has_lost_writes: row.get(0) }))
     }
 
     async fn is_owner(
@@ -167,6 +275,18 @@ impl Shards {
         Ok(false)
     }
 
+    /// Asks the shards, because one may have been unreachable since this node started.
+    async fn has_later_assignment(&self, key: &str) -> Result<bool, ServerError> {
+        let parameters = [(&key as _, Type::TEXT)];
+        let shards = [&self.own].into_iter().chain(&self.others);
+        let results =
+            try_join_all(shards.map(|shard| shard.connection.query(GENERATION_SQL, &parameters)))
+                .await?;
+        let mut generations = results.iter().map(|rows| rows[0].get::<_, i64>(0));
+        let own_generation = generations.next();
+        Ok(generations.max() > own_generation)
+    }
+
     /// Returns the highest ballot seen, or `None` if this shard does not serve `key`.
     async fn run_ballot(
         &self,
@@ -175,6 +295,9 @@ impl Shards {
         key: &str,
         ballot: i64,
     ) -> Result<Option<i64>, ServerError> {
+        if self.has_later_assignment(key).await? {
+            return Ok(None);
+        }
         let mut parameters = vec![
             (&subject as _, Type::TEXT),
             (&device_id as _, Type::UUID),

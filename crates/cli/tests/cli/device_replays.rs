@@ -38,7 +38,7 @@ fn start_with_backup<const COUNT: usize>() -> (Cluster, [DeviceProcess; COUNT]) 
 }
 
 /// A row that changed after the node's last mark would count as changed after the restore.
-fn save_backup(cluster: &mut Cluster) {
+pub fn save_backup(cluster: &mut Cluster) {
     let xid = cluster.run_sql("SELECT pg_current_xact_id()");
     cluster.wait_for_sql(&format!("SELECT max(next_xid) > {xid} FROM muster.clock_marks"), "t");
     // Marks are committed asynchronously, and this commit flushes them.
@@ -61,13 +61,13 @@ fn write_cell(
     mutation_id
 }
 
-fn restore_while_offline(cluster: &mut Cluster, devices: &mut [DeviceProcess]) {
+pub fn restore_while_offline(cluster: &mut Cluster, devices: &mut [DeviceProcess]) {
     devices.iter_mut().for_each(|device| device.set_online(false));
     cluster.restore_database();
 }
 
 /// Returns when the database has a verdict on each of the device's writes.
-fn reconnect(cluster: &Cluster, device: &mut DeviceProcess) {
+pub fn reconnect(cluster: &Cluster, device: &mut DeviceProcess) {
     device.set_online(true);
     let (subject, count) =
         (&device.get_claims()["sub"], device.get_status()["last_mutation_id"].to_string());
@@ -140,12 +140,12 @@ fn replay_applies_to_rows_that_changed_while_no_node_ran_before_a_cold_backup() 
     assert_eq!(cluster.run_sql(VALUES_SQL), "replayed saved saved saved");
 }
 
-fn dump_database(cluster: &Cluster) -> String {
+pub fn dump_database(cluster: &Cluster) -> String {
     let mut command = Installation::find().unwrap().create_command("pg_dump");
     expect_success(command.arg(&cluster.database_url).output().unwrap())
 }
 
-fn load_dump(cluster: &mut Cluster, dump: &str) {
+pub fn load_dump(cluster: &mut Cluster, dump: &str) {
     cluster.nodes[0].process.stop().unwrap();
     cluster.run_command(&["uninstall", "--discard-write-streams"]);
     cluster.run_sql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");

@@ -35,6 +35,8 @@ mod node_warm_views;
 mod non_interference;
 mod query_form_benchmark;
 mod release_upgrade;
+mod replay_effects;
+mod replay_histories;
 mod revocations;
 mod rolling_upgrade;
 mod schema_changes;

@@ -58,6 +58,7 @@ const FORMAT: Format = Format {
             WITHOUT ROWID;
     ",
         super::shown_writes::MIGRATION,
+        super::verdicts::MIGRATION,
     ],
 };
 

@@ -6,6 +6,12 @@ use rusqlite::params;
 use super::{Queue, decode_json, encode_json};
 use crate::{Error, MutationId, RejectionReport};
 
+/// A report outlasts its mutation, which expires or is erased. Version 0.1.0 had neither of the codes.
+pub(super) const MIGRATION: &str = "
+    ALTER TABLE rejections ADD is_withdrawable INTEGER NOT NULL DEFAULT 0;
+    UPDATE rejections SET is_withdrawable = 1
+    WHERE code IN ('superseded', 'lost') OR mutation_id IN (SELECT id FROM mutations WHERE is_withdrawable);";
+
 /// Invariant: `verified_id <= decided_id`, with equality except in a replay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Verdicts {
@@ -61,7 +67,7 @@ impl Queue {
                 params![mutation_id],
             )?;
             execute(
-                "INSERT OR IGNORE INTO rejections VALUES (?, ?, ?, ?, ?, ?, ?)",
+                "INSERT OR IGNORE INTO rejections VALUES (?, ?, ?, ?, ?, ?, ?, 1)",
                 params![
                     mutation_id,
                     stream_id.0,
@@ -152,7 +158,11 @@ impl Queue {
 
     /// The rejected mutations for which every database that has not applied them has a rejection.
     pub fn load_withdrawable_ids(&self) -> Result<Vec<MutationId>, Error> {
-        self.load_ids("SELECT id FROM mutations WHERE is_withdrawable")
+        self.load_ids(
+            "SELECT id FROM mutations WHERE is_withdrawable
+             UNION SELECT mutation_id FROM rejections
+             WHERE is_withdrawable AND stream_id IN (SELECT id FROM streams)",
+        )
     }
 
     fn load_ids(&self, sql: &str) -> Result<Vec<MutationId>, Error> {

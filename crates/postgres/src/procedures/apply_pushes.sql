@@ -121,7 +121,7 @@ BEGIN
             sequences[push_index] := last_sequence;
             -- The clock is read under the advisory locks, so it orders the writes to each row.
             UPDATE muster.write_streams SET sequence = last_sequence, updated_at = now(),
-                decisions = ARRAY[sequence + 1, muster.get_microseconds(clock_timestamp())] || decisions[:6]
+                decisions = ARRAY[sequence + 1, muster.get_microseconds(clock_timestamp())] || decisions[:30]
             WHERE subject = push_subject AND device_id = push_device_id
               AND stream_id = push_stream_id AND sequence < last_sequence;
         END IF;
@@ -313,6 +313,8 @@ BEGIN
         mutation_index := mutation_index + 1;
         has_new_rejections := true;
     END LOOP;
+
+    PERFORM muster.mark_push();
 
     -- A statement may have waited for DDL that the first check could not see yet.
     FOR index IN 1 .. cardinality(checked_ids) LOOP

@@ -2,7 +2,11 @@
 --   is_outdated         its function is not equivalent to its SQL, as after a change of a column's type
 --   recorded_arguments  the arguments with the claims that the device recorded, which the token lacks
 --   latest_us           it is a replay, first decided at some time from earliest_us to this one
---   keys                for the last two, the key of each statement's target
+--   cursor              its effect is recorded under this subject, stream_id and sequence
+--   effect              it is a replay that must have this effect, or null if none was recorded
+--   known_epoch         its device made it in this epoch, which a restore may have ended
+--   known_at_us         it was pending behind writes that a restore lost, the last of them of this time
+--   keys                the key of each statement's target
 --   rejected_writes     the rejections that it rests on, unless a trial shows that it is independent
 --   assumptions         those of such a trial
 
@@ -110,6 +114,14 @@ RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     IF checks ? 'latest_us' THEN
         RETURN muster.run_replay(mutation_id, arguments, argument_offset, checks, device);
+    END IF;
+    IF checks ? 'known_at_us' THEN
+        PERFORM muster.check_key_arguments(mutation_id, arguments, argument_offset, checks, (checks -> 'known_at_us')::bigint);
+    ELSIF checks ? 'known_epoch' THEN
+        PERFORM muster.check_pending_keys(mutation_id, arguments, argument_offset, checks);
+    END IF;
+    IF checks ? 'cursor' THEN
+        RETURN muster.run_recorded_mutation(mutation_id, arguments, argument_offset, checks, device);
     END IF;
     RETURN muster.run_after_trials(mutation_id, arguments, argument_offset, checks);
 END $$;

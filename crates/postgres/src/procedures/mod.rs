@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use muster_catalog::{create_set_statement, order_guards};
 use muster_plan::{
-    Action, Catalog, MutationPlan, Parameter, RowCount, Statement, Type, quote_literal,
+    Action, Catalog, MutationPlan, Parameter, RowCount, Statement, Type, quote_identifier,
+    quote_literal,
 };
 use tokio_postgres::Client;
 
@@ -100,6 +101,8 @@ fn create_functions_sql<'a>(
         + include_str!("dependencies.sql")
         + include_str!("argument_types.sql")
         + include_str!("targets.sql")
+        + include_str!("effects.sql")
+        + include_str!("generated_keys.sql")
         + include_str!("replays.sql")
         + include_str!("checks.sql")
         + include_str!("sharing.sql")
@@ -140,7 +143,7 @@ fn move_enum_casts(plan: &MutationPlan) -> MutationPlan {
 /// through the whole executor until the transaction ends.
 fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String {
     let mut body =
-        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_role text;\nBEGIN\n".to_owned();
+        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_hash bigint; muster_role text;\nBEGIN\n".to_owned();
     let mut leave_role_sql = "";
     if let Some(role) = &plan.policy_role {
         body += &format!(
@@ -150,7 +153,11 @@ fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String 
         leave_role_sql = LEAVE_ROLE_SQL;
     }
     for (statement, number) in plan.statements.iter().zip(1..) {
-        body += &create_counting_sql(statement, &plan.parameters);
+        let counting_sql = create_counting_sql(statement, &plan.parameters);
+        body += &match create_hashing_sql(plan, statement) {
+            Some(branch_sql) => format!("{branch_sql}ELSE\n{counting_sql}END IF;\n"),
+            None => counting_sql,
+        };
         let refused_count = match statement.row_count {
             None => "<> 1",
             Some(RowCount::AtLeastOne) => "= 0",
@@ -173,6 +180,29 @@ fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String 
         join(&plan.parameters, |parameter| parameter.value_type.strip_modifier().to_sql()),
         quote_literal(&body)
     )
+}
+
+/// The first branch of an IF, for an update or a delete without a key. It also appends a hash of the
+/// changed rows' keys to the setting `muster.row_hashes`. A policy's role may be unable to read those.
+fn create_hashing_sql(plan: &MutationPlan, statement: &Statement) -> Option<String> {
+    let is_keyless =
+        matches!(statement.action, Action::Update | Action::Delete) && !statement.has_key();
+    let table = statement.get_table().filter(|_| is_keyless && plan.policy_role.is_none())?;
+    let alias =
+        quote_identifier(&statement.create_outline(&plan.parameters).relations.first()?.alias);
+    let names = Vec::from_iter(table.key.iter().map(|&index| &table.columns[index].name));
+    (!names.is_empty()).then(|| format!(
+        "IF muster.can_return_keys({}, ARRAY[{}]::name[]) THEN\n\
+         WITH muster_rows AS ({}\nRETURNING {}) \
+         SELECT count(*), bit_xor(hashtextextended(muster_rows.*::text COLLATE \"C\", 0)) \
+         INTO muster_row_count, muster_hash FROM muster_rows;\n\
+         PERFORM set_config('muster.row_hashes', \
+             concat(current_setting('muster.row_hashes', true), to_hex(muster_hash), ' '), true);\n",
+        quote_literal(&table.name.to_sql()),
+        join(&names, |name| quote_literal(name)),
+        order_guards(&statement.sql, &plan.parameters),
+        join(&names, |name| format!("{alias}.{}", quote_identifier(name))),
+    ))
 }
 
 /// PL/pgSQL that runs `statement` and sets `muster_row_count`.

@@ -10,14 +10,15 @@ LANGUAGE sql STABLE RETURN (row_xid::text::bigint - next_xid) & 4294967295
 
 -- The earliest known time by which a row version existed, in Unix microseconds.
 CREATE OR REPLACE FUNCTION muster.find_version_time(row_xid xid, table_id oid) RETURNS bigint
-LANGUAGE sql STABLE RETURN muster.get_microseconds(least(
-    (SELECT min(marked_at) FROM muster.clock_marks
-     WHERE xmin = own_xid AND muster.is_xid_before(row_xid, next_xid)
-       AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - next_xid < 2147483648),
-    -- A dump creates each primary key after it has loaded the table's rows.
-    (SELECT max(marked_at) FROM muster.clock_marks WHERE NOT xmin = own_xid AND EXISTS (
-        SELECT FROM pg_constraint AS c WHERE conrelid = table_id AND contype = 'p'
-        AND muster.is_xid_before(row_xid, c.xmin::text::bigint + 1)))));
+LANGUAGE sql STABLE RETURN muster.get_microseconds(
+    (SELECT min(marked_at) FROM (
+         SELECT marked_at, next_xid FROM muster.clock_marks WHERE xmin = own_xid
+         UNION ALL SELECT marked_at, next_xid FROM muster.push_marks WHERE xmin = own_xid
+         -- A loaded dump is as old as its last mark.
+         UNION ALL SELECT (SELECT max(marked_at) FROM muster.clock_marks WHERE NOT xmin = own_xid), next_xid
+         FROM muster.load_marks AS own WHERE own.table_id = find_version_time.table_id AND xmin = own_xid) AS marks
+     WHERE muster.is_xid_before(row_xid, next_xid)
+       AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - next_xid < 2147483648));
 
 -- Locks `targets`, and returns them with their present state as `old`. Records the hashes of those
 -- that have not changed since before `decided_at_us`.
@@ -35,8 +36,9 @@ BEGIN
         IF own.written_by_us <= decided_at_us THEN
             INSERT INTO muster.replayed_rows AS old VALUES (own.row_id, own.value_hashes, own.written_by_us)
             ON CONFLICT (row_id) DO UPDATE
-            SET value_hashes = excluded.value_hashes, written_by_us = excluded.written_by_us
-            WHERE old.value_hashes <> excluded.value_hashes;
+            SET value_hashes = excluded.value_hashes, recorded_at_us = excluded.recorded_at_us,
+                written_by_us = CASE old.value_hashes WHEN excluded.value_hashes THEN old.written_by_us
+                                ELSE excluded.written_by_us END;
         END IF;
         recorded := recorded || own.target;
     END LOOP;
@@ -81,7 +83,8 @@ BEGIN
         FROM jsonb_array_elements(targets) AS own, jsonb_to_record(own) AS states (old jsonb, new jsonb)
         WHERE old -> 'version' <> new -> 'version' GROUP BY states.old, states.new
     LOOP
-        SELECT * INTO known FROM muster.replayed_rows WHERE row_id = target.row_id;
+        -- The record of an earlier restore does not say what this write's backup had.
+        SELECT * INTO known FROM muster.replayed_rows WHERE row_id = target.row_id AND recorded_at_us >= latest_us;
         WITH written AS (
             SELECT * FROM muster.list_written_columns(
                 target.table_name::regclass, target.old_content, target.new_content, target.statements,
@@ -96,7 +99,8 @@ BEGIN
         SELECT min(name) INTO superseded_column FROM written AS w
         WHERE target.old -> name IS DISTINCT FROM target.new -> name AND (
             EXISTS (SELECT FROM muster.replayed_assignments AS a
-                    WHERE a.row_id = target.row_id AND column_name = name AND device_id <> device
+                    WHERE a.row_id = target.row_id AND device_id <> device
+                      AND (column_name = name OR column_name = '' AND (target.old IS NULL OR target.new IS NULL))
                       AND decided_at_us > earliest_us AND NOT (a.is_increment AND w.is_increment))
             OR target.old IS NOT NULL AND NOT is_increment
                AND (known.value_hashes -> name = target.old -> name
@@ -109,14 +113,28 @@ BEGIN
         -- A value that another writer has changed stays unknown.
         INSERT INTO muster.replayed_rows
         SELECT target.row_id, coalesce(jsonb_object_agg(name, hash), '{}'),
-               CASE WHEN target.old IS NULL THEN 0 ELSE coalesce(known.written_by_us, 0) END
+               CASE WHEN target.old IS NULL THEN 0 ELSE coalesce(known.written_by_us, 0) END,
+               coalesce(known.recorded_at_us, muster.get_microseconds(clock_timestamp()))
         FROM jsonb_each(target.new) AS n (name, hash)
         WHERE target.old IS NULL OR known.value_hashes -> name = target.old -> name
         ON CONFLICT (row_id) DO UPDATE
-        SET value_hashes = excluded.value_hashes, written_by_us = excluded.written_by_us;
+        SET value_hashes = excluded.value_hashes, written_by_us = excluded.written_by_us,
+            recorded_at_us = excluded.recorded_at_us;
     END LOOP;
 END $$;
 
+-- For a write whose first effect is unknown: if it found its row already present or absent, no older
+-- replay may delete or insert that row. The empty column name stands for the row's existence.
+CREATE OR REPLACE FUNCTION muster.record_existence(targets jsonb, device uuid, latest_us bigint)
+RETURNS void LANGUAGE sql AS $$
+    INSERT INTO muster.replayed_assignments AS old
+    SELECT DISTINCT (old ->> 'row_id')::bytea, '', device, false, coalesce(nullif(latest_us, 0), muster.get_microseconds(now()))
+    FROM jsonb_to_recordset(targets) AS target (old jsonb, new jsonb, statement jsonb)
+    WHERE old -> 'version' = new -> 'version'
+      AND statement ->> 'action' = CASE old -> 'version' WHEN 'null' THEN 'Delete' ELSE 'Insert' END
+    ON CONFLICT (row_id, column_name, device_id, is_increment) DO UPDATE
+    SET decided_at_us = greatest(old.decided_at_us, excluded.decided_at_us)
+$$;
 
 -- Runs the mutation. The result has its `no_row_reason`, `targets` with their `new` states, and the
 -- `counts` of the updates and deletes that they do not account for.
@@ -125,16 +143,17 @@ CREATE OR REPLACE FUNCTION muster.attempt_replay(
 RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
     old_counters jsonb := muster.read_change_counters();
-    no_row_reason text := muster.run_after_trials(mutation_id, arguments, argument_offset, checks);
+    result record := muster.run_with_first_keys(mutation_id, arguments, argument_offset, checks);
 BEGIN
-    IF no_row_reason IS NOT NULL THEN
-        RETURN jsonb_build_object('no_row_reason', no_row_reason, 'counts', '{}'::jsonb);
+    IF result.no_row_reason IS NOT NULL THEN
+        RETURN jsonb_build_object('no_row_reason', result.no_row_reason, 'counts', '{}'::jsonb);
     END IF;
+    PERFORM muster.check_effect(mutation_id, checks -> 'effect', result.effect);
     -- This fires the deferred triggers. The push restores the modes.
     SET CONSTRAINTS ALL IMMEDIATE;
     targets := to_jsonb(ARRAY(
         SELECT target || jsonb_build_object('new', muster.read_target(target, false))
-        FROM jsonb_array_elements(targets) AS target));
+        FROM jsonb_array_elements(targets || result.targets) AS target));
     RETURN jsonb_build_object('targets', targets, 'counts', muster.count_other_changes(old_counters, targets));
 END $$;
 
@@ -222,6 +241,7 @@ DECLARE
     has_all_targets boolean;
     increments jsonb;
 BEGIN
+    PERFORM muster.check_key_arguments(mutation_id, arguments, argument_offset, checks, latest_us);
     FOR attempt_number IN 1 .. 6 LOOP
         targets := muster.record_targets(targets, latest_us);
         BEGIN
@@ -239,6 +259,9 @@ BEGIN
             THEN
                 PERFORM muster.check_replay(
                     attempt -> 'targets', increments, device, (checks -> 'earliest_us')::bigint, latest_us);
+                IF checks -> 'effect' = 'null' THEN
+                    PERFORM muster.record_existence(attempt -> 'targets', device, latest_us);
+                END IF;
                 RETURN NULL;
             END IF;
             RAISE USING ERRCODE = 'MU100';

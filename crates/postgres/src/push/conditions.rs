@@ -15,6 +15,26 @@ pub struct Conditions {
     pub recorded_parameters: Option<Vec<Value>>,
     /// The mutation is replayed, and must not overwrite a write that is later than this.
     pub first_decision: Option<DecisionTime>,
+    /// Present if the arguments do not determine the rows that the mutation changes.
+    pub effect: Option<EffectCheck>,
+    /// The mutation was pending at a restore, which may have issued its keys again.
+    pub known_state: Option<KnownState>,
+}
+
+/// What a device had seen of the database when it made a mutation.
+#[derive(Clone, Copy, Debug)]
+pub enum KnownState {
+    Epoch(u64),
+    /// The time of its last lost write, in Unix microseconds.
+    Time(i64),
+}
+
+#[derive(Clone, Debug)]
+pub enum EffectCheck {
+    /// The effect is recorded in `muster.write_effects`, under this subject and cursor.
+    Record(std::sync::Arc<str>, StreamCursor),
+    /// The replay must have the recorded effect. Earlier versions recorded none.
+    Compare(Option<serde_json::Value>),
 }
 
 /// A range of Unix microseconds on the database's clock. The default stands for an unknown time.
@@ -31,7 +51,11 @@ impl Conditions {
         plan: &MutationPlan,
         parameters: &[Value],
     ) -> Option<String> {
-        if self.recorded_parameters.is_none() && self.first_decision.is_none() {
+        if self.recorded_parameters.is_none()
+            && self.first_decision.is_none()
+            && self.effect.is_none()
+            && self.known_state.is_none()
+        {
             return None;
         }
         let mut checks = json!({"keys": list_target_keys(plan, parameters)});
@@ -43,6 +67,20 @@ impl Conditions {
         }
         if let Some(DecisionTime { earliest_us, latest_us }) = self.first_decision {
             (checks["earliest_us"], checks["latest_us"]) = (earliest_us.into(), latest_us.into());
+        }
+        match &self.effect {
+            Some(EffectCheck::Record(subject, StreamCursor { stream_id, sequence })) => {
+                let stream_id = uuid::Uuid::from_bytes(stream_id.0).to_string();
+                checks["cursor"] =
+                    json!({"subject": &**subject, "stream_id": stream_id, "sequence": sequence});
+            }
+            Some(EffectCheck::Compare(effect)) => checks["effect"] = json!(effect),
+            None => {}
+        }
+        match self.known_state {
+            Some(KnownState::Epoch(epoch)) => checks["known_epoch"] = epoch.into(),
+            Some(KnownState::Time(time_us)) => checks["known_at_us"] = time_us.into(),
+            None => {}
         }
         Some(checks.to_string())
     }

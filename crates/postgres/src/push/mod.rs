@@ -14,7 +14,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
 
 use self::batch::{Batch, BatchOutcome};
-pub use self::conditions::{Conditions, DecisionTime, list_target_keys};
+pub use self::conditions::{Conditions, DecisionTime, EffectCheck, KnownState, list_target_keys};
 pub(crate) use self::locks::read_key_count_max;
 use self::queue::{Group, GroupLimits, Job, Queue};
 pub use self::request::{Mutation, PushOutcome, PushRequest};

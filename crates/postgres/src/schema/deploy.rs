@@ -93,7 +93,7 @@ fn create_catalog_sql(catalog: &Catalog, decisions: &[(DefinitionId, Decision)])
          SELECT decode('{:016x}', 'hex'), coalesce(max(deployment), 0) + 1, now(), {}\n\
          FROM muster.catalogs\n\
          ON CONFLICT (id) DO UPDATE SET deployment = excluded.deployment, deployed_at = now(),\n    \
-             collations = excluded.collations;\nSELECT muster.advance_clock();\n\n{OWNERSHIP_SQL}\n{RECORD_SQL}",
+             collations = excluded.collations;\nSELECT muster.accept_load(), muster.advance_clock();\n\n{OWNERSHIP_SQL}\n{RECORD_SQL}",
         create_push_sql(catalog),
         create_calls_sql(catalog),
         create_states_sql(catalog, decisions),

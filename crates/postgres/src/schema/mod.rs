@@ -33,6 +33,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/08_clock.sql"),
     include_str!("migrations/09_check_version.sql"),
     include_str!("migrations/10_bindings.sql"),
+    include_str!("migrations/11_restores.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the
@@ -40,6 +41,7 @@ const MIGRATIONS: &[&str] = &[
 /// table's other users, so it gives up soon.
 const BEGIN_SQL: &str = "\
 SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+SET LOCAL synchronous_commit = on;
 SET LOCAL idle_in_transaction_session_timeout = '30s';
 SET LOCAL muster.is_handling_ddl = on;
 SET LOCAL lock_timeout = 0;
@@ -173,6 +175,10 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
              muster.set_blobs TO {role}"
         ),
         format!("GRANT UPDATE ON muster.clock TO {role}"),
+        format!(
+            "GRANT INSERT, UPDATE, DELETE ON muster.write_effects, muster.replayed_keys, \
+             muster.stream_origins TO {role}"
+        ),
         format!("GRANT INSERT ON muster.rejections TO {role}"),
         format!(
             "GRANT INSERT, UPDATE ON muster.waits, muster.replayed_rows, \

@@ -222,7 +222,8 @@ async fn replay_needs_only_the_printed_privileges_and_orders_deletes_and_inserts
     let grants = create_grant_sql(&fixture.connect().await, "node").await.unwrap();
     fixture.run_sql(&format!(
         "CREATE ROLE node LOGIN PASSWORD 'node'; {grants} ALTER FUNCTION muster.mark_clock OWNER TO node;
-         GRANT INSERT, UPDATE ON muster.clock_marks TO node; INSERT INTO items VALUES (1), (2)"
+         GRANT ALL ON muster.clock_marks, muster.push_marks, muster.sequence_marks TO node;
+         INSERT INTO items VALUES (1), (2)"
     ));
     // A restore begins a new epoch, so the backup's mark does not advance.
     fixture.run_sql("SELECT muster.mark_clock()");

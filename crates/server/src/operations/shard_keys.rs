@@ -5,7 +5,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use muster_postgres::{Client, connect};
 
 use crate::ServerError;
-use crate::shards::{FENCE_PREFIX, Shards};
+use crate::shards::{FENCE_PREFIX, GENERATION_SQL, Shards};
 
 const TAKEOVER_CONCURRENCY: usize = 16;
 const FENCE_SQL: &str = "SELECT muster.invalidate_table('muster', $1::text || $2::text)";
@@ -105,7 +105,10 @@ pub async fn assign_shard_key(
     key: &str,
     shard_index: usize,
 ) -> Result<(), ServerError> {
-    let clients = connect_shards(urls).await?;
+    let mut clients = connect_shards(urls).await?;
+    for client in &mut clients {
+        muster_postgres::migrate(client).await?;
+    }
     let target = clients.get(shard_index).ok_or_else(|| {
         ServerError::Operation(format!("shard {shard_index} is not among the {} URLs", urls.len()))
     })?;
@@ -126,9 +129,16 @@ pub async fn assign_shard_key(
         BEFORE INSERT OR UPDATE ON muster.write_streams
         FOR EACH ROW EXECUTE FUNCTION muster.check_device_owner()";
     target.batch_execute(sql).await?;
-    let sql = "INSERT INTO muster.shard_keys VALUES ($1)
-        ON CONFLICT (shard_key) DO UPDATE SET is_fenced = false";
-    target.execute(sql, &[&key]).await?;
+    let mut generation_max = 0i64;
+    for client in &clients {
+        generation_max =
+            generation_max.max(client.query_one(GENERATION_SQL, &[&key]).await?.get(0));
+    }
+    // The clock keeps the generation above those that a restore of the last shard has lost.
+    let sql = "INSERT INTO muster.shard_keys
+        VALUES ($1, false, greatest($2::bigint + 1, muster.get_microseconds(now())))
+        ON CONFLICT (shard_key) DO UPDATE SET is_fenced = false, generation = excluded.generation";
+    target.execute(sql, &[&key, &generation_max]).await?;
 
     let shards = Shards::new(&urls[shard_index], urls);
     for (_, source) in clients.iter().enumerate().filter(|(index, _)| *index != shard_index) {
@@ -146,6 +156,16 @@ pub async fn assign_shard_key(
              {FENCE_SQL} FROM deletion"
         );
         source.execute(&sql, &[&FENCE_PREFIX, &key]).await?;
+    }
+    // The target has the key's rows now, so a restore of another shard no longer loses their writes.
+    // A device that is not owned may have losses that are yet to be reported.
+    let sql = "SELECT id FROM muster.database_ids WHERE is_own";
+    let target_id: uuid::Uuid = target.query_one(sql, &[]).await?.get(0);
+    let sql = "UPDATE muster.stream_origins SET database_id = NULL
+        WHERE shard_key = $1 AND database_id <> $2
+          AND (subject, device_id) IN (SELECT subject, device_id FROM muster.shard_devices WHERE is_owned)";
+    for client in &clients {
+        client.execute(sql, &[&key, &target_id]).await?;
     }
     Ok(())
 }

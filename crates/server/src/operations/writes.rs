@@ -63,7 +63,7 @@ pub async fn reject_waiting_write(
                    ARRAY[sequence, muster.get_microseconds(clock_timestamp())]
             FROM waiting
             ON CONFLICT (subject, device_id, stream_id) DO UPDATE
-            SET sequence = $3, updated_at = now(), decisions = excluded.decisions || old.decisions[:6]
+            SET sequence = $3, updated_at = now(), decisions = excluded.decisions || old.decisions[:30]
             WHERE old.sequence = $3 - 1
             RETURNING device_id)
         INSERT INTO muster.rejections

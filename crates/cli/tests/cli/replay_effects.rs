@@ -1,0 +1,207 @@
+//! Replays of writes whose arguments do not determine their effect, such as a generated key.
+
+use crate::device_replays::{
+    dump_database, load_dump, reconnect, restore_while_offline, save_backup,
+};
+use crate::harness::*;
+
+const TABLES_SQL: &str = r#"
+    CREATE TABLE orders (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+                         label text COLLATE "C" NOT NULL, total integer NOT NULL DEFAULT 0);
+    CREATE TABLE lines (id serial PRIMARY KEY, order_id bigint NOT NULL REFERENCES orders, label text COLLATE "C" NOT NULL);
+    CREATE TABLE options (id integer PRIMARY KEY, label text COLLATE "C" NOT NULL);
+    CREATE TABLE flags (id integer PRIMARY KEY, is_open boolean NOT NULL, label text COLLATE "C" NOT NULL);
+    CREATE FUNCTION insert_line(bigint, text) RETURNS void LANGUAGE sql
+        AS 'INSERT INTO lines (order_id, label) VALUES ($1, $2)';
+    INSERT INTO orders (label) VALUES ('first');
+    INSERT INTO options SELECT generate_series(0, 3), 'first';
+    INSERT INTO flags SELECT id, id < 2, 'first' FROM generate_series(0, 3) AS id"#;
+const MUTATIONS: &str = "
+-- name: create_order
+-- access: public
+INSERT INTO orders (label) VALUES (:label);
+-- name: rename_order
+-- access: public
+UPDATE orders SET label = :label WHERE id = :id;
+-- name: count_order
+-- access: public
+UPDATE orders SET total = total + 1 WHERE id = :id;
+-- name: add_line
+-- access: public
+INSERT INTO lines (order_id, label) VALUES (:id, :label);
+-- name: call_line
+-- access: public
+SELECT insert_line(:id::bigint, :label::text);
+-- name: put_option
+-- access: public
+INSERT INTO options (id, label) VALUES (:id, :label) ON CONFLICT (id) DO UPDATE SET label = excluded.label;
+-- name: add_option
+-- access: public
+INSERT INTO options (id, label) VALUES (:id, :label) ON CONFLICT DO NOTHING;
+-- name: remove_option
+-- access: public
+-- rows: any
+DELETE FROM options WHERE id = :id;
+-- name: toggle_flag
+-- access: public
+UPDATE flags SET is_open = :is_open WHERE id = :id;
+-- name: label_flags
+-- access: public
+-- rows: any
+UPDATE flags SET label = :label WHERE is_open;";
+const ORDERS_SQL: &str = "SELECT string_agg(concat_ws(' ', id, label, total,
+    (SELECT string_agg(label, '+' ORDER BY label) FROM lines WHERE order_id = orders.id)), ', ' ORDER BY id) FROM orders";
+const OPTIONS_SQL: &str = "SELECT string_agg(id || ' ' || label, ', ' ORDER BY id) FROM options";
+
+pub fn start_with_backup<const COUNT: usize>() -> (Cluster, [DeviceProcess; COUNT]) {
+    let mut cluster = Cluster::start(0);
+    cluster.run_sql(TABLES_SQL);
+    cluster.deploy_extra_mutations(MUTATIONS);
+    cluster.add_node(|_| {});
+    let devices = std::array::from_fn(|index| cluster.start_device(index as u64 + 1, &[]));
+    save_backup(&mut cluster);
+    (cluster, devices)
+}
+
+/// Returns the mutation's id once it has its verdict.
+pub fn write(cluster: &Cluster, device: &mut DeviceProcess, name: &str, arguments: Json) -> u64 {
+    let mutation_id = device.mutate(name, arguments);
+    cluster.wait_until_settled(device);
+    mutation_id
+}
+
+/// Each rejection must be `superseded`.
+fn list_superseded(device: &mut DeviceProcess) -> Vec<String> {
+    let get_name = |own: &Json| {
+        assert_eq!(own["code"], "superseded", "{own}");
+        own["mutation"].as_str().unwrap().to_owned()
+    };
+    device.get_rejections().iter().map(get_name).collect()
+}
+
+/// Creates an order, and uses its key in each way. Returns the key.
+fn fill_order(cluster: &Cluster, device: &mut DeviceProcess, label: &str) -> String {
+    write(cluster, device, "create_order", json!({"label": label}));
+    let id = cluster.run_sql("SELECT max(id) FROM orders");
+    write(cluster, device, "count_order", json!({"id": id}));
+    for name in ["rename_order", "add_line", "call_line"] {
+        write(cluster, device, name, json!({"id": id, "label": label.to_uppercase()}));
+    }
+    id
+}
+
+#[test]
+fn replayed_rows_get_their_first_keys_in_either_order_of_the_devices() {
+    let (mut cluster, mut devices) = start_with_backup::<2>();
+    for (device, label) in devices.iter_mut().zip(["a", "b"]) {
+        fill_order(&cluster, device, label);
+    }
+    let sql = format!("{ORDERS_SQL}; SELECT * FROM lines ORDER BY id");
+    let expected = cluster.run_sql(&sql);
+    restore_while_offline(&mut cluster, &mut devices);
+    cluster.declare_restore();
+    devices.iter_mut().rev().for_each(|device| reconnect(&cluster, device));
+    assert_eq!(devices.each_mut().map(|own| own.get_rejections()), [[], []] as [[Json; 0]; 2]);
+    assert_eq!(cluster.run_sql(&sql), expected);
+    assert_eq!(cluster.run_sql("SELECT nextval('orders_id_seq') > max(id) FROM orders"), "t");
+}
+
+#[test]
+fn no_older_write_uses_a_key_that_was_issued_again() {
+    let (mut cluster, [mut device]) = start_with_backup();
+    let dump = dump_database(&cluster);
+    let id = fill_order(&cluster, &mut device, "a");
+    write(&cluster, &mut device, "count_order", json!({"id": "1"}));
+    device.set_online(false);
+    device.mutate("add_line", json!({"id": id, "label": "pending"}));
+    device.mutate("add_line", json!({"id": "1", "label": "kept"}));
+    load_dump(&mut cluster, &dump);
+    cluster.run_sql("UPDATE orders SET total = 10; INSERT INTO orders (label) VALUES ('office')");
+    cluster.nodes[0].restart_empty();
+    cluster.declare_restore();
+    reconnect(&cluster, &mut device);
+    let names = ["count_order", "rename_order", "add_line", "call_line", "add_line"];
+    assert_eq!(list_superseded(&mut device), names);
+    assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 11 kept, 2 office 0, 3 a 0");
+    // The device now knows the row that has the key.
+    write(&cluster, &mut device, "count_order", json!({"id": id}));
+    assert_eq!(cluster.run_sql("SELECT total FROM orders WHERE id = 2"), "1");
+}
+
+#[test]
+fn replayed_upsert_inserts_only_a_row_that_it_first_inserted() {
+    let (mut cluster, mut devices) = start_with_backup::<1>();
+    for (name, id) in [
+        ("put_option", 0),
+        ("add_option", 1),
+        ("put_option", 2),
+        ("put_option", 8),
+        ("add_option", 9),
+        ("put_option", 9),
+    ] {
+        write(&cluster, &mut devices[0], name, json!({"id": id, "label": name}));
+    }
+    write(&cluster, &mut devices[0], "remove_option", json!({"id": 7}));
+    restore_while_offline(&mut cluster, &mut devices);
+    cluster.run_sql("DELETE FROM options WHERE id < 2");
+    cluster.declare_restore();
+    reconnect(&cluster, &mut devices[0]);
+    assert_eq!(list_superseded(&mut devices[0]), ["put_option", "add_option"]);
+    assert_eq!(cluster.run_sql(OPTIONS_SQL), "2 put_option, 3 first, 8 put_option, 9 put_option");
+}
+
+#[test]
+fn replay_that_would_change_as_many_other_rows_is_superseded() {
+    let (mut cluster, mut devices) = start_with_backup::<2>();
+    write(&cluster, &mut devices[0], "toggle_flag", json!({"id": 0, "is_open": false}));
+    write(&cluster, &mut devices[0], "toggle_flag", json!({"id": 2, "is_open": true}));
+    write(&cluster, &mut devices[1], "label_flags", json!({"label": "open"}));
+    restore_while_offline(&mut cluster, &mut devices);
+    cluster.declare_restore();
+    devices.iter_mut().rev().for_each(|device| reconnect(&cluster, device));
+    assert_eq!(devices.each_mut().map(list_superseded), [vec![], vec!["label_flags"]]);
+    assert_eq!(cluster.run_sql("SELECT DISTINCT label FROM flags"), "first");
+}
+
+/// The receipts of earlier versions have no effects.
+#[test]
+fn write_without_a_recorded_effect_comes_back_and_is_not_undone_by_an_older_one() {
+    let (mut cluster, mut devices) = start_with_backup::<2>();
+    cluster.run_sql(
+        "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+         CREATE TRIGGER skip_row BEFORE INSERT ON muster.write_effects FOR EACH ROW EXECUTE FUNCTION skip_row()",
+    );
+    write(&cluster, &mut devices[0], "remove_option", json!({"id": 0}));
+    write(&cluster, &mut devices[0], "add_option", json!({"id": 8, "label": "older"}));
+    write(&cluster, &mut devices[1], "add_option", json!({"id": 0, "label": "first"}));
+    write(&cluster, &mut devices[1], "remove_option", json!({"id": 8}));
+    write(&cluster, &mut devices[1], "put_option", json!({"id": 9, "label": "new"}));
+    write(&cluster, &mut devices[1], "label_flags", json!({"label": "open"}));
+    write(&cluster, &mut devices[1], "create_order", json!({"label": "new"}));
+    let sql = format!(
+        "{OPTIONS_SQL}; SELECT label FROM orders ORDER BY id; SELECT label FROM flags ORDER BY id"
+    );
+    let expected = cluster.run_sql(&sql);
+    restore_while_offline(&mut cluster, &mut devices);
+    cluster.declare_restore();
+    devices.iter_mut().rev().for_each(|device| reconnect(&cluster, device));
+    assert_eq!(
+        devices.each_mut().map(list_superseded),
+        [vec!["remove_option", "add_option"], vec![]]
+    );
+    assert_eq!(cluster.run_sql(&sql), expected);
+}
+
+/// Open bug: a row that was inserted and deleted since the restore leaves no trace.
+#[test]
+#[should_panic(expected = "the replay has created a deleted row again")]
+fn replayed_insert_does_not_create_a_row_that_was_inserted_and_deleted_after_the_restore() {
+    let (mut cluster, mut devices) = start_with_backup::<1>();
+    write(&cluster, &mut devices[0], "put_option", json!({"id": 8, "label": "lost"}));
+    restore_while_offline(&mut cluster, &mut devices);
+    cluster.declare_restore();
+    cluster.run_sql("INSERT INTO options VALUES (8, 'office'); DELETE FROM options WHERE id = 8");
+    reconnect(&cluster, &mut devices[0]);
+    let row_count = cluster.run_sql("SELECT count(*) FROM options WHERE id = 8");
+    assert_eq!(row_count, "0", "the replay has created a deleted row again");
+}

@@ -1,0 +1,189 @@
+//! Seeded histories of restores with generated keys, upserts, deletions and writes without an effect.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::prelude::*;
+
+use crate::device_replays::{
+    dump_database, load_dump, reconnect, restore_while_offline, save_backup,
+};
+use crate::harness::*;
+use crate::replay_effects::{start_with_backup, write};
+
+/// Every value, under a name that does not depend on a generated key.
+const STATE_SQL: &str = "
+    SELECT 'order ' || label, 'exists' FROM orders
+    UNION ALL SELECT 'line ' || lines.label, orders.label FROM lines JOIN orders ON orders.id = order_id
+    UNION ALL SELECT 'option ' || id, label FROM options
+    UNION ALL SELECT 'flag ' || id, label FROM flags
+    UNION ALL SELECT 'flag is_open ' || id, is_open::text FROM flags";
+
+const THREAD_COUNT: usize = 4;
+
+type State = BTreeMap<String, String>;
+
+struct Write {
+    /// The index of the device, and the mutation's id; `None` for the office.
+    origin: Option<(usize, u64)>,
+    /// The values that it changed when it was confirmed. `None` stands for a deletion.
+    effect: Vec<(String, Option<String>)>,
+    /// Writes in different groups cannot contest each other.
+    group: String,
+    /// A restore has lost this write of the office.
+    is_lost: bool,
+}
+
+fn read_state(cluster: &Cluster) -> State {
+    let rows = cluster.run_sql(STATE_SQL);
+    let pairs = rows.lines().map(|row| row.split_once('|').unwrap());
+    pairs.map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
+}
+
+/// A mutation, its arguments, the office's SQL for it, and its group. An option is not inserted again
+/// once it was deleted after a restore, which `replay_effects` shows as an open bug.
+fn choose_write(
+    cluster: &Cluster,
+    random: &mut StdRng,
+    label: String,
+    is_restored: bool,
+    deleted_ids: &mut BTreeSet<u32>,
+) -> (&'static str, Json, String, String) {
+    let id: u32 = random.random_range(0..4);
+    let kind = random.random_range(0..10);
+    // Options 0 to 3 are in the first backup, and 8 to 11 are not.
+    let is_new = random.random_bool(0.4);
+    let option_id = if is_new || is_restored && deleted_ids.contains(&id) { id + 8 } else { id };
+    let (arguments, group) =
+        (json!({"id": option_id, "label": label}), format!("option {option_id}"));
+    let insert_sql =
+        format!("INSERT INTO options VALUES ({option_id}, '{label}') ON CONFLICT (id)");
+    match kind {
+        0 | 1 => {
+            let sql = format!("INSERT INTO orders (label) VALUES ('{label}')");
+            ("create_order", json!({"label": label}), sql, "orders".into())
+        }
+        2 | 3 => {
+            let id = cluster.run_sql("SELECT id FROM orders ORDER BY id DESC LIMIT 1");
+            let sql = format!("SELECT insert_line({id}, '{label}')");
+            let name = if kind == 2 { "add_line" } else { "call_line" };
+            (name, json!({"id": id, "label": label}), sql, "orders".into())
+        }
+        4 => (
+            "put_option",
+            arguments,
+            format!("{insert_sql} DO UPDATE SET label = '{label}'"),
+            group,
+        ),
+        5 => ("add_option", arguments, format!("{insert_sql} DO NOTHING"), group),
+        6 | 7 if !is_restored || !deleted_ids.contains(&id) => {
+            deleted_ids.insert(id);
+            let sql = format!("DELETE FROM options WHERE id = {id}");
+            ("remove_option", json!({"id": id}), sql, format!("option {id}"))
+        }
+        8 => {
+            let is_open =
+                cluster.run_sql(&format!("SELECT is_open FROM flags WHERE id = {id}")) == "f";
+            let sql = format!("UPDATE flags SET is_open = {is_open} WHERE id = {id}");
+            ("toggle_flag", json!({"id": id, "is_open": is_open}), sql, "flags".into())
+        }
+        _ => {
+            let sql = format!("UPDATE flags SET label = '{label}' WHERE is_open");
+            ("label_flags", json!({"label": label}), sql, "flags".into())
+        }
+    }
+}
+
+/// Three restores, from a disk or a dump, with devices that return in any order. In the end the
+/// database has the first effect of each write that is neither lost nor reported, in their order.
+/// Returns the number of reported writes.
+fn check_history(seed: u64) -> usize {
+    let mut random = StdRng::seed_from_u64(seed);
+    let (mut cluster, mut devices) = start_with_backup::<3>();
+    let mut expected = read_state(&cluster);
+    let uses_dumps = seed % 2 == 1;
+    let mut dump = uses_dumps.then(|| dump_database(&cluster));
+    let (mut writes, mut saved_count, mut is_online) = (Vec::<Write>::new(), 0, [true; 3]);
+    let mut deleted_ids = BTreeSet::new();
+    for round in 0..3 {
+        for _ in 0..random.random_range(8..16) {
+            let index = random.random_range(0..4);
+            if index < 3 && !std::mem::replace(&mut is_online[index], true) {
+                reconnect(&cluster, &mut devices[index]);
+            }
+            let (name, arguments, sql, group) = choose_write(
+                &cluster,
+                &mut random,
+                writes.len().to_string(),
+                round > 0,
+                &mut deleted_ids,
+            );
+            let old = read_state(&cluster);
+            let origin = match devices.get_mut(index) {
+                Some(device) => Some((index, write(&cluster, device, name, arguments))),
+                None => (cluster.run_sql(&sql), None).1,
+            };
+            let new = read_state(&cluster);
+            let names = old.keys().chain(new.keys()).filter(|&own| old.get(own) != new.get(own));
+            let effect = names.map(|own| (own.clone(), new.get(own).cloned())).collect();
+            writes.push(Write { origin, effect, group, is_lost: false });
+            if random.random_bool(0.05) {
+                save_backup(&mut cluster);
+                dump = uses_dumps.then(|| dump_database(&cluster));
+                saved_count = writes.len();
+            }
+        }
+        if let Some(dump) = &dump {
+            devices.iter_mut().for_each(|device| device.set_online(false));
+            load_dump(&mut cluster, dump);
+            cluster.nodes[0].restart_empty();
+        } else {
+            restore_while_offline(&mut cluster, &mut devices);
+        }
+        cluster.declare_restore();
+        is_online = [false; 3];
+        writes[saved_count..].iter_mut().for_each(|write| write.is_lost = write.origin.is_none());
+    }
+    let mut order = [0, 1, 2];
+    order.shuffle(&mut random);
+    order.into_iter().for_each(|index| reconnect(&cluster, &mut devices[index]));
+
+    let rejections = devices.each_mut().map(DeviceProcess::get_rejections);
+    let get_writer = |write: &Write| write.origin.map(|(index, _)| index);
+    for write in writes.iter().filter(|write| !write.is_lost) {
+        let rejection = (write.origin)
+            .and_then(|(index, id)| rejections[index].iter().find(|own| own["mutation_id"] == id));
+        if let Some(rejection) = rejection {
+            let is_contested = (writes.iter())
+                .any(|other| other.group == write.group && get_writer(other) != get_writer(write));
+            assert!(is_contested, "seed {seed}: {rejection}");
+            continue;
+        }
+        for (name, value) in &write.effect {
+            match value {
+                Some(value) => expected.insert(name.clone(), value.clone()),
+                None => expected.remove(name),
+            };
+        }
+    }
+    let history = Vec::from_iter(writes.iter().map(|own| (own.origin, own.is_lost, &own.effect)));
+    assert_eq!(read_state(&cluster), expected, "seed {seed}: {history:?} {rejections:?}");
+    rejections.iter().map(Vec::len).sum()
+}
+
+/// `MUSTER_HISTORY_COUNT` sets the number of seeds, and `MUSTER_HISTORY_SEED` the first.
+#[test]
+fn each_confirmed_write_has_its_first_effect_or_is_reported() {
+    let read_number =
+        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let first_seed = read_number("MUSTER_HISTORY_SEED", 0);
+    let seeds = first_seed..first_seed + read_number("MUSTER_HISTORY_COUNT", 4);
+    let report_count: usize = std::thread::scope(|scope| {
+        let check_seeds = |index| {
+            let seeds = seeds.clone().skip(index).step_by(THREAD_COUNT);
+            scope.spawn(|| seeds.map(check_history).sum::<usize>())
+        };
+        let threads = Vec::from_iter((0..THREAD_COUNT).map(check_seeds));
+        threads.into_iter().map(|thread| thread.join().unwrap()).sum()
+    });
+    assert!(report_count > 0, "no history had a conflict");
+}

@@ -1,0 +1,453 @@
+-- What a write did ---------------------------------------------------------------------------------
+
+-- For each write whose arguments do not determine the rows that it changes. Receipts carry `effect`.
+CREATE TABLE muster.write_effects (
+    subject     text COLLATE "C" NOT NULL,
+    device_id   uuid NOT NULL,
+    stream_id   uuid NOT NULL,
+    sequence    bigint NOT NULL,
+    effect      jsonb NOT NULL,
+    recorded_at timestamptz NOT NULL DEFAULT now(),
+    PRIMARY KEY (subject, device_id, stream_id, sequence)
+);
+CREATE INDEX ON muster.write_effects (subject, device_id, recorded_at);
+
+-- A record says nothing about the backup of a write that is later than the record.
+ALTER TABLE muster.replayed_rows
+ADD recorded_at_us bigint NOT NULL DEFAULT muster.get_microseconds(clock_timestamp());
+UPDATE muster.replayed_rows
+SET recorded_at_us = coalesce((SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores), 0);
+
+-- Generated keys -----------------------------------------------------------------------------------
+
+-- The columns of unique indexes whose values come from a sequence. A restore sets the sequence back,
+-- so it issues the keys of lost rows again.
+CREATE FUNCTION muster.list_generated_keys(table_id oid)
+RETURNS TABLE (column_name name, is_integer boolean, sequence_id oid, sequence_name text, increment bigint)
+LANGUAGE sql STABLE AS $$
+    SELECT attname, atttypid IN (20, 21, 23, 1700), seqrelid,
+           (pg_identify_object('pg_catalog.pg_class'::regclass, seqrelid, 0)).identity, seqincrement
+    FROM (SELECT objid, refobjsubid::smallint FROM pg_catalog.pg_depend
+          WHERE refclassid = 'pg_catalog.pg_class'::regclass AND refobjid = table_id
+            AND classid = refclassid AND deptype = 'i'
+          UNION
+          SELECT refobjid, adnum FROM pg_catalog.pg_attrdef AS own JOIN pg_catalog.pg_depend ON objid = own.oid
+          WHERE adrelid = table_id AND classid = 'pg_catalog.pg_attrdef'::regclass
+            AND refclassid = 'pg_catalog.pg_class'::regclass) AS sources (id, number)
+    JOIN pg_catalog.pg_sequence ON seqrelid = id
+    JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = (table_id, number)
+    WHERE EXISTS (SELECT FROM pg_catalog.pg_index WHERE indrelid = table_id AND indisunique AND number = ANY (indkey))
+$$;
+
+-- The sequence had issued the values up to `last_value` by `marked_at`. The last row of an epoch
+-- that a restore has ended tells the keys of the backup from those that were issued again.
+CREATE TABLE muster.sequence_marks (
+    sequence_name text COLLATE "C" NOT NULL,
+    epoch         bigint NOT NULL,
+    last_value    bigint NOT NULL,
+    marked_at     timestamptz NOT NULL,
+    PRIMARY KEY (sequence_name, epoch)
+);
+
+-- The keys that a replay has given to the same rows as the lost write did.
+CREATE TABLE muster.replayed_keys (
+    sequence_name text COLLATE "C" NOT NULL,
+    key           bigint NOT NULL,
+    PRIMARY KEY (sequence_name, key)
+);
+
+-- Reading a sequence takes a lock, so their number is bounded. Without a mark, more keys are in doubt.
+CREATE FUNCTION muster.mark_sequences(current_epoch bigint) RETURNS void LANGUAGE sql AS $$
+    WITH sequences AS MATERIALIZED (
+        SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) AS name
+        FROM pg_sequence JOIN pg_class ON oid = seqrelid
+        WHERE relpersistence = 'p' AND relnamespace <> 'muster'::regnamespace AND seqincrement > 0
+          AND has_sequence_privilege(seqrelid, 'SELECT, USAGE')
+        ORDER BY relnamespace IN (SELECT to_regnamespace(quote_ident(schema_name)) FROM muster.tables) DESC, oid LIMIT 1000)
+    INSERT INTO muster.sequence_marks
+    SELECT name, current_epoch, value, clock_timestamp() FROM sequences, pg_sequence_last_value(oid) AS value
+    WHERE value IS NOT NULL AND NOT EXISTS (
+        SELECT FROM muster.sequence_marks WHERE (sequence_name, epoch, last_value) = (name, current_epoch, value))
+    ON CONFLICT (sequence_name, epoch) DO UPDATE SET last_value = excluded.last_value, marked_at = excluded.marked_at
+$$;
+
+-- The next three need the privileges of the tables' owner, and only a node's role may call them.
+CREATE FUNCTION muster.check_node_role() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT has_table_privilege(session_user, 'muster.rejections', 'INSERT') THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only the role of a node may call this function';
+    END IF;
+END $$;
+
+-- Per column, the first and the last key of the `row_count` rows that this transaction has just
+-- inserted, if they are consecutive values of its sequence.
+CREATE FUNCTION muster.read_generated_keys(table_id regclass, row_count bigint) RETURNS jsonb LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+DECLARE
+    key record;
+    last_key bigint;
+    own_count bigint;
+    keys jsonb;
+BEGIN
+    FOR key IN SELECT * FROM muster.list_generated_keys(table_id) WHERE is_integer AND increment = 1 LOOP
+        PERFORM muster.check_node_role();
+        BEGIN
+            last_key := currval(key.sequence_id);
+            EXECUTE format('SELECT count(*) FROM %s WHERE %I BETWEEN $1 AND $2 AND CASE
+                            WHEN age(xmin) BETWEEN -1000000 AND 0 THEN muster.is_own_version(xmin) END',
+                           table_id, key.column_name)
+            INTO own_count USING last_key - row_count + 1, last_key;
+            IF own_count = row_count THEN
+                keys[key.column_name] := to_jsonb(ARRAY[last_key - row_count + 1, last_key]);
+            END IF;
+        EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege OR data_exception THEN
+            NULL;  -- The keys stay unknown, and a replay generates others.
+        END;
+    END LOOP;
+    RETURN keys;
+END $$;
+
+-- Makes the column's sequence issue `first_key` next, unless a row has a key from there to `last_key`.
+-- Returns the argument of muster.resume_sequence, or NULL if nothing has changed. Unlike setval,
+-- ALTER SEQUENCE is undone by a rollback and keeps others from the sequence until the commit.
+CREATE FUNCTION muster.rewind_sequence(table_id regclass, key_column name, first_key bigint, last_key bigint)
+RETURNS bigint LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+DECLARE
+    id regclass := (SELECT min(sequence_id) FROM muster.list_generated_keys(table_id)
+                    WHERE column_name = key_column AND is_integer AND increment = 1);
+    issued_key bigint;
+    is_taken boolean;
+BEGIN
+    PERFORM muster.check_node_role();
+    IF id IS NULL THEN
+        RETURN NULL;
+    END IF;
+    EXECUTE format('ALTER SEQUENCE %s INCREMENT 1', id);
+    EXECUTE format('SELECT last_value - (NOT is_called)::integer,
+                           EXISTS (SELECT FROM %s WHERE %I BETWEEN $1 AND $2) FROM %s', table_id, key_column, id)
+    INTO issued_key, is_taken USING first_key, last_key;
+    IF is_taken THEN
+        RAISE USING ERRCODE = 'MU000';
+    END IF;
+    EXECUTE format('ALTER SEQUENCE %s RESTART %s', id, first_key);
+    RETURN issued_key;
+EXCEPTION WHEN SQLSTATE 'MU000' OR insufficient_privilege OR lock_not_available OR data_exception THEN
+    RETURN NULL;
+END $$;
+
+-- Makes the sequence continue after `issued_key`, unless it is further.
+CREATE FUNCTION muster.resume_sequence(table_id regclass, key_column name, issued_key bigint)
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    id regclass := (SELECT min(sequence_id) FROM muster.list_generated_keys(table_id) WHERE column_name = key_column);
+BEGIN
+    PERFORM muster.check_node_role();
+    EXECUTE format('SELECT setval($1, greatest(last_value, $2)) FROM %s', id) USING id, issued_key;
+END $$;
+
+-- The end of a backup ------------------------------------------------------------------------------
+
+-- Its one row is not current in a loaded dump. A load into a new cluster can repeat the table's OID,
+-- pg_upgrade changes the system's identifier, and pg_repack changes the row's xid.
+CREATE TABLE muster.accepted_load (
+    table_id  oid PRIMARY KEY,
+    system_id bigint NOT NULL,
+    own_xid   xid NOT NULL DEFAULT pg_current_xact_id()::xid
+);
+
+CREATE FUNCTION muster.is_load_accepted() RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT EXISTS (SELECT FROM muster.accepted_load WHERE table_id = tableoid
+                   AND (xmin = own_xid OR system_id = (SELECT system_identifier FROM pg_control_system())))
+$$;
+
+-- Deployments and declarations call it: an operator runs them when a dump is loaded completely.
+CREATE FUNCTION muster.accept_load() RETURNS void LANGUAGE sql AS $$
+    DELETE FROM muster.accepted_load WHERE NOT muster.is_load_accepted();
+    INSERT INTO muster.accepted_load SELECT 'muster.accepted_load'::regclass, system_identifier
+    FROM pg_control_system() WHERE NOT muster.is_load_accepted();
+$$;
+SELECT muster.accept_load();
+
+-- A complete load creates the event triggers last, also in parallel. If they are missing or older
+-- than the rows, nothing shows that the load has ended.
+CREATE OR REPLACE FUNCTION muster.get_epoch() RETURNS bigint LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    ids oid[] := (SELECT ARRAY[oid, 'muster.epochs'::regclass::oid]
+                  FROM pg_database WHERE datname = current_database());
+    is_accepted boolean := muster.is_load_accepted();
+BEGIN
+    IF NOT (is_accepted AND EXISTS (SELECT FROM muster.epochs WHERE object_ids = ids)) AND (
+        EXISTS (SELECT FROM pg_stat_activity WHERE datid = ids[1] AND application_name = 'pg_restore')
+        OR NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = 'muster.write_streams'::regclass))
+    THEN
+        RAISE cannot_connect_now USING MESSAGE =
+            'a dump is still being loaded; if it has ended without the publication, run muster deploy';
+    END IF;
+    IF NOT is_accepted THEN
+        IF NOT EXISTS (SELECT FROM muster.accepted_load AS own, pg_event_trigger AS last
+                       WHERE evtname = 'muster_repair' AND age(last.xmin) <= age(own.xmin))
+        THEN
+            RAISE cannot_connect_now USING MESSAGE =
+                'a dump is still being loaded; if it has ended, run muster restore, or muster deploy on a copy';
+        END IF;
+        PERFORM muster.accept_load();
+    END IF;
+    PERFORM set_config('muster.epochs_id', ids[2]::text, false);
+    INSERT INTO muster.epochs (started_at, object_ids, epoch)
+    VALUES (pg_postmaster_start_time(), ids,
+            ('x' || left(md5(gen_random_uuid()::text), 13))::bit(52)::bigint)
+    ON CONFLICT DO NOTHING;
+    RETURN (SELECT epoch FROM muster.epochs
+            WHERE started_at = pg_postmaster_start_time() AND object_ids = ids);
+END $$;
+
+-- Like muster.clock_marks, but written by each push, so that no backup has a push without its mark.
+CREATE TABLE muster.push_marks (
+    started_at timestamptz NOT NULL,
+    process_id integer NOT NULL,
+    marked_at  timestamptz NOT NULL,
+    next_xid   bigint NOT NULL,
+    own_xid    xid NOT NULL,
+    PRIMARY KEY (started_at, process_id)
+) WITH (fillfactor = 10);
+
+-- The exception block is a subtransaction, whose xid is above those of the push's mutations.
+CREATE FUNCTION muster.mark_push() RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    location tid;
+BEGIN
+    INSERT INTO muster.push_marks VALUES (pg_postmaster_start_time(), pg_backend_pid(), clock_timestamp(), 0, '0')
+    ON CONFLICT (started_at, process_id) DO UPDATE SET marked_at = excluded.marked_at
+    RETURNING ctid INTO location;
+    UPDATE muster.push_marks
+    SET own_xid = xmin, next_xid = pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - age(xmin)
+    WHERE ctid = location;
+EXCEPTION WHEN lock_not_available THEN
+    NULL;  -- The next clock mark covers the push.
+END $$;
+
+-- The rows of a loaded dump have xids below `next_xid`.
+CREATE TABLE muster.load_marks (
+    table_id oid PRIMARY KEY,
+    next_xid bigint NOT NULL,
+    own_xid  xid NOT NULL DEFAULT pg_current_xact_id()::xid
+);
+
+-- A dump creates a table's primary key, its entry in the publication and the event triggers after the
+-- table's rows. Maintenance gives each of them a later xid, so the earliest is recorded, and only once.
+CREATE FUNCTION muster.mark_load() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    load_age integer := (SELECT min(age(xmin)) FROM muster.clock_marks WHERE NOT xmin = own_xid);
+BEGIN
+    IF load_age IS NULL OR EXISTS (SELECT FROM muster.load_marks WHERE xmin = own_xid) THEN
+        RETURN;
+    END IF;
+    DELETE FROM muster.load_marks WHERE NOT xmin = own_xid;
+    INSERT INTO muster.load_marks
+    SELECT own.oid, pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - max(age(later_xid)) + 1
+    FROM pg_class AS own, LATERAL (
+        SELECT xmin FROM pg_constraint WHERE conrelid = own.oid AND contype = 'p'
+        UNION ALL SELECT xmin FROM pg_publication_rel WHERE prrelid = own.oid
+        UNION ALL SELECT xmin FROM pg_event_trigger WHERE evtname = 'muster_ddl' AND age(xmin) <= load_age
+    ) AS later (later_xid)
+    WHERE own.oid >= 16384 AND relkind = 'r' GROUP BY own.oid
+    ON CONFLICT DO NOTHING;
+END $$;
+
+CREATE OR REPLACE FUNCTION muster.mark_clock() RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    current_epoch bigint := muster.get_epoch();
+    is_first boolean := NOT EXISTS (SELECT FROM muster.clock_marks WHERE epoch = current_epoch);
+    lock_timeout text := current_setting('lock_timeout');
+BEGIN
+    IF is_first THEN
+        -- A server that started without recovery still has its shutdown checkpoint, if that is its own
+        -- redo point. The checkpoint after a recovery has the time of the start, not of the data.
+        INSERT INTO muster.clock_marks
+        SELECT current_epoch, true, checkpoint_time,
+               (split_part(next_xid, ':', 1)::bigint << 32) + split_part(next_xid, ':', 2)::bigint
+        FROM pg_control_checkpoint()
+        WHERE redo_lsn = checkpoint_lsn AND pg_last_wal_replay_lsn() IS NULL
+        ON CONFLICT DO NOTHING;
+        INSERT INTO muster.clock_marks
+        VALUES (current_epoch, false, clock_timestamp(), pg_current_xact_id()::text::bigint)
+        ON CONFLICT DO NOTHING;
+    END IF;
+    PERFORM FROM muster.clock_marks WHERE epoch = current_epoch AND NOT is_start
+        AND (is_first OR marked_at < now() - interval '400 ms') FOR UPDATE SKIP LOCKED;
+    IF NOT FOUND THEN
+        RETURN;
+    END IF;
+    PERFORM muster.mark_load();
+    BEGIN
+        PERFORM set_config('lock_timeout', '10ms', true);
+        PERFORM muster.mark_sequences(current_epoch);
+        PERFORM set_config('lock_timeout', lock_timeout, true);
+    EXCEPTION WHEN OTHERS THEN
+        NULL;  -- A sequence is being altered or dropped. Its older mark is still true.
+    END;
+    DELETE FROM muster.push_marks WHERE ctid IN (
+        SELECT ctid FROM muster.push_marks
+        WHERE marked_at < now() - CASE started_at WHEN pg_postmaster_start_time() THEN '1 minute'::interval ELSE '30 days' END
+        FOR UPDATE SKIP LOCKED);
+    PERFORM muster.advance_mark(current_epoch);
+END $$;
+
+CREATE FUNCTION muster.advance_mark(current_epoch bigint) RETURNS void LANGUAGE sql AS $$
+    UPDATE muster.clock_marks
+    SET next_xid = pg_current_xact_id()::text::bigint, marked_at = clock_timestamp(), own_xid = DEFAULT
+    WHERE epoch = current_epoch AND NOT is_start
+$$;
+
+CREATE OR REPLACE FUNCTION muster.declare_restore() RETURNS void LANGUAGE sql AS $$
+    SELECT muster.accept_load();
+    SELECT muster.mark_clock();
+    INSERT INTO muster.restores VALUES (clock_timestamp());
+    -- Another shard may have taken a device over since the backup.
+    UPDATE muster.shard_devices SET is_owned = false WHERE is_owned;
+$$;
+
+-- A node tells a lost revocation from an undone one by the marks, so each commits with a later mark.
+CREATE FUNCTION muster.mark_revocation() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    -- No node follows a dump that is not accepted.
+    IF muster.is_load_accepted() THEN
+        PERFORM muster.mark_clock();
+        PERFORM muster.advance_mark(muster.get_epoch());
+    END IF;
+    RETURN NULL;
+END $$;
+
+CREATE TRIGGER mark_revocation AFTER INSERT OR UPDATE ON muster.revocations
+EXECUTE FUNCTION muster.mark_revocation();
+
+-- Shards -------------------------------------------------------------------------------------------
+
+-- Each assignment of a key has a higher generation than the other shards have for it. A shard that a
+-- restore has taken back to before a move lists the key with a lower one, and does not serve it.
+ALTER TABLE muster.shard_keys ADD generation bigint NOT NULL DEFAULT 0;
+
+-- `last_key` outlasts a release.
+ALTER TABLE muster.shard_devices ADD last_key text COLLATE "C", ADD acquired_at timestamptz;
+
+-- The shard that decided each range of a stream before a takeover, and so has its effects.
+-- `database_id` is NULL if that is unknown, or if the rows of `shard_key` have moved since.
+CREATE TABLE muster.stream_origins (
+    subject        text COLLATE "C" NOT NULL,
+    device_id      uuid NOT NULL,
+    stream_id      uuid NOT NULL,
+    first_sequence bigint NOT NULL,
+    last_sequence  bigint NOT NULL,
+    database_id    uuid,
+    shard_key      text COLLATE "C",
+    PRIMARY KEY (subject, device_id, stream_id, first_sequence, last_sequence)
+);
+
+CREATE FUNCTION muster.export_verdicts(device_subject text, device uuid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT jsonb_build_object(
+        'database_id', (SELECT id FROM muster.database_ids WHERE is_own),
+        'shard_key', (SELECT coalesce(last_key, shard_key) FROM muster.shard_devices
+                      WHERE (subject, device_id) = (device_subject, device)),
+        'streams', ARRAY(SELECT s FROM muster.write_streams AS s WHERE (subject, device_id) = (device_subject, device)),
+        'rejections', ARRAY(SELECT r FROM muster.rejections AS r WHERE (subject, device_id) = (device_subject, device)),
+        'effects', ARRAY(SELECT e FROM muster.write_effects AS e WHERE (subject, device_id) = (device_subject, device)),
+        'origins', ARRAY(SELECT o FROM muster.stream_origins AS o WHERE (subject, device_id) = (device_subject, device)))::text
+$$;
+
+CREATE OR REPLACE FUNCTION muster.release_device(
+    device_subject text, device uuid, new_ballot bigint, OUT highest_ballot bigint, OUT verdicts text)
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO muster.shard_devices AS d VALUES (device_subject, device, new_ballot)
+    ON CONFLICT (subject, device_id) DO UPDATE
+    SET ballot = greatest(d.ballot, new_ballot), is_owned = d.is_owned AND d.ballot > new_ballot,
+        shard_key = CASE WHEN d.ballot > new_ballot THEN d.shard_key END, last_key = coalesce(d.last_key, d.shard_key)
+    RETURNING d.ballot INTO highest_ballot;
+    verdicts := muster.export_verdicts(device_subject, device);
+END $$;
+
+-- `verdicts` has those of every shard, and the sequences of this one as they were before the import.
+-- A shard that is behind a range that it decided has lost those writes in a restore. They cannot be
+-- replayed, because the stream has continued elsewhere, so they are rejected and thereby reported.
+CREATE FUNCTION muster.import_origins(device_subject text, device uuid, verdicts text[]) RETURNS void LANGUAGE sql AS $$
+    INSERT INTO muster.stream_origins AS old
+    SELECT DISTINCT ON (stream_id, first_sequence, last_sequence) new.*
+    FROM unnest(verdicts) AS shard, jsonb_populate_recordset(NULL::muster.stream_origins, shard::jsonb -> 'origins') AS new
+    ORDER BY stream_id, first_sequence, last_sequence, database_id NULLS FIRST
+    ON CONFLICT (subject, device_id, stream_id, first_sequence, last_sequence) DO UPDATE SET database_id = NULL
+    WHERE excluded.database_id IS NULL AND old.database_id IS NOT NULL;
+
+    -- What no range covers was decided by the first shard that reached it.
+    INSERT INTO muster.stream_origins
+    SELECT device_subject, device, stream_id,
+           coalesce(lag(sequence) OVER (PARTITION BY stream_id ORDER BY sequence), covered_sequence) + 1, sequence,
+           CASE WHEN count(DISTINCT coalesce(content ->> 'database_id', '')) = 1 THEN min(content ->> 'database_id')::uuid END,
+           min(content ->> 'shard_key')
+    FROM unnest(verdicts::jsonb[]) AS content,
+         jsonb_to_recordset(content -> 'streams') AS own (stream_id uuid, sequence bigint),
+         LATERAL (SELECT coalesce(max(last_sequence), 0) FROM muster.stream_origins AS o
+                  WHERE (subject, device_id, o.stream_id) = (device_subject, device, own.stream_id)) AS c (covered_sequence)
+    WHERE sequence > covered_sequence GROUP BY stream_id, sequence, covered_sequence;
+
+    INSERT INTO muster.rejections (subject, device_id, stream_id, sequence, code, reason)
+    SELECT subject, device_id, stream_id, generate_series(greatest(first_sequence, present_sequence + 1), last_sequence),
+           'lost', 'a shard lost this write in a restore, after the device had changed to another shard'
+    FROM muster.stream_origins AS o, LATERAL (
+        SELECT max(coalesce(own.sequence, 0)) FROM unnest(verdicts::jsonb[]) AS content
+        LEFT JOIN jsonb_to_recordset(content -> 'streams') AS own (stream_id uuid, sequence bigint) ON own.stream_id = o.stream_id
+        WHERE content ->> 'database_id' = o.database_id::text) AS p (present_sequence)
+    WHERE (subject, device_id) = (device_subject, device) AND present_sequence < last_sequence
+    ON CONFLICT DO NOTHING;
+
+    INSERT INTO muster.write_effects
+    SELECT new.* FROM unnest(verdicts) AS shard,
+         jsonb_populate_recordset(NULL::muster.write_effects, shard::jsonb -> 'effects') AS new
+    ON CONFLICT DO NOTHING;
+$$;
+
+CREATE OR REPLACE FUNCTION muster.acquire_device(
+    device_subject text, device uuid, new_ballot bigint, key text, verdicts text[])
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+    highest_ballot bigint;
+    own_verdicts text;
+BEGIN
+    -- Fencing takes this lock exclusively, so it sees every device that was acquired for the key.
+    PERFORM pg_advisory_xact_lock_shared('muster.shard_keys'::regclass::oid::integer, 0);
+    IF NOT EXISTS (SELECT FROM muster.shard_keys WHERE shard_key = key AND NOT is_fenced) THEN
+        RETURN NULL;
+    END IF;
+    INSERT INTO muster.shard_devices AS d VALUES (device_subject, device, new_ballot)
+    ON CONFLICT (subject, device_id) DO UPDATE SET ballot = greatest(d.ballot, new_ballot)
+    RETURNING d.ballot INTO highest_ballot;
+    IF highest_ballot = new_ballot THEN
+        own_verdicts := muster.export_verdicts(device_subject, device);
+        UPDATE muster.shard_devices SET is_owned = true, shard_key = key, last_key = key, acquired_at = now()
+        WHERE (subject, device_id) = (device_subject, device);
+        PERFORM muster.import_verdicts(verdicts);
+        PERFORM muster.import_origins(device_subject, device, verdicts || own_verdicts);
+    END IF;
+    RETURN highest_ballot;
+END $$;
+
+-- The roles of existing nodes keep working.
+DO $$
+DECLARE
+    node_role text;
+BEGIN
+    FOR node_role IN
+        SELECT grantee::regrole FROM pg_class, aclexplode(relacl)
+        WHERE oid = 'muster.rejections'::regclass AND privilege_type = 'INSERT'
+          AND grantee NOT IN (0, relowner)
+    LOOP
+        EXECUTE format(
+            'GRANT SELECT ON muster.accepted_load, muster.sequence_marks, muster.push_marks, muster.load_marks TO %1$s;
+             GRANT SELECT, INSERT, UPDATE, DELETE
+             ON muster.write_effects, muster.replayed_keys, muster.stream_origins TO %1$s', node_role);
+    END LOOP;
+END $$;
