@@ -1,5 +1,4 @@
-"""`muster deploy` does not stop when a mutation no longer writes an argument to a column,
-if the argument passed through a function that only the server evaluates. Old applications keep writing the column.
+"""`muster deploy` must ask for a decision when a mutation stops writing an argument that passed through a server-only function.
 
 Control: the old version assigns the argument directly.
 """
@@ -25,4 +24,4 @@ def check(cluster, has_trigger):
     require_promise(plan == "Free", f"the deployment asked for no decision, and the old version set plan to {plan}")
 
 
-run_reproducer(check, known_failure="the deployment asked for no decision, and the old version set plan to")
+run_reproducer(check)

@@ -1,7 +1,5 @@
-"""A kept version of a `-- policies of:` query serves a replaced policy again after `muster deploy --retire-old`.
+"""A kept version of a `-- policies of:` query must not serve a replaced policy again after `muster deploy --retire-old`.
 
-Version 2 only drops a column, so the operator keeps version 1. Later the policy is narrowed, and both versions fail.
-The deployment with --retire-old does not mention version 1, which then delivers the rows that the policy forbids.
 Control: the deployment that drops the column is omitted.
 """
 
@@ -47,4 +45,4 @@ def check(cluster, has_trigger):
     require_promise(not has_forbidden_row, f"the policy hides document 2, and the device has {result['status']} {result['rows']}")
 
 
-run_reproducer(check, known_failure="the policy hides document 2, and the device has")
+run_reproducer(check)

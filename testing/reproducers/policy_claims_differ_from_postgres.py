@@ -1,7 +1,6 @@
-"""A compiled policy reads a claim that is null, a boolean or a number differently from PostgreSQL.
+"""A compiled policy must read a claim that is null, a boolean or a number as PostgreSQL does.
 
-`-> 'x'` of a JSON null becomes SQL NULL, so the device gets rows that the policy hides. `->> 'x'` of a boolean or a number
-is refused, although PostgreSQL gives its text. Control: each of these claims is a string.
+Control: each of these claims is a string.
 """
 
 import json
@@ -45,4 +44,4 @@ def check(cluster, has_trigger):
     require_promise(not differences, "; ".join(differences))
 
 
-run_reproducer(check, known_failure="boolean_claim")
+run_reproducer(check)

@@ -1,6 +1,5 @@
-"""A query with `-- policies of:` keeps delivering a joined table after the role's SELECT privilege on it is revoked.
+"""A query with `-- policies of:` must fail once its role may not read a table that has no row-level security.
 
-The joined table has no row-level security, so the privilege is its only guard.
 Control: the privilege is revoked on the table that has row-level security.
 """
 
@@ -36,4 +35,4 @@ def check(cluster, has_trigger):
                     f"PostgreSQL denies the query to the role, and the device has {result['status']} {result['rows']}")
 
 
-run_reproducer(check, known_failure="PostgreSQL denies the query to the role, and the device has")
+run_reproducer(check)

@@ -1,5 +1,4 @@
-"""A `-- policies of:` query stays current after its role loses USAGE on the schema, becomes NOINHERIT,
-or row-level security is disabled, although PostgreSQL then gives the role an error or other rows.
+"""A `-- policies of:` query must follow a change of its role, of its schema privileges, and of row-level security itself.
 
 Control: in each case the role's membership is revoked instead.
 """
@@ -55,4 +54,4 @@ def check(cluster, has_trigger):
     require_promise(is_true_within(lambda: not list_differences(), 30), "; ".join(list_differences()))
 
 
-run_reproducer(check, known_failure="disabled_security")
+run_reproducer(check)

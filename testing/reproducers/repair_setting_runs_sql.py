@@ -1,8 +1,4 @@
-"""Muster's event trigger runs SQL from a setting that every database role can assign.
-
-`muster_repair` executes the statements in `muster.repairs` with the privileges of the DDL statement. A role without
-any privilege on `tickets` assigns the setting and calls the application's SECURITY DEFINER function, which creates a
-temporary table. The role must not be able to read `tickets` afterwards.
+"""Muster's event trigger must not run SQL from a setting that every database role can assign.
 
 Control: Muster is not deployed.
 """
@@ -34,4 +30,4 @@ def check(cluster, has_trigger):
                     "the statement in muster.repairs ran as the function's owner: role reporter now has SELECT on tickets")
 
 
-run_reproducer(check, known_failure="the statement in muster.repairs ran as the function's owner: role reporter now h")
+run_reproducer(check)

@@ -1,6 +1,6 @@
-"""A device receives all rows of an uncorrelated subquery although the outer WHERE denies its user the result.
+"""A device must not receive the rows of an uncorrelated subquery if the outer WHERE denies its user the result.
 
-The query has no `-- inputs:`, and its result for a member is empty. Control: the subquery is correlated with the outer row.
+Control: the subquery is correlated with the outer row.
 """
 
 import signal
@@ -32,4 +32,4 @@ def check(cluster, has_trigger):
                     "the member's result is empty, and the member's store contains the administrators' value")
 
 
-run_reproducer(check, known_failure="the member's result is empty, and the member's store contains the administrators")
+run_reproducer(check)

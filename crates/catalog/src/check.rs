@@ -2,13 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
+use muster_plan::{Catalog, QueryPlan};
 use tokio_postgres::Client;
 use tokio_postgres::error::ErrorPosition;
 
+use crate::annotations::{REPLACES_POLICIES, format_table_name};
 use crate::case_check::check_case_mappings;
 use crate::compile::{Compilation, Compiler, MUTATIONS_FILE, QUERIES_FILE, ServerStatement};
 use crate::diagnostic::{Problem, Severity};
 use crate::probes::is_statement_error;
+use crate::role_access::find_role_problem;
 use crate::schema_loader::load_schema;
 
 /// A failure to check an application, as opposed to a refusal of its SQL.
@@ -54,11 +57,14 @@ pub async fn check_application(
     }
     let statements = std::mem::take(&mut compiler.statements);
     let mut compilation = compiler.finish();
-    let queries = compilation.catalog.iter().flat_map(|catalog| catalog.queries.clone());
-    for plan in queries.collect::<Vec<_>>() {
-        let statement = statements.iter().find(|own| *own.definition == *plan.name);
+    let catalog = compilation.catalog.clone();
+    for (catalog, plan) in
+        catalog.iter().flat_map(|own| own.queries.iter().map(move |plan| (own, plan)))
+    {
+        let statement = statements.iter().find(|own| own.definition == plan.get_definition_name());
         let line = statement.map_or(1, |own| own.text.get_line(0));
-        if let Some(problem) = check_case_mappings(client, &plan, line).await? {
+        let problem = check_case_mappings(client, plan, line).await?;
+        if let Some(problem) = problem.or(check_role(client, catalog, plan, line).await?) {
             let diagnostic =
                 problem.into_diagnostic(Severity::Error, QUERIES_FILE, Some(&plan.name));
             compilation.diagnostics.push(diagnostic);
@@ -69,6 +75,29 @@ pub async fn check_application(
         diagnostic.file = app_directory.join(&diagnostic.file);
     }
     Ok(compilation)
+}
+
+/// Refuses a query that PostgreSQL would not run with the policies of its role.
+async fn check_role(
+    client: &Client,
+    catalog: &Catalog,
+    plan: &QueryPlan,
+    line: usize,
+) -> Result<Option<Problem>, tokio_postgres::Error> {
+    for table in plan.sources.iter().map(|source| &source.table) {
+        for secured in catalog.iter_secured_tables(&plan.name, &table.name) {
+            let Some(compiled) = &secured.compiled else { continue };
+            if let Some(cause) = find_role_problem(client, table, compiled).await? {
+                let fix = format!(
+                    "name the role of signed-in users, and grant it SELECT; or write the conditions in \
+                     this SQL, and add the line \"-- {REPLACES_POLICIES}: {}\"",
+                    format_table_name(&table.name)
+                );
+                return Ok(Some(Problem::new(line, format!("table {}: {cause}", table.name), fix)));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Returns PostgreSQL's objection to the statement, if it has one.

@@ -18,7 +18,7 @@ use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Diagnostic, Problem, Result, Severity};
 use crate::mutation::{CompiledMutation, compile_mutation, parse_mutation};
 use crate::query::{CompiledQuery, apply_policies, compile_query};
-use crate::schema::{PolicySchema, Schema};
+use crate::schema::{CLOCK_TABLE, PolicySchema, Schema};
 use crate::source::{DefinitionSource, StatementText, split_file, split_statements};
 
 pub const QUERIES_FILE: &str = "queries.sql";
@@ -278,10 +278,19 @@ impl<'a> Compiler<'a> {
     ) -> Result<()> {
         let tables =
             BTreeSet::from_iter(query.plan.sources.iter().map(|source| &source.table.name));
-        for table in tables.into_iter().filter(|table| policy_tables.contains(table)).cloned() {
+        // The role also needs a privilege on each table that has no policies.
+        let is_read_by_role = |table: &&QualifiedName| {
+            policy_tables.contains(table)
+                || (definition.annotations.role.is_some()
+                    && query.plan.parent.is_none()
+                    && **table != CLOCK_TABLE.name
+                    && !query.replaced_policies.contains(table))
+        };
+        for table in tables.into_iter().filter(is_read_by_role).cloned() {
             let role = definition.annotations.role.clone().unwrap_or_default();
-            let fingerprint =
-                PolicySchema::create_fingerprint(&self.schema.policies, &table, &role);
+            let policies =
+                if policy_tables.contains(&table) { self.schema.policies.as_slice() } else { &[] };
+            let fingerprint = PolicySchema::create_fingerprint(policies, &table, &role);
             let compiled = Some(CompiledPolicies { role, fingerprint });
             self.secured_tables.push(SecuredTable {
                 query: query.plan.name.clone(),

@@ -4,11 +4,12 @@
 use std::collections::BTreeSet;
 
 use muster_plan::{
-    ColumnRef, Expr, GroupValue, MutationPlan, Output, QueryPlan, SqlNames, Statement,
+    ColumnRef, Expr, GroupValue, MutationPlan, Name, Output, QueryPlan, SqlNames, Statement,
 };
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
+use crate::expr_tree::contains_unknown;
 use crate::source::tokenize;
 use crate::stored::restore_parameter_names;
 
@@ -91,6 +92,20 @@ impl ExposedColumns {
     pub fn from_mutation(plan: &MutationPlan) -> Self {
         let is_argument = |expr: &Expr| matches!(*expr, Expr::Parameter(index) if !plan.parameters[index].is_claim);
         let mut columns = BTreeSet::new();
+        // A value that only the server computes may contain an argument.
+        for (index, statement) in plan.statements.iter().enumerate() {
+            let is_known = |name: &Name| {
+                let values = statement.iter_branches().flat_map(|own| {
+                    let assignments = own.assignments.iter();
+                    assignments
+                        .filter(|(column, _)| own.rows[0].table.columns[*column].name == *name)
+                });
+                let values = Vec::from_iter(values.map(|(_, value)| value));
+                !values.is_empty() && !values.into_iter().any(contains_unknown)
+            };
+            let names = statement.create_outline(&plan.parameters).assigned_columns.into_iter();
+            columns.extend(names.filter(|own| !is_known(own)).map(|own| format!("{index} {own}")));
+        }
         for (index, Statement { rows, assignments, .. }) in iter_branches(plan) {
             let assignments = assignments.iter().filter(|(_, value)| value.contains(is_argument));
             columns.extend(

@@ -4,7 +4,7 @@ use crate::format::raw_json::get_raw_text;
 pub use crate::format::raw_json::{
     create_raw_json, format_json, get_raw_json, parse_json, simplify_json,
 };
-use crate::{ArgumentError, Parameter, Value};
+use crate::{ArgumentError, Parameter, Type, Value, ValueError};
 
 pub type JsonObject = serde_json::Map<String, serde_json::Value>;
 
@@ -21,6 +21,23 @@ pub fn parse_claims(payload: &[u8]) -> serde_json::Result<JsonObject> {
         claims.entry(name).or_insert(value);
     }
     Ok(claims)
+}
+
+impl Value {
+    /// Reads a claim as a policy does: with `->` for a JSON type, and otherwise also with `->>` and a cast.
+    pub fn from_claim(value_type: &Type, json: &serde_json::Value) -> Result<Self, ValueError> {
+        if json.is_null() && matches!(value_type, Type::Json | Type::Jsonb) {
+            return Self::parse(value_type, "null");
+        }
+        Self::from_json(value_type, json).or_else(|error| match (value_type, json.as_str()) {
+            (Type::Bool, Some(text)) => Self::parse(value_type, text),
+            (Type::Text(_), None) => {
+                let text = Self::from_json(&Type::Jsonb, json)?.to_postgres_text(&Type::Jsonb);
+                Self::parse(value_type, &text.ok_or(error)?)
+            }
+            _ => Err(error),
+        })
+    }
 }
 
 /// The members of the objects among `claims`, named `claim.member`.
@@ -72,7 +89,7 @@ pub fn bind_parameters(
         if *is_claim {
             let json =
                 claims.get(&**name).ok_or_else(|| ArgumentError::MissingClaim(name.clone()))?;
-            let claim = Value::from_json(value_type, json)
+            let claim = Value::from_claim(value_type, json)
                 .map_err(|source| ArgumentError::InvalidClaim { name: name.clone(), source })?;
             values.insert(index, claim);
         } else {

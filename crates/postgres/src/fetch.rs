@@ -361,9 +361,8 @@ async fn read_slices(
         check_result_size(request, turn, row_count, byte_count)?;
     }
     // It comes last, so that it sees every change that the snapshot sees.
-    let newest_catalog = adaptations.newest_catalog.as_deref();
     check_generated_columns(session.get_client(), &request.plan, request.source).await?;
-    check_policies(session.get_client(), &request.plan, request.source, newest_catalog).await?;
+    check_policies(session.get_client(), &request.plan, request.source, adaptations).await?;
     Ok(FetchResult { epoch: session.epoch, snapshot, slices })
 }
 

@@ -180,5 +180,5 @@ fn create_token(payload: &RawValue, key: &Arc<VerificationKey>) -> Result<Token,
 
 /// `None` if the token lacks the claim, or has a value of another type.
 pub(crate) fn bind_claim(claim: &Parameter, token: &Token) -> Option<muster_plan::Value> {
-    muster_plan::Value::from_json(&claim.value_type, token.claims.get(&*claim.name)?).ok()
+    muster_plan::Value::from_claim(&claim.value_type, token.claims.get(&*claim.name)?).ok()
 }

@@ -122,7 +122,10 @@ impl<'a> Composer<'_, 'a> {
             || is_fixed(&select.offset)
             || (is_fixed(&select.limit) && !is_bounded);
         for subquery in &mut block.subqueries {
-            subquery.block.has_hidden_rows = block.has_hidden_rows || is_fixed(&select.limit);
+            // An uncorrelated subquery has its rows even if the result has none.
+            let is_uncorrelated = subquery.key.is_empty() && !block.joins.from.is_empty();
+            subquery.block.has_hidden_rows =
+                block.has_hidden_rows || is_fixed(&select.limit) || is_uncorrelated;
         }
         let inputs = block.inputs.iter().filter(|_| block.has_hidden_rows);
         inputs.flat_map(|input| input.node.list_columns()).try_for_each(|column| {

@@ -43,7 +43,7 @@ impl Queries {
         parameters.filter(|(_, (parameter, _))| parameter.is_claim).all(
             |(index, (parameter, old))| {
                 let claim = self.claims.get(&*parameter.name);
-                match (old, claim.map(|json| Value::from_json(&parameter.value_type, json))) {
+                match (old, claim.map(|json| Value::from_claim(&parameter.value_type, json))) {
                     (_, Some(Ok(new))) if *old == new => true,
                     (Value::Array(old), Some(Ok(Value::Array(new)))) => {
                         old.iter().all(|element| new.contains(element))

@@ -2,17 +2,19 @@
 
 mod collations;
 mod plans;
+mod policies;
 mod retyping;
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use muster_plan::{Catalog, DefinitionId, QualifiedName, QueryPlan};
+use muster_plan::{Catalog, CompiledPolicies, DefinitionId, QualifiedName, QueryPlan};
 use tokio::sync::watch;
 use tokio_postgres::Client;
 use tokio_postgres::types::Json;
 
 use self::collations::{CollationRequirement, CompiledCollation};
+use self::policies::Declarations;
 use crate::error::Error;
 use crate::schema::{TableFacts, TypeDescription, check_source, load_catalogs};
 
@@ -57,7 +59,8 @@ impl Deployments {
 #[derive(Debug, Default)]
 pub struct Adaptations {
     version: String,
-    pub(crate) newest_catalog: Option<Arc<Catalog>>,
+    /// By the id of a deployed query.
+    declarations: HashMap<DefinitionId, Declarations>,
     /// The version and the facts of each table. A fetch that finds that version gets no others.
     tables: HashMap<QualifiedName, (String, TableFacts)>,
     /// By the id of the deployed catalog.
@@ -86,8 +89,10 @@ impl Adaptations {
             enum_types.push(row.try_get::<_, Json<TypeDescription>>(0)?.0.to_type());
         }
         let rows = client.query("SELECT id, collations FROM muster.catalogs", &[]).await?;
-        let mut adaptations =
-            Self { version, newest_catalog: catalogs.last().cloned(), ..Self::default() };
+        let sql = "SELECT ARRAY(SELECT id FROM muster.definitions WHERE decision = 'retire')";
+        let retired = client.query_one(sql, &[]).await?;
+        let declarations = policies::list_declarations(catalogs, &retired.get::<_, Vec<_>>(0));
+        let mut adaptations = Self { version, declarations, ..Self::default() };
         for catalog in catalogs {
             let Some(row) = rows.iter().find(|row| row.get::<_, &[u8]>(0) == catalog.id.0) else {
                 continue;
@@ -132,6 +137,15 @@ impl Adaptations {
         self.queries.get(&id).map_or(id, |(deployed_id, _)| *deployed_id)
     }
 
+    /// What `plan` declares about the row-level security of its source `index`, if anything.
+    pub(crate) fn find_declaration(
+        &self,
+        plan: &QueryPlan,
+        index: usize,
+    ) -> Option<&Option<CompiledPolicies>> {
+        self.declarations.get(&self.get_deployed_id(plan.id))?.get(&plan.sources[index].table.name)
+    }
+
     /// Fails unless `plan` is correct for `facts`, which are those of its source `index`.
     pub(crate) fn check_plan(
         &self,
@@ -142,7 +156,7 @@ impl Adaptations {
         let name = &plan.sources[index].table.name;
         let mut collations =
             self.collations.get(&self.get_deployed_id(plan.id)).into_iter().flatten();
-        check_source(plan, index, facts, self.newest_catalog.as_deref())
+        check_source(plan, index, facts, self.find_declaration(plan, index).is_some())
             .and_then(|()| collations.try_for_each(|collation| collation.check(name, facts)))
             .map_err(|problem| Error::UnsupportedTable { table: name.to_string(), problem })?;
         if plans::is_outdated(plan, name, facts) { Err(Error::OutdatedPlan) } else { Ok(()) }

@@ -1,10 +1,11 @@
 //! What a plan requires of a table that DDL can change after the plan was compiled.
 
-use muster_catalog::PolicySchema;
-use muster_plan::{Catalog, CompiledPolicies, Expr, LinkKind, QueryPlan, Source, Type};
+use muster_catalog::find_role_problem;
+use muster_plan::{Expr, LinkKind, QueryPlan, Source, Type};
 use tokio_postgres::Client;
 
 use super::facts::TableFacts;
+use crate::adaptation::Adaptations;
 use crate::error::Error;
 use crate::sql::join;
 
@@ -13,14 +14,12 @@ pub(crate) fn check_source(
     plan: &QueryPlan,
     index: usize,
     facts: &TableFacts,
-    newest_catalog: Option<&Catalog>,
+    has_declaration: bool,
 ) -> Result<(), String> {
     let source = &plan.sources[index];
     let table = &source.table;
     facts.problem.clone().map_or(Ok(()), Err)?;
-    let mut declarations =
-        newest_catalog.iter().flat_map(|own| own.iter_secured_tables(&plan.name, &table.name));
-    if facts.has_row_security && declarations.next().is_none() {
+    if facts.has_row_security && !has_declaration {
         return Err(
             "it has row-level security, and the query does not declare that it replaces the \
                     policies; muster check names the change"
@@ -118,23 +117,21 @@ fn list_join_columns(source: &Source) -> Option<Vec<usize>> {
     Some(link.columns.iter().map(|pair| pair.1).chain(constant_columns).collect())
 }
 
-/// Fails if the policies that are compiled into `plan` for its source `index` are not those that
-/// the table has now. A later change reloads the table's views, and so leads here again.
+/// Fails if the policies that are compiled into `plan` for its source `index` are not what PostgreSQL
+/// applies to their role now. A later change reloads the table's views, and so leads here again.
 pub(crate) async fn check_policies(
     client: &Client,
     plan: &QueryPlan,
     index: usize,
-    newest_catalog: Option<&Catalog>,
+    adaptations: &Adaptations,
 ) -> Result<(), Error> {
-    let table = &plan.sources[index].table.name;
-    let Some(catalog) = newest_catalog else { return Ok(()) };
-    let compiled =
-        catalog.iter_secured_tables(&plan.name, table).find_map(|own| own.compiled.as_ref());
-    let Some(CompiledPolicies { role, fingerprint }) = compiled else { return Ok(()) };
-    let policies = PolicySchema::load(client, Some(table)).await?;
-    if PolicySchema::create_fingerprint(&policies, table, role) == *fingerprint {
-        return Ok(());
+    let table = &plan.sources[index].table;
+    let Some(Some(compiled)) = adaptations.find_declaration(plan, index) else { return Ok(()) };
+    match find_role_problem(client, table, compiled).await? {
+        None => Ok(()),
+        Some(cause) => Err(Error::UnsupportedTable {
+            table: table.name.to_string(),
+            problem: format!("{cause}; run muster deploy"),
+        }),
     }
-    let problem = format!("its policies for the role {role} have changed; run muster deploy");
-    Err(Error::UnsupportedTable { table: table.to_string(), problem })
 }

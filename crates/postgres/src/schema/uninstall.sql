@@ -1,3 +1,31 @@
+-- The schema can have objects of the application: for a role named muster, it is first in the
+-- default search_path. `muster.own_names` lists the names that Muster's own SQL has.
+DO $$
+DECLARE
+    foreign_objects text;
+BEGIN
+    WITH members AS (
+        SELECT d.classid, d.objid, object.*
+        FROM pg_depend AS d, pg_identify_object(d.classid, d.objid, 0) AS object
+        WHERE (d.refclassid, d.refobjid) = ('pg_namespace'::regclass, 'muster'::regnamespace) AND deptype = 'n'
+          -- A serial column's sequence belongs to its table.
+          AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (d.classid, d.objid) AND deptype IN ('a', 'i')))
+    SELECT string_agg(DISTINCT concat(type, ' ', identity), ', ') INTO foreign_objects FROM (
+        SELECT type, identity FROM members, substring(identity FROM '^muster\.(\w+)') AS own_name
+        WHERE (own_name = ANY (string_to_array(current_setting('muster.own_names'), ' '))
+               OR type IN ('function', 'procedure') AND own_name ~ '[0-9a-f]{16}') IS NOT TRUE
+        UNION ALL
+        SELECT object.type, object.identity
+        FROM pg_depend AS d, pg_identify_object(d.classid, d.objid, d.objsubid) AS object
+        WHERE deptype = 'n' AND (pg_identify_object(d.refclassid, d.refobjid, 0)).schema = 'muster'
+          AND object.identity !~ '^muster_| muster\.|^muster\.') AS objects;
+    IF foreign_objects IS NOT NULL THEN
+        RAISE dependent_objects_still_exist USING MESSAGE = format(
+            'these objects are not Muster''s, and would be dropped with its schema: %s; drop them, or '
+            'move them with ALTER ... SET SCHEMA', foreign_objects);
+    END IF;
+END $$;
+
 SELECT muster.wait_for_table_users(
     ARRAY(SELECT member_id FROM muster.table_members WHERE schema_name <> 'muster'));
 DROP PUBLICATION IF EXISTS muster;

@@ -108,7 +108,7 @@ impl SetDatabase {
         let row = client.query_one(&sql, &[&&*name.schema, &&*name.name, &known_version]).await?;
         check_table(&adaptations, &query.plan, 0, row.get(3))?;
         check_generated_columns(client, &query.plan, 0).await?;
-        check_policies(client, &query.plan, 0, adaptations.newest_catalog.as_deref()).await?;
+        check_policies(client, &query.plan, 0, &adaptations).await?;
         let (bounds, table_version) = (parse_bounds(&row, session.epoch)?, row.get(4));
         Ok(SetScan { session, primary, query: query.clone(), bounds, table_version })
     }

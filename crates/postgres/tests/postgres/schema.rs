@@ -233,6 +233,16 @@ async fn uninstall_leaves_nothing_behind() {
     assert!(uninstall(&url).await.unwrap_err().to_string().contains("stop every node"));
     drop(node);
     fixture.wait_for_sql("NOT EXISTS (SELECT FROM pg_replication_slots WHERE active)").await;
+    for (kind, name, definition) in [
+        ("VIEW", "public.rejected_writes", "AS TABLE muster.rejections"),
+        ("TABLE", "muster.invoices", "(id serial)"),
+        ("FUNCTION", "muster.add_tax()", "RETURNS int RETURN 1"),
+    ] {
+        fixture.run_sql(&format!("CREATE {kind} {name} {definition}"));
+        let message = uninstall(&url).await.unwrap_err().to_string();
+        assert!(message.contains(name), "{message}");
+        fixture.run_sql(&format!("DROP {kind} {name}"));
+    }
     uninstall(&url).await.unwrap();
     let sql = "SELECT concat((SELECT count(*) FROM pg_replication_slots),
         (SELECT count(*) FROM pg_publication), (SELECT count(*) FROM pg_event_trigger),

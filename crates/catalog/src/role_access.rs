@@ -1,0 +1,50 @@
+//! What PostgreSQL lets the role of a `-- policies of:` query read.
+
+use muster_plan::{CompiledPolicies, Table};
+use tokio_postgres::{Client, Error};
+
+use crate::schema::PolicySchema;
+
+/// A device gets no unselected key, so that needs no privilege of its own.
+const ACCESS_SQL: &str = "
+SELECT has_schema_privilege(r.oid, relnamespace, 'USAGE') AND has_any_column_privilege(r.oid, c.oid, 'SELECT')
+           AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY ($3)
+                           AND NOT has_column_privilege(r.oid, c.oid, attnum, 'SELECT')),
+       relrowsecurity,
+       rolsuper OR rolbypassrls OR pg_has_role(r.oid, relowner, 'USAGE') AND NOT relforcerowsecurity
+FROM pg_roles r, pg_class c WHERE rolname::text = $1 AND c.oid = to_regclass($2)";
+
+/// Returns why PostgreSQL would give the role of `compiled` other rows of `table` than those policies
+/// do, if it would. `client` must not be in a transaction.
+pub async fn find_role_problem(
+    client: &Client,
+    table: &Table,
+    compiled: &CompiledPolicies,
+) -> Result<Option<String>, Error> {
+    let CompiledPolicies { role, fingerprint } = compiled;
+    let columns = table.columns.iter().enumerate().filter(|(index, _)| !table.key.contains(index));
+    let names = Vec::from_iter(columns.map(|(_, column)| &*column.name));
+    let Some(row) = client.query_opt(ACCESS_SQL, &[role, &table.name.to_sql(), &names]).await?
+    else {
+        return Ok(Some(format!("the role {role} does not exist")));
+    };
+    let (may_read, has_row_security, is_exempt): (bool, bool, bool) =
+        (row.get(0), row.get(1), row.get(2));
+    if !may_read {
+        return Ok(Some(format!("the role {role} has no privilege to read it")));
+    }
+    if has_row_security && is_exempt {
+        return Ok(Some(format!(
+            "its policies do not apply to the role {role}, which owns it or bypasses them"
+        )));
+    }
+    let policies = match has_row_security {
+        true => PolicySchema::load(client, Some(&table.name)).await?,
+        false => Vec::new(),
+    };
+    // Row-level security without a policy hides every row.
+    let is_unchanged = PolicySchema::create_fingerprint(&policies, &table.name, role)
+        == *fingerprint
+        && has_row_security == policies.iter().any(|own| own.applies_to(&table.name, role));
+    Ok((!is_unchanged).then(|| format!("its policies for the role {role} have changed")))
+}
