@@ -1,8 +1,7 @@
-"""A write whose own value violates NOT NULL in a function, or is no enum label, waits for ever instead of being rejected.
+"""A write whose own value violates NOT NULL in a function, or is no enum label, is rejected.
 
 In the first case, an SQL function looks up the price of a part that was deleted while the device was offline. In the
-second, a JSON argument has an unknown enum label. Each blocks the device's later write.
-
+second, a JSON argument has an unknown enum label.
 Control: the part exists, and the label is valid.
 """
 
@@ -45,4 +44,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT count(note) FROM jobs") == "2", "a later write is not applied")
 
 
-run_reproducer(check, known_failure="writes are pending; blocked_write is")
+run_reproducer(check)

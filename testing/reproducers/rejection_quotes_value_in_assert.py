@@ -1,4 +1,4 @@
-"""A rejection's reason quotes an unselected value if PostgreSQL's own error occurs in the expression of an ASSERT.
+"""A rejection quotes no value of the database if PostgreSQL's own error occurs inside an ASSERT.
 
 Control: the trigger evaluates the same expression in an IF.
 """
@@ -24,4 +24,4 @@ def check(cluster, has_trigger):
     require_promise("MARKER_UNSELECTED_VALUE" not in reason, f"the reason is {reason!r}")
 
 
-run_reproducer(check, known_failure="MARKER_UNSELECTED_VALUE")
+run_reproducer(check)

@@ -1,8 +1,6 @@
-"""With German `lc_messages`, a write that must wait is rejected, and one that must be rejected waits for ever.
+"""With German `lc_messages`, a renamed label makes a write wait, and a violated policy rejects one.
 
-The first write names an enum label that a migration renames and then restores. The second violates a policy of its
-role. The script needs `localedef`, the `de_DE` locale source and a PostgreSQL build with translations.
-
+The script needs `localedef`, the `de_DE` locale source and a PostgreSQL build with translations.
 Control: `lc_messages` is C.
 """
 
@@ -54,4 +52,4 @@ def check(cluster, has_trigger):
     require_promise(not problems, "; ".join(problems))
 
 
-run_reproducer(check, known_failure="the write with the renamed label was rejected with")
+run_reproducer(check)

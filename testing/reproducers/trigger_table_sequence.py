@@ -1,7 +1,6 @@
-"""Valid writes are rejected when the sequence of a table that a trigger writes is behind, or has outgrown its column.
+"""Writes wait while the sequence of a table that a trigger writes is behind, or has outgrown its column.
 
-Both are conditions of the database, so the writes must wait, and be applied after the operator's repair.
-
+Both are conditions of the database, so the writes must be applied after the operator's repair.
 Control: the sequence is correct.
 """
 
@@ -41,4 +40,4 @@ def check(cluster, has_trigger):
     require_promise(not problems, "; ".join(problems))
 
 
-run_reproducer(check, known_failure="sequence beyond its column")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""A write whose argument `ltree` or `hstore` cannot parse is never rejected, and blocks the device's queue.
+"""A write whose argument `ltree` or `hstore` cannot parse is rejected, and does not block the device's queue.
 
 Control: the arguments are valid.
 """
@@ -41,4 +41,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT count(note) FROM assets") == "2", "a later write is not applied")
 
 
-run_reproducer(check, known_failure="writes are pending; blocked_write is")
+run_reproducer(check)

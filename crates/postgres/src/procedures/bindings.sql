@@ -183,6 +183,7 @@ DECLARE
     present jsonb;
     change jsonb;
 BEGIN
+    UPDATE muster.mutations SET schema_hash = (SELECT muster.record_schema()) WHERE schema_hash IS NULL;
     FOR mutation IN SELECT * FROM muster.mutations WHERE statements -> 0 ? 'names' LOOP
         is_compiled := mutation.id = ANY (compiled_ids);
         IF is_compiled OR mutation.search_path IS NULL THEN

@@ -90,12 +90,17 @@ fn describe_names(plan: &MutationPlan, statement: &Statement, outline: &Statemen
         text_start = range.end;
     }
     let names = list_statement_names(sql);
+    let labels = parameters.iter().filter_map(|own| match own.value_type.get_scalar_type() {
+        Type::Enum(own) => Some(own.labels.clone()),
+        _ => None,
+    });
     json!({
         "probe": probe + &sql[text_start..].replace('%', "%%"),
         "parameter_uses": parameter_uses,
         "target": outline.relations.first().map(|own| &own.table_sql),
         "words": names.words,
         "calls": names.calls,
+        "labels": Vec::from_iter(labels.flatten()),
         "has_time_literal": names.has_time_literal,
         "has_wildcard": outline.source_range.clone().is_some_and(|range| has_wildcard(&sql[range])),
         "has_repeated_calls":

@@ -11,16 +11,11 @@ BEGIN
     RAISE 'statement % of % affected more than 1 row', statement, mutation USING ERRCODE = 'MU001';
 END $$;
 
--- Whether a PL/pgSQL function's own RAISE or ASSERT is the innermost frame of `context`. No
--- translation of that line changes the keyword.
-CREATE OR REPLACE FUNCTION muster.is_raised(context text) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN split_part(context, E'\n', 1) ~ '^[^"]*PL/pgSQL.*\m(RAISE|ASSERT)\M';
-
 -- Whether the mutation supplied the values that violate a constraint. If it gave none of them, the
 -- schema has changed under it, or the row violated the constraint before.
 CREATE OR REPLACE FUNCTION muster.has_caused_violation(
-    statements jsonb, state text, context text, failed_schema text, failed_table text,
-    failed_column text, failed_constraint text)
+    statements jsonb, schema_record jsonb, state text, context text, failed_schema text,
+    failed_table text, failed_column text, failed_constraint text)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     failed record;
@@ -28,6 +23,7 @@ DECLARE
     numbers smallint[];
     is_validated boolean := true;
     violated record;
+    code text;
 BEGIN
     SELECT c.oid, relkind, relnamespace INTO failed
     FROM pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace
@@ -40,13 +36,30 @@ BEGIN
     WHERE own ->> 'action' <> 'Delete'
       AND to_regclass(own ->> 'table') IN (SELECT failed.oid UNION SELECT pg_partition_ancestors(failed.oid))
     ORDER BY own -> 'assigned' ? failed_column DESC LIMIT 1;
-    IF statement IS NULL THEN
-        -- A trigger wrote the row, and `context` quotes its statement.
-        RETURN state <> '23502' OR context ~* format('".*\m%s\M.*"', regexp_replace(failed_column, '\W', '\\\&', 'g'));
-    ELSIF state = '23505' THEN
+    IF state = '23505' THEN
         SELECT indkey INTO numbers FROM pg_index JOIN pg_class AS i ON i.oid = indexrelid
         WHERE indrelid = failed.oid AND relname = failed_constraint::name AND indexprs IS NULL;
-    ELSIF state <> '23502' THEN
+    END IF;
+    IF statement IS NULL AND state = '23502' THEN
+        -- A trigger or a function wrote the row. `context` quotes a statement of PL/pgSQL.
+        code := coalesce(substring(lower(context) FROM '^[^\n"\u00ab\u00bb]*["\u00ab\u00bb]\s?((?:insert|update|merge|with)\M.*)'),
+                         muster.find_failed_source(context));
+        RETURN muster.has_word(code, failed_column)
+            OR code ~* '\minsert\s+into\s+[\w."]+\s+(values|select)\M' AND schema_record -> 'required' -> (
+                SELECT relname::text FROM pg_class WHERE oid = coalesce(pg_partition_root(failed.oid), failed.oid)) ? failed_column;
+    ELSIF statement IS NULL OR state = '23505' AND statement ->> 'action' = 'Update' THEN
+        -- A new value of a sequence repeats another only if the sequence is behind its table.
+        IF state = '23505' AND EXISTS (
+            SELECT FROM (SELECT failed.oid UNION SELECT pg_partition_ancestors(failed.oid)) AS tables (id),
+                muster.list_drawn_values(id) AS drawn, pg_attribute AS own, pg_attribute AS indexed
+            WHERE (own.attrelid, own.attnum) = (id, drawn.number) AND (indexed.attrelid, indexed.attname) = (failed.oid, own.attname)
+              AND indexed.attnum = ANY (numbers))
+        THEN
+            RETURN false;
+        ELSIF statement IS NULL THEN
+            RETURN true;
+        END IF;
+    ELSIF state NOT IN ('23502', '23505') THEN
         SELECT conkey, convalidated INTO numbers, is_validated FROM pg_constraint
         WHERE conrelid = failed.oid AND conname = failed_constraint::name;
     END IF;
@@ -74,8 +87,9 @@ BEGIN
 END $$;
 
 -- Whether a default of an inserted row fails with this error by itself, as one does that violates its
--- domain or draws from a sequence that has outgrown the column's type.
-CREATE OR REPLACE FUNCTION muster.has_failing_default(statements jsonb, state text, message text)
+-- domain or draws from a sequence that has outgrown the column's type. `source` is that of the trigger
+-- or function that has failed, if one has.
+CREATE OR REPLACE FUNCTION muster.has_failing_default(statements jsonb, source text, state text, message text)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     declaration text;
@@ -83,12 +97,20 @@ BEGIN
     FOR declaration IN
         SELECT concat_ws(' := ', format_type(atttypid, atttypmod),
                          coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(typdefaultbin, 0), 'NULL'))
-        FROM jsonb_array_elements(statements) AS statement
-        JOIN pg_attribute ON attrelid = to_regclass(statement ->> 'table') AND attnum > 0
+        FROM (
+            SELECT to_regclass(own ->> 'table'), own ->> 'action' = 'Insert', own #> '{names,words}' ?| '{default,conflict}',
+                   own -> 'assigned'
+            FROM jsonb_array_elements(statements) AS own
+            UNION ALL
+            SELECT oid, own[2] IS NOT NULL, own[2] IS NULL, to_jsonb(regexp_split_to_array(lower(own[2]), '[\s",()]+'))
+            FROM regexp_matches(source, '\minsert\s+into\s+(?:[\w"]+\.)?"?(\w+)"?\s*(\([^)]*\))?', 'gi') AS own
+            JOIN pg_class ON relname IN (own[1], lower(own[1]))
+        ) AS targets (id, is_insert, may_name_default, assigned)
+        JOIN pg_attribute ON attrelid = id AND attnum > 0
         JOIN pg_type AS t ON t.oid = atttypid
         LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-        WHERE statement ->> 'action' = 'Insert' AND NOT statement -> 'assigned' ? attname
-          AND attgenerated = '' AND (atthasdef OR typtype = 'd')
+        WHERE attgenerated = '' AND (may_name_default AND (atthasdef OR typdefaultbin IS NOT NULL)
+                                     OR is_insert AND NOT assigned ? attname AND (atthasdef OR typtype = 'd'))
     LOOP
         BEGIN
             -- A variable gets the assignment cast, and the error undoes the default's side effects.
@@ -110,39 +132,57 @@ CREATE OR REPLACE FUNCTION muster.classify_error(
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     class text := left(state, 2);
-    statements jsonb := (SELECT m.statements FROM muster.mutations AS m WHERE id = mutation_id);
+    statements jsonb;
+    schema_record jsonb;
+    label text := CASE WHEN state = '22P02' THEN muster.find_missing_label(message) END;
 BEGIN
+    SELECT m.statements, content INTO statements, schema_record
+    FROM muster.mutations AS m LEFT JOIN muster.schema_records ON hash = schema_hash WHERE id = mutation_id;
     RETURN CASE
         WHEN state = 'MU001' THEN 'many_rows'
         WHEN state = 'MU002' THEN 'claims_changed'
         WHEN state = 'MU003' THEN 'superseded'
         WHEN state = 'MU004' THEN 'dependency_rejected'
         WHEN CASE
+            WHEN state IN ('42601', 'XX000') AND NOT muster.is_own_error(state, context)
+                AND muster.has_unreadable_argument(state, message, arguments) THEN true
             -- These codes ask for another attempt, whoever raises them.
             WHEN class IN ('08', '40', '53', '57', '58', 'XX') OR state IN ('25006', '55006', '55P03', 'MU101')
                 THEN false
-            WHEN muster.is_raised(context) THEN context !~ '^[^\n]*run_mutation\(bigint'
+            WHEN muster.is_own_error(state, context) THEN context !~ '^[^\n]*run_mutation\(bigint'
+            WHEN state = '22003' AND EXISTS (
+                SELECT FROM muster.list_drawn_values(NULL) WHERE abs(value::numeric) > CASE type_id
+                    WHEN 'smallint'::regtype THEN 32767 WHEN 'integer'::regtype THEN 2147483647 END) THEN false
             WHEN class IN ('22', '23') AND failed_table = ''
-                AND muster.has_failing_default(statements, state, message) THEN false
+                AND muster.has_failing_default(statements, muster.find_failed_source(context), state, message) THEN false
             WHEN state IN ('23502', '23503', '23505', '23514') THEN muster.has_caused_violation(
-                statements, state, context, failed_schema, failed_table, failed_column, failed_constraint)
-            -- A missing privilege has this code too.
+                statements, schema_record, state, context, failed_schema, failed_table, failed_column, failed_constraint)
+            -- A missing privilege has this code too, and its message does not quote the table's name.
             WHEN state = '42501' THEN message LIKE '%violates row-level security policy%'
+                OR statements #> '{0,role}' <> 'null' AND message !~ '^(permission denied|query would be affected)' AND EXISTS (
+                    SELECT FROM pg_class WHERE relrowsecurity AND muster.has_quoted_name(message, relname))
             -- A procedure has tried to end the transaction, and a write is atomic.
             WHEN state = '2D000' THEN true
             -- sequence_generator_limit_exceeded
             WHEN state = '2200H' THEN false
-            -- Each label was valid when the definition was compiled.
-            WHEN state = '22P02' THEN message NOT LIKE 'invalid input value for enum%'
+            -- The write has supplied a label that did not exist at the deployment either.
+            WHEN label IS NOT NULL THEN NOT schema_record -> 'labels' ? label AND NOT statements #> '{0,names,labels}' ? label
+                AND EXISTS (SELECT FROM unnest(arguments) AS argument
+                            WHERE strpos(lower(argument), lower(label)) > 0 OR strpos(argument, trim('"' FROM to_json(label)::text)) > 0)
             -- This code also reports exhausted transaction ids, MultiXacts and relation files.
             WHEN state = '54000' THEN failed_constraint <> ''
                 OR message ~ 'index row|row is too big|too long|too large|array (size|dimensions)|jsonb'
+                OR octet_length(array_to_string(arguments, '')) > 2000 AND message !~* 'multixact|members|4294967295'
+                   AND (SELECT max(greatest(age(datfrozenxid), mxid_age(datminmxid))) FROM pg_database) < 2000000000
             -- Functions that parse their argument, or look it up as a name, report these classes too.
             WHEN state = '42601' AND message ~ 'tsquery|tsvector|jsonpath' THEN true
             WHEN state IN ('42602', '42622') OR state = '0A000' AND message ~ 'supported for type|XQuery' THEN true
+            -- The argument may equal the name of a missing object by accident.
             WHEN state IN ('0A000', '3F000', '42601', '42704', '42883', '42P01') THEN EXISTS (
                 SELECT FROM unnest(arguments) AS argument
-                WHERE argument <> '' AND strpos(lower(message), lower(format('"%s"', argument))) > 0)
+                WHERE muster.has_quoted_name(message, argument) AND (state = '0A000' OR (
+                    state = '42P01' AND schema_record -> 'required' ? lower(argument)
+                    OR muster.has_word(muster.find_failed_source(context), argument)) IS NOT TRUE))
             -- CASE without a branch (20), cardinality (21), data (22), constraints (23, 44), PL/pgSQL (P0)
             -- and extensions' classes.
             ELSE class NOT IN (
@@ -155,14 +195,14 @@ END $$;
 -- The reason for the device. PostgreSQL's messages are kept only for the codes whose texts name
 -- objects and never quote a value.
 CREATE OR REPLACE FUNCTION muster.describe_error(state text, message text, context text, is_rejected boolean)
-RETURNS text LANGUAGE sql IMMUTABLE RETURN left(CASE
-    WHEN muster.is_raised(context) THEN message
+RETURNS text LANGUAGE sql RETURN left(CASE
+    WHEN muster.is_own_error(state, context) THEN message
     WHEN state = '42501' AND message LIKE '%affected by row-level security%'
         THEN message || '; the role of the nodes needs BYPASSRLS'
     WHEN left(state, 2) IN ('21', '23', '40', '44', '53', '55', '57')
       OR state IN ('22001', '22012', '2200H', '42501', '42703', '42804', 'P0002', 'P0003') THEN message
     WHEN state IN ('22003', '22008', '22015') THEN 'a value is out of range'
-    WHEN left(state, 2) = '22' OR is_rejected AND left(state, 2) IN ('0A', '20', '3F', '42') THEN 'a value is not valid'
+    WHEN left(state, 2) = '22' OR is_rejected AND left(state, 2) IN ('0A', '20', '3F', '42', 'XX') THEN 'a value is not valid'
     WHEN left(state, 2) = '42' THEN 'the mutation does not fit the schema of the database'
     WHEN state = '2D000' THEN 'a procedure of a mutation cannot commit or roll back'
     WHEN left(state, 2) = '54' THEN 'a limit of the database is exceeded'

@@ -97,7 +97,8 @@ fn create_functions_sql<'a>(
         );
         sql.extend(create_set_function(plan, &format!("muster.mutation_set_{id:016x}")));
     }
-    sql + include_str!("errors.sql")
+    sql + include_str!("error_causes.sql")
+        + include_str!("errors.sql")
         + include_str!("dependencies.sql")
         + include_str!("argument_types.sql")
         + include_str!("targets.sql")
