@@ -1,10 +1,11 @@
-"""The privileges that `muster grants` prints do not start a node if new functions are not executable by PUBLIC.
+"""The privileges that `muster grants` prints start a node also if new functions are not executable by PUBLIC.
 
+They also cover the functions of a later deployment.
 Control: the database has PostgreSQL's default privileges.
 """
 
 from database_support import require_verdicts
-from harness import TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, BrokenPromise, run_command, run_reproducer
+from harness import OWN_ROW, TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, BrokenPromise, run_command, run_reproducer
 
 
 def check(cluster, has_trigger):
@@ -13,6 +14,7 @@ def check(cluster, has_trigger):
         cluster.run_sql("ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC")
     cluster.deploy_application(TICKET_QUERIES, TICKET_MUTATIONS)
     cluster.run_sql(run_command("muster", "grants", "--role", "node", "--database-url", cluster.database.url))
+    cluster.deploy_application(TICKET_QUERIES, {**TICKET_MUTATIONS, "clear_note": f"UPDATE tickets SET note = NULL {OWN_ROW}"})
     try:
         cluster.start_node(cluster.database.url.replace("postgres@", "node@"))
     except AssertionError as error:
@@ -21,7 +23,8 @@ def check(cluster, has_trigger):
         raise BrokenPromise(str(error).strip())
     device = cluster.open_device("all_tickets")
     device.run_mutation("set_note", id=1, note="done")
+    device.run_mutation("clear_note", id=2)
     require_verdicts(device)
 
 
-run_reproducer(check, known_failure="42501")
+run_reproducer(check)

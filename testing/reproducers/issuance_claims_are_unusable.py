@@ -1,5 +1,4 @@
-"""A definition that reads
-:auth_iat is deployed, and fails on every device with "the token has no claim". So do :auth_jti, :auth_exp and :auth_nbf.
+"""A definition that reads :auth_iat is refused at deployment, or works on a device.
 
 Control: the query reads the same value from a claim named issued_at.
 """
@@ -30,4 +29,4 @@ def check(cluster, has_trigger):
     require_promise(result["rows"] == [{"id": 1}], f"the result is {result}")
 
 
-run_reproducer(check, known_failure="the token has the claim")
+run_reproducer(check)

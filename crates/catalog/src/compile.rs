@@ -16,7 +16,7 @@ use crate::annotations::Annotations;
 use crate::composition::{compile_composed_query, may_need_composition, qualify_names};
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Diagnostic, Problem, Result, Severity};
-use crate::mutation::{CompiledMutation, compile_mutation, parse_mutation};
+use crate::mutation::{CompiledMutation, check_parameter_types, compile_mutation, parse_mutation};
 use crate::query::{CompiledQuery, apply_policies, compile_query};
 use crate::schema::{CLOCK_TABLE, PolicySchema, Schema};
 use crate::source::{DefinitionSource, StatementText, split_file, split_statements};
@@ -322,6 +322,7 @@ impl<'a> Compiler<'a> {
         let mut definition = parse_mutation(self.schema, source)?;
         definition.annotations.add_defaults(&self.default_annotations);
         let mut mutation = compile_mutation(self.schema, &definition, &mut self.references)?;
+        check_parameter_types(self.schema, &definition, &mutation.plan.parameters)?;
         // Predictions affect only what a device shows, so the id does not depend on them.
         compute_id(&mutation.plan, source.line)?;
         let mut identity = mutation.plan.clone();

@@ -118,6 +118,13 @@ impl ParsedDefinition {
                 Problem::new(self.find_parameter_line(index), message, fix)
             })?;
             let claim_name = get_claim_name(name);
+            if let Some(claim) = claim_name.filter(|own| muster_plan::ISSUANCE_CLAIMS.contains(own))
+            {
+                let message =
+                    format!("the claim {claim} changes with each token, so devices do not keep it");
+                let fix = "have the issuer add the value under another name";
+                return Err(Problem::new(self.find_parameter_line(index), message, fix));
+            }
             let is_claim = claim_name.is_some();
             Ok(Parameter { name: claim_name.unwrap_or(name).into(), value_type, is_claim })
         };

@@ -1,6 +1,7 @@
 //! Compiles a mutation's statements to the effect that a device predicts.
 
 mod conflict;
+mod parameter_types;
 mod planner;
 mod subject;
 
@@ -11,6 +12,7 @@ use muster_plan::{
     Value,
 };
 
+pub(crate) use self::parameter_types::check_parameter_types;
 pub(crate) use self::subject::parse_mutation;
 use crate::access::{self, FreeValue, References, Write, check_guard_order, check_mutation_access};
 use crate::annotations::format_identifier;

@@ -2,11 +2,9 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use muster_plan::ISSUANCE_CLAIMS;
 
 use crate::{Error, JsonObject};
-
-/// The claims that differ between a token and its refresh.
-const ISSUANCE_CLAIMS: [&str; 4] = ["exp", "iat", "jti", "nbf"];
 
 /// Returns the claims of `token` other than [`ISSUANCE_CLAIMS`]. Its subject must be the one in
 /// `stored_claims`, if that has one.

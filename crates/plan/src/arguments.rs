@@ -8,6 +8,9 @@ use crate::{ArgumentError, Parameter, Type, Value, ValueError};
 
 pub type JsonObject = serde_json::Map<String, serde_json::Value>;
 
+/// The claims that differ between a token and its refresh.
+pub const ISSUANCE_CLAIMS: [&str; 4] = ["exp", "iat", "jti", "nbf"];
+
 /// The claims in a token's payload, whose numbers keep their values. A member of a claim is also a
 /// claim, such as `realm_access.roles`, unless the payload has one of that name.
 pub fn parse_claims(payload: &[u8]) -> serde_json::Result<JsonObject> {

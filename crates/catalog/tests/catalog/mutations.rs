@@ -140,3 +140,34 @@ fn column_that_the_guard_equates_with_a_parameter_needs_no_lookup() {
     let catalog = compile_wicklow();
     assert_eq!(catalog.find_mutation("create_note").unwrap().statements[0].rows.len(), 1);
 }
+
+#[tokio::test]
+async fn parameter_is_refused_if_its_first_type_would_change_it_for_a_later_statement() {
+    let schema_sql = "CREATE EXTENSION citext; CREATE TABLE t (id integer PRIMARY KEY, level real, amount numeric,
+        total bigint, local_at timestamp, at timestamptz, name text, email citext)";
+    let schema = load_schema(&create_database(schema_sql).await).await.unwrap();
+    let create_sql = |first: &str, later: &str| {
+        format!(
+            "UPDATE t SET {first} = :x WHERE id = 1; UPDATE t SET total = 0 WHERE id = 2 AND {later}"
+        )
+    };
+    for (first, later, rewrite) in [
+        ("level", "amount", "real)::numeric"),
+        ("local_at", "at", "timestamp)::timestamptz"),
+        ("at", "local_at", "timestamptz)::timestamp"),
+        ("name", "email", "text)::citext"),
+    ] {
+        let diagnostics =
+            compile_public(&schema, &create_sql(first, &format!("{later} = :x"))).diagnostics;
+        assert!(
+            diagnostics.iter().any(|own| own.message.contains("from an earlier statement")),
+            "{first}"
+        );
+        let sql = create_sql(first, &format!("{later} = CAST(:x AS {rewrite}"));
+        expect_catalog(compile_public(&schema, &sql), &sql);
+    }
+    for (first, later) in [("amount", "level"), ("total", "amount"), ("email", "name")] {
+        let sql = create_sql(first, &format!("{later} = :x"));
+        expect_catalog(compile_public(&schema, &sql), &sql);
+    }
+}

@@ -98,13 +98,15 @@ DECLARE
 BEGIN
     RETURN QUERY EXECUTE format(
         'SELECT jsonb_build_object(''table'', %L, ''key'', jsonb_build_object(%s)), to_jsonb(t.*), concat(tableoid, ctid)
-         FROM ONLY %s AS t WHERE %s AND xmax <> 0 AND (age(xmax) <= $1 OR mxid_age(xmax) BETWEEN 1 AND 100000)',
+         FROM %s AS t WHERE tableoid = %s AND %s AND %s AND xmax <> 0 AND (age(xmax) <= $1 OR mxid_age(xmax) BETWEEN 1 AND 100000)',
         coalesce(pg_partition_root(table_id), table_id),
         coalesce((SELECT string_agg(format('%L, t.%1$I::text', attname), ', ')
                   FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
                   WHERE conrelid = coalesce(pg_partition_root(table_id), table_id) AND contype = 'p'),
                  '''tableoid'', tableoid, ''ctid'', ctid'),
-        table_id, muster.format_condition(search -> 'columns'))
+        -- The privileges on a partitioned table do not cover a direct read of its partition.
+        coalesce(pg_partition_root(table_id)::text, 'ONLY ' || table_id), table_id::oid,
+        coalesce(pg_get_partition_constraintdef(table_id), 'true'), muster.format_condition(search -> 'columns'))
     USING age(pg_snapshot_xmin(pg_current_snapshot())::xid);
 END $$;
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_catalog::{ExposedColumns, Predicate, find_unsafe_definitions, load_schema};
-use muster_plan::{Catalog, DefinitionId, Name};
+use muster_plan::{Catalog, DefinitionId, MutationPlan, Name, QualifiedName};
 use tokio_postgres::Client;
 
 use crate::error::Error;
@@ -90,6 +90,18 @@ impl DefinitionStates {
 
     pub fn is_retired(&self, id: DefinitionId) -> bool {
         self.decisions.get(&id) == Some(&Decision::Retire)
+    }
+
+    pub(super) fn iter_served_mutations(&self) -> impl Iterator<Item = &MutationPlan> {
+        let plans = self.catalogs.iter().flat_map(|catalog| &catalog.mutations);
+        plans.map(|plan| &**plan).filter(|plan| !self.is_retired(plan.id))
+    }
+
+    /// The tables that served queries read, with repetitions. The source of a derived query is not a table.
+    pub(super) fn iter_query_tables(&self) -> impl Iterator<Item = &QualifiedName> {
+        let plans = self.catalogs.iter().flat_map(|catalog| &catalog.queries);
+        let served = plans.filter(|plan| plan.parent.is_none() && !self.is_retired(plan.id));
+        served.flat_map(|plan| &plan.sources).map(|source| &source.table.name)
     }
 
     /// The definitions that a deployment of `catalog` can be told to keep or to retire.

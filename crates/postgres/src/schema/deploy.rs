@@ -1,12 +1,12 @@
 //! Storing a catalog and preparing the database for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use muster_plan::{Action, Catalog, DefinitionId, HashSecret, QualifiedName, quote_literal};
+use muster_plan::{Catalog, DefinitionId, HashSecret, QualifiedName, quote_literal};
 use tokio_postgres::{Client, Row};
 
-use super::definitions::{Decision, create_states_sql};
+use super::definitions::{Decision, DefinitionStates, create_states_sql};
 use super::{
     BEGIN_SQL, OWNERSHIP_SQL, PUBLICATION_SQL, RECORD_SQL, change_schema, create_migration_sql,
     migrate, read_version,
@@ -28,7 +28,7 @@ pub async fn deploy_with_decisions(
     decisions: &[(DefinitionId, Decision)],
 ) -> Result<(), Error> {
     migrate(client).await?;
-    let tables = list_table_arguments(catalog);
+    let tables = list_table_arguments(client, catalog).await?;
     // A table that cannot be replicated fails the deployment before any is changed.
     let registration = format!("{PUBLICATION_SQL}SELECT {};", create_registration_sql(&tables));
     change_schema(client, |_| registration.clone()).await?;
@@ -60,15 +60,27 @@ pub async fn create_deployment_sql(
     Ok(format!(
         "BEGIN;\n{BEGIN_SQL}\n{}\n{PUBLICATION_SQL}\n{}\n{}\nCOMMIT;\n",
         create_migration_sql(read_version(client).await?, &create_push_upgrade_sql(client).await?),
-        create_publishing_sql(&list_table_arguments(catalog)),
+        create_publishing_sql(&list_table_arguments(client, catalog).await?),
         create_catalog_sql(catalog, decisions)
     ))
 }
 
-/// The schema and the name of each table that `catalog` reads, as SQL arguments.
-fn list_table_arguments(catalog: &Catalog) -> Vec<String> {
-    let names = BTreeSet::from_iter(list_query_tables(catalog).map(|table| &table.name));
-    names.into_iter().map(format_table_arguments).collect()
+/// The schema and the name of each table that `catalog` reads, as SQL arguments. So are those of the
+/// earlier catalogs that a deployment can repair, as after a table was created again.
+async fn list_table_arguments(client: &Client, catalog: &Catalog) -> Result<Vec<String>, Error> {
+    let mut names = BTreeSet::from_iter(list_query_tables(catalog).map(|table| &table.name));
+    let (mut states, mut rows) = (DefinitionStates::default(), Vec::new());
+    if read_version(client).await? > 0 {
+        let sql = "SELECT schema_name, table_name FROM muster.table_states WHERE problem LIKE '%run muster deploy'";
+        rows = client.query(sql, &[]).await?;
+    }
+    if !rows.is_empty() {
+        states = DefinitionStates::load(client).await?;
+    }
+    names.extend(states.iter_query_tables().filter(|name| {
+        rows.iter().any(|row| (row.get(0), row.get(1)) == (&*name.schema, &*name.name))
+    }));
+    Ok(names.into_iter().map(format_table_arguments).collect())
 }
 
 fn format_table_arguments(name: &QualifiedName) -> String {
@@ -138,30 +150,4 @@ fn list_query_tables(catalog: &Catalog) -> impl Iterator<Item = &muster_plan::Ta
     (catalog.queries.iter())
         .filter(|plan| plan.parent.is_none())
         .flat_map(|plan| plan.sources.iter().map(|source| &source.table))
-}
-
-/// The privileges that the definitions of `catalogs` need on each table that their plans name.
-pub(super) fn list_privileges(
-    catalogs: &[Arc<Catalog>],
-) -> BTreeMap<&QualifiedName, BTreeSet<&'static str>> {
-    let mut privileges = BTreeMap::<_, BTreeSet<_>>::new();
-    for catalog in catalogs {
-        let statements = || catalog.mutations.iter().flat_map(|plan| &plan.statements);
-        let lookups = statements().flat_map(|statement| &statement.rows);
-        for table in list_query_tables(catalog).chain(lookups.map(|lookup| &lookup.table)) {
-            privileges.entry(&table.name).or_default().insert("SELECT");
-        }
-        for statement in statements() {
-            let Some(table) = statement.get_table() else { continue };
-            privileges.entry(&table.name).or_default().extend(match statement.action {
-                Action::Call => &[][..],
-                Action::Insert if statement.changes_existing_rows() => &["INSERT", "UPDATE"],
-                Action::Insert => &["INSERT"][..],
-                Action::Update => &["UPDATE"],
-                // A replay locks the row first, which takes the UPDATE privilege.
-                Action::Delete => &["DELETE", "UPDATE"],
-            });
-        }
-    }
-    privileges
 }

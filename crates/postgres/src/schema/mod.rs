@@ -3,6 +3,7 @@
 mod definitions;
 mod deploy;
 mod facts;
+mod privileges;
 mod requirements;
 mod subscribers;
 
@@ -168,6 +169,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT pg_read_all_stats TO {role}"),
         format!("GRANT USAGE ON SCHEMA muster TO {role}"),
         format!("GRANT SELECT ON ALL TABLES IN SCHEMA muster TO {role}"),
+        format!("GRANT EXECUTE ON ALL ROUTINES IN SCHEMA muster TO {role}"),
         format!("GRANT INSERT, UPDATE ON muster.write_streams TO {role}"),
         format!("GRANT INSERT, UPDATE, DELETE ON muster.relays TO {role}"),
         format!(
@@ -197,20 +199,6 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
     if client.query_one(sql, &[]).await?.get(0) {
         statements.push(format!("GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO {role}"));
     }
-    let catalogs = load_catalogs(client).await?;
-    let policy_roles =
-        catalogs.iter().flat_map(|own| &own.mutations).flat_map(|own| &own.policy_role);
-    for name in std::collections::BTreeSet::from_iter(policy_roles.map(|own| &own.name)) {
-        statements.push(format!("GRANT {} TO {role}", quote_identifier(name)));
-    }
-    for (table, privileges) in deploy::list_privileges(&catalogs) {
-        let schema_grant =
-            format!("GRANT USAGE ON SCHEMA {} TO {role}", quote_identifier(&table.schema));
-        if !statements.contains(&schema_grant) {
-            statements.push(schema_grant);
-        }
-        let privileges = Vec::from_iter(privileges).join(", ");
-        statements.push(format!("GRANT {privileges} ON {} TO {role}", table.to_sql()));
-    }
+    statements.extend(privileges::list_application_grants(client, &role).await?);
     Ok(statements.join(";\n") + ";\n")
 }

@@ -17,3 +17,17 @@ BEGIN
         EXECUTE statement;
     END LOOP;
 END $$;
+
+-- The roles of existing nodes can run new routines, also if the default privileges exclude PUBLIC.
+DO $$
+DECLARE
+    node_role oid;
+BEGIN
+    FOR node_role IN
+        SELECT grantee FROM pg_class, aclexplode(relacl)
+        WHERE oid = 'muster.rejections'::regclass AND privilege_type = 'INSERT' AND grantee NOT IN (0, relowner)
+          AND EXISTS (SELECT FROM pg_proc WHERE pronamespace = relnamespace AND NOT has_function_privilege(grantee, oid, 'EXECUTE'))
+    LOOP
+        EXECUTE format('GRANT EXECUTE ON ALL ROUTINES IN SCHEMA muster TO %s', node_role::regrole);
+    END LOOP;
+END $$;

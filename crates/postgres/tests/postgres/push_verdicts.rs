@@ -465,7 +465,11 @@ async fn failing_sequence_or_default_of_a_triggers_table_makes_a_write_wait() {
     let cases = [
         ("SELECT", "23505", "ALTER TABLE logs ALTER id RESTART 100"),
         ("SELECT setval('numbers', 40000)", "22003", "ALTER TABLE logs ALTER number TYPE bigint"),
-        ("ALTER TABLE logs ALTER level SET DEFAULT 0", "23514", "ALTER TABLE logs ALTER level SET DEFAULT 1"),
+        (
+            "ALTER TABLE logs ALTER level SET DEFAULT 0",
+            "23514",
+            "ALTER TABLE logs ALTER level SET DEFAULT 1",
+        ),
     ];
     for ((change, code, repair), id) in cases.into_iter().zip(2..) {
         application.expect_wait(change, add_item(id), code, repair).await;
@@ -481,7 +485,9 @@ async fn default_that_an_insert_names_makes_it_wait_if_it_fails() {
     let change = "CREATE DOMAIN host AS inet CHECK (family(VALUE) = 4);
                   ALTER TABLE meters ALTER address TYPE host, ALTER address SET DEFAULT '::1'";
     let call = ("add_meter", json!({"id": 1}));
-    application.expect_wait(change, call, "23514", "ALTER TABLE meters ALTER address DROP DEFAULT").await;
+    application
+        .expect_wait(change, call, "23514", "ALTER TABLE meters ALTER address DROP DEFAULT")
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

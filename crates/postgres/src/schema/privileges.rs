@@ -1,0 +1,83 @@
+//! The privileges that the role of the nodes needs on the application's objects.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use muster_plan::{Action, QualifiedName, quote_identifier};
+use tokio_postgres::Client;
+
+use super::DefinitionStates;
+use crate::error::Error;
+use crate::procedures::get_mutation_id;
+
+/// The tables and views that the statements of some mutations name.
+const BOUND_TABLES_SQL: &str = "
+    SELECT DISTINCT nspname::text, relname::text
+    FROM muster.mutations AS own, jsonb_path_query(to_jsonb(own), '$.bindings[*].tables[*].identity') AS identity,
+         pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace
+    WHERE id = ANY ($1) AND c.oid = to_regclass(identity #>> '{}') AND c.oid >= 16384";
+
+/// The statements for the definitions that are served, without the objects that no longer exist.
+/// `role` is quoted.
+pub(super) async fn list_application_grants(
+    client: &Client,
+    role: &str,
+) -> Result<Vec<String>, Error> {
+    let states = DefinitionStates::load(client).await?;
+    let mutations = Vec::from_iter(states.iter_served_mutations());
+    let mut privileges = BTreeMap::<QualifiedName, BTreeSet<_>>::new();
+    let statements = || mutations.iter().flat_map(|plan| &plan.statements);
+    let lookups =
+        statements().flat_map(|statement| &statement.rows).map(|own| own.table.name.clone());
+    let ids = Vec::from_iter(
+        mutations.iter().filter(|own| own.policy_role.is_none()).map(|own| get_mutation_id(own)),
+    );
+    let rows = client.query(BOUND_TABLES_SQL, &[&ids]).await?;
+    let bound = rows.iter().map(|row| QualifiedName {
+        schema: row.get::<_, &str>(0).into(),
+        name: row.get::<_, &str>(1).into(),
+    });
+    for table in states.iter_query_tables().cloned().chain(lookups).chain(bound) {
+        privileges.entry(table).or_default().insert("SELECT");
+    }
+    for statement in statements() {
+        let Some(table) = statement.get_table() else { continue };
+        privileges.entry(table.name.clone()).or_default().extend(match statement.action {
+            Action::Call => &[][..],
+            Action::Insert if statement.changes_existing_rows() => &["INSERT", "UPDATE"],
+            Action::Insert => &["INSERT"][..],
+            Action::Update => &["UPDATE"],
+            // A replay locks the row first, which takes the UPDATE privilege.
+            Action::Delete => &["DELETE", "UPDATE"],
+        });
+    }
+    let mut grants = Vec::new();
+    for name in
+        BTreeSet::from_iter(mutations.iter().flat_map(|own| &own.policy_role).map(|own| &own.name))
+    {
+        if client
+            .query_opt("SELECT FROM pg_roles WHERE rolname::text = $1", &[name])
+            .await?
+            .is_some()
+        {
+            grants.push(format!("GRANT {} TO {role}", quote_identifier(name)));
+        }
+    }
+    for (table, privileges) in privileges {
+        let sql = "SELECT FROM pg_class JOIN pg_namespace AS n ON n.oid = relnamespace
+            WHERE (nspname::text, relname::text) = ($1, $2)";
+        if client.query_opt(sql, &[&&*table.schema, &&*table.name]).await?.is_none() {
+            continue;
+        }
+        let schema_grant =
+            format!("GRANT USAGE ON SCHEMA {} TO {role}", quote_identifier(&table.schema));
+        if !grants.contains(&schema_grant) {
+            grants.push(schema_grant);
+        }
+        grants.push(format!(
+            "GRANT {} ON {} TO {role}",
+            Vec::from_iter(privileges).join(", "),
+            table.to_sql()
+        ));
+    }
+    Ok(grants)
+}
