@@ -322,7 +322,7 @@ impl<'a> Compiler<'a> {
         let mut definition = parse_mutation(self.schema, source)?;
         definition.annotations.add_defaults(&self.default_annotations);
         let mut mutation = compile_mutation(self.schema, &definition, &mut self.references)?;
-        check_parameter_types(self.schema, &definition, &mutation.plan.parameters)?;
+        check_parameter_types(self.schema, &definition, &mutation.plan)?;
         // Predictions affect only what a device shows, so the id does not depend on them.
         compute_id(&mutation.plan, source.line)?;
         let mut identity = mutation.plan.clone();

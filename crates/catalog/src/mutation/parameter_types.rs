@@ -1,6 +1,6 @@
 //! Refuses a parameter whose type, which its first use gives it, would change its value for a later statement.
 
-use muster_plan::{Parameter, Type};
+use muster_plan::{MutationPlan, Type};
 
 use super::bind_statement;
 use crate::binder::{Binder, Mode};
@@ -11,19 +11,36 @@ use crate::schema::Schema;
 pub(crate) fn check_parameter_types(
     schema: &Schema,
     definition: &ParsedDefinition,
-    parameters: &[Parameter],
+    plan: &MutationPlan,
 ) -> Result<()> {
-    for (text, statement) in definition.statements.iter().skip(1) {
-        let binder = Binder::new(schema, Mode::Mutation, None, vec![None; parameters.len()]);
+    for ((text, statement), planned) in definition.statements.iter().zip(&plan.statements) {
+        let binder = Binder::new(schema, Mode::Mutation, None, vec![None; plan.parameters.len()]);
         let Ok(bound) = bind_statement(binder, statement) else { continue };
-        for (parameter, own_type) in parameters.iter().zip(&bound.binder.parameter_types) {
+        let mut own_types = bound.binder.parameter_types.clone();
+        // A comparison with a citext column gives a parameter no type.
+        for usage in planned.create_outline(&plan.parameters).parameter_uses {
+            let is_cast = ["::", "as "]
+                .iter()
+                .any(|own| planned.sql[usage.range.end..].trim_start().starts_with(own));
+            let Some((name, _)) = usage.column.filter(|_| !is_cast) else { continue };
+            let columns = bound.binder.relations.iter().flat_map(|own| &own.table.columns);
+            let types = Vec::from_iter(
+                columns.filter(|own| own.name == name).map(|own| own.value_type.clone()),
+            );
+            if !types.is_empty()
+                && types.iter().all(|own| own.as_ref().is_some_and(Type::is_citext))
+            {
+                own_types[usage.parameter] = types[0].clone();
+            }
+        }
+        for (parameter, own_type) in plan.parameters.iter().zip(&own_types) {
             let Some(own_type) = own_type else { continue };
-            if changes_value(parameter.value_type.get_scalar_type(), own_type.get_scalar_type()) {
+            if changes_value(&parameter.value_type, own_type) {
                 let [first, own] =
                     [&parameter.value_type, own_type].map(|own| own.strip_modifier().to_sql());
                 let name = parameter.get_sql_name();
                 let message = format!(
-                    ":{name} has type {first} from an earlier statement, and this one needs {own}"
+                    ":{name} has type {first} from another use, and this statement needs {own}"
                 );
                 let fix = format!(
                     "use two parameters, or convert it here: CAST(:{name} AS {first})::{own}"
@@ -38,7 +55,7 @@ pub(crate) fn check_parameter_types(
 /// Whether an argument of type `first` can act differently from the same text as a value of `later`.
 fn changes_value(first: &Type, later: &Type) -> bool {
     use Type::*;
-    match (first, later) {
+    match (first.get_scalar_type(), later.get_scalar_type()) {
         (Float4, Float8 | Numeric(_)) | (Float8, Numeric(_)) => true,
         // The conversion uses the session's time zone.
         (Timestamp, TimestampTz) | (TimestampTz, Timestamp | Date | Time) => true,

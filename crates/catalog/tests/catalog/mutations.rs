@@ -159,10 +159,7 @@ async fn parameter_is_refused_if_its_first_type_would_change_it_for_a_later_stat
     ] {
         let diagnostics =
             compile_public(&schema, &create_sql(first, &format!("{later} = :x"))).diagnostics;
-        assert!(
-            diagnostics.iter().any(|own| own.message.contains("from an earlier statement")),
-            "{first}"
-        );
+        assert!(diagnostics.iter().any(|own| own.message.contains("from another use")), "{first}");
         let sql = create_sql(first, &format!("{later} = CAST(:x AS {rewrite}"));
         expect_catalog(compile_public(&schema, &sql), &sql);
     }
