@@ -1,5 +1,5 @@
-"""An application update that changes a composed query, or that changes an ordinary query to
-a composed one or back, empties that list and hides its pending edit until the device is online again.
+"""After an application update that changes a composed query, or that changes an ordinary query to
+a composed one or back, an offline device still shows the list with its pending edit.
 
 Control: the update adds a column to an ordinary query.
 """
@@ -36,4 +36,4 @@ def check(cluster, has_trigger):
     require_promise(not list_failures(), f"expected the titles {expected_titles}, got {list_failures()}")
 
 
-run_reproducer(check, known_failure="is_awaiting_confirmation")
+run_reproducer(check)

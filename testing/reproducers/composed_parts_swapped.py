@@ -1,5 +1,5 @@
 """After an application update that reorders the subqueries of a composed query, an offline
-device shows each count under another column's name, as a complete result that awaits nothing.
+device shows each count under its own column's name.
 
 Control: the update keeps the order of the subqueries.
 """
@@ -22,8 +22,7 @@ def check(cluster, has_trigger):
     statuses = ("closed", "assigned") if has_trigger else ("assigned", "closed")
     update_application(cluster, device, create_queries(*statuses))
     result = device.last_results["job_counts"]
-    # A result without rows is the subject of composed_emptied_by_update.py.
-    require_promise(result["rows"] in (expected_rows, []), f"expected {expected_rows}, got {format_result(result)}")
+    require_promise(result["rows"] == expected_rows, f"expected {expected_rows}, got {format_result(result)}")
 
 
-run_reproducer(check, known_failure="is_awaiting_confirmation")
+run_reproducer(check)

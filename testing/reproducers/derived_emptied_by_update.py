@@ -1,6 +1,5 @@
 """After an application update that adds a column to a parent query, an offline device
-runs the new derived queries on the old parent rows. A list that filters by the column is empty, a count
-is 0, and a list that selects the NOT NULL column shows null without marking it as unknown.
+still shows the rows and counts of the derived queries that now read the column, and no null in its place.
 
 Control: the parent selects the column in both versions.
 """
@@ -38,4 +37,4 @@ def check(cluster, has_trigger):
     require_promise(not failed_names, "; ".join(f"{name}: {format_result(device.last_results[name])}" for name in failed_names))
 
 
-run_reproducer(check, known_failure="is_awaiting_confirmation")
+run_reproducer(check)

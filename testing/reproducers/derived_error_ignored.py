@@ -1,7 +1,7 @@
-"""A derived query ignores an evaluation error on a confirmed row.
+"""A derived query reports an evaluation error on a confirmed row.
 
 `quantity * price` overflows integer for the most valuable row. PostgreSQL and the same query of the table
-report an error. The derived query omits that row, or shows NULL for it, and is `current` and `is_complete`.
+report an error. The derived query must not omit that row, or show NULL for it, and be `current` and `is_complete`.
 
 Control: the product of that row fits into an integer.
 """
@@ -35,4 +35,4 @@ def check(cluster, has_trigger):
     require_promise(not problems, "; ".join(problems) + "; expected the status error")
 
 
-run_reproducer(check, known_failure="is current and complete with rows")
+run_reproducer(check)

@@ -1,5 +1,5 @@
 """When a downloaded catalog changes a subscribed query of a table into a derived query with
-other columns, the `current` result has the new values under the old column names, for as long as it is subscribed.
+other columns, the result has the new values under the new column names.
 
 Control: the new version has the same new columns, and still reads the table.
 """
@@ -31,4 +31,4 @@ def check(cluster, has_trigger):
         raise BrokenPromise(f"{error}, got {format_result(device.last_results['job_detail'])}") from error
 
 
-run_reproducer(check, known_failure="is_awaiting_confirmation")
+run_reproducer(check)

@@ -1,6 +1,6 @@
-"""After an application update adds a column to a parent, its derived queries run on the old parent's rows.
+"""After an application update adds a column to a parent, its derived queries do not run on the old parent's rows.
 
-Offline, a list is empty, a count is 0, a NOT NULL column is null, and a LIMIT 3 has 60 rows.
+That would empty a list, make a count 0, show null in a NOT NULL column, and give a LIMIT 3 all 60 rows.
 The old result, the new result, and a status of `loading` or `error` hold. Control: version 2 connects once before.
 """
 
@@ -57,4 +57,4 @@ def check(cluster, has_trigger):
     require_promise(not failures, "; ".join(failures))
 
 
-run_reproducer(check, known_failure="and is_complete")
+run_reproducer(check)

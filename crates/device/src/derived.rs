@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use muster_overlay::{DerivedQuery, DerivedResult, Overlay, QueryResult};
-
-use muster_plan::ArgumentRanks;
+use muster_plan::{ArgumentRanks, DefinitionId, QueryPlan};
 
 use crate::binding::Binding;
+use crate::definition::{Compatibility, compare_parents};
 use crate::query::Confirmed;
 use crate::sets::{IndexDefinition, MATCH_COUNT_MAX, Pages, Scan, SetError, SetFormat, ShownSet};
 use crate::store::ConfirmedStore;
@@ -14,7 +15,17 @@ use crate::{QueryId, Rows};
 
 pub(crate) struct Derived {
     pub parent_id: QueryId,
-    binding: Binding,
+    pub binding: Binding,
+    /// The plan that the parent has in the catalog of `binding`.
+    parent_plan: Arc<QueryPlan>,
+    /// By the id of another plan that the parent's rows have had.
+    compatibilities: HashMap<DefinitionId, Compatibility>,
+    /// False if `rows` come from a parent that lacks a selected column.
+    pub has_every_column: bool,
+    /// Otherwise such a parent gives no rows.
+    pub accepts_missing_columns: bool,
+    /// The written rows that the query's earlier version shows, for the first result.
+    pub inherited_rows: Option<Vec<u8>>,
     /// For a parent that is a large set: of its shown pages, and of those being confirmed. A later
     /// scan of the same pages replaces an earlier one when it is finished.
     pub scans: Vec<Scan>,
@@ -31,12 +42,12 @@ pub(crate) struct Derived {
     /// The ranks that the parent of `input` has for the arguments.
     ranks: ArgumentRanks,
     pub rows: Rows,
-    pub error: Option<String>,
+    error: Option<String>,
 }
 
 impl Derived {
     pub fn new(
-        parent_id: QueryId,
+        (parent_id, parent_plan): (QueryId, Arc<QueryPlan>),
         binding: Binding,
         retained_rows: Vec<u8>,
         shown_writes: Option<muster_overlay::ShownWrites>,
@@ -44,6 +55,11 @@ impl Derived {
         Self {
             parent_id,
             binding,
+            parent_plan,
+            compatibilities: HashMap::default(),
+            has_every_column: true,
+            accepts_missing_columns: true,
+            inherited_rows: None,
             scans: Vec::new(),
             evaluator: None,
             retained_rows,
@@ -56,6 +72,30 @@ impl Derived {
         }
     }
 
+    pub fn get_compatibility(&mut self, stored: &QueryPlan) -> Compatibility {
+        let compare = || compare_parents(&self.binding.plan, &self.parent_plan, stored);
+        *self.compatibilities.entry(stored.id).or_insert_with(compare)
+    }
+
+    /// Whether a parent's rows of the plan `stored` give this query's rows.
+    pub fn can_read(&mut self, stored: &QueryPlan) -> bool {
+        match self.get_compatibility(stored) {
+            Compatibility::Incompatible => false,
+            Compatibility::Partial => self.accepts_missing_columns,
+            Compatibility::Complete => true,
+        }
+    }
+
+    pub fn get_error(&self) -> Option<String> {
+        let evaluator = self.evaluator.as_ref().filter(|_| self.rows.0.is_some());
+        self.error.clone().or_else(|| Some(evaluator?.1.get_error()?.to_string()))
+    }
+
+    /// The written rows that it shows, for the query's next version.
+    pub fn encode_shown_writes(&self, overlay: &Overlay) -> Option<Vec<u8>> {
+        Some(self.evaluator.as_ref()?.1.encode_shown_writes(overlay))
+    }
+
     /// Reads about one of `pages`, which are those of `shown` or replace them. Returns false if
     /// their scan is finished and has enough spare rows.
     pub fn advance_scan(
@@ -65,6 +105,9 @@ impl Derived {
         shown: Option<&ShownSet>,
         index: Option<&IndexDefinition>,
     ) -> Result<bool, SetError> {
+        if !self.can_read(&format.plan) {
+            return Ok(false);
+        }
         let is_written = |key: &[u8]| shown.is_some_and(|shown| shown.is_loaded(key));
         let Some(position) = self.scans.iter().rposition(|scan| scan.reads_pages(pages)) else {
             self.scans.retain(|scan| shown.is_some_and(|shown| scan.reads_pages(&shown.pages)));
@@ -125,6 +168,7 @@ impl Derived {
         }
         let is_complete = is_sufficient && set.has_every_written_row() && !scan.has_undecidable_row;
         self.ranks = scan.get_ranks().clone();
+        self.error = scan.error.as_ref().map(ToString::to_string);
         Some(Arc::new(QueryResult { rows: scan.merge_written_rows(set), is_complete, ..*rows }))
     }
 
@@ -154,10 +198,13 @@ impl Derived {
         parent_rows: Rows,
     ) {
         self.rows = Rows::default();
+        let parent = parent.filter(|own| self.can_read(&own.binding.plan));
         let (Some(parent), Some(rows)) = (parent, parent_rows.0.clone()) else {
             (self.parent_rows, self.input, self.evaluator, self.error) = Default::default();
             return;
         };
+        self.has_every_column =
+            self.get_compatibility(&parent.binding.plan) == Compatibility::Complete;
         if !parent_rows.is_same(&self.parent_rows) {
             (self.parent_rows, self.error) = (parent_rows, None);
             self.input = match &parent.set {
@@ -177,8 +224,7 @@ impl Derived {
         if self.evaluator.as_ref().is_none_or(is_outdated) {
             let mut query = DerivedQuery::new(plan.clone(), parameters.to_vec(), parent_plan).ok();
             query.iter_mut().for_each(|query| query.ranks = self.ranks.clone());
-            let previous =
-                self.evaluator.take().map(|(_, previous)| previous.encode_shown_writes(overlay));
+            let previous = self.inherited_rows.take().or_else(|| self.encode_shown_writes(overlay));
             let retained_rows = previous.as_ref().unwrap_or(&self.retained_rows);
             let mut result = query.map(|query| DerivedResult::new(query, retained_rows));
             if let Some(shown_writes) = self.shown_writes.take() {

@@ -3,6 +3,7 @@
 
 mod binding;
 mod config;
+mod definition;
 mod derived;
 mod device;
 mod diff;

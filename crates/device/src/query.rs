@@ -12,12 +12,13 @@ use muster_protocol::{
 };
 
 use crate::binding::Binding;
+use crate::definition::{Input, bind_composed_parameters};
 use crate::derived::Derived;
 use crate::queries::windows::WindowSize;
 use crate::sets::{Pages, ShownSet, WorkingSet};
 use crate::staged_change::StagedChange;
 use crate::store::{CheckpointRecord, RecordId};
-use crate::{JsonObject, MutationId, QueryId, QueryResult, QueryStatus, Rows, Time};
+use crate::{Error, JsonObject, MutationId, QueryId, QueryResult, QueryStatus, Rows, Time};
 
 /// The promise is 5 s, and a timeout can be handled late.
 const CURRENT_AGE_MAX: Duration = Duration::from_millis(4900);
@@ -37,6 +38,16 @@ pub(crate) struct Query {
     pub subscriber_count: usize,
     /// The derived and composed queries that read this one.
     pub dependent_count: usize,
+    /// The earlier versions that read this one. They alone do not make it subscribe.
+    pub reader_count: usize,
+    /// The derived or composed version that is shown until the current one has rows.
+    pub earlier_id: Option<QueryId>,
+    /// The store has not been searched for such a version since the query was bound.
+    pub needs_earlier_version: bool,
+    /// Of the derived or composed definition to which the query is bound.
+    pub definition_id: Option<i64>,
+    /// The store knows that the query shows its current version.
+    pub is_version_stored: bool,
     /// What the device subscribes to. `None` without a catalog, or if the arguments do not fit it.
     pub target: Option<Binding>,
     /// What is shown. After a widening of claims or a change of catalog its binding differs from
@@ -130,6 +141,11 @@ impl Query {
             arguments: Arc::new(arguments),
             subscriber_count: 0,
             dependent_count: 0,
+            reader_count: 0,
+            earlier_id: None,
+            needs_earlier_version: true,
+            definition_id: None,
+            is_version_stored: false,
             working_set: None,
             reported_percent: None,
             derived: None,
@@ -150,6 +166,38 @@ impl Query {
             is_stored_as_open: false,
             shown: None,
         }
+    }
+
+    /// A query with the same key, which is not in `ids_by_key` and is never bound.
+    pub fn create_earlier_version(&self) -> Self {
+        let query = Self::new(self.key.clone(), &self.name, JsonObject::clone(&self.arguments));
+        Self { is_stored_as_open: true, ..query }
+    }
+
+    /// False for an earlier version, and for a query that only those read. Neither has a target.
+    pub fn is_used(&self) -> bool {
+        self.subscriber_count + self.dependent_count > 0
+    }
+
+    /// Whether it is derived or composed.
+    pub fn is_computed(&self) -> bool {
+        self.derived.is_some() || self.composed.is_some()
+    }
+
+    pub fn has_computed_rows(&self) -> bool {
+        self.derived.iter().any(|own| own.rows.0.is_some())
+            || self.composed.iter().any(|own| own.rows.0.is_some())
+    }
+
+    /// False for a query that has a membership in both versions, which `confirmed` switches by itself.
+    pub fn shows_earlier_version(&self) -> bool {
+        self.earlier_id.is_some() || self.is_computed() && self.confirmed.is_some()
+    }
+
+    /// Its parent or its parts.
+    pub fn list_input_ids(&self) -> Vec<QueryId> {
+        let part_ids = self.composed.iter().flat_map(|own| own.part_ids.iter().copied());
+        part_ids.chain(self.derived.iter().map(|own| own.parent_id)).collect()
     }
 
     pub fn get_status(&self, is_paused: bool, now: Duration) -> QueryStatus {
@@ -174,7 +222,13 @@ impl Query {
     }
 
     pub fn get_shown_binding(&self) -> Option<&Binding> {
-        self.confirmed.as_ref().map(|confirmed| &confirmed.binding).or(self.target.as_ref())
+        let confirmed = self.confirmed.as_ref().map(|confirmed| &confirmed.binding);
+        confirmed.or(self.derived.as_ref().map(|own| &own.binding)).or(self.target.as_ref())
+    }
+
+    /// `None` if its own membership is shown in place of the composed rows.
+    pub fn get_shown_composed(&self) -> Option<&Composed> {
+        self.composed.as_ref().filter(|_| self.confirmed.is_none())
     }
 
     pub fn is_derived(&self) -> bool {
@@ -330,10 +384,34 @@ pub(crate) struct Composed {
     /// NULL for a claim.
     pub parameters: Vec<Value>,
     pub part_ids: Vec<QueryId>,
+    /// The plans that the parts have in the catalog of `plan`.
+    pub part_plans: Vec<Arc<QueryPlan>>,
     /// The results of the parts from which `rows` were computed.
     pub part_rows: Vec<Rows>,
     pub composition: Composition,
     pub error: Option<String>,
     pub columns: Arc<[(Name, Type)]>,
     pub rows: Rows,
+}
+
+impl Composed {
+    pub fn new(
+        plan: &Arc<ComposedQuery>,
+        arguments: &JsonObject,
+        inputs: &[Input],
+        part_ids: &[QueryId],
+    ) -> Result<Self, Error> {
+        let columns = plan.columns.iter().map(|own| (own.name.clone(), own.value_type.clone()));
+        Ok(Self {
+            columns: columns.collect(),
+            plan: plan.clone(),
+            parameters: bind_composed_parameters(plan, arguments)?,
+            part_ids: part_ids.into(),
+            part_plans: inputs.iter().map(|(plan, _)| plan.clone()).collect(),
+            part_rows: Vec::new(),
+            composition: Composition::default(),
+            error: None,
+            rows: Rows::default(),
+        })
+    }
 }

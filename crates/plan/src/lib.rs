@@ -9,6 +9,7 @@ mod collation;
 mod compare;
 mod composition;
 mod encoding;
+mod equivalence;
 mod error;
 mod evaluate;
 mod expr;

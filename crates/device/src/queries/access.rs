@@ -17,6 +17,13 @@ impl Queries {
     pub fn set_claims(&mut self, log: &mut WriteLog, claims: JsonObject) -> Result<(), Error> {
         self.claims = claims;
         self.reset_evidence();
+        // An earlier version is bound to the claims too.
+        for id in self.by_id.keys().copied().collect::<Vec<_>>() {
+            if let Some(query) = self.by_id.get_mut(&id) {
+                (query.needs_earlier_version, query.is_version_stored) = (true, false);
+                self.release_earlier_version(id);
+            }
+        }
         let mut hidden_ids = Vec::new();
         for id in self.by_id.keys().copied().collect::<Vec<_>>() {
             let query = &self.by_id[&id];

@@ -2,13 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use muster_overlay::Composition;
-use muster_plan::{Value, parse_arguments};
-
 use super::Queries;
+use crate::definition::{Definition, is_part_compatible};
 use crate::query::{Composed, Query};
 use crate::write_log::WriteLog;
-use crate::{Error, JsonObject, QueryId, QueryStatus, Rows};
+use crate::{Error, QueryId, QueryStatus, Rows};
 
 impl Queries {
     /// If the catalog composes query `id`, subscribes to its parts in place of earlier ones.
@@ -32,67 +30,29 @@ impl Queries {
         id: QueryId,
     ) -> Result<Option<Composed>, Error> {
         let Query { name, arguments, .. } = &self.by_id[&id];
-        let Some(plan) =
-            self.catalog.as_ref().and_then(|own| own.find_composed_query(name)).cloned()
-        else {
-            return Ok(None);
-        };
-        let mut parameters = parse_arguments(&plan.parameters, arguments)
-            .map_err(|error| Error::from_arguments(name, error))?;
-        for (index, _) in plan.parameters.iter().enumerate().filter(|(_, own)| own.is_claim) {
-            parameters.insert(index, Value::Null);
-        }
-        let mut requests = Vec::new();
-        for (index, part) in plan.parts.iter().enumerate() {
-            let range =
-                plan.block.find_reader(index).unwrap_or(&plan.block).get_row_range(&parameters);
-            let range = range.map_err(|error| Error::from_arguments(name, error))?;
-            requests.push((part.select_query(range.end).clone(), JsonObject::clone(arguments)));
-        }
-        let mut composed = Composed {
-            columns: plan
-                .columns
-                .iter()
-                .map(|own| (own.name.clone(), own.value_type.clone()))
-                .collect(),
-            plan,
-            parameters,
-            part_ids: Vec::new(),
-            part_rows: Vec::new(),
-            composition: Composition::default(),
-            error: None,
-            rows: Rows::default(),
-        };
-        for (name, arguments) in requests {
-            match self.find_or_add_query(log, &name, arguments) {
-                Ok(part_id) => {
-                    self.get_query(part_id).dependent_count += 1;
-                    composed.part_ids.push(part_id);
-                }
-                Err(error) => {
-                    self.release_parts(Some(composed));
-                    return Err(error);
-                }
-            }
-        }
-        // In an earlier catalog it may have been an ordinary query.
-        if self.by_id[&id].confirmed.is_some() {
-            self.clear_membership(id);
-        }
-        Ok(Some(composed))
+        let Some((_, definition)) = self.definitions.get(name).cloned() else { return Ok(None) };
+        let Definition::Composed { plan, .. } = &*definition else { return Ok(None) };
+        let (inputs, arguments) = (definition.list_inputs(arguments)?, arguments.clone());
+        let mut part_ids = Vec::new();
+        let added = inputs.iter().try_for_each(|(part, arguments)| {
+            let part_id = self.find_or_add_query(log, &part.name, arguments.clone())?;
+            self.get_query(part_id).dependent_count += 1;
+            part_ids.push(part_id);
+            Ok(())
+        });
+        let composed = added.and_then(|()| Composed::new(plan, &arguments, &inputs, &part_ids));
+        composed.map(Some).inspect_err(|_| self.release_dependents(part_ids))
     }
 
     pub(super) fn release_parts(&mut self, composed: Option<Composed>) {
-        for id in composed.into_iter().flat_map(|composed| composed.part_ids) {
-            self.get_query(id).dependent_count -= 1;
-            self.remove_query_if_unused(id);
-        }
+        self.release_dependents(composed.into_iter().flat_map(|composed| composed.part_ids));
     }
 
     /// Removes from `query_ids` the parts of each composed query that has a part outside it. Their
     /// changes stay staged, as parts at different positions would show a state that never existed.
     pub(super) fn remove_incomplete_parts(&self, query_ids: &mut BTreeSet<QueryId>) {
-        for composed in self.by_id.values().filter_map(|query| query.composed.as_ref()) {
+        let used = self.by_id.values().filter(|query| query.is_used());
+        for composed in used.filter_map(|query| query.composed.as_ref()) {
             if !composed.part_ids.iter().all(|id| query_ids.contains(id)) {
                 query_ids.retain(|id| !composed.part_ids.contains(id));
             }
@@ -101,7 +61,7 @@ impl Queries {
 
     /// Adds to `query_ids` the composed queries whose parts it has.
     pub(super) fn add_composed_ids(&self, query_ids: &mut Vec<QueryId>) {
-        for (&id, query) in &self.by_id {
+        for (&id, query) in self.by_id.iter().filter(|(_, query)| query.is_used()) {
             if query.composed.as_ref().is_some_and(|own| query_ids.contains(&own.part_ids[0])) {
                 query_ids.push(id);
             }
@@ -117,19 +77,33 @@ impl Queries {
         }
     }
 
-    fn update_composed(&mut self, composed: &mut Composed) {
-        let part_rows = Vec::from_iter(composed.part_ids.iter().map(|&id| self.get_rows(id)));
-        let parts = || composed.part_ids.iter().map(|id| &self.by_id[id]);
+    /// For each part, the query that has its rows. Until the parts are confirmed, that can be another
+    /// one, whose stored rows are from a catalog that numbered the parts differently.
+    pub(super) fn find_composed_inputs(&self, composed: &Composed) -> Option<Vec<QueryId>> {
+        let get_confirmed = |id: &QueryId| self.by_id[id].confirmed.as_ref();
+        let find_input = |index: usize| {
+            let (part, plan) = (&composed.plan.parts[index], &composed.part_plans[index]);
+            let mut ids = std::iter::once(&composed.part_ids[index]).chain(&composed.part_ids);
+            ids.find(|id| {
+                get_confirmed(id)
+                    .is_some_and(|own| is_part_compatible(part, plan, &own.binding.plan))
+            })
+        };
+        let ids: Vec<_> = (0..composed.part_ids.len())
+            .map(|index| find_input(index).copied())
+            .collect::<Option<_>>()?;
         // Parts that were stored at different times would show a state that the database never had.
-        let get_position =
-            |part: &Query| part.confirmed.as_ref().map(|own| own.checkpoint.position);
-        if composed.rows.0.is_none()
-            && parts()
-                .zip(parts().skip(1))
-                .any(|(left, right)| get_position(left) != get_position(right))
-        {
+        let get_position = |id| get_confirmed(id).map(|own| own.checkpoint.position);
+        ids.iter().all(|id| get_position(id) == get_position(&ids[0])).then_some(ids)
+    }
+
+    fn update_composed(&mut self, composed: &mut Composed) {
+        let Some(input_ids) = self.find_composed_inputs(composed) else {
+            (composed.rows, composed.error, composed.part_rows) = Default::default();
             return;
-        }
+        };
+        let part_rows = Vec::from_iter(input_ids.iter().map(|&id| self.get_membership_rows(id)));
+        let parts = || input_ids.iter().map(|id| &self.by_id[id]);
         if part_rows.len() == composed.part_rows.len()
             && part_rows.iter().zip(&composed.part_rows).all(|(new, old)| new.is_same(old))
         {

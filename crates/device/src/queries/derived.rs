@@ -1,15 +1,22 @@
 //! Derived queries, which the device evaluates over the result of a parent query.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_plan::QueryPlan;
+
 use super::Queries;
 use super::sets::TaskResult;
+use crate::binding::Binding;
 use crate::derived::Derived;
 use crate::query::Query;
 use crate::sets::{IndexDefinition, Pages, SetError, SetFormat};
 use crate::write_log::WriteLog;
-use crate::{Error, JsonObject, QueryId};
+use crate::{Error, QueryId};
 
 /// The pages that a new subscription reads before it answers. A longer scan is `loading` at first.
-const IMMEDIATE_PAGE_COUNT: usize = 64;
+pub(super) const IMMEDIATE_PAGE_COUNT: usize = 64;
+const SCAN_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Queries {
     /// If the target of query `id` is derived, subscribes to its parent in place of an earlier one.
@@ -19,16 +26,21 @@ impl Queries {
             self.create_derived(log, id).map(|derived| self.get_query(id).derived = derived);
         self.release_parent(previous);
         attached?;
-        self.advance_scan_at_once(log, id);
+        self.advance_scan_at_once(log, id, IMMEDIATE_PAGE_COUNT);
         Ok(())
     }
 
-    fn advance_scan_at_once(&mut self, log: &mut WriteLog, id: QueryId) {
-        for _ in 0..IMMEDIATE_PAGE_COUNT {
+    pub(super) fn advance_scan_at_once(
+        &mut self,
+        log: &mut WriteLog,
+        id: QueryId,
+        page_count_max: usize,
+    ) {
+        for _ in 0..page_count_max {
             match self.advance_derived_query(id) {
                 Ok(true) => self.has_set_work = true,
                 Ok(false) => break,
-                Err((id, error)) => self.recover_set(log, id, error),
+                Err((id, error)) => return self.recover_set(log, id, error),
             }
         }
     }
@@ -47,7 +59,7 @@ impl Queries {
             };
             self.has_set_work = true;
             if !scan.has_spare_rows(1, is_written) {
-                self.advance_scan_at_once(log, id);
+                self.advance_scan_at_once(log, id, IMMEDIATE_PAGE_COUNT);
             }
         }
     }
@@ -61,39 +73,58 @@ impl Queries {
         scans.for_each(|scan| scan.merged_rows = None);
     }
 
+    /// The set of `parent_id` has been loaded again. The results stay if it has the same rows.
+    pub(super) fn adopt_scans(&mut self, parent_id: QueryId) {
+        let Some(pages) = self.by_id[&parent_id].get_shown_set().map(|set| set.pages.clone())
+        else {
+            return;
+        };
+        let all = self.by_id.values_mut().filter_map(|query| query.derived.as_mut());
+        for derived in all.filter(|own| own.parent_id == parent_id) {
+            derived.scans.retain_mut(|scan| scan.adopt_pages(&pages));
+            if derived.scans.is_empty() {
+                self.scan_retry_at = Some(self.now.monotonic + SCAN_RETRY_DELAY);
+            }
+        }
+    }
+
     fn create_derived(
         &mut self,
         log: &mut WriteLog,
         id: QueryId,
     ) -> Result<Option<Derived>, Error> {
-        let Query { target: Some(binding), key, arguments, .. } = &self.by_id[&id] else {
+        let Query { target: Some(binding), name, arguments, .. } = &self.by_id[&id] else {
             return Ok(None);
         };
-        let Some(parent_id) = binding.plan.parent else { return Ok(None) };
-        let mut plans = self.catalog.iter().flat_map(|catalog| &catalog.queries);
-        let parent = plans.find(|plan| plan.id == parent_id && plan.parent.is_none()).cloned();
-        let parent = parent
-            .ok_or_else(|| Error::UnknownQuery(format!("the parent of {}", binding.plan.name)))?;
-        let mut arguments = JsonObject::clone(arguments);
-        arguments.retain(|name, _| {
-            parent
-                .parameters
-                .iter()
-                .any(|parameter| !parameter.is_claim && *parameter.name == **name)
-        });
-        let binding = binding.clone();
-        // Without them the result still has every row that is known to match.
-        let (retained_rows, shown_writes) = self.load_retained_rows(log, key).unwrap_or_default();
+        if binding.plan.parent.is_none() {
+            return Ok(None);
+        }
+        let (_, definition) = (self.definitions.get(name))
+            .ok_or_else(|| Error::UnknownQuery(format!("the parent of {name}")))?;
+        let (binding, (parent, arguments)) =
+            (binding.clone(), definition.list_inputs(arguments)?.swap_remove(0));
         let parent_id = self.find_or_add_query(log, &parent.name, arguments)?;
         self.get_query(parent_id).dependent_count += 1;
-        Ok(Some(Derived::new(parent_id, binding, retained_rows, shown_writes)))
+        Ok(Some(self.load_derived(log, &self.by_id[&id], binding, (parent_id, parent))))
+    }
+
+    /// `parent` has the plan for which `binding` was compiled.
+    pub(super) fn load_derived(
+        &self,
+        log: &WriteLog,
+        query: &Query,
+        binding: Binding,
+        parent: (QueryId, Arc<QueryPlan>),
+    ) -> Derived {
+        let record_id = self.by_id[&parent.0].get_record_id();
+        // Without them the result still has every row that is known to match.
+        let (retained_rows, shown_writes) =
+            self.load_retained_rows(log, &query.key, record_id).unwrap_or_default();
+        Derived::new(parent, binding, retained_rows, shown_writes)
     }
 
     pub fn release_parent(&mut self, derived: Option<Derived>) {
-        if let Some(Derived { parent_id, .. }) = derived {
-            self.get_query(parent_id).dependent_count -= 1;
-            self.remove_query_if_unused(parent_id);
-        }
+        self.release_dependents(derived.map(|own| own.parent_id));
     }
 
     /// Drops the retained rows of the derived queries whose parent's stored rows are deleted.
@@ -180,9 +211,15 @@ impl Queries {
 
     /// Recomputes the derived queries whose parent has changed.
     pub fn update_derived_queries(&mut self) {
+        for id in self.list_derived_queries(|own| own.rows.0.is_none()) {
+            let earlier =
+                self.by_id[&id].earlier_id.and_then(|own| self.by_id[&own].derived.as_ref());
+            let rows = earlier.and_then(|own| own.encode_shown_writes(&self.overlay));
+            self.get_query(id).derived.iter_mut().for_each(|own| own.inherited_rows = rows.clone());
+        }
         for id in self.list_derived_queries(|_| true) {
             let Some(mut derived) = self.get_query(id).derived.take() else { continue };
-            let parent_rows = self.get_rows(derived.parent_id);
+            let parent_rows = self.get_membership_rows(derived.parent_id);
             let parent = self.by_id[&derived.parent_id].confirmed.as_ref();
             derived.update_rows(&mut self.overlay, parent, parent_rows);
             self.get_query(id).derived = Some(derived);

@@ -32,9 +32,6 @@ impl Queries {
 
     fn read_membership(&mut self, log: &mut WriteLog, id: QueryId) -> Result<(), SetError> {
         let query = &self.by_id[&id];
-        if query.is_derived() {
-            return Ok(());
-        }
         let key = query.key.clone();
         let evidence = self.evidence.extract_if(.., |_, own| own.id == id).next();
         let known_plan = query.target.as_ref().map(|target| &target.plan);
@@ -59,7 +56,7 @@ impl Queries {
             return Ok(self.store.delete_query(record_id)?);
         }
         self.get_query(id).confirmed = confirmed;
-        let (rows, shown_writes) = self.load_retained_rows(log, &key)?;
+        let (rows, shown_writes) = self.load_retained_rows(log, &key, Some(record_id))?;
         // Without them the result is still a confirmed membership plus the pending writes.
         let _ = self.overlay.set_retained_rows(id, &rows);
         self.get_query(id).shown_writes = shown_writes;
@@ -156,8 +153,10 @@ impl Queries {
             // Publishing finds a damaged page again, and recovers outside of this transaction.
             let _ = self.update_results();
             self.save_retained_rows(log)?;
+            self.save_definitions()?;
             self.store.finish_batch()
         });
+        self.has_unsaved_definitions &= result.is_err() || self.catalog.is_none();
         if result.is_err() {
             let _ = self.store.abort_batch();
             query_ids.iter().for_each(|&id| self.reload_membership(log, id));
@@ -173,6 +172,7 @@ impl Queries {
             self.effects.push_back(Effect::Error(error.to_string()));
         }
         self.register_if_unconfirmed(id);
+        self.adopt_scans(id);
     }
 
     pub(super) fn clear_membership(&mut self, id: QueryId) {

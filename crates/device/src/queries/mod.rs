@@ -15,22 +15,25 @@ mod set_reads;
 mod sets;
 mod status;
 mod subscriptions;
+mod versions;
 pub(crate) mod windows;
 mod writes;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use checkpoints::StagedCheckpoint;
 use evidence::Evidence;
 use foldhash::HashMap;
 use muster_overlay::Overlay;
-use muster_plan::{Catalog, DefinitionId, QualifiedName};
+use muster_plan::{Catalog, DefinitionId, Name, QualifiedName};
 use muster_protocol::{ClientMessage, SubscriptionId};
 use node_clock::NodeClock;
 use ordinals::Ordinals;
 use sets::SetInbox;
 
+use crate::definition::Definition;
 use crate::query::Query;
 use crate::random::Random;
 use crate::sets::IndexDefinition;
@@ -74,8 +77,14 @@ pub(crate) struct Queries {
     indexes: HashMap<DefinitionId, IndexDefinition>,
     /// Whether another step of work on large sets is due.
     pub has_set_work: bool,
+    /// A failure has ended that work while a derived query needs a scan.
+    scan_retry_at: Option<Duration>,
 
     catalog: Option<Catalog>,
+    /// The catalog's derived and composed queries with their ids, by name.
+    definitions: HashMap<Name, (i64, Arc<Definition>)>,
+    /// The store may lack some of `definitions`.
+    has_unsaved_definitions: bool,
     /// A newer catalog may still arrive, so a name that `catalog` lacks is `loading` and no error.
     pub is_catalog_overdue: bool,
     claims: JsonObject,
@@ -143,11 +152,14 @@ impl Queries {
             is_evidence_outdated: false,
             indexes: HashMap::default(),
             has_set_work: !reserve.is_full(),
+            scan_retry_at: None,
             reserve,
             copied_size: None,
             is_reserve_due: true,
             is_starting: true,
             catalog: catalog.map(Catalog::into_device_form),
+            definitions: HashMap::default(),
+            has_unsaved_definitions: true,
             is_catalog_overdue: false,
             claims,
             is_signed_out: false,
@@ -157,6 +169,7 @@ impl Queries {
         // The store must open on a full disk too.
         let _ = log.queue.close_shown_queries(queries.log_start);
         queries.define_indexes();
+        queries.define_versions();
         queries.load_log(log, log.get_verdicts().decided_id)?;
         queries.show_verdicts(log, Vec::new());
         Ok(queries)
@@ -173,12 +186,13 @@ impl Queries {
     pub fn set_catalog(&mut self, log: &mut WriteLog, catalog: Catalog) {
         self.catalog = Some(catalog.into_device_form());
         self.define_indexes();
+        self.define_versions();
         self.bind_queries(log);
     }
 
     /// The catalog is the newest one, so the names that it lacks are errors.
     pub fn confirm_catalog(&mut self, log: &mut WriteLog) {
-        if self.by_id.values().any(|query| query.target.is_none()) {
+        if self.by_id.values().any(|query| query.is_used() && query.target.is_none()) {
             self.bind_queries(log);
         }
     }
@@ -204,6 +218,7 @@ impl Queries {
         retries
             .filter(|_| self.connection.is_some())
             .chain(self.get_status_deadline())
+            .chain(self.scan_retry_at)
             .chain(
                 self.connection
                     .iter()
@@ -217,6 +232,7 @@ impl Queries {
     pub fn handle_timeout(&mut self, log: &mut WriteLog) {
         self.expire_confirmations();
         self.store_checkpoint_if_ready(log);
+        self.has_set_work |= self.scan_retry_at.take_if(|at| *at <= self.now.monotonic).is_some();
         if self.has_set_work {
             self.run_set_step(log);
         }
@@ -228,8 +244,11 @@ impl Queries {
         (self.has_set_work, self.is_reserve_due, self.is_starting) = (true, true, false);
         let keys = self.ids_by_key.keys().chain(self.evidence.keys());
         let subscribed_keys: Vec<_> = keys.map(String::as_str).collect();
+        let plans = self.catalog.iter().flat_map(|catalog| &catalog.queries);
+        let plan_ids = Vec::from_iter(plans.map(|plan| plan.id));
         self.store
             .expire_queries(&subscribed_keys, self.now.unix_ms, before_ms)
+            .and_then(|()| self.store.expire_definitions(&plan_ids))
             .and_then(|()| self.store.get_lowest_watermark())
             .inspect_err(|error| self.recover_confirmed_store(error))
     }
@@ -271,9 +290,10 @@ impl Queries {
 
     fn reset_confirmed_store(&mut self) -> Result<(), Error> {
         self.reset_evidence();
+        self.has_unsaved_definitions = true;
         for id in self.by_id.keys().copied().collect::<Vec<_>>() {
             let query = self.get_query(id);
-            query.working_set = None;
+            (query.working_set, query.is_version_stored) = (None, false);
             match &mut query.confirmed {
                 Some(confirmed) if confirmed.set.is_none() => confirmed.record_id = None,
                 _ => self.clear_membership(id),

@@ -7,6 +7,7 @@ use muster_overlay::ShownWrites;
 use super::{Effect, Queries};
 use crate::query::Query;
 use crate::sets::SetError;
+use crate::store::RecordId;
 use crate::write_log::WriteLog;
 use crate::{Error, Event, QueryId, QueryResult, ResultChange, Rows};
 
@@ -35,7 +36,8 @@ impl Queries {
     pub(super) fn save_retained_rows(&mut self, log: &WriteLog) -> Result<(), Error> {
         let mut changes = self.overlay.take_changed_retained_rows();
         for (&id, query) in &mut self.by_id {
-            let derived = query.derived.as_mut();
+            let is_shown = !query.shows_earlier_version();
+            let derived = query.derived.as_mut().filter(|_| is_shown);
             changes.extend(
                 derived.and_then(|own| Some((id, own.take_changed_retained_rows(&self.overlay)?))),
             );
@@ -54,8 +56,9 @@ impl Queries {
         &self,
         log: &WriteLog,
         key: &str,
+        record_id: Option<RecordId>,
     ) -> Result<(Vec<u8>, Option<ShownWrites>), Error> {
-        let (rows, retained_id) = self.store.load_retained_rows(key)?;
+        let (rows, retained_id) = self.store.load_retained_rows(key, record_id)?;
         let shown = log.queue.load_shown_writes(key, log.get_last_id())?.map(|own| ShownWrites {
             last_id: own.last_id.max(retained_id),
             retained_id: own.retained_id.max(retained_id),
@@ -71,7 +74,8 @@ impl Queries {
             .drain(..)
             .try_for_each(|key| log.queue.save_shown_id(&key, Some(last_id)))?;
         for query in self.by_id.values_mut().filter(|query| !query.is_stored_as_open) {
-            if query.confirmed.is_some() || query.derived.iter().any(|own| own.rows.0.is_some()) {
+            let has_derived_rows = query.derived.iter().any(|own| own.rows.0.is_some());
+            if query.confirmed.is_some() || has_derived_rows || query.earlier_id.is_some() {
                 query.is_stored_as_open = true;
                 log.queue.save_shown_id(&query.key, None)?;
             }
@@ -81,6 +85,17 @@ impl Queries {
 
     /// Computes every result, and recovers from what fails.
     pub(super) fn refresh_results(&mut self, log: &mut WriteLog) {
+        self.compute_results(log);
+        // A switch can take away the input of another query's earlier version.
+        for _ in 0..2 {
+            if !self.switch_versions(log) {
+                break;
+            }
+            self.compute_results(log);
+        }
+    }
+
+    fn compute_results(&mut self, log: &mut WriteLog) {
         if self.is_evidence_outdated {
             self.update_evidence(log);
         }
@@ -95,8 +110,14 @@ impl Queries {
         }
     }
 
-    /// The query that has the membership behind `query`.
+    /// The query that has the membership behind the rows that `query` shows.
     pub(super) fn get_source<'a>(&'a self, query: &'a Query) -> &'a Query {
+        let query = self.get_shown_version(query);
+        if query.confirmed.is_some() { query } else { self.get_current_source(query) }
+    }
+
+    /// The same for the version to which `query` is bound, whether or not that is shown.
+    pub(super) fn get_current_source<'a>(&'a self, query: &'a Query) -> &'a Query {
         let parent = query.derived.as_ref().map(|derived| &self.by_id[&derived.parent_id]);
         parent.or_else(|| self.find_oldest_part(query.composed.as_ref()?)).unwrap_or(query)
     }
@@ -128,16 +149,20 @@ impl Queries {
     }
 
     pub fn get_rows(&mut self, id: QueryId) -> Rows {
-        let query = &self.by_id[&id];
-        if let Some(composed) = &query.composed {
-            return composed.rows.clone();
+        let query = self.get_shown_version(&self.by_id[&id]);
+        match (&query.confirmed, &query.composed, &query.derived) {
+            (None, Some(composed), _) => composed.rows.clone(),
+            (None, _, Some(derived)) => derived.rows.clone(),
+            _ => self.get_membership_rows(id),
         }
-        match (&query.derived, query.get_shown_set()) {
-            (Some(derived), _) => derived.rows.clone(),
-            (None, Some(set)) => set.rows.clone(),
-            (None, None) => {
-                Rows(query.confirmed.as_ref().and_then(|_| self.overlay.get_result(id)))
-            }
+    }
+
+    /// The rows of the query's own membership, which are what other queries read.
+    pub(super) fn get_membership_rows(&mut self, id: QueryId) -> Rows {
+        let query = &self.by_id[&id];
+        match query.get_shown_set() {
+            Some(set) => set.rows.clone(),
+            None => Rows(query.confirmed.as_ref().and_then(|_| self.overlay.get_result(id))),
         }
     }
 
@@ -149,7 +174,8 @@ impl Queries {
             .as_ref()
             .filter(|_| rows.0.is_some())
             .map(|confirmed| confirmed.checkpoint);
-        let set = query.get_shown_set();
+        let version = self.get_shown_version(query);
+        let set = version.get_shown_set();
         Arc::new(QueryResult {
             query_id: id,
             name: query.name.clone(),
@@ -159,8 +185,8 @@ impl Queries {
             has_more_rows: rows.0.as_ref().is_some_and(|result| result.has_more_rows),
             is_awaiting_confirmation: (rows.0.as_ref())
                 .is_some_and(|result| result.is_awaiting_confirmation),
-            columns: (query.composed.as_ref().map(|composed| composed.columns.clone()))
-                .or_else(|| Some(query.get_shown_binding()?.columns.clone()))
+            columns: (version.get_shown_composed().map(|composed| composed.columns.clone()))
+                .or_else(|| Some(version.get_shown_binding()?.columns.clone()))
                 .unwrap_or_default(),
             row_count: set.map_or(rows.len() as u64, |set| set.row_count),
             large_set: set.map(|set| set.summary),

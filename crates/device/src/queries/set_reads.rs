@@ -83,13 +83,14 @@ impl Queries {
         key: &[serde_json::Value],
     ) -> Result<Response, Error> {
         let id = self.find_subscribed_query(name, arguments)?;
-        if self.by_id[&id].composed.is_some() {
+        let version = self.get_shown_version(&self.by_id[&id]);
+        if version.get_shown_composed().is_some() {
             return Err(Error::from_arguments(
                 &name.into(),
                 "a composed query's rows have no primary key",
             ));
         }
-        let Some(binding) = self.by_id[&id].get_shown_binding() else {
+        let Some(binding) = version.get_shown_binding() else {
             return Err(Error::NoCatalog);
         };
         let plan = &binding.plan;

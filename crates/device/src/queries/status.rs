@@ -14,10 +14,25 @@ const UNSAVED_DURATION_MAX: Duration = Duration::from_secs(10);
 
 impl Queries {
     pub(super) fn get_query_status(&self, query: &Query) -> QueryStatus {
+        let status = self.get_current_version_status(query);
+        if !query.shows_earlier_version() || matches!(status, QueryStatus::Error { .. }) {
+            return status;
+        }
+        let version = self.get_shown_version(query);
+        match &self.get_source(query).confirmed {
+            None => status,
+            Some(_) if version.confirmed.is_none() && !version.has_computed_rows() => {
+                QueryStatus::Loading
+            }
+            Some(own) => QueryStatus::Stale { confirmed_at_ms: own.checkpoint.confirmed_at_ms },
+        }
+    }
+
+    fn get_current_version_status(&self, query: &Query) -> QueryStatus {
         if let Some(composed) = &query.composed {
             return self.get_composed_status(composed);
         }
-        let source = self.get_source(query);
+        let source = self.get_current_source(query);
         if self.is_signed_out || source.is_hidden && source.confirmed.is_none() {
             return QueryStatus::Hidden;
         }
@@ -26,10 +41,10 @@ impl Queries {
             return query.get_status(is_paused, self.now.monotonic);
         };
         match (
-            &derived.error,
+            derived.get_error(),
             self.by_id[&derived.parent_id].get_status(is_paused, self.now.monotonic),
         ) {
-            (Some(message), _) => QueryStatus::Error { message: message.clone() },
+            (Some(message), _) => QueryStatus::Error { message },
             (None, status @ QueryStatus::Error { .. }) => status,
             (None, _) if derived.rows.0.is_none() => QueryStatus::Loading,
             (None, status) => status,

@@ -46,7 +46,8 @@ impl Queries {
         arguments: JsonObject,
     ) -> Result<QueryId, Error> {
         let key = create_query_key(name, &arguments);
-        if let Some(&id) = self.ids_by_key.get(&key) {
+        let known_id = self.ids_by_key.get(&key).copied();
+        if let Some(id) = known_id.filter(|id| self.by_id[id].is_used()) {
             return Ok(id);
         }
         if self.by_id.len() >= QUERY_COUNT_MAX {
@@ -56,17 +57,34 @@ impl Queries {
         }
         let mut query = Query::new(key, name, arguments);
         query.target = self.create_binding(&query)?;
+        let id = match known_id {
+            None => self.add_query(log, query)?,
+            // An earlier version reads it, and has not loaded its working pages.
+            Some(id) => {
+                self.get_query(id).target = query.target;
+                if self.store.load_set(&query.key).is_ok_and(|set| set.is_some()) {
+                    self.reload_membership(log, id);
+                }
+                id
+            }
+        };
+        self.keep_shown_version(id);
+        (self.attach_parent(log, id))
+            .and_then(|()| self.attach_parts(log, id))
+            .inspect_err(|_| self.remove_query_if_unused(id))?;
+        self.register_if_unconfirmed(id);
+        Ok(id)
+    }
+
+    /// Loads the stored membership of `query`.
+    pub(super) fn add_query(&mut self, log: &mut WriteLog, query: Query) -> Result<QueryId, Error> {
         // A query that is loaded as evidence keeps its membership, so no other one is decided again.
-        let evidence = self.evidence.get(&query.key).filter(|_| !query.is_derived());
+        let evidence = self.evidence.get(&query.key);
         let id = evidence.map(|own| own.id).unwrap_or_else(|| self.create_query_id());
         self.is_evidence_outdated = true;
         self.ids_by_key.insert(query.key.clone(), id);
         self.by_id.insert(id, query);
-        self.load_membership(log, id)
-            .and_then(|()| self.attach_parent(log, id))
-            .and_then(|()| self.attach_parts(log, id))
-            .inspect_err(|_| self.remove_query_if_unused(id))?;
-        self.register_if_unconfirmed(id);
+        self.load_membership(log, id).inspect_err(|_| self.remove_query_if_unused(id))?;
         Ok(id)
     }
 
@@ -79,21 +97,38 @@ impl Queries {
         Ok(())
     }
 
+    /// A query that only earlier versions read keeps its membership, and loses everything else.
     pub fn remove_query_if_unused(&mut self, id: QueryId) {
+        if self.by_id[&id].is_used() {
+            return;
+        }
+        self.end_subscription(id);
         let query = self.get_query(id);
-        if query.subscriber_count + query.dependent_count == 0 {
-            let (key, derived) = (std::mem::take(&mut query.key), query.derived.take());
-            let composed = query.composed.take();
+        (query.target, query.working_set, query.error, query.retry_at) = Default::default();
+        let (derived, composed) = (query.derived.take(), query.composed.take());
+        // Its inputs may have an earlier version that reads it.
+        query.reader_count += 1;
+        self.release_earlier_version(id);
+        self.release_parent(derived);
+        self.release_parts(composed);
+        let query = self.get_query(id);
+        query.reader_count -= 1;
+        if query.reader_count == 0 {
+            let key = std::mem::take(&mut query.key);
             if query.is_stored_as_open {
                 self.closed_keys.push(key.clone());
             }
-            self.end_subscription(id);
             self.overlay.remove_query(id);
             self.by_id.remove(&id);
             self.is_evidence_outdated = true;
             self.ids_by_key.remove(&key);
-            self.release_parent(derived);
-            self.release_parts(composed);
+        }
+    }
+
+    pub(super) fn release_dependents(&mut self, input_ids: impl IntoIterator<Item = QueryId>) {
+        for id in input_ids {
+            self.get_query(id).dependent_count -= 1;
+            self.remove_query_if_unused(id);
         }
     }
 
@@ -120,7 +155,7 @@ impl Queries {
     pub fn bind_queries(&mut self, log: &mut WriteLog) {
         for id in self.by_id.keys().copied().collect::<Vec<_>>() {
             // A parent may have been removed with its last derived query's earlier binding.
-            let Some(query) = self.by_id.get(&id) else { continue };
+            let Some(query) = self.by_id.get(&id).filter(|own| own.is_used()) else { continue };
             let (target, error) = self
                 .create_binding(query)
                 .map_or_else(|error| (None, Some(error.to_string())), |target| (target, None));
@@ -128,6 +163,7 @@ impl Queries {
                 // A derived query without a target loses its parent, and keeps that one's status.
                 let is_hidden = target.is_none() && self.get_source(query).is_hidden;
                 self.end_subscription(id);
+                let earlier_input_ids = self.keep_shown_version(id);
                 let query = self.get_query(id);
                 query.is_hidden |= is_hidden;
                 query.working_set.take_if(|set| {
@@ -140,6 +176,7 @@ impl Queries {
                     (query.target, query.error) = (None, Some(error.to_string()));
                 }
                 self.register_if_unconfirmed(id);
+                self.release_dependents(earlier_input_ids);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use muster_overlay::{DerivedQuery, Row, RowList};
-use muster_plan::ArgumentRanks;
+use muster_plan::{ArgumentRanks, EvaluationError, Truth};
 use muster_protocol::{Digest, SetKeyEncoder};
 
 use super::{
@@ -38,6 +38,8 @@ pub(crate) struct Scan {
     previous_ranks: ArgumentRanks,
     /// The filter is unknown for some row.
     pub has_undecidable_row: bool,
+    /// Of the filter or the order, for some row.
+    pub error: Option<EvaluationError>,
     /// The pages before this one are read or excluded.
     next_index: usize,
     matches: Vec<Match>,
@@ -72,6 +74,7 @@ impl Scan {
             next_rank_index: 0,
             previous_ranks: previous.map(|scan| scan.query.ranks.clone()).unwrap_or_default(),
             has_undecidable_row: false,
+            error: None,
             pages,
             format: format.clone(),
             query,
@@ -96,6 +99,16 @@ impl Scan {
 
     pub fn reads_pages(&self, pages: &Pages) -> bool {
         Arc::ptr_eq(&self.pages, pages)
+    }
+
+    /// Makes a finished scan one of `pages` if those have the same rows, and returns whether they do.
+    pub fn adopt_pages(&mut self, pages: &Pages) -> bool {
+        let digests = pages.iter().map(|page| page.digest);
+        let is_equal = self.is_finished() && digests.eq(self.pages.iter().map(|page| page.digest));
+        if is_equal {
+            (self.pages, self.merged_rows) = (pages.clone(), None);
+        }
+        is_equal
     }
 
     pub fn needs_refill(&self, is_written: impl Fn(&[u8]) -> bool) -> bool {
@@ -153,6 +166,7 @@ impl Scan {
             self.matches.extend_from_slice(&matches);
             if self.known_match_count + matches.len() <= KNOWN_MATCH_COUNT_MAX
                 && !self.has_undecidable_row
+                && self.error.is_none()
             {
                 self.known_match_count += matches.len();
                 self.known_pages.insert(page.digest, matches);
@@ -174,10 +188,13 @@ impl Scan {
         let may_match = |entry: &[u8]| self.lookup.may_match(entry);
         for entry in store.read_selected_entries(page, &store.load_edits(page.id)?, may_match)? {
             let row = self.format.decode_row(&entry)?;
-            match self.query.project_row(&row) {
-                Some(projected) => matches.push((row, projected)),
-                None => self.has_undecidable_row |= self.query.is_undecidable(&row),
+            let (truth, projected) = self.query.match_row(&row);
+            self.has_undecidable_row |= truth == Truth::Unknown;
+            if truth != Truth::NotTrue && self.error.is_none() {
+                let error = self.query.find_error(&row, projected.as_deref());
+                self.error = error.filter(|own| own.affects_other_rows).map(|own| own.error);
             }
+            matches.extend(projected.map(|projected| (row, projected)));
         }
         Ok(matches)
     }

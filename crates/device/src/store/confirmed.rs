@@ -9,6 +9,7 @@ use muster_plan::{DefinitionId, QueryPlan, decode_row, encode_row};
 use muster_protocol::{DeviceId, Digest, Position, get_short_hash};
 use rusqlite::{Connection, OptionalExtension, params};
 
+use super::definitions::retire_query;
 use super::{Format, decode_json, encode_json, open_connection, prepare_file, reset_file};
 use crate::binding::Binding;
 use crate::staged_change::StagedChange;
@@ -38,6 +39,7 @@ const FORMAT: Format = Format {
             id INTEGER PRIMARY KEY CHECK (id = 1), configured_urls TEXT NOT NULL, urls TEXT NOT NULL)",
         super::retained::MIGRATION,
         super::manifests::MIGRATION,
+        super::definitions::MIGRATION,
     ],
 };
 
@@ -400,11 +402,10 @@ fn write_query(transaction: &Connection, write: &QueryWrite) -> Result<RecordId,
             (id, change)
         }
         QueryWrite::Replace { key, binding, change } => {
+            let (id, _) =
+                insert_query(transaction, key, binding, (change.digest, change.is_exhaustive))?;
             transaction.prepare_cached("DELETE FROM sets WHERE key = ?")?.execute([key])?;
-            (
-                insert_query(transaction, key, binding, (change.digest, change.is_exhaustive))?.0,
-                change,
-            )
+            (id, change)
         }
     };
     let mut put = transaction.prepare_cached("REPLACE INTO entries VALUES (?, ?, ?)")?;
@@ -439,7 +440,7 @@ pub(super) fn insert_query(
     }
     let mut find_query = transaction.prepare_cached("SELECT id FROM queries WHERE key = ?")?;
     let replaced_id = find_query.query_row([key], |row| row.get(0)).optional()?;
-    replaced_id.map(|id| delete_query(transaction, id)).transpose()?;
+    replaced_id.map(|id| retire_query(transaction, id)).transpose()?;
     if !transaction.prepare_cached("SELECT 1 FROM plans WHERE id = ?")?.exists([plan_id])? {
         let mut insert_plan = transaction.prepare_cached("INSERT INTO plans VALUES (?, ?)")?;
         insert_plan.execute((plan_id, encode_json(&binding.plan)))?;

@@ -1,6 +1,7 @@
 //! The SQLite files of a device; `docs/contributing/device-store.md` describes them.
 
 mod confirmed;
+mod definitions;
 mod eviction;
 mod files;
 mod manifests;

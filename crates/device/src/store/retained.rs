@@ -13,10 +13,15 @@ pub(super) const MIGRATION: &str = "
 ";
 
 impl ConfirmedStore {
-    /// Also returns the last write that the rows reflect. They are empty if none are stored.
-    pub fn load_retained_rows(&self, key: &str) -> Result<(Vec<u8>, MutationId), Error> {
-        let sql = "SELECT rows, shown_id FROM retained_rows WHERE key = ?";
-        let row = self.connection.prepare_cached(sql)?.query_row([key], |row| row.try_into());
+    /// Also returns the last write that the rows reflect. They are empty if none are stored for
+    /// record `id`: those of another version of the query have another format.
+    pub fn load_retained_rows(
+        &self,
+        key: &str,
+        id: Option<RecordId>,
+    ) -> Result<(Vec<u8>, MutationId), Error> {
+        let sql = "SELECT rows, shown_id FROM retained_rows WHERE key = ? AND query_id = ?";
+        let row = self.connection.prepare_cached(sql)?.query_row((key, id), |row| row.try_into());
         Ok(row.optional()?.unwrap_or_default())
     }
 

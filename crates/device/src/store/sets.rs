@@ -305,6 +305,7 @@ impl ConfirmedStore {
             self.connection.execute_batch("BEGIN")?;
         }
         self.save_working_digest(set_id, digest)?;
+        let (id, replaced_id) = insert_query(&self.connection, key, binding, (digest, true))?;
         let changed = "set_id IN (?1, -?1) AND is_shown <> is_working";
         let sql = format!(
             "DELETE FROM set_pages INDEXED BY set_pages_changed WHERE {changed} AND is_shown"
@@ -314,7 +315,6 @@ impl ConfirmedStore {
             "UPDATE set_pages INDEXED BY set_pages_changed SET is_shown = 1 WHERE {changed}"
         );
         self.execute_in_batch(&sql, [set_id])?;
-        let (id, replaced_id) = insert_query(&self.connection, key, binding, (digest, true))?;
         self.last_group.take_if(|(_, ids)| replaced_id.is_some_and(|id| ids.contains(&id)));
         let checkpoint_id = write_checkpoint(&self.connection, None, checkpoint)?;
         self.execute_in_batch(

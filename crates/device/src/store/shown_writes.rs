@@ -69,6 +69,6 @@ pub(super) fn delete_oldest(transaction: &Connection) -> Result<(), Error> {
     Ok(transaction.execute(sql, [CLOSED_QUERY_COUNT_MAX]).map(drop)?)
 }
 
-fn hash_key(key: &str) -> i64 {
+pub(super) fn hash_key(key: &str) -> i64 {
     xxh3_64(key.as_bytes()).cast_signed()
 }

@@ -63,6 +63,8 @@ INSERT INTO jobs (id, site_id, region_id, depot_id, technician_id, status, kind,
 VALUES (:id, 1, 1, :auth_depot_id, :auth_technician_id, 'assigned', 'repair', 'created');
 ";
 const CHUNK_ROW_COUNT: usize = 16;
+/// A query with a column of this name is a large set, whatever the source.
+pub const SET_COLUMN: &str = "set_marker";
 pub const TECHNICIAN_ID: i64 = 1;
 pub const OTHER_TECHNICIAN_ID: i64 = 2;
 
@@ -187,10 +189,19 @@ impl Backend {
 
     /// Restarts the application with another version of the queries.
     pub fn upgrade_offline(&mut self, edit_queries: impl FnOnce(&str) -> String, queries: &[&str]) {
-        let catalog = compile_catalog(self.source, edit_queries);
+        self.install_catalog(compile_catalog(self.source, edit_queries), queries);
+    }
+
+    pub fn install_catalog(&mut self, catalog: Catalog, queries: &[&str]) {
         self.script.config.catalog = Some(catalog.clone());
         self.catalogs.push(catalog);
         self.restart_offline(queries);
+    }
+
+    /// The device must be connected, and have no bundled catalog.
+    pub fn send_catalog(&mut self, catalog: Catalog) {
+        self.script.receive(ServerMessage::Catalog(catalog.to_json().into()));
+        self.catalogs.push(catalog);
     }
 
     pub fn finish_background_work(&mut self) {
@@ -315,6 +326,14 @@ impl Backend {
 
     pub fn send_set_messages(&mut self, messages: Vec<SetMessage>) {
         for message in messages {
+            if let SetMessage::Chunk { id, index, .. } = message
+                && !self.script.sent.iter().any(|sent| {
+                    matches!(sent, ClientMessage::Set(SetRequest::Chunks { id: own_id, requests, .. })
+                        if *own_id == id && requests.iter().any(|own| own.index == index))
+                })
+            {
+                continue;
+            }
             let mut data = Vec::new();
             encode_set_message(&message, &mut data);
             self.script.receive(ServerMessage::SetData(data.into()));
@@ -324,6 +343,7 @@ impl Backend {
 
     fn is_large_set(&self, plan: &QueryPlan) -> bool {
         match self.source {
+            _ if plan.fields.iter().any(|field| &*field.name == SET_COLUMN) => true,
             Source::Set => matches!(&*plan.name, "my_jobs" | "due_jobs") && plan.sources.len() == 1,
             Source::DerivedFromSet => &*plan.name == "depot_jobs",
             Source::List | Source::DerivedFromList => false,

@@ -12,6 +12,7 @@ mod sets;
 mod sources;
 mod staging;
 mod storage;
+mod updates;
 mod upgrades;
 mod windows;
 mod writes;

@@ -224,25 +224,6 @@ fn pages_of_a_large_set_have_its_pending_writes_at_every_offset() {
 }
 
 #[test]
-fn a_derived_query_is_incomplete_while_its_parent_lacks_a_column_of_its_new_filter() {
-    let add_column = |queries: &str| {
-        let queries =
-            queries.replace("priority, depot_id FROM", "priority, depot_id, site_id FROM");
-        queries.replace("status <> 'closed'", "site_id = 1")
-    };
-    for source in [Source::DerivedFromList, Source::DerivedFromSet] {
-        let mut backend = Backend::start(source, 1, &["my_jobs"]);
-        backend.update_job(1, &[("site_id", Value::Int(1))]);
-        backend.upgrade_offline(add_column, &["my_jobs"]);
-        assert!(!backend.script.get_result("my_jobs").is_complete);
-        backend.connect();
-        backend.send_checkpoint();
-        assert_eq!(backend.get_rows("my_jobs"), "1");
-        assert!(backend.script.get_result("my_jobs").is_complete);
-    }
-}
-
-#[test]
 fn a_job_that_left_the_parent_stays_after_a_restart_while_its_edit_is_pending() {
     for_each_source(|source| {
         let mut backend = Backend::start(source, 2, &["my_jobs"]);

@@ -10,7 +10,8 @@ mod result;
 use std::sync::Arc;
 
 use muster_plan::{
-    ArgumentRanks, ColumnRef, Output, QueryPlan, RowScope, Scope, Truth, Value, copy_ranks,
+    ArgumentRanks, ColumnRef, EvaluationError, Expr, Output, QueryPlan, RowScope, Scope, Truth,
+    Value, copy_ranks,
 };
 
 pub use self::result::DerivedResult;
@@ -26,6 +27,13 @@ pub struct DerivedQuery {
     parent_indexes: Vec<Option<usize>>,
     /// The ranks that [`Self::find_ranks`] has found in the parent.
     pub ranks: ArgumentRanks,
+}
+
+/// An expression of a derived query fails for a confirmed row.
+pub struct RowError {
+    pub error: EvaluationError,
+    /// Otherwise it is in the select list, and does not matter if the LIMIT cuts the row.
+    pub affects_other_rows: bool,
 }
 
 /// A row of the parent, with the columns of the derived query's source.
@@ -57,10 +65,36 @@ impl DerivedQuery {
         ranks.add_entry(&values);
     }
 
-    /// Whether only PostgreSQL can tell if a confirmed row of the parent matches.
-    pub fn is_undecidable(&self, parent_row: &Row) -> bool {
-        !self.plan.sources[0].filter.iter().all(|conjunct| conjunct.is_exact())
-            && self.bind_row(parent_row).test_filter() == Truth::Unknown
+    /// Returns whether a confirmed row of the parent matches, and then its entry.
+    pub fn match_row(&self, parent_row: &Row) -> (Truth, Option<Arc<Row>>) {
+        let row = self.bind_row(parent_row);
+        let truth = row.test_filter();
+        (truth, (truth == Truth::True).then(|| row.create_entry()))
+    }
+
+    /// The error that PostgreSQL would raise for a row of the parent that no conjunct excludes.
+    /// `entry` is `None` if the filter is unknown. After a pending write, an error is only a prediction.
+    pub fn find_error(&self, parent_row: &Row, entry: Option<&Row>) -> Option<RowError> {
+        if parent_row.has_pending_writes()
+            || entry.is_some_and(|own| !own.get_fields().contains(&Value::Unknown))
+        {
+            return None;
+        }
+        let (plan, row) = (&self.plan, self.bind_row(parent_row));
+        let find_error = |expr: &Expr| {
+            let error = expr.evaluate(&row.get_scope()).err();
+            error.filter(|own| *own != EvaluationError::Unpredictable)
+        };
+        let Some(_) = entry else {
+            let error = plan.sources[0].filter.iter().find_map(find_error)?;
+            return Some(RowError { error, affects_other_rows: true });
+        };
+        let errors = plan.fields.iter().enumerate().filter_map(|(index, field)| {
+            let affects_other_rows = matches!(plan.output, Output::Groups { .. })
+                || plan.order.iter().any(|key| key.index == index);
+            Some(RowError { error: find_error(&field.expr)?, affects_other_rows })
+        });
+        errors.max_by_key(|own| own.affects_other_rows)
     }
 
     pub fn get_plan(&self) -> &Arc<QueryPlan> {
@@ -69,8 +103,7 @@ impl DerivedQuery {
 
     /// Returns the entry for a row of the parent's result, if the filter is true.
     pub fn project_row(&self, parent_row: &Row) -> Option<Arc<Row>> {
-        let row = self.bind_row(parent_row);
-        (row.test_filter() == Truth::True).then(|| row.create_entry())
+        self.match_row(parent_row).1
     }
 
     fn bind_row<'a>(&'a self, parent_row: &'a Row) -> SourceRow<'a> {

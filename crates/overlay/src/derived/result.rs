@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use muster_plan::Output;
+use muster_plan::{EvaluationError, Output};
 use serde::{Deserialize, Serialize};
 
-use super::DerivedQuery;
 use super::decision::{Decider, Entry, Previous, Proof, get_root_id};
 use super::evidence::compose_query;
-use crate::compiled::{CompiledQuery, Reads};
+use super::{DerivedQuery, RowError};
+use crate::compiled::CompiledQuery;
 use crate::display::{Window, WindowRows, is_position_known};
 use crate::groups::Groups;
 use crate::log::Log;
@@ -29,6 +29,8 @@ pub struct DerivedResult {
     retained_keys: HashSet<Key>,
     undecided_count: usize,
     omitted_count: usize,
+    /// By the key of the entry.
+    errors: BTreeMap<Key, RowError>,
     /// The rows of `entries`, whatever the LIMIT. Empty for a count.
     rows: RowList,
     groups: Groups,
@@ -78,6 +80,7 @@ impl DerivedResult {
             retained_keys: HashSet::default(),
             undecided_count: 0,
             omitted_count: 0,
+            errors: BTreeMap::new(),
             rows: RowList::default(),
             groups: Groups::default(),
             window,
@@ -150,6 +153,17 @@ impl DerivedResult {
         Some(result)
     }
 
+    /// An error that PostgreSQL would raise in place of the last result.
+    pub fn get_error(&self) -> Option<&EvaluationError> {
+        let rows = &self.last.as_ref()?.result.rows;
+        let is_shown = |key: &Key| {
+            let row = self.entries[key].row.as_ref();
+            row.is_some_and(|row| rows.find_row(row.get_sort_key()).is_some())
+        };
+        let mut errors = self.errors.iter();
+        errors.find(|(key, own)| own.affects_other_rows || is_shown(key)).map(|(_, own)| &own.error)
+    }
+
     /// The keys to decide again, each with its row of `parent` if it has one.
     fn list_changed_rows(
         &self,
@@ -215,7 +229,14 @@ impl DerivedResult {
         Previous { entry, was_shown, was_member, shown_id: last.shown_id }
     }
 
-    fn replace_entry(&mut self, key: Key, was_shown: bool, entry: Option<Entry>) {
+    fn replace_entry(&mut self, key: Key, was_shown: bool, mut entry: Option<Entry>) {
+        self.errors.remove(&key);
+        if let Some(entry) = &mut entry
+            && let Some(error) = self.query.find_error(&entry.parent_row, entry.row.as_deref())
+        {
+            entry.is_omitted |= entry.row.take_if(|_| error.affects_other_rows).is_some();
+            self.errors.insert(key.clone(), error);
+        }
         let (plan, old_entry) = (&self.query.plan, self.entries.remove(&key));
         let [old_row, row] = [&old_entry, &entry].map(|entry| entry.as_ref()?.row.as_ref());
         if let Output::Rows { .. } = plan.output {
@@ -263,13 +284,9 @@ impl DerivedResult {
         has_advanced: bool,
     ) -> QueryResult {
         let plan = &self.query.plan;
-        // After a change of the catalog, the parent has its former fields until it is confirmed.
-        let filter_columns = Reads::new(&plan.sources[0].filter).columns;
-        let has_columns =
-            filter_columns.iter().all(|own| self.query.parent_indexes[own.column].is_some());
         let mut result = QueryResult {
             rows: self.rows.clone(),
-            is_complete: parent.is_complete && has_columns && self.omitted_count == 0,
+            is_complete: parent.is_complete && self.omitted_count == 0,
             has_more_rows: false,
             is_awaiting_confirmation: parent.is_awaiting_confirmation || self.undecided_count > 0,
         };

@@ -1,0 +1,263 @@
+//! After a change of the catalog, a query shows its earlier version until the current one has rows.
+//!
+//! An earlier version with a membership is the query's own `confirmed`. A derived or composed one is
+//! a second query with the same key, whose inputs are loaded but not subscribed.
+
+use std::sync::Arc;
+
+use super::derived::IMMEDIATE_PAGE_COUNT;
+use super::{Effect, Queries};
+use crate::binding::Binding;
+use crate::definition::{Compatibility, Definition};
+use crate::query::{Composed, Query, create_query_key};
+use crate::write_log::WriteLog;
+use crate::{Error, QueryId};
+
+impl Queries {
+    /// Follows a change of the catalog.
+    pub(super) fn define_versions(&mut self) {
+        let definitions = self.catalog.iter().flat_map(Definition::list_definitions);
+        self.definitions = definitions
+            .map(|own| (own.get_name().clone(), (own.compute_id(), Arc::new(own))))
+            .collect();
+        self.has_unsaved_definitions = true;
+        // The next membership is stored only together with them.
+        if self.save_definitions().and_then(|()| self.store.finish_batch()).is_err() {
+            let _ = self.store.abort_batch();
+        }
+    }
+
+    /// Leaves the batch open.
+    pub(super) fn save_definitions(&mut self) -> Result<(), Error> {
+        let Some(catalog) = self.catalog.as_ref().filter(|_| self.has_unsaved_definitions) else {
+            return Ok(());
+        };
+        let names = Vec::from_iter(catalog.queries.iter().map(|plan| plan.get_definition_name()));
+        self.store.save_definitions(self.definitions.values(), &names)
+    }
+
+    /// The version of `query` whose rows the application gets.
+    pub(super) fn get_shown_version<'a>(&'a self, query: &'a Query) -> &'a Query {
+        query.earlier_id.map_or(query, |id| &self.by_id[&id])
+    }
+
+    /// Call it before query `id` is bound again. If the catalog has replaced the derived or composed
+    /// definition that it shows, or the claims have widened, that becomes its earlier version.
+    /// Returns the inputs to release.
+    pub(super) fn keep_shown_version(&mut self, id: QueryId) -> Vec<QueryId> {
+        let definition_id = self.definitions.get(&self.by_id[&id].name).map(|own| own.0);
+        let is_widened = self.by_id[&id].derived.iter().any(|own| self.can_show(&own.binding));
+        let query = self.get_query(id);
+        let is_replaced =
+            std::mem::replace(&mut query.definition_id, definition_id) != definition_id;
+        (query.is_version_stored, query.needs_earlier_version) = (false, true);
+        if !(is_replaced || is_widened) || query.shows_earlier_version() || !query.has_computed_rows() {
+            return Vec::new();
+        }
+        let mut earlier = query.create_earlier_version();
+        (earlier.derived, earlier.composed) = (query.derived.take(), query.composed.take());
+        earlier
+            .derived
+            .iter_mut()
+            .for_each(|own| own.accepts_missing_columns = !own.has_every_column);
+        let input_ids = earlier.list_input_ids();
+        input_ids.iter().for_each(|&input_id| self.get_query(input_id).reader_count += 1);
+        self.insert_earlier_version(id, earlier);
+        input_ids
+    }
+
+    fn insert_earlier_version(&mut self, id: QueryId, earlier: Query) -> QueryId {
+        let earlier_id = self.create_query_id();
+        self.by_id.insert(earlier_id, earlier);
+        self.get_query(id).earlier_id = Some(earlier_id);
+        earlier_id
+    }
+
+    pub(super) fn release_earlier_version(&mut self, id: QueryId) {
+        let earlier = self.get_query(id).earlier_id.take().and_then(|own| self.by_id.remove(&own));
+        self.release_readers(earlier.iter().flat_map(Query::list_input_ids).collect());
+    }
+
+    fn release_readers(&mut self, input_ids: Vec<QueryId>) {
+        for id in input_ids {
+            self.get_query(id).reader_count -= 1;
+            self.remove_query_if_unused(id);
+        }
+    }
+
+    /// Call it with updated results. Returns whether they must be updated again.
+    pub(super) fn switch_versions(&mut self, log: &mut WriteLog) -> bool {
+        let is_unsettled = |query: &Query| {
+            query.is_used() && (!query.is_version_stored || query.shows_earlier_version())
+        };
+        let unsettled = self.by_id.iter().filter(|(_, query)| is_unsettled(query));
+        let mut has_changed = false;
+        for id in Vec::from_iter(unsettled.map(|(&id, _)| id)) {
+            if !self.by_id.get(&id).is_some_and(is_unsettled) {
+                continue;
+            }
+            match self.switch_version(log, id) {
+                Ok(has_switched) => has_changed |= has_switched,
+                Err(error) => {
+                    has_changed = true;
+                    let _ = self.store.abort_batch();
+                    self.effects.push_back(Effect::Error(error.to_string()));
+                    self.recover_confirmed_store(&error);
+                }
+            }
+        }
+        has_changed
+    }
+
+    fn switch_version(&mut self, log: &mut WriteLog, id: QueryId) -> Result<bool, Error> {
+        let mut has_changed = false;
+        if !self.is_current_version_ready(id)
+            && self.by_id[&id].earlier_id.is_some_and(|own| !self.has_inputs(own))
+        {
+            self.release_earlier_version(id);
+            (self.get_query(id).needs_earlier_version, has_changed) = (true, true);
+        }
+        let query = self.get_query(id);
+        if std::mem::take(&mut query.needs_earlier_version)
+            && query.confirmed.is_none()
+            && query.earlier_id.is_none()
+        {
+            has_changed |= self.load_earlier_version(log, id)?;
+        }
+        if self.is_current_version_ready(id) {
+            has_changed |= self.by_id[&id].shows_earlier_version();
+            self.show_current_version(id)?;
+        }
+        Ok(has_changed)
+    }
+
+    /// Inputs that were stored before the earlier version's would show older rows than those on the screen.
+    fn is_current_version_ready(&self, id: QueryId) -> bool {
+        let query = &self.by_id[&id];
+        if !query.is_computed() {
+            return query.confirmed.is_some();
+        }
+        let get_ordinal =
+            |source: &Query| source.confirmed.as_ref().map(|own| own.checkpoint.ordinal);
+        let input = self.get_current_source(query);
+        query.has_computed_rows()
+            && query.derived.as_ref().is_none_or(|own| own.has_every_column)
+            && (input.is_current || get_ordinal(input) >= get_ordinal(self.get_source(query)))
+    }
+
+    /// The switch stands even if the store fails. After a restart it then happens again.
+    fn show_current_version(&mut self, id: QueryId) -> Result<(), Error> {
+        let has_switched = self.by_id[&id].shows_earlier_version();
+        self.release_earlier_version(id);
+        let query = self.get_query(id);
+        query.is_version_stored = true;
+        if has_switched && query.is_computed() {
+            query.is_hidden = false;
+            query.derived.iter_mut().for_each(|own| own.retained_rows.clear());
+            self.clear_membership(id);
+        }
+        let query = &self.by_id[&id];
+        if has_switched {
+            self.store.delete_earlier_rows(&query.key, query.get_record_id())?;
+        }
+        self.store.save_shown_definition(&query.key, query.definition_id)?;
+        self.store.finish_batch()
+    }
+
+    /// Whether the earlier version `id` has the memberships that it was defined for.
+    fn has_inputs(&mut self, id: QueryId) -> bool {
+        let query = &self.by_id[&id];
+        if let Some(composed) = &query.composed {
+            return self.find_composed_inputs(composed).is_some();
+        }
+        let parent = self.get_current_source(query).confirmed.as_ref();
+        let plan = parent.map(|confirmed| confirmed.binding.plan.clone());
+        plan.zip(self.get_query(id).derived.as_mut()).is_some_and(|(plan, own)| own.can_read(&plan))
+    }
+
+    /// Returns whether the store has an earlier version with its inputs.
+    fn load_earlier_version(&mut self, log: &mut WriteLog, id: QueryId) -> Result<bool, Error> {
+        let Query { name, key, definition_id, .. } = &self.by_id[&id];
+        for (definition, was_shown) in
+            self.store.load_earlier_definitions((name, key), *definition_id)?
+        {
+            // An input that the catalog still has is kept up to date, so a definition that this
+            // query has never shown would stand in for the current one for ever.
+            let mut plans = self.catalog.iter().flat_map(|catalog| &catalog.queries);
+            let is_outdated = match &definition {
+                Definition::Derived { parent, .. } => plans.all(|plan| plan.id != parent.id),
+                Definition::Composed { .. } => true,
+            };
+            let is_needed = was_shown || is_outdated && !self.is_current_version_ready(id);
+            if is_needed && self.attach_earlier_version(log, id, &definition, was_shown)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn attach_earlier_version(
+        &mut self,
+        log: &mut WriteLog,
+        id: QueryId,
+        definition: &Definition,
+        was_shown: bool,
+    ) -> Result<bool, Error> {
+        let mut earlier = self.by_id[&id].create_earlier_version();
+        // The arguments or the claims may not fit this version.
+        let Ok(inputs) = definition.list_inputs(&earlier.arguments) else { return Ok(false) };
+        let mut keys = Vec::new();
+        for (plan, arguments) in &inputs {
+            let key = create_query_key(&plan.name, arguments);
+            let stored_key = self.store.find_stored_key(&key, plan.id)?;
+            keys.extend(stored_key.or(was_shown.then_some(key)));
+        }
+        if keys.len() < inputs.len() {
+            return Ok(false);
+        }
+        let mut input_ids = Vec::new();
+        let result = keys.into_iter().zip(&inputs).try_for_each(|(key, (plan, arguments))| {
+            let input_id = match self.ids_by_key.get(&key) {
+                Some(&input_id) => input_id,
+                None => self.add_query(log, Query::new(key, &plan.name, arguments.clone()))?,
+            };
+            self.get_query(input_id).reader_count += 1;
+            input_ids.push(input_id);
+            Ok(())
+        });
+        match definition {
+            _ if result.is_err() => {}
+            Definition::Derived { plan, parent } => {
+                let binding = Binding::from_arguments(plan, &earlier.arguments, &self.claims).ok();
+                earlier.derived = binding.map(|own| {
+                    self.load_derived(log, &earlier, own, (input_ids[0], parent.clone()))
+                });
+            }
+            Definition::Composed { plan, .. } => {
+                earlier.composed =
+                    Composed::new(plan, &earlier.arguments, &inputs, &input_ids).ok();
+            }
+        }
+        // If a successor of its parent lacks a column, the store may still have the parent itself.
+        if let Some(derived) = &mut earlier.derived {
+            let parent = self.by_id[&derived.parent_id].confirmed.as_ref();
+            derived.accepts_missing_columns = parent.is_some_and(|own| {
+                derived.get_compatibility(&own.binding.plan) == Compatibility::Partial
+            });
+        }
+        if !earlier.is_computed() {
+            self.release_readers(input_ids);
+            return result.map(|()| false);
+        }
+        let earlier_id = self.insert_earlier_version(id, earlier);
+        if !self.has_inputs(earlier_id) {
+            self.release_earlier_version(id);
+            return Ok(false);
+        }
+        // A result that is on the screen must not be `loading` in between.
+        let is_shown = self.by_id[&id].shown.as_ref().is_some_and(|own| own.position.is_some());
+        let page_count_max = if is_shown { usize::MAX } else { IMMEDIATE_PAGE_COUNT };
+        self.advance_scan_at_once(log, earlier_id, page_count_max);
+        Ok(true)
+    }
+}

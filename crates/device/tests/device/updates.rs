@@ -1,0 +1,386 @@
+//! A query keeps its rows while a new catalog changes its columns or its form.
+
+use muster_plan::Catalog;
+use proptest::prelude::*;
+use proptest::test_runner::{Config, RngSeed};
+
+use crate::backend::*;
+use crate::script::*;
+
+const FILTER: &str =
+    "depot_id = :auth_depot_id AND technician_id = :auth_technician_id AND status <> 'closed'";
+const JOB_COUNT: u8 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Form {
+    Plain,
+    LargeSet,
+    Composed,
+    /// With the name of the parent.
+    Derived(&'static str),
+}
+
+/// Every version of `my_jobs` has the same jobs.
+#[derive(Clone, Copy, Debug)]
+struct Version {
+    form: Form,
+    /// `my_jobs` and the parents select `priority`, before `title`.
+    has_priority: bool,
+    has_set_parents: bool,
+    /// The parents have a further condition, which every job meets.
+    has_parent_filter: bool,
+}
+
+impl Version {
+    fn new(form: Form, has_priority: bool) -> Self {
+        Self { form, has_priority, has_set_parents: false, has_parent_filter: false }
+    }
+
+    fn compile_catalog(self) -> Catalog {
+        let columns = if self.has_priority { "id, priority, title" } else { "id, title" };
+        let query = match self.form {
+            Form::Plain => format!("SELECT {columns} FROM jobs WHERE {FILTER}"),
+            Form::LargeSet => format!("SELECT {columns}, 1 AS {SET_COLUMN} FROM jobs WHERE {FILTER}"),
+            Form::Composed => format!(
+                "-- keys: all\n-- inputs: jobs\nSELECT {columns}, (SELECT max(priority) FROM jobs WHERE depot_id = :auth_depot_id) AS highest
+                 FROM jobs WHERE {FILTER}"
+            ),
+            Form::Derived(parent) => format!("SELECT {columns} FROM {parent} WHERE {FILTER}"),
+        };
+        let marker =
+            if self.has_set_parents { format!(", 1 AS {SET_COLUMN}") } else { String::new() };
+        let filter = if self.has_parent_filter { "AND priority > 0" } else { "" };
+        let parents = ["depot_jobs", "other_jobs"].map(|name| {
+            format!(
+                "-- name: {name}\nSELECT {columns}, status, technician_id, depot_id{marker} FROM jobs
+                 WHERE depot_id = :auth_depot_id {filter};\n"
+            )
+        });
+        compile_catalog(Source::List, |_| {
+            format!("{}-- name: my_jobs\n{query} ORDER BY id;", parents.concat())
+        })
+    }
+}
+
+fn start_backend(version: Version, queries: &[&str]) -> Backend {
+    let mut backend = Backend::start(Source::List, JOB_COUNT, &[]);
+    backend.install_catalog(version.compile_catalog(), queries);
+    backend.connect();
+    backend.send_checkpoint();
+    backend.clear_history();
+    backend
+}
+
+fn list_columns(result: &QueryResult) -> Vec<&str> {
+    result.columns.iter().map(|(name, _)| &**name).collect()
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    /// As a bundled catalog, offline.
+    Install(Version),
+    /// Over the connection.
+    Deploy(Version),
+    Restart,
+    Resubscribe,
+    Write(u8),
+    Decide {
+        is_accepted: bool,
+    },
+    /// Confirms the queries whose bits are set.
+    Confirm(u8),
+}
+
+fn generate_version() -> impl Strategy<Value = Version> {
+    let forms = vec![
+        Form::Plain,
+        Form::LargeSet,
+        Form::Composed,
+        Form::Derived("depot_jobs"),
+        Form::Derived("other_jobs"),
+    ];
+    (prop::sample::select(forms), any::<[bool; 3]>()).prop_map(
+        |(form, [has_priority, has_set_parents, has_parent_filter])| Version {
+            form,
+            has_priority,
+            has_set_parents,
+            has_parent_filter,
+        },
+    )
+}
+
+fn generate_step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        generate_version().prop_map(Step::Install),
+        generate_version().prop_map(Step::Deploy),
+        Just(Step::Restart),
+        Just(Step::Resubscribe),
+        (1..=JOB_COUNT).prop_map(Step::Write),
+        any::<bool>().prop_map(|is_accepted| Step::Decide { is_accepted }),
+        (0..32u8).prop_map(Step::Confirm),
+    ]
+}
+
+/// Edits the jobs with even numbers, and closes the others.
+fn run_history(first: Version, is_parent_open: bool, steps: Vec<Step>) {
+    let queries = if is_parent_open { &["depot_jobs", "my_jobs"][..] } else { &["my_jobs"] };
+    let mut backend = start_backend(first, queries);
+    // Each write, and whether the device has been told that it is rejected.
+    let (mut writes, mut decided_count) = (Vec::<(u8, bool)>::new(), 0);
+    let mut version = first;
+    for step in steps.into_iter().chain([Step::Confirm(u8::MAX)]) {
+        backend.clear_history();
+        let earlier_writes = writes.clone();
+        match step {
+            Step::Install(next) => {
+                version = next;
+                backend.install_catalog(version.compile_catalog(), queries)
+            }
+            Step::Deploy(next) => {
+                // The stored catalog is that of the last deployment, so the first one is sent unseen.
+                if backend.script.config.catalog.take().is_some() {
+                    backend.restart_offline(&[]);
+                    backend.connect();
+                    backend.send_catalog(version.compile_catalog());
+                    backend.restart_offline(queries);
+                }
+                version = next;
+                backend.connect();
+                backend.send_catalog(version.compile_catalog());
+            }
+            Step::Restart => backend.restart_offline(queries),
+            Step::Resubscribe => {
+                backend.script.unsubscribe("my_jobs");
+                backend.script.subscribe("my_jobs");
+            }
+            Step::Write(number) if writes.contains(&(number, false)) => {}
+            Step::Write(number) => {
+                backend.mutate(if number % 2 == 0 { "edit_job" } else { "close_job" }, number);
+                writes.push((number, false));
+            }
+            Step::Decide { .. } if decided_count == writes.len() => {}
+            Step::Decide { is_accepted } => {
+                backend.connect();
+                backend.run_mutation(is_accepted);
+                backend.send_checkpoint();
+                backend.script.advance_time(SECOND * 2);
+                (writes[decided_count].1, decided_count) = (!is_accepted, decided_count + 1);
+            }
+            Step::Confirm(mask) => {
+                backend.connect();
+                let names = ["depot_jobs", "other_jobs", "my_jobs", "my_jobs#0", "my_jobs#1"];
+                backend.send_partial_checkpoint(|name| {
+                    mask >> names.iter().position(|own| *own == name).unwrap() & 1 == 1
+                });
+            }
+        }
+        let expect_jobs = |writes: &[(u8, bool)]| {
+            let is_written = |number: &u8| writes.contains(&(*number, false));
+            let open = (1..=JOB_COUNT).filter(|number| number % 2 == 0 || !is_written(number));
+            Vec::from_iter(open.map(|number| {
+                (i64::from(number), json!(if is_written(&number) { "edited" } else { "job" }))
+            }))
+        };
+        let changes = backend.script.get_changes("my_jobs");
+        for (index, ResultChange { result, .. }) in changes.iter().enumerate() {
+            let read_job = |row: &std::sync::Arc<Row>| {
+                let mut values = result.format_row(row);
+                assert!(values.iter().all(|(name, value)| match name.as_str() {
+                    "id" | "title" => value.is_string(),
+                    _ => *value == 1,
+                }));
+                (read_number(row), values["title"].take())
+            };
+            let jobs = Vec::from_iter(result.rows.iter().map(read_job));
+            let is_last = index + 1 == changes.len();
+            assert!(
+                jobs == expect_jobs(&writes) || !is_last && jobs == expect_jobs(&earlier_writes),
+                "{step:?} gave {:?} with {jobs:?} after the writes {writes:?}",
+                result.status
+            );
+            if result.status == QueryStatus::Current && is_last {
+                let columns = version.compile_catalog().list_output_columns("my_jobs").unwrap();
+                assert_eq!(*result.columns, columns);
+            }
+        }
+    }
+    assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current);
+}
+
+proptest! {
+    #![proptest_config(Config {
+        rng_seed: RngSeed::Fixed(24),
+        failure_persistence: None,
+        ..Config::default()
+    })]
+
+    #[test]
+    fn every_result_has_the_confirmed_jobs_and_the_writes_while_the_catalog_changes(
+        first in generate_version(),
+        is_parent_open: bool,
+        steps in prop::collection::vec(generate_step(), 1..14),
+    ) {
+        run_history(first, is_parent_open, steps);
+    }
+}
+
+#[test]
+fn a_change_of_columns_changes_every_row() {
+    let mut backend = Backend::start(Source::List, 2, &["my_jobs"]);
+    backend.upgrade_offline(
+        |queries| queries.replace("status, due_at", "status, due_at AS deadline"),
+        &["my_jobs"],
+    );
+    backend.connect();
+    backend.send_checkpoint();
+    let diff = backend.script.get_changes("my_jobs").last().unwrap().compute_diff();
+    assert_eq!((diff.removed, diff.added), (vec![0, 1], vec![0, 1]));
+}
+
+#[test]
+fn a_derived_query_shows_its_earlier_version_while_its_parent_lacks_a_column_of_its_new_filter() {
+    let add_column = |queries: &str| {
+        let queries =
+            queries.replace("priority, depot_id FROM", "priority, depot_id, site_id FROM");
+        queries.replace("status <> 'closed'", "site_id = 1")
+    };
+    for source in [Source::DerivedFromList, Source::DerivedFromSet] {
+        // The count was never opened, but works offline as for any new argument.
+        let mut backend = Backend::start(source, 2, &["my_jobs"]);
+        backend.update_job(1, &[("site_id", muster_plan::Value::Int(1))]);
+        backend.clear_history();
+        backend.upgrade_offline(add_column, &["my_jobs", "my_job_count"]);
+        backend.connect();
+        backend.send_checkpoint();
+        assert_eq!(backend.get_history("my_jobs"), ["1 2", "1"]);
+        assert_eq!(backend.get_history("my_job_count"), ["2", "1"]);
+    }
+}
+
+#[test]
+fn a_query_that_leaves_the_catalog_keeps_its_rows() {
+    for form in [Form::Plain, Form::Composed, Form::Derived("depot_jobs")] {
+        let version = Version::new(form, false);
+        let mut backend = start_backend(version, &["my_jobs"]);
+        backend.script.config.catalog = None;
+        backend.restart_offline(&[]);
+        backend.connect();
+        backend.send_catalog(version.compile_catalog());
+        backend.script.subscribe("my_jobs");
+        backend
+            .send_catalog(compile_catalog(Source::List, |own| own.replace("my_jobs", "renamed")));
+        let result = backend.script.get_result("my_jobs");
+        assert!(matches!(result.status, QueryStatus::Error { .. }), "{form:?}");
+        assert_eq!(backend.get_history("my_jobs"), ["1 2 3 4 5 6"], "{form:?}");
+    }
+}
+
+#[test]
+fn an_earlier_version_is_hidden_from_other_claims() {
+    for form in [Form::Plain, Form::Composed, Form::Derived("other_jobs")] {
+        let mut backend = start_backend(Version::new(form, false), &["my_jobs"]);
+        let version = Version::new(Form::Derived("depot_jobs"), true);
+        backend.install_catalog(version.compile_catalog(), &["my_jobs"]);
+        for depot_id in [4, 3] {
+            let token = create_token(json!({"technician_id": TECHNICIAN_ID, "depot_id": depot_id}));
+            backend.script.request(Request::SetToken(token)).unwrap();
+        }
+        assert_eq!(backend.get_history("my_jobs"), ["1 2 3 4 5 6", "", "1 2 3 4 5 6"], "{form:?}");
+    }
+}
+
+#[test]
+fn a_new_parent_that_was_stored_earlier_brings_no_job_back() {
+    let mut backend = start_backend(Version::new(Form::Plain, false), &["depot_jobs", "my_jobs"]);
+    backend.script.unsubscribe("depot_jobs");
+    backend.assign_job(1, OTHER_TECHNICIAN_ID);
+    backend.send_checkpoint();
+    let version = Version::new(Form::Derived("depot_jobs"), false);
+    backend.install_catalog(version.compile_catalog(), &["my_jobs"]);
+    assert_eq!(backend.get_rows("my_jobs"), "2 3 4 5 6");
+}
+
+/// Installs `catalog` on a store that lacks the earlier definitions, as those of 5416902 do.
+fn install_without_definitions(backend: &mut Backend, catalog: Catalog) {
+    backend.script.close();
+    let path = backend.script.config.store_path.with_file_name("store-confirmed");
+    let sql = "DELETE FROM definitions; DELETE FROM shown_definitions";
+    rusqlite::Connection::open(path).unwrap().execute_batch(sql).unwrap();
+    backend.install_catalog(catalog, &["my_jobs"]);
+}
+
+#[test]
+fn without_its_earlier_definition_a_derived_query_reads_only_a_parent_with_the_same_rows() {
+    let version = Version::new(Form::Derived("depot_jobs"), false);
+    for has_parent_filter in [false, true] {
+        let mut backend = start_backend(version, &["my_jobs"]);
+        let next = Version { has_priority: true, has_parent_filter, ..version };
+        install_without_definitions(&mut backend, next.compile_catalog());
+        let result = backend.script.get_result("my_jobs");
+        assert_eq!(list_columns(result), ["id", "priority", "title"]);
+        assert_eq!(result.status == QueryStatus::Loading, has_parent_filter);
+        let priorities = Vec::from_iter(result.rows.iter().map(|row| row.get_values()[1].clone()));
+        assert_eq!(
+            priorities,
+            vec![muster_plan::Value::Unknown; if has_parent_filter { 0 } else { 6 }]
+        );
+    }
+}
+
+#[test]
+fn without_its_earlier_definition_a_composed_query_finds_its_reordered_parts() {
+    let compile_counts = |statuses: [&str; 2]| {
+        let counts = statuses.map(|status| {
+            format!("(SELECT count(*) FROM jobs WHERE depot_id = :auth_depot_id AND status = '{status}') AS {status}")
+        });
+        compile_catalog(Source::List, |_| {
+            format!("-- name: my_jobs\nSELECT {};", counts.join(", "))
+        })
+    };
+    let mut backend = Backend::start(Source::List, JOB_COUNT, &[]);
+    backend.install_catalog(compile_counts(["assigned", "unassigned"]), &["my_jobs"]);
+    backend.connect();
+    backend.send_checkpoint();
+    install_without_definitions(&mut backend, compile_counts(["unassigned", "assigned"]));
+    let result = backend.script.get_result("my_jobs");
+    assert_eq!(
+        Json::from(result.format_row(&result.rows[0])),
+        json!({"unassigned": 1, "assigned": 6})
+    );
+}
+
+#[test]
+fn a_derived_query_reports_an_error_only_if_postgres_would() {
+    let cases = [
+        ("id FROM depot_jobs WHERE 1 / priority = 1 ORDER BY id", true, "0 1 3"),
+        ("id FROM depot_jobs WHERE priority <> 0 AND 1 / priority = 1 ORDER BY id", false, "0 1 3"),
+        ("id, 1 / priority AS share FROM depot_jobs ORDER BY id", true, "0 1 2 3"),
+        ("id, 1 / priority AS share FROM depot_jobs ORDER BY id LIMIT 2", false, "0 1"),
+        ("id FROM depot_jobs ORDER BY 1 / priority, id LIMIT 2", true, "0 1"),
+        ("count(*) AS job_count FROM depot_jobs WHERE 1 / priority = 1", true, "3"),
+    ];
+    for source in [Source::DerivedFromList, Source::DerivedFromSet] {
+        for (query, has_error, rows) in cases {
+            let mut backend = Backend::start(source, 3, &[]);
+            backend.upgrade_offline(
+                |own| format!("{own}-- name: shares\nSELECT {query};"),
+                &["shares"],
+            );
+            backend.connect();
+            for priority in [0, 1] {
+                backend.update_job(2, &[("priority", muster_plan::Value::Int(priority))]);
+                backend.send_checkpoint();
+                let expected = match has_error && priority == 0 {
+                    true => QueryStatus::Error { message: "division by zero".into() },
+                    false => QueryStatus::Current,
+                };
+                assert_eq!(
+                    backend.script.get_result("shares").status,
+                    expected,
+                    "{source:?} {query}"
+                );
+                assert!(priority == 1 || backend.get_rows("shares") == rows, "{source:?} {query}");
+            }
+        }
+    }
+}
