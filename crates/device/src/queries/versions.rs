@@ -51,7 +51,10 @@ impl Queries {
         let is_replaced =
             std::mem::replace(&mut query.definition_id, definition_id) != definition_id;
         (query.is_version_stored, query.needs_earlier_version) = (false, true);
-        if !(is_replaced || is_widened) || query.shows_earlier_version() || !query.has_computed_rows() {
+        if !(is_replaced || is_widened)
+            || query.shows_earlier_version()
+            || !query.has_computed_rows()
+        {
             return Vec::new();
         }
         let mut earlier = query.create_earlier_version();
