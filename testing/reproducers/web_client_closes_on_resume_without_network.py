@@ -1,4 +1,4 @@
-"""An open web client closes for good if it must start a worker while the device has no network.
+"""An open web client must keep working if it has to start a worker while the device has no network.
 
 The page is loaded and synced, and its files are served with `Cache-Control: no-cache`. The network fails. Then the
 browser freezes and resumes the only tab, or (second case) the user closes the leading one of two tabs.
@@ -36,4 +36,4 @@ def check(cluster, has_trigger):
     require_promise(not failures, "; ".join(failures))
 
 
-run_reproducer(check, known_failure="Failure")
+run_reproducer(check)

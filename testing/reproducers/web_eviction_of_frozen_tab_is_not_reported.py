@@ -1,4 +1,4 @@
-"""Unsent writes that are evicted while their tab is frozen are lost, and `lostWriteCount` stays 0.
+"""`lostWriteCount` must report unsent writes that are evicted while their tab is frozen.
 
 Control: the tab is closed during the eviction instead of frozen.
 """
@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
     return f"({lost_count} lost, {reported_counts} reported)"
 
 
-run_reproducer(check, known_failure="saved writes are lost; lostWriteCount is")
+run_reproducer(check)

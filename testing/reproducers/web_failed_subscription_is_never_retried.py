@@ -1,4 +1,4 @@
-"""A web query that was subscribed while the token lacked its claim stays `error` after `setToken` supplies it.
+"""A web query that was subscribed while the token lacked its claim must get its rows after `setToken` supplies it.
 
 A later subscription in the same tab joins the failed one. Control: the query is subscribed after `setToken`.
 """
@@ -31,4 +31,4 @@ def check(cluster, has_trigger):
                     f"with {len(result['rows'])} of 2 rows: {result.get('error')}")
 
 
-run_reproducer(check, known_failure="35 s after setToken, connection is")
+run_reproducer(check)

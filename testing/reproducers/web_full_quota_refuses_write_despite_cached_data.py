@@ -1,4 +1,4 @@
-"""When other files of the origin fill its quota, the web SDK refuses every write and deletes no downloaded data.
+"""When other files of the origin fill its quota, the web SDK must still save writes.
 
 The store has an unsubscribed large set of several MB, and its reserve file. Control: the other files leave 8 MB free.
 """
@@ -49,4 +49,4 @@ def check(cluster, has_trigger):
                                   f"although the store keeps {store_size / 1e6:.0f} MB of downloaded data and reserve")
 
 
-run_reproducer(check, known_failure="MB of downloaded data and reserve")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""A tab that opens while another tab writes reports lost writes, although nothing was evicted and all are applied.
+"""A tab that opens while another tab writes must report no lost writes.
 
 Control: the first tab has finished its writes before the second one opens.
 """
@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
                     f"all {write_count} writes are applied, but after opening {opening_count} the tabs have lostWriteCount {lost_counts}")
 
 
-run_reproducer(check, known_failure="writes are applied, but after opening")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""A resumed tab shows a reassigned row as `current` for as long as its new worker takes to load.
+"""A resumed tab must not show a reassigned row as `current`.
 
 The tab is frozen, a row is reassigned, and the tab resumes on a network on which requests hang.
 Control: the same network fault and reassignment without the freeze.
@@ -28,4 +28,4 @@ def check(cluster, has_trigger):
     return f"({result['status']})"
 
 
-run_reproducer(check, known_failure="s after its reassignment, row 1 is shown with the status current, and connection")
+run_reproducer(check)

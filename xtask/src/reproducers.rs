@@ -31,7 +31,7 @@ fn install_ruff() -> anyhow::Result<PathBuf> {
 pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let postgres = install_postgres()?;
     let kotlin = mobile::Kotlin::install()?;
-    web::install_browsers()?;
+    let geckodriver = web::install_browsers()?;
     web::build_sdk()?;
     rust::build_tests()?;
     let root = get_repository_root();
@@ -47,6 +47,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         .env("MUSTER_NEWEST_POSTGRES_BIN", rust::install_newest_postgres()?)
         .env("MUSTER_RELEASE", upgrade::install_releases()?.pop().expect("there is a release"))
         .env("MUSTER_CHECKOUT", root)
+        .env("MUSTER_GECKODRIVER", geckodriver)
         .env("MUSTER_KOTLIN_PREFIX", kotlin.prefix);
     run_command(&mut command)
 }

@@ -1,20 +1,31 @@
 import type { Catalog, Mutation, Query, Row } from './definitions.js';
 import { removeStore } from './deletion.js';
-import { DurabilityMonitor } from './durability.js';
+import { DurabilityMonitor, type Marker } from './durability.js';
 import { type ErrorFields, MusterError } from './errors.js';
+import { ExpiryTimer } from './expiry.js';
 import { Link } from './link.js';
 import {
   type ClosedMessage,
   getClientLockName,
   MESSAGE_VERSION,
   type Operation,
+  type OwnerMessage,
   type QueryTarget,
   type Response,
   type ResultChange,
+  type Settings,
   type SharedState,
+  type WorkerOptions,
+  type WriteKey,
 } from './messages.js';
-import { competeForStore, waitForAbort } from './ownership.js';
-import { applyChange, HIDDEN_RESULT, LOADING_RESULT, replaceRows } from './results.js';
+import { competeForStore, loadModule, waitForAbort } from './ownership.js';
+import {
+  applyChange,
+  HIDDEN_RESULT,
+  LOADING_RESULT,
+  replaceRows,
+  setConfirmation,
+} from './results.js';
 import type { PendingWrite, QueryResult, Rejection, SavedWrite, SyncStatus } from './state.js';
 import { encodeArguments } from './values.js';
 
@@ -33,6 +44,8 @@ export interface ClientOptions {
 
 /** A query stays subscribed for this long after its last listener, for a screen that returns. */
 const UNSUBSCRIBE_DELAY_MS = 1000;
+/** A subscription that the store has refused is sent again after this time, or a new token. */
+const RESUBSCRIBE_DELAY_MS = 5000;
 
 interface LiveQuery {
   readonly target: QueryTarget;
@@ -40,7 +53,18 @@ interface LiveQuery {
   result: QueryResult<object>;
   /** The current owner's id for the query, from the response to `subscribe`. */
   queryId?: number | undefined;
+  /** The owner reports the result as `current`, but its confirmation is too old for that. */
+  isExpired?: boolean;
   unsubscribeTimer?: ReturnType<typeof setTimeout>;
+  /** Set while the store has refused the subscription. */
+  retryTimer?: ReturnType<typeof setTimeout> | undefined;
+}
+
+/** The worker that this tab runs. `marker` is the cookie from before its start. */
+interface OwnWorker {
+  readonly ownerId: string;
+  readonly marker: Marker | undefined;
+  readonly signal: AbortSignal;
 }
 
 /** One tab's handle on a store. All tabs of an origin share the store and its connection. */
@@ -51,9 +75,14 @@ export class Client {
   private readonly dueListeners = new Set<() => void>();
   private readonly unansweredCalls = new Set<Promise<unknown>>();
   private readonly durability: DurabilityMonitor;
+  private readonly expiry: ExpiryTimer;
+  private ownWorker: OwnWorker | undefined;
+  /** What this tab has set or seen, which an owner that opened without it gets again. */
+  private settings: Settings;
   private state: SharedState;
   private status: SyncStatus;
   private isOpen = false;
+  private isHidden = false;
 
   private constructor(
     options: ClientOptions,
@@ -61,10 +90,13 @@ export class Client {
     version: string,
     private readonly lifetime: AbortController,
   ) {
-    const { name, urls, token, isOnline = true } = options;
-    const ownSettings = { token, isOnline };
+    const { name, urls, token, isOnline } = options;
+    const { signal } = lifetime;
+    this.settings = { token, isOnline };
     this.state = {
-      settings: ownSettings,
+      storeId: '',
+      confirmations: [],
+      settings: this.settings,
       status: {
         connection: 'connecting',
         lastError: null,
@@ -77,32 +109,38 @@ export class Client {
       },
       rejections: [],
     };
-    this.durability = new DurabilityMonitor(name, () => {
+    const publishDurability = () => {
       this.publishStatus();
       queueMicrotask(() => this.notifyListeners());
-    });
+    };
+    this.durability = new DurabilityMonitor(name, publishDurability, signal);
+    this.expiry = new ExpiryTimer(() => this.finishMessage(), signal);
     this.status = { ...this.state.status, ...this.durability.getDurability() };
     this.link = new Link(name, clientId, version, {
-      handleOwner: () => this.queries.forEach((query) => this.sendSubscribe(query)),
-      handleState: (state) => {
-        this.updateState(state);
-        const { lastMutationId, pendingWriteCount } = this.state.status;
-        this.durability.recordWrites(lastMutationId, pendingWriteCount);
-      },
+      handleOwner: () => this.restoreSession(),
+      handleState: (message) => this.receiveState(message),
       handleChanges: (changes) => this.applyChanges(changes),
-      finishMessage: () => this.notifyListeners(),
+      finishMessage: () => this.finishMessage(),
       handleError: (error) => this.stopClient(error),
       handleClosure: (code) => this.hideStore(code),
     });
-    const getWorkerOptions = () => {
-      const settings = this.isOpen ? this.state.settings : ownSettings;
-      return { name, version, urls, catalog: options.catalog?.json, settings };
+    const prepareWorker = async (workerSignal: AbortSignal): Promise<WorkerOptions> => {
+      // A resumed tab has yet to learn what the others did meanwhile.
+      await this.link.drainMessages();
+      const [ownerId, catalog] = [crypto.randomUUID(), options.catalog?.json];
+      if (!workerSignal.aborted) {
+        this.ownWorker = { ownerId, marker: this.durability.loadMarker(), signal: workerSignal };
+      }
+      const isTakeover = this.isOpen || token === undefined;
+      const settings = this.isOpen
+        ? this.settings
+        : mergeSettings({ token, isOnline }, this.settings);
+      return { name, version, urls, catalog, ownerId, settings, isTakeover };
     };
-    const { signal } = lifetime;
-    competeForStore(name, getWorkerOptions, (error) => this.stopClient(error), signal);
+    competeForStore(name, prepareWorker, (error) => this.stopClient(error), signal);
     // The device then dials at once, instead of at the end of its backoff.
     const redial = () => {
-      if (this.state.settings.isOnline) this.setOnline(true).catch(() => {});
+      if (this.settings.isOnline !== false) this.setOnline(true).catch(() => {});
     };
     addEventListener('online', redial, { signal });
   }
@@ -120,6 +158,10 @@ export class Client {
     });
     const client = new Client(options, clientId, version, lifetime);
     try {
+      // Every tab loads the module now, so that it can take over without a network.
+      await loadModule().catch(({ message }: Error) => {
+        throw new MusterError({ code: 'worker_failed', message });
+      });
       // The store may be open in another tab, for another subject.
       if (options.token !== undefined) await client.setToken(options.token);
       if (options.isOnline !== undefined) await client.setOnline(options.isOnline);
@@ -176,6 +218,7 @@ export class Client {
       if (!live.listeners.delete(notify) || live.listeners.size > 0) return;
       live.unsubscribeTimer = setTimeout(() => {
         this.queries.delete(key);
+        clearTimeout(live.retryTimer);
         this.link.sendRequest({ op: 'unsubscribe', ...target }, () => {});
       }, UNSUBSCRIBE_DELAY_MS);
     };
@@ -187,6 +230,11 @@ export class Client {
     values: NoInfer<Arguments>,
   ): QueryResult<Columns> {
     const live = this.queries.get(JSON.stringify(createTarget(query, values)));
+    // The timer is late after a long task of the page.
+    if (live?.result.status === 'current' && this.expiry.getExpiredTime(live.queryId)) {
+      this.expireResults();
+      queueMicrotask(() => this.notifyListeners());
+    }
     return live?.result ?? LOADING_RESULT;
   }
 
@@ -222,6 +270,19 @@ export class Client {
     return { mutationId: response.mutation_id as number, isDurable };
   }
 
+  /**
+   * After `mutate` has failed with `write_outcome_unknown`, returns the id under which its write was
+   * saved, or `undefined` if it was not. `writeKey` is that of the error.
+   */
+  async findWrite(writeKey: string): Promise<number | undefined> {
+    const key = JSON.parse(writeKey) as WriteKey | null;
+    if (typeof key?.requestKey !== 'string') {
+      const message = `writeKey ${writeKey} is not that of a MusterError`;
+      throw new MusterError({ code: 'invalid_request', message });
+    }
+    return (await this.call({ op: 'find_write', key })).mutation_id;
+  }
+
   /** Applies to all tabs. */
   async setOnline(isOnline: boolean): Promise<void> {
     await this.call({ op: 'set_online', online: isOnline });
@@ -237,7 +298,11 @@ export class Client {
    * and unacknowledged rejections wait for the next `open` with a token of the same subject.
    */
   async signOut(): Promise<void> {
-    await this.call({ op: 'sign_out' });
+    const wasRunning = !this.lifetime.signal.aborted;
+    await this.call({ op: 'sign_out' }).catch((error: MusterError) => {
+      // Another tab was first, or the owner signed out and ended before its response.
+      if (!wasRunning || error.code !== 'signed_out') throw error;
+    });
     this.hideStore('signed_out');
   }
 
@@ -290,6 +355,7 @@ export class Client {
   async close(): Promise<void> {
     while (this.unansweredCalls.size > 0) await Promise.allSettled(this.unansweredCalls);
     this.stopClient({ code: 'closed', message: 'the client is closed' });
+    this.link.close();
   }
 
   private call(operation: Operation): Promise<Response> {
@@ -304,16 +370,81 @@ export class Client {
 
   private async readRows<Columns extends object>(operation: Operation) {
     const { result } = await this.call(operation);
-    return replaceRows([], result as ResultChange) as QueryResult<Columns>;
+    const page = replaceRows([], result as ResultChange) as QueryResult<Columns>;
+    if (page.status !== 'current') return page;
+    return setConfirmation(page, this.expiry.getExpiredTime(result?.queryId));
+  }
+
+  private receiveState({ type, ownerId, sentAtMs, state }: OwnerMessage): void {
+    const wasSignedIn = this.isOpen && this.state.status.connection !== 'signed_out';
+    // The ids of the previous owner's queries end here.
+    if (type === 'owner') this.expireResults(true);
+    this.updateState(state);
+    if (state.confirmations) this.expiry.setConfirmations(state.confirmations);
+
+    const { storeId, status } = this.state;
+    const { lastMutationId, pendingWriteCount } = status;
+    const record = { storeId, lastMutationId, pendingWriteCount };
+    const own = this.ownWorker;
+    const isOwner = own?.ownerId === ownerId && !own.signal.aborted;
+    if (isOwner && type === 'owner') this.durability.compareStore(own.marker, record);
+    else this.durability.recordWrites(record, isOwner, sentAtMs);
+
+    if (wasSignedIn && status.connection === 'signed_out' && type === 'owner') {
+      return this.hideStore('signed_out');
+    }
+    if (!state.settings) return;
+    const previousToken = this.settings.token;
+    this.settings = mergeSettings(state.settings, this.settings);
+    if (type === 'owner' || this.settings.token === previousToken) return;
+    for (const query of this.queries.values()) if (query.retryTimer) this.sendSubscribe(query);
+  }
+
+  /** Gives a new owner this tab's subscriptions, and the settings that it lacks. */
+  private restoreSession(): void {
+    const { token, isOnline } = this.settings;
+    const restore = (operation: Operation) => this.link.sendRequest(operation, () => {}, true);
+    if (this.isOpen && isOnline !== undefined) restore({ op: 'set_online', online: isOnline });
+    if (this.isOpen && token !== undefined) restore({ op: 'set_token', token });
+    this.queries.forEach((query) => this.sendSubscribe(query));
+  }
+
+  private finishMessage(): void {
+    this.expireResults();
+    this.notifyListeners();
+  }
+
+  /** Shows each result that its owner reports as `current` as that or as `stale`, by its age. */
+  private expireResults(isOwnerGone = false): void {
+    const currentIds: number[] = [];
+    for (const query of this.queries.values()) {
+      const { queryId, result, isExpired } = query;
+      if (queryId === undefined || !(result.status === 'current' || isExpired)) continue;
+      const confirmedAtMs = this.expiry.getExpiredTime(queryId, isOwnerGone);
+      if (confirmedAtMs === undefined) currentIds.push(queryId);
+      const status = confirmedAtMs === undefined ? 'current' : 'stale';
+      if (status === result.status) continue;
+      this.setResult(query, setConfirmation(result, confirmedAtMs));
+      query.isExpired = status === 'stale';
+    }
+    this.expiry.schedule(currentIds);
   }
 
   private sendSubscribe(query: LiveQuery): void {
     query.queryId = undefined;
-    this.link.sendRequest({ op: 'subscribe', ...query.target }, ({ result, error }) => {
+    clearTimeout(query.retryTimer);
+    query.retryTimer = undefined;
+    const handleResponse = ({ result, error }: Response) => {
       query.queryId = result?.queryId;
       if (result) this.setResult(query, replaceRows(query.result.rows, result));
-      if (error) this.failQuery(query, error);
-    });
+      if (!error) return;
+      this.failQuery(query, error);
+      if (this.lifetime.signal.aborted) return;
+      if (this.queries.get(JSON.stringify(query.target)) !== query) return;
+      query.retryTimer = setTimeout(() => this.sendSubscribe(query), RESUBSCRIBE_DELAY_MS);
+    };
+    const isRestoration = query.result.status !== 'loading';
+    this.link.sendRequest({ op: 'subscribe', ...query.target }, handleResponse, isRestoration);
     if (this.lifetime.signal.aborted) queueMicrotask(() => this.notifyListeners());
   }
 
@@ -327,11 +458,13 @@ export class Client {
 
   private failQuery(query: LiveQuery, { message }: ErrorFields): void {
     if (query.result === HIDDEN_RESULT) return;
+    if (query.result.status === 'error' && query.result.error === message) return;
     this.setResult(query, { ...query.result, status: 'error', error: message });
   }
 
   private setResult(query: LiveQuery, result: QueryResult<object>): void {
     query.result = result;
+    query.isExpired = false;
     query.listeners.forEach((listener) => this.dueListeners.add(listener));
   }
 
@@ -356,20 +489,30 @@ export class Client {
     }
   }
 
-  /** Closes the client, and drops its token and all that it has shown. */
+  /** Closes the client, also one that has failed, and drops its token and all that it has shown. */
   private hideStore(code: ClosedMessage['code']): void {
-    if (this.lifetime.signal.aborted) return;
-    this.updateState({ settings: { token: undefined, isOnline: false }, rejections: [] });
+    if (this.isHidden) return;
+    this.isHidden = true;
+    this.link.close();
+    if (code === 'store_deleted') this.durability.forgetDeletedStore();
+    this.settings = { token: undefined, isOnline: false };
+    this.updateState({ settings: this.settings, rejections: [] });
     this.queries.forEach((query) => this.setResult(query, HIDDEN_RESULT));
     const message = code === 'signed_out' ? 'the user has signed out' : 'the store was deleted';
-    this.stopClient({ code, message });
+    this.endSession({ code, message });
   }
 
   private stopClient(error: ErrorFields): void {
-    if (this.lifetime.signal.aborted) return;
+    if (!this.lifetime.signal.aborted) this.endSession(error);
+  }
+
+  private endSession(error: ErrorFields): void {
     this.lifetime.abort();
-    this.link.close(error);
-    this.queries.forEach((query) => this.failQuery(query, error));
+    this.link.stop(error);
+    for (const query of this.queries.values()) {
+      clearTimeout(query.retryTimer);
+      this.failQuery(query, error);
+    }
     const status = {
       ...this.state.status,
       connection: error.code === 'signed_out' ? 'signed_out' : 'closed',
@@ -378,6 +521,10 @@ export class Client {
     this.updateState({ status });
     this.notifyListeners();
   }
+}
+
+function mergeSettings(preferred: Settings, other: Settings): Settings {
+  return { token: preferred.token ?? other.token, isOnline: preferred.isOnline ?? other.isOnline };
 }
 
 function createTarget(query: Query, values: object): QueryTarget {

@@ -1,7 +1,8 @@
-import type { ErrorFields } from './errors.js';
+import { createUnknownOutcome, type ErrorFields } from './errors.js';
 import {
   type ClosedMessage,
   getChannelName,
+  getRequestKey,
   type Operation,
   type OwnerMessage,
   type Request,
@@ -9,6 +10,7 @@ import {
   type ResultChange,
   type SharedState,
   type TabMessage,
+  type WriteKey,
 } from './messages.js';
 
 const UNANSWERED_COUNT_MAX = 10_000;
@@ -16,7 +18,7 @@ const UNANSWERED_COUNT_MAX = 10_000;
 export interface LinkListener {
   /** The owner has changed, and has none of this client's subscriptions. */
   handleOwner(): void;
-  handleState(state: Partial<SharedState>): void;
+  handleState(message: OwnerMessage): void;
   handleChanges(changes: readonly ResultChange[]): void;
   /** Everything in one message has been delivered. */
   finishMessage(): void;
@@ -27,7 +29,10 @@ export interface LinkListener {
 interface UnansweredRequest {
   readonly operation: Operation;
   readonly onResponse: (response: Response) => void;
+  readonly isRestoration: boolean;
+  /** The current owner has been sent the request. */
   isSent: boolean;
+  retryKey?: WriteKey;
 }
 
 /**
@@ -41,6 +46,9 @@ export class Link {
   private outbox: number[] = [];
   private nextRequestId = 1;
   private ownerId: string | undefined;
+  /** The store and its last write, as the current owner has reported them. */
+  private position = { storeId: '', baseId: 0 };
+  private readonly barriers = new Map<string, () => void>();
   private closeError: ErrorFields | undefined;
 
   constructor(
@@ -56,23 +64,53 @@ export class Link {
   }
 
   /** The requests of one task travel, and are answered, together. */
-  sendRequest(operation: Operation, onResponse: (response: Response) => void): void {
+  sendRequest(
+    operation: Operation,
+    onResponse: (response: Response) => void,
+    isRestoration = false,
+  ): void {
     if (this.closeError) return onResponse({ error: this.closeError });
     if (this.unanswered.size >= UNANSWERED_COUNT_MAX && !isSubscription(operation)) {
       const message = `${UNANSWERED_COUNT_MAX} requests are already waiting for the store`;
       return onResponse({ error: { code: 'limit_exceeded', message } });
     }
     const id = this.nextRequestId++;
-    this.unanswered.set(id, { operation, onResponse, isSent: false });
+    this.unanswered.set(id, { operation, onResponse, isRestoration, isSent: false });
     if (this.outbox.push(id) === 1) queueMicrotask(() => this.flushOutbox());
   }
 
-  close(error: ErrorFields): void {
+  /** Resolves once the messages that were sent before this call have been delivered. */
+  drainMessages(): Promise<void> {
+    const [id, sender] = [crypto.randomUUID(), new BroadcastChannel(this.channel.name)];
+    sender.postMessage({ type: 'barrier', id } satisfies TabMessage);
+    sender.close();
+    return new Promise((resolve) => this.barriers.set(id, resolve));
+  }
+
+  /** Fails the unanswered and all later requests. Only a closure of the store is still delivered. */
+  stop(error: ErrorFields): void {
     this.closeError = error;
-    this.channel.close();
     this.outbox = [];
-    for (const request of this.unanswered.values()) request.onResponse({ error });
+    // An owner answers every request that it has run before it announces a sign-out.
+    if (error.code !== 'signed_out') this.markRetries();
+    for (const { operation, onResponse, retryKey } of this.unanswered.values()) {
+      const isUnknown = operation.op === 'mutate' && retryKey && error.code !== 'store_deleted';
+      onResponse({ error: isUnknown ? createUnknownOutcome(retryKey, error.message) : error });
+    }
     this.unanswered.clear();
+  }
+
+  close(): void {
+    this.channel.close();
+  }
+
+  /** The current owner will not answer the requests that it has been sent. */
+  private markRetries(): void {
+    for (const [id, request] of this.unanswered) {
+      if (!request.isSent) continue;
+      request.retryKey ??= { requestKey: getRequestKey(this.clientId, id), ...this.position };
+      request.isSent = false;
+    }
   }
 
   private flushOutbox(): void {
@@ -81,7 +119,8 @@ export class Link {
     for (const id of this.outbox.splice(0)) {
       const request = this.unanswered.get(id);
       if (!request) continue;
-      requests.push({ id, operation: request.operation, isRetry: request.isSent });
+      const { operation, retryKey, isRestoration } = request;
+      requests.push({ id, operation, retryKey, isRestoration });
       request.isSent = true;
     }
     const { ownerId, clientId } = this;
@@ -95,18 +134,26 @@ export class Link {
   private receiveMessage(message: OwnerMessage | TabMessage | ClosedMessage): void {
     if (message.type === 'closed') {
       this.listener.handleClosure(message.code);
+    } else if (this.closeError) {
+      return;
+    } else if (message.type === 'barrier') {
+      this.barriers.get(message.id)?.();
+      this.barriers.delete(message.id);
     } else if (message.type === 'owner' && message.ownerId !== this.ownerId) {
+      this.markRetries();
       if (message.version !== this.version) {
         return this.listener.handleError({
           code: 'version_mismatch',
           message: 'another tab has this store open with another catalog or SDK version; close it',
         });
       }
-      this.listener.handleState(message.state);
-      this.changeOwner(message.ownerId);
+      this.updatePosition(message.state);
+      this.listener.handleState(message);
+      if (!this.closeError) this.changeOwner(message.ownerId);
       this.listener.finishMessage();
     } else if (message.type === 'outputs' && message.ownerId === this.ownerId) {
-      this.listener.handleState(message.state);
+      this.updatePosition(message.state);
+      this.listener.handleState(message);
       for (const output of message.outputs) {
         if ('changes' in output) {
           this.listener.handleChanges(output.changes);
@@ -118,6 +165,13 @@ export class Link {
       }
       this.listener.finishMessage();
     }
+  }
+
+  private updatePosition({ storeId, status }: Partial<SharedState>): void {
+    this.position = {
+      storeId: storeId ?? this.position.storeId,
+      baseId: status?.lastMutationId ?? this.position.baseId,
+    };
   }
 
   private changeOwner(ownerId: string): void {

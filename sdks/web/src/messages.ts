@@ -5,7 +5,7 @@ import type { ErrorFields } from './errors.js';
 import type { QueryState, Rejection, StoreStatus } from './state.js';
 
 /** Tabs share a store only if this number and their catalogs are equal. */
-export const MESSAGE_VERSION = 2;
+export const MESSAGE_VERSION = 3;
 
 export type Conversion = 'bigint' | 'float' | 'bytes' | 'json' | 'none';
 export type EncodedColumn = readonly [name: string, conversion: Conversion];
@@ -40,15 +40,27 @@ export type Operation =
   | { readonly op: 'get_status' | 'get_pending_writes' | 'sign_out' }
   /** Only the hub knows it. It closes the store if nothing in it is unsent. */
   | { readonly op: 'prepare_deletion' }
+  /** Only the hub knows it. The response has `mutation_id` if the write was saved. */
+  | { readonly op: 'find_write'; readonly key: WriteKey }
   | { readonly op: 'set_online'; readonly online: boolean }
   | { readonly op: 'set_token'; readonly token: string }
   | { readonly op: 'acknowledge_rejection' | 'discard_write'; readonly mutation_id: number };
 
+/** Identifies a `mutate` request whose owner ended before it answered. */
+export interface WriteKey {
+  readonly requestKey: string;
+  readonly storeId: string;
+  /** The last write that this owner reported. If it saved the request, the id is greater. */
+  readonly baseId: number;
+}
+
 export interface Request {
   readonly id: number;
   readonly operation: Operation;
-  /** An earlier owner may have run the operation. */
-  readonly isRetry: boolean;
+  /** Present if an earlier owner may have run the operation. */
+  readonly retryKey?: WriteKey | undefined;
+  /** It repeats a shown subscription of an earlier owner, or a setting that gives way to any other. */
+  readonly isRestoration?: boolean | undefined;
 }
 
 export interface Response {
@@ -68,13 +80,19 @@ export type Output =
   | { readonly clientId: string; readonly requestId: number; readonly response: Response }
   | { readonly changes: readonly ResultChange[] };
 
-/** What the next owner opens the store with. */
+/** What the next owner opens the store with. A field is `undefined` until a tab has set it. */
 export interface Settings {
   readonly token: string | undefined;
-  readonly isOnline: boolean;
+  readonly isOnline: boolean | undefined;
 }
 
+/** When a node last confirmed each query that is `current`, by the wall clock. */
+export type Confirmations = readonly (readonly [queryId: number, confirmedAtMs: number])[];
+
 export interface SharedState {
+  /** A store that replaces an evicted one has another id. */
+  readonly storeId: string;
+  readonly confirmations: Confirmations;
   readonly settings: Settings;
   readonly status: StoreStatus;
   readonly rejections: readonly Rejection[];
@@ -82,6 +100,8 @@ export interface SharedState {
 
 export type TabMessage =
   | { readonly type: 'discover' }
+  /** A tab sends it to itself. */
+  | { readonly type: 'barrier'; readonly id: string }
   | {
       readonly type: 'requests';
       readonly ownerId: string;
@@ -94,11 +114,13 @@ export type OwnerMessage =
       readonly type: 'owner';
       readonly ownerId: string;
       readonly version: string;
+      readonly sentAtMs: number;
       readonly state: SharedState;
     }
   | {
       readonly type: 'outputs';
       readonly ownerId: string;
+      readonly sentAtMs: number;
       readonly outputs: readonly Output[];
       /** The parts that changed. */
       readonly state: Partial<SharedState>;
@@ -110,13 +132,23 @@ export interface ClosedMessage {
   readonly code: 'signed_out' | 'store_deleted';
 }
 
-/** A tab sends this to its own worker, and then the compiled module. The only reply is an `ErrorFields`. */
+/** What a worker sends to its own tab, which has started it with the name of the store. */
+export type WorkerReport = 'files_acquired' | ErrorFields;
+
+/** A tab answers `files_acquired` with these and the compiled module. */
 export interface WorkerOptions {
   readonly name: string;
   readonly version: string;
   readonly urls: readonly string[];
   readonly catalog: string | undefined;
+  readonly ownerId: string;
   readonly settings: Settings;
+  /** The token is from before this opening, so it must not undo a sign-out. */
+  readonly isTakeover: boolean;
+}
+
+export function getRequestKey(clientId: string, requestId: number): string {
+  return `${clientId}:${requestId}`;
 }
 
 /** Names the store's broadcast channel, and the lock of its owner. */

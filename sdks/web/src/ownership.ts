@@ -1,28 +1,60 @@
 import type { ErrorFields } from './errors.js';
-import { getChannelName, type WorkerOptions } from './messages.js';
+import { getChannelName, type WorkerOptions, type WorkerReport } from './messages.js';
+import workerSource from './worker/source.js';
+
+/** A tab gives up when this many of its workers crash within `CRASH_WINDOW_MS`. */
+const CRASH_COUNT_MAX = 3;
+const CRASH_WINDOW_MS = 60_000;
+
+let workerUrl: string | undefined;
+let compilation: Promise<WebAssembly.Module> | undefined;
+
+/** Downloads the module once per page. After that, starting a worker needs no network. */
+export function loadModule(): Promise<WebAssembly.Module> {
+  const moduleUrl = new URL('../wasm/dist/muster_wasm_bg.wasm', import.meta.url);
+  return (compilation ??= WebAssembly.compileStreaming(fetch(moduleUrl)).catch((error: unknown) => {
+    compilation = undefined;
+    throw new Error(`${moduleUrl} could not be loaded: ${String(error)}`);
+  }));
+}
 
 /**
  * Queues this tab for the store's lock, and runs the worker while the tab has it, until `signal`
- * aborts. A frozen tab's worker does not run, so the tab leaves the queue until it resumes.
+ * aborts. A frozen tab's worker does not run, so the tab leaves the queue until it resumes. After a
+ * crash of its worker, the tab queues again.
+ *
+ * The signal of `prepareWorker` aborts when the tab gives up the lock.
  */
 export function competeForStore(
   name: string,
-  getOptions: () => WorkerOptions,
+  prepareWorker: (signal: AbortSignal) => Promise<WorkerOptions>,
   onError: (error: ErrorFields) => void,
   signal: AbortSignal,
 ): void {
   let attempt = new AbortController();
+  let crashTimesMs: number[] = [];
+  const handleFailure = (error: ErrorFields) => {
+    if (error.code !== 'worker_failed') return onError(error);
+    const nowMs = performance.now();
+    crashTimesMs = [...crashTimesMs.filter((timeMs) => nowMs - timeMs < CRASH_WINDOW_MS), nowMs];
+    if (crashTimesMs.length < CRASH_COUNT_MAX) requestLock();
+    else onError(error);
+  };
   const requestLock = () => {
     attempt.abort();
     attempt = new AbortController();
     const options = { signal: attempt.signal };
+    const onFailure = (error: ErrorFields) => {
+      if (!options.signal.aborted) handleFailure(error);
+    };
     navigator.locks
-      .request(getChannelName(name), options, () =>
-        runWorker(getOptions(), onError, options.signal),
-      )
-      .catch((error: unknown) => {
-        if (!options.signal.aborted) onError({ code: 'worker_failed', message: String(error) });
-      });
+      .request(getChannelName(name), options, async () => {
+        if (options.signal.aborted) return;
+        const worker = startWorker(name, () => prepareWorker(options.signal), onFailure);
+        await waitForAbort(options.signal);
+        worker.terminate();
+      })
+      .catch((error: unknown) => onFailure({ code: 'worker_failed', message: String(error) }));
   };
   const releaseLock = () => attempt.abort();
   signal.addEventListener('abort', releaseLock);
@@ -31,31 +63,33 @@ export function competeForStore(
   requestLock();
 }
 
-async function runWorker(
-  options: WorkerOptions,
-  onError: (error: ErrorFields) => void,
-  signal: AbortSignal,
-): Promise<void> {
-  if (signal.aborted) return;
-  // Bundlers recognize exactly this form.
-  const worker = new Worker(new URL('./worker/main.js', import.meta.url), { type: 'module' });
-  worker.onmessage = (event: MessageEvent<ErrorFields>) => onError(event.data);
-  worker.onerror = (event) =>
-    onError({ code: 'worker_failed', message: event.message || 'the worker could not be loaded' });
-  worker.postMessage(options);
-  // The module is compiled while the worker starts and acquires its files.
-  const moduleUrl = new URL('../wasm/dist/muster_wasm_bg.wasm', import.meta.url);
-  WebAssembly.compileStreaming(fetch(moduleUrl)).then(
-    (module) => worker.postMessage(module),
-    (error: unknown) => {
-      const message = `${moduleUrl} could not be loaded: ${String(error)}`;
-      if (!signal.aborted) onError({ code: 'worker_failed', message });
-    },
-  );
-  await waitForAbort(signal);
-  worker.terminate();
+function startWorker(
+  name: string,
+  getOptions: () => Promise<WorkerOptions>,
+  onFailure: (error: ErrorFields) => void,
+): Worker {
+  workerUrl ??= URL.createObjectURL(new Blob([workerSource], { type: 'text/javascript' }));
+  const worker = new Worker(workerUrl, { type: 'module' });
+  worker.onmessage = ({ data }: MessageEvent<WorkerReport>) => {
+    if (data !== 'files_acquired') return onFailure(data);
+    // The previous worker outlives its tab's lock, and can change the settings until it has ended.
+    Promise.all([getOptions(), loadModule()]).then(
+      (message) => worker.postMessage(message),
+      (error: Error) => onFailure({ code: 'worker_failed', message: error.message }),
+    );
+  };
+  worker.onerror = (event) => {
+    const advice =
+      'the worker could not be started; a Content-Security-Policy needs worker-src blob:';
+    onFailure({ code: 'worker_failed', message: event.message || advice });
+  };
+  worker.postMessage(name);
+  return worker;
 }
 
-export function waitForAbort(signal: AbortSignal): Promise<unknown> {
-  return new Promise((resolve) => signal.addEventListener('abort', resolve));
+export function waitForAbort(signal: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    if (signal.aborted) resolve();
+    signal.addEventListener('abort', () => resolve());
+  });
 }

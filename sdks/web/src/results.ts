@@ -36,6 +36,17 @@ export function replaceRows(previous: Rows, change: ResultChange): QueryResult<o
   return insertRows(previous, [], previous, change);
 }
 
+/** `result` as `stale` since `confirmedAtMs`, or without that as `current`. */
+export function setConfirmation<Columns extends object>(
+  result: QueryResult<Columns>,
+  confirmedAtMs: number | undefined,
+): QueryResult<Columns> {
+  if (confirmedAtMs !== undefined) return { ...result, status: 'stale', confirmedAtMs };
+  const current = { ...result, status: 'current' } as const;
+  Reflect.deleteProperty(current, 'confirmedAtMs');
+  return current;
+}
+
 function insertRows(
   previous: Rows,
   keptRows: Rows,

@@ -175,6 +175,17 @@ impl Device {
         self.queries.list_downloads()
     }
 
+    /// The wall-clock time of the last confirmation of each subscribed query that is current. With
+    /// it, an application in another thread can end that status while the device does not run.
+    pub fn list_confirmation_times(&mut self) -> Vec<(crate::QueryId, u64)> {
+        self.queries.list_confirmation_times()
+    }
+
+    /// Makes room for a file that the driver needs to save a write. Returns whether it freed any.
+    pub fn free_disk_space(&mut self) -> bool {
+        self.update_queries(Queries::free_disk_space)
+    }
+
     /// Runs an operation of the queries, and then its effects.
     fn update_queries<T>(&mut self, update: impl FnOnce(&mut Queries, &mut WriteLog) -> T) -> T {
         self.queries.now = self.now;

@@ -1,6 +1,7 @@
 //! Makes the working pages of a large set its confirmed membership.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_overlay::{EntriesChange, QueryUpdate};
 use muster_protocol::{Digest, Position};
@@ -11,9 +12,26 @@ use crate::query::{Confirmed, PreparedSet};
 use crate::sets::{SetError, ShownSet};
 use crate::store::{CheckpointRecord, Verdicts};
 use crate::write_log::WriteLog;
-use crate::{AppliedCheckpoint, Event, MutationId, QueryId};
+use crate::{AppliedCheckpoint, Event, MutationId, QueryId, QueryStatus};
 
 impl Queries {
+    /// When a node last confirmed each subscribed query that is current.
+    pub fn list_confirmation_times(&mut self) -> Vec<(QueryId, u64)> {
+        let subscribed = self.by_id.iter().filter(|(_, query)| query.subscriber_count > 0);
+        let current =
+            subscribed.filter(|(_, query)| self.get_query_status(query) == QueryStatus::Current);
+        let ids = Vec::from_iter(current.map(|(&id, _)| id));
+        // The time is that of the status that the query has once it expires.
+        let now = std::mem::replace(&mut self.now.monotonic, Duration::MAX);
+        let get_time = |id| match self.get_query_status(&self.by_id[&id]) {
+            QueryStatus::Stale { confirmed_at_ms } => Some((id, confirmed_at_ms)),
+            _ => None,
+        };
+        let times = ids.into_iter().filter_map(get_time).collect();
+        self.now.monotonic = now;
+        times
+    }
+
     /// One task of a confirmation. It is stored with the checkpoints that precede it, or after them.
     pub(super) fn confirm_set(
         &mut self,

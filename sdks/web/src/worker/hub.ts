@@ -1,8 +1,12 @@
 import type { JsonObject } from '../definitions.js';
+import { createUnknownOutcome } from '../errors.js';
 import {
   type ClosedMessage,
+  type Confirmations,
   getChannelName,
   getClientLockName,
+  getRequestKey,
+  type Operation,
   type Output,
   type OwnerMessage,
   type QueryTarget,
@@ -12,11 +16,17 @@ import {
   type SharedState,
   type TabMessage,
   type WorkerOptions,
+  type WriteKey,
 } from '../messages.js';
 import type { StoreStatus } from '../state.js';
 import { Driver } from './driver.js';
 import type { Receipts } from './receipts.js';
 import type { WasmDevice } from '../../wasm/dist/muster_wasm.js';
+
+/** The client of the hub's own requests. */
+const HUB_CLIENT_ID = 'hub';
+/** Beyond this time, a tab's list is `loading` until its scan ends. */
+const RESTORE_TIMEOUT_MS = 30_000;
 
 /** The lines of `WasmDevice.takeOutputs`. */
 type Line =
@@ -55,7 +65,6 @@ interface QueuedRequest extends Request {
  * is `lastMutationId + 1`.
  */
 export class Hub {
-  private readonly ownerId = crypto.randomUUID();
   private readonly channel: BroadcastChannel;
   private readonly driver: Driver;
   /** The queries of each live client, by their JSON. */
@@ -78,7 +87,18 @@ export class Hub {
     const status = this.readStatus();
     if (!status) throw new Error('the status of the store cannot be read');
     this.lastMutationId = status.last_mutation_id;
-    this.state = { settings: options.settings, status: convertStatus(status, 0), rejections: [] };
+    const isSignedOut = status.connection === 'signed_out';
+    const token = isSignedOut ? undefined : options.settings.token;
+    this.state = {
+      storeId: device.getStoreId(),
+      confirmations: [],
+      settings: { ...options.settings, token },
+      status: convertStatus(status, 0),
+      rejections: [],
+    };
+    if (options.isTakeover && token !== undefined) {
+      this.queue.push({ clientId: HUB_CLIENT_ID, id: 0, operation: { op: 'set_token', token } });
+    }
     this.driver = new Driver(device, () => this.finishInput());
     this.channel = new BroadcastChannel(getChannelName(options.name));
     this.channel.onmessage = (event: MessageEvent<TabMessage>) => this.receiveMessage(event.data);
@@ -87,8 +107,8 @@ export class Hub {
   }
 
   private announceOwner(): void {
-    const { ownerId, state } = this;
-    this.postMessage({ type: 'owner', ownerId, version: this.options.version, state });
+    const { ownerId, version } = this.options;
+    this.postMessage({ type: 'owner', ownerId, version, sentAtMs: Date.now(), state: this.state });
   }
 
   private postMessage(message: OwnerMessage | ClosedMessage): void {
@@ -97,7 +117,7 @@ export class Hub {
 
   private receiveMessage(message: TabMessage): void {
     if (message.type === 'discover') return this.announceOwner();
-    if (message.type !== 'requests' || message.ownerId !== this.ownerId) return;
+    if (message.type !== 'requests' || message.ownerId !== this.options.ownerId) return;
     const { clientId } = message;
     if (!this.subscriptions.has(clientId)) {
       this.subscriptions.set(clientId, new Map());
@@ -116,22 +136,27 @@ export class Hub {
 
   private queueUnsubscribe(clientId: string, target: QueryTarget): void {
     const operation = { op: 'unsubscribe', ...target } as const;
-    this.queue.push({ clientId, id: 0, operation, isRetry: false });
+    this.queue.push({ clientId, id: 0, operation });
   }
 
   private finishInput(): void {
     this.takeOutputs();
     while (!this.activeRequest && !this.closure && (this.activeRequest = this.queue.shift())) {
-      this.startRequest(this.activeRequest);
+      const request = this.activeRequest;
+      this.startRequest(request);
       this.takeOutputs();
+      if (request.isRestoration && request.operation.op === 'subscribe')
+        this.restoreResult(request);
     }
     this.driver.performActions();
     this.takeOutputs();
     this.updateStatus(0);
-    const { ownerId, outputs, changedState: state } = this;
+    this.updateConfirmations();
+    const { outputs, changedState: state } = this;
     if (outputs.length > 0 || Object.keys(state).length > 0) {
       [this.outputs, this.changedState] = [[], {}];
-      this.postMessage({ type: 'outputs', ownerId, outputs, state });
+      const { ownerId } = this.options;
+      this.postMessage({ type: 'outputs', ownerId, sentAtMs: Date.now(), outputs, state });
     }
     if (this.closure) {
       this.postMessage(this.closure);
@@ -139,17 +164,75 @@ export class Hub {
     }
   }
 
-  private startRequest({ clientId, id, operation, isRetry }: QueuedRequest): void {
-    if (operation.op === 'mutate') {
-      const key = `${clientId}:${id}`;
-      try {
-        const savedId = isRetry && this.receipts.findMutationId(key, this.lastMutationId);
-        if (savedId) return this.finishRequest({ mutation_id: savedId });
-        this.receipts.writeRecord(key, this.lastMutationId + 1);
-      } catch (error) {
-        const code = (error as Error).name === 'QuotaExceededError' ? 'store_full' : 'store_failed';
-        return this.finishRequest({ error: { code, message: String(error) } });
+  /**
+   * A derived query is `loading` until the device has scanned its parent. A tab that already shows
+   * its rows gets the response and the end of the scan in one message, and so keeps them.
+   */
+  private restoreResult({ clientId, id }: QueuedRequest): void {
+    const deadlineMs = performance.now() + RESTORE_TIMEOUT_MS;
+    const results = this.outputs.map((output) =>
+      'response' in output && output.clientId === clientId && output.requestId === id
+        ? output.response.result
+        : undefined,
+    );
+    const queryId = results.find((result) => result)?.queryId;
+    const isLoading = () =>
+      this.outputs
+        .flatMap((output) =>
+          'changes' in output ? output.changes : (output.response.result ?? []),
+        )
+        .filter((change) => change.queryId === queryId)
+        .at(-1)?.state.status === 'loading';
+    while (this.device.getDeadline() === 0 && performance.now() < deadlineMs && isLoading()) {
+      this.device.handleTimeout();
+      this.takeOutputs();
+    }
+  }
+
+  private findWrite(key: WriteKey): Response {
+    try {
+      const mutationId = this.receipts.findMutationId(key, this.lastMutationId);
+      if (mutationId !== undefined) return mutationId ? { mutation_id: mutationId } : {};
+      return { error: createUnknownOutcome(key, 'its receipt was evicted or overwritten') };
+    } catch (error) {
+      return { error: createUnknownOutcome(key, String(error)) };
+    }
+  }
+
+  /** Returns the response to the request if the device must not run it. */
+  private prepareWrite({ clientId, id, retryKey }: QueuedRequest): Response | undefined {
+    const earlier = retryKey && this.findWrite(retryKey);
+    if (earlier?.error ?? earlier?.mutation_id) return earlier;
+    try {
+      while (!this.receipts.writeRecord(getRequestKey(clientId, id), this.lastMutationId + 1)) {
+        if (this.device.freeDiskSpace()) continue;
+        return { error: { code: 'store_full', message: 'the disk is full; nothing was saved' } };
       }
+    } catch (error) {
+      if (!(error instanceof DOMException)) throw error;
+      return { error: { code: 'store_failed', message: String(error) } };
+    }
+  }
+
+  private isSettingFixed({ op }: Operation): boolean {
+    const { settings, status } = this.state;
+    if (op === 'set_online') return settings.isOnline !== undefined;
+    return (
+      op === 'set_token' && (settings.token !== undefined || status.connection === 'signed_out')
+    );
+  }
+
+  private startRequest(request: QueuedRequest): void {
+    const { clientId, id, operation } = request;
+    if (request.isRestoration && this.isSettingFixed(operation)) {
+      this.activeRequest = undefined;
+      this.outputs.push({ clientId, requestId: id, response: {} });
+      return;
+    } else if (operation.op === 'mutate') {
+      const response = this.prepareWrite(request);
+      if (response) return this.finishRequest(response);
+    } else if (operation.op === 'find_write') {
+      return this.finishRequest(this.findWrite(operation.key));
     } else if (operation.op === 'prepare_deletion') {
       this.updateStatus(0);
       const { pendingWriteCount, rejectionCount } = this.state.status;
@@ -191,6 +274,15 @@ export class Hub {
     const { clientId, id, operation } = this.activeRequest;
     this.activeRequest = undefined;
     this.outputs.push({ clientId, requestId: id, response });
+    // The store is marked as signed out before its rows are erased, which can fail.
+    if (operation.op === 'sign_out') {
+      const connection = response.error && this.readStatus()?.connection;
+      if ((connection ?? 'signed_out') === 'signed_out') {
+        this.closure = { type: 'closed', code: 'signed_out' };
+      }
+    }
+    // eslint-disable-next-line @typescript-eslint/only-throw-error -- it fails the opening
+    if (response.error && clientId === HUB_CLIENT_ID) throw response.error;
     if (response.error) return;
     this.lastMutationId = Math.max(this.lastMutationId, response.mutation_id ?? 0);
     if (operation.op === 'subscribe') {
@@ -202,8 +294,6 @@ export class Hub {
       this.updateState({ settings: { ...this.state.settings, isOnline: operation.online } });
     } else if (operation.op === 'set_token') {
       this.updateState({ settings: { ...this.state.settings, token: operation.token } });
-    } else if (operation.op === 'sign_out') {
-      this.closure = { type: 'closed', code: 'signed_out' };
     } else if (operation.op === 'acknowledge_rejection') {
       this.updateState({ rejections: this.getOtherRejections(operation.mutation_id) });
     }
@@ -222,6 +312,12 @@ export class Hub {
     if (!deviceStatus) return;
     const status = convertStatus(deviceStatus, previous.replayedWriteCount + addedReplayCount);
     if (JSON.stringify(status) !== JSON.stringify(previous)) this.updateState({ status });
+  }
+
+  private updateConfirmations(): void {
+    const json = this.device.getConfirmations();
+    if (json === JSON.stringify(this.state.confirmations)) return;
+    this.updateState({ confirmations: JSON.parse(json) as Confirmations });
   }
 
   private updateState(state: Partial<SharedState>): void {

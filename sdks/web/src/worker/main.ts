@@ -1,6 +1,6 @@
 /** The entry point of the worker that owns a store. Its tab holds the store's lock. */
 
-import type { WorkerOptions } from '../messages.js';
+import type { WorkerOptions, WorkerReport } from '../messages.js';
 import { acquireFiles } from './files.js';
 import { Hub } from './hub.js';
 import { Receipts, RECEIPTS_FILE_NAME } from './receipts.js';
@@ -11,25 +11,33 @@ const DATABASE_FILE_NAMES = ['store', 'store-confirmed']
   .flatMap((name) => ['', '-wal', '-journal'].map((suffix) => name + suffix))
   .concat('store-reserve');
 
-onmessage = (event: MessageEvent<WorkerOptions>) => {
-  const module = new Promise<WebAssembly.Module>((resolve) => {
-    onmessage = (event: MessageEvent<WebAssembly.Module>) => resolve(event.data);
-  });
-  openStore(event.data, module).catch((error: unknown) => {
-    const fields =
-      error instanceof Error ? { code: 'worker_failed', message: error.message } : error;
-    postMessage(fields);
-  });
-};
+onmessage = (event: MessageEvent<string>) => void openStore(event.data).catch(reportFailure);
 
-async function openStore(options: WorkerOptions, module: Promise<WebAssembly.Module>) {
-  const [[receiptsFile, ...databaseFiles]] = await Promise.all([
-    acquireFiles(options.name, [RECEIPTS_FILE_NAME, ...DATABASE_FILE_NAMES]),
-    initialize({ module_or_path: module }),
-  ]);
+// The module's state is undefined after an exception, so no further input may reach it.
+addEventListener('error', (event) => {
+  event.preventDefault();
+  reportFailure(new Error(event.message));
+});
+addEventListener('unhandledrejection', (event) => reportFailure(new Error(String(event.reason))));
+
+function reportFailure(error: unknown): void {
+  postMessage(error instanceof Error ? { code: 'worker_failed', message: error.message } : error);
+  close();
+}
+
+async function openStore(name: string) {
+  const fileNames = [RECEIPTS_FILE_NAME, ...DATABASE_FILE_NAMES];
+  const [receiptsFile, ...databaseFiles] = await acquireFiles(name, fileNames);
+  const [options, module] = await new Promise<[WorkerOptions, WebAssembly.Module]>((resolve) => {
+    onmessage = (event: MessageEvent<[WorkerOptions, WebAssembly.Module]>) => resolve(event.data);
+    postMessage('files_acquired' satisfies WorkerReport);
+  });
+  await initialize({ module_or_path: module });
   const fileSystem = new FileSystem(DATABASE_FILE_NAMES, databaseFiles);
-  const deviceOptions = JSON.stringify({ urls: options.urls, ...options.settings });
+  const { urls, settings, isTakeover } = options;
+  const token = isTakeover ? undefined : settings.token;
+  const deviceOptions = JSON.stringify({ urls, token, isOnline: settings.isOnline ?? true });
   const seed = crypto.getRandomValues(new Uint8Array(32));
   const device = new WasmDevice(fileSystem, deviceOptions, options.catalog, seed);
-  new Hub(device, new Receipts(receiptsFile!), options);
+  new Hub(device, new Receipts(receiptsFile!, device.getStoreId()), options);
 }

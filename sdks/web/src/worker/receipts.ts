@@ -1,3 +1,4 @@
+import type { WriteKey } from '../messages.js';
 import type { AccessHandle } from './files.js';
 
 /** A record is the key of a request and the id of its mutation, padded with spaces. */
@@ -16,18 +17,40 @@ export class Receipts {
   /** The records of earlier owners, which are read at the first retry. */
   private mutationIds: Map<string, number> | undefined;
 
-  constructor(private readonly file: AccessHandle) {}
-
-  writeRecord(requestKey: string, mutationId: number): void {
-    const record = new TextEncoder().encode(`${requestKey} ${mutationId}`.padEnd(RECORD_SIZE));
-    const size = this.file.write(record, { at: (mutationId % RECORD_COUNT) * RECORD_SIZE });
-    if (size !== RECORD_SIZE) throw new Error(`wrote ${size} of ${RECORD_SIZE} bytes`);
+  /** Allocates all records if they fit, so that a write needs no space for its own. */
+  constructor(
+    private readonly file: AccessHandle,
+    private readonly storeId: string,
+  ) {
+    const size = file.getSize();
+    const missingSize = RECORD_COUNT * RECORD_SIZE - size;
+    if (missingSize > 0) this.writeText(' '.repeat(missingSize), size);
   }
 
-  /** The id under which an earlier owner saved the request, if it did. */
-  findMutationId(requestKey: string, lastMutationId: number): number | undefined {
+  /** Returns false if the disk is full. */
+  writeRecord(requestKey: string, mutationId: number): boolean {
+    const record = `${requestKey} ${mutationId}`.padEnd(RECORD_SIZE);
+    return this.writeText(record, (mutationId % RECORD_COUNT) * RECORD_SIZE);
+  }
+
+  /**
+   * The id under which an earlier owner saved the request, or 0 if none did. It is `undefined` if
+   * the request's record may have been evicted with its store, or overwritten.
+   */
+  findMutationId(key: WriteKey, lastMutationId: number): number | undefined {
     this.mutationIds ??= this.readRecords(lastMutationId);
-    return this.mutationIds.get(requestKey);
+    const isCovered = key.storeId === this.storeId && lastMutationId - key.baseId < RECORD_COUNT;
+    return this.mutationIds.get(key.requestKey) ?? (isCovered ? 0 : undefined);
+  }
+
+  /** Firefox reports a full quota, and Chromium a full disk, by a short write. */
+  private writeText(text: string, offset: number): boolean {
+    try {
+      return this.file.write(new TextEncoder().encode(text), { at: offset }) === text.length;
+    } catch (error) {
+      if ((error as Error).name === 'QuotaExceededError') return false;
+      throw error;
+    }
   }
 
   private readRecords(lastMutationId: number): Map<string, number> {

@@ -103,9 +103,10 @@ impl File {
     fn write_to_handle(&self, bytes: &[u8], offset: u64) -> VfsResult<()> {
         let result = self.handle.write_with_u8_array_and_options(bytes, &create_options(offset));
         let count = result.map_err(convert_error(VfsErrorCode::IoWrite))?;
+        // Firefox reports a full quota, and Chromium a full disk, by a short write.
         if count != bytes.len() as f64 {
             let message = format!("wrote {count} of {} bytes", bytes.len());
-            return Err(VfsError::new(VfsErrorCode::IoWrite, message.into()));
+            return Err(VfsError::new(VfsErrorCode::Full, message.into()));
         }
         Ok(())
     }

@@ -162,6 +162,23 @@ impl WasmDevice {
         Some(status.to_string())
     }
 
+    #[wasm_bindgen(js_name = getStoreId)]
+    pub fn get_store_id(&self) -> String {
+        hex::encode(self.device.get_device_id().0)
+    }
+
+    /// JSON: the id and the confirmation time of each query that is `current`.
+    #[wasm_bindgen(js_name = getConfirmations)]
+    pub fn get_confirmations(&mut self) -> String {
+        json!(self.device.list_confirmation_times()).to_string()
+    }
+
+    /// Returns whether cached data has given way.
+    #[wasm_bindgen(js_name = freeDiskSpace)]
+    pub fn free_disk_space(&mut self) -> bool {
+        self.device.free_disk_space()
+    }
+
     fn format_response(&mut self, result: Json) -> Json {
         let mut line = self.adapter.format_output(&Output::Response(Ok(Response::Done))).remove(0);
         line["result"] = result;
