@@ -6,6 +6,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use crate::error::{IoContext, Result};
 use crate::watchdog::Watchdog;
@@ -14,6 +15,8 @@ const COPY_THREAD_COUNT: usize = 8;
 
 /// The second attempt follows the exit of the processes that were writing to the directory.
 const REMOVE_SCRIPT: &str = r#"sleep 1; rm -rf "$1"; sleep 6; rm -rf "$1""#;
+const REMOVE_TIMEOUT: Duration = Duration::from_secs(120);
+const REMOVE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A directory that is removed on drop, or when this process exits for any reason. Other users can
 /// traverse it but not list it, so it can hold the directory of a database.
@@ -40,6 +43,19 @@ impl TemporaryDirectory {
 
     pub fn get_path(&self) -> &Path {
         self.directory.path()
+    }
+}
+
+impl Drop for TemporaryDirectory {
+    /// Processes that have just been told to end can still add files, which fails a removal.
+    fn drop(&mut self) {
+        let deadline = Instant::now() + REMOVE_TIMEOUT;
+        while fs::remove_dir_all(self.get_path())
+            .is_err_and(|error| error.kind() == ErrorKind::DirectoryNotEmpty)
+            && Instant::now() < deadline
+        {
+            thread::sleep(REMOVE_INTERVAL);
+        }
     }
 }
 
@@ -111,4 +127,30 @@ pub(crate) fn get_tree_size(path: &Path) -> u64 {
         .filter_map(|entry| Some((entry.metadata().ok()?, entry.path())))
         .map(|(data, path)| if data.is_dir() { get_tree_size(&path) } else { data.len() })
         .sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_is_removed_while_files_are_still_being_added() {
+        let directory = TemporaryDirectory::create().unwrap();
+        let path = &directory.get_path().to_owned();
+        let (sender, started) = std::sync::mpsc::channel();
+        thread::scope(|scope| {
+            for writer in 0..4 {
+                let sender = sender.clone();
+                scope.spawn(move || {
+                    for index in 0..5000 {
+                        let _ = fs::write(path.join(format!("{writer}-{index}")), "");
+                        (index == 500).then(|| sender.send(()));
+                    }
+                });
+            }
+            started.recv().unwrap();
+            drop(directory);
+        });
+        assert!(!path.exists());
+    }
 }
