@@ -1,4 +1,4 @@
-"""A large set fails above 2,000,000 rows if a derived query sorts its text under a linguistic collation.
+"""A large set may exceed 2,000,000 rows even if a derived query sorts its text under a linguistic collation.
 
 The parent has one table, and no ORDER BY, LIMIT or count. The device does not subscribe to the derived query.
 All limits have their defaults.
@@ -31,4 +31,4 @@ def check(cluster, has_trigger):
                     f"region_assets is {result['status']} with {result['row_count']} of {ROW_COUNT} rows: {result.get('message')}")
 
 
-run_reproducer(check, known_failure="region_assets is")
+run_reproducer(check)

@@ -261,7 +261,7 @@ impl Dispatcher {
     ) -> Option<FetchRequest> {
         let (key, route) = (batch.key, &registry.router.routes[batch.key.route]);
         let (source, program) = (route.source, route.program.clone());
-        let (mut slices, mut byte_count_max) = (Vec::new(), 0);
+        let (mut slices, mut byte_count_max, mut has_set) = (Vec::new(), 0, false);
         if batch.lane == Lane::Slow {
             registry.clear_if_abandoned(batch.slices[0].view);
         }
@@ -269,6 +269,7 @@ impl Dispatcher {
         for slice in &batch.slices {
             let view = registry.get_view(slice.view)?;
             byte_count_max = view.get_fetch_byte_count_max(&self.options);
+            has_set |= view.is_set();
             let lookup_values = slice.lookup_values.clone();
             slices.push(SliceRequest { parameters: view.parameters.clone(), lookup_values });
         }
@@ -292,7 +293,8 @@ impl Dispatcher {
             source,
             lookup_columns: program.sources[source].lookup_columns.clone(),
             order: key.row_count.map(|_| program.plan.order.clone()).unwrap_or_default(),
-            row_limit: Some(key.row_count.map_or(row_limit, |count| count.min(row_limit))),
+            row_limit: (!has_set)
+                .then(|| key.row_count.map_or(row_limit, |count| count.min(row_limit))),
             limits: FetchLimits { lane: batch.lane, byte_count_max },
             slices,
             id: self.add_fetch(Some(RunningBatch {

@@ -90,7 +90,7 @@ impl Engine {
         }
     }
 
-    /// Without a callback, the engine is never overloaded.
+    /// Call it before any input. Without a callback, the engine is never overloaded.
     pub fn set_progress_callback(&mut self, callback: ProgressCallback) {
         self.maintainer.registry.report_progress = callback;
     }

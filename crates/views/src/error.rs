@@ -13,9 +13,15 @@ pub(crate) enum ViewError {
     TooManyRows(usize),
     #[error(
         "its rows take more than {0} bytes (limits.view_size_mb), and only a single-table query \
-         without LIMIT or count becomes a large set; add a filter, or query each table separately"
+         without LIMIT, count or now() becomes a large set; add a filter, query each table \
+         separately, or pass the time as a parameter"
     )]
     TooManyBytes(usize),
+    #[error(
+        "its rows take more than {0} bytes (a quarter of limits.view_memory_mb), and the node holds \
+         them because PostgreSQL evaluates or sorts a part of the query; add a filter"
+    )]
+    TooLargeSet(usize),
     #[error("its plan predates a change of the schema, and an adapted one follows")]
     Outdated,
     #[error("the node's memory budget for views is used up")]
@@ -48,7 +54,9 @@ impl ViewError {
     pub fn to_wire_error(&self, query_name: &str) -> WireError {
         let (code, retry_after_ms) = match self {
             Self::Query(_) | Self::Panicked => (ErrorCode::QueryFailed, 5_000),
-            Self::TooManyRows(_) | Self::TooManyBytes(_) => (ErrorCode::LimitExceeded, 15_000),
+            Self::TooManyRows(_) | Self::TooManyBytes(_) | Self::TooLargeSet(_) => {
+                (ErrorCode::LimitExceeded, 15_000)
+            }
             Self::Outdated => (ErrorCode::Unavailable, 1_000),
             Self::OutOfMemory | Self::Large => (ErrorCode::Overloaded, 2_000),
         };

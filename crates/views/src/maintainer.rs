@@ -320,13 +320,13 @@ impl Maintainer {
         let row_count_max = self.options.view_row_count_max;
         for (slice, (row_count, rows)) in batch.slices.iter().zip(result.slices) {
             self.registry.update_view(slice.view, |view, events| {
-                if row_count > row_count_max {
-                    return Err(ViewError::TooManyRows(row_count_max));
-                }
                 if program.large_sets.is_some_and(|limits| row_count > limits.row_count)
                     && !view.is_set()
                 {
                     return Err(ViewError::Large);
+                }
+                if row_count > row_count_max && !view.is_set() {
+                    return Err(ViewError::TooManyRows(row_count_max));
                 }
                 view.install_slice((source, &slice.link), &snapshot, rows?, events)?;
                 Ok(true)

@@ -18,11 +18,14 @@ use crate::delegation::{DelegatedParts, Delegation};
 use crate::error::ViewError;
 use crate::row::KeyedRow;
 use crate::row_pool::RowPool;
+use crate::work::ProgressCallback;
 
 pub(crate) struct Program {
     pub plan: Arc<QueryPlan>,
     pub anchor: usize,
     pub row_pool: Arc<RowPool>,
+    /// For loops over all rows of a view, of which a large set can have millions.
+    pub report_progress: ProgressCallback,
     pub sources: Vec<SourceAccess>,
     /// The anchor is the root and alone decides the order, so rows beyond a boundary are not held.
     pub is_windowed: bool,
@@ -61,6 +64,7 @@ impl Program {
         first_route: usize,
         large_sets: Option<LargeSetOptions>,
         row_pool: Arc<RowPool>,
+        report_progress: ProgressCallback,
     ) -> Self {
         let plan = plan.guard_conjuncts();
         let mut sources: Vec<SourceAccess> = (plan.sources.iter())
@@ -116,6 +120,7 @@ impl Program {
         let delegated = DelegatedParts::new(&plan);
         Self {
             row_pool,
+            report_progress,
             plan,
             anchor,
             sources,

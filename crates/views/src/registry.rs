@@ -111,7 +111,7 @@ impl Registry {
     pub fn new(options: &EngineOptions) -> Self {
         Self {
             now: Duration::ZERO,
-            report_progress: Box::new(|| false),
+            report_progress: Arc::new(|| false),
             owners: HashMap::default(),
             router: Router::default(),
             scheduler: FetchScheduler::default(),
@@ -283,8 +283,13 @@ impl Registry {
     ) -> ViewId {
         let program = self.programs.entry((plan.id, plan.spare_count)).or_insert_with(|| {
             let row_pool = self.row_pools.get_pool(plan.id);
-            let program =
-                Program::new(plan.clone(), self.router.routes.len(), self.large_sets, row_pool);
+            let program = Program::new(
+                plan.clone(),
+                self.router.routes.len(),
+                self.large_sets,
+                row_pool,
+                self.report_progress.clone(),
+            );
             let program = Arc::new(program);
             self.router.add_program(&program);
             program

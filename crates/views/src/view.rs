@@ -351,9 +351,7 @@ impl View {
         /// Decoded rows are larger than entries, and have the columns of the filter too.
         const DECODED_SIZE_FACTOR: usize = 4;
         match self.program.large_sets {
-            _ if self.is_set() || self.program.is_verdict => {
-                options.memory_bytes_max.max(options.view_byte_count_max)
-            }
+            _ if self.is_set() || self.program.is_verdict => get_set_fetch_bytes_max(options),
             Some(limits) => limits.byte_count.saturating_mul(DECODED_SIZE_FACTOR),
             None => options.view_byte_count_max,
         }
@@ -361,7 +359,8 @@ impl View {
 
     pub fn get_size_error(&self, options: &EngineOptions) -> ViewError {
         match self.program.large_sets {
-            _ if self.is_set() || self.program.is_verdict => ViewError::OutOfMemory,
+            _ if self.program.is_verdict => ViewError::OutOfMemory,
+            _ if self.is_set() => ViewError::TooLargeSet(get_set_fetch_bytes_max(options)),
             Some(_) => ViewError::Large,
             None => ViewError::TooManyBytes(options.view_byte_count_max),
         }
@@ -396,6 +395,11 @@ impl View {
                 Content::Join(join) => join.get_memory_bytes(),
             }
     }
+}
+
+/// A view takes several times the size of its fetch, so a larger one would not fit in the budget.
+fn get_set_fetch_bytes_max(options: &EngineOptions) -> usize {
+    (options.memory_bytes_max / 4).max(options.view_byte_count_max)
 }
 
 /// Each engine has its own copy of a set that it maintains, because their ranks can differ.

@@ -3,6 +3,7 @@
 //! Every view of a key tests each row image that has the key. Above a limit, the views drop their
 //! rows instead, so that PostgreSQL does the work on a connection, and only if a device asks for it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 /// About 20 to 100 ms of the engine's time.
@@ -18,7 +19,7 @@ pub(crate) const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The engine calls it for each unit of work. It returns whether the engine is *overloaded*: it has
 /// been behind its inputs for so long that the views of other keys are about to become stale.
-pub type ProgressCallback = Box<dyn Fn() -> bool + Send>;
+pub type ProgressCallback = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// The images that a view has tested in one period: a transaction, or a second without subscribers.
 #[derive(Default)]

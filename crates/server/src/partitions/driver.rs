@@ -38,7 +38,7 @@ pub(super) fn run_partition(
     loop {
         let (completion_sender, completions) = mpsc::channel(BATCH_SIZE);
         let (mut engine, own_context) = (Engine::new(options.clone()), context.clone());
-        engine.set_progress_callback(Box::new(move || {
+        engine.set_progress_callback(Arc::new(move || {
             let watchdog = &own_context.watchdogs[index];
             watchdog.record_progress();
             watchdog.is_overloaded()

@@ -36,6 +36,7 @@ impl JoinState {
             unranked.into_iter().map(|(key, root, values)| (key, Some(root), Some(values)));
         let outdated = std::mem::take(&mut self.outdated_roots).into_iter();
         for (key, root, values) in outdated.map(|(key, root)| (key, root, None)).chain(unranked) {
+            (program.report_progress)();
             let entry = match root {
                 Some(root) => self.create_entry(
                     program,

@@ -137,6 +137,7 @@ impl JoinState {
         }
         let mut requested_count = 0;
         for SourceRow { row, lookups } in rows {
+            (program.report_progress)();
             if source != program.anchor || !lookups.is_empty() {
                 self.row_bytes += row.get_memory_bytes();
             }

@@ -130,7 +130,7 @@ fn overloaded_engine_drops_the_views_of_a_crowded_key_until_it_has_caught_up() {
     let mut script = Script::new(EngineOptions::default());
     let is_overloaded = Arc::new(AtomicBool::new(false));
     let flag = is_overloaded.clone();
-    script.engine.set_progress_callback(Box::new(move || flag.load(Ordering::Relaxed)));
+    script.engine.set_progress_callback(Arc::new(move || flag.load(Ordering::Relaxed)));
     script.connect(0, 1);
     script.plan = compile_range_query();
     (1..10).for_each(|session| script.connect(session, 10 + session as i64));
