@@ -14,6 +14,7 @@ mod definitions;
 mod development;
 mod effects;
 mod error;
+mod file_limits;
 mod frame_store;
 mod huge_pages;
 mod jwks;

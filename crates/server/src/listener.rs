@@ -20,6 +20,7 @@ use tokio_util::io::InspectReader;
 use crate::ServerError;
 use crate::connection::serve_connection;
 use crate::error::create_error;
+use crate::file_limits::get_file_limits;
 use crate::node::Node;
 use crate::tls::{TlsIdentity, load_tls};
 use crate::transport::{Reader, Writer, accept_native, accept_websocket, send_refusal};
@@ -27,8 +28,6 @@ use crate::transport::{Reader, Writer, accept_native, accept_websocket, send_ref
 const LISTEN_BACKLOG: u32 = 65_535;
 /// Sockets beyond the connection limit that may be open only to receive a refusal.
 const REFUSAL_COUNT_MAX: usize = 1024;
-/// File descriptors that are kept free for database connections and files.
-const RESERVED_FILE_COUNT: u64 = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Beyond this many QUIC handshakes, a device must first prove its address, which can be forged.
 const UNPROVEN_HANDSHAKE_COUNT_MAX: usize = 512;
@@ -53,13 +52,12 @@ pub(crate) async fn accept_connections(
     identity: Option<TlsIdentity>,
 ) {
     let configured_count = node.config.limits.connection_count_max;
-    let file_count = rlimit::increase_nofile_limit(u64::MAX).unwrap_or(u64::MAX);
-    let socket_count_max = (configured_count + REFUSAL_COUNT_MAX)
-        .min(file_count.saturating_sub(RESERVED_FILE_COUNT).max(2) as usize);
+    let socket_count_max =
+        (configured_count + REFUSAL_COUNT_MAX).min(get_file_limits().socket_count);
     let connection_count_max =
         configured_count.min(socket_count_max - socket_count_max.div_ceil(16));
     if connection_count_max < configured_count {
-        tracing::info!(connection_count_max, file_count, "the open file limit bounds connections");
+        tracing::info!(connection_count_max, "the open file limit bounds connections");
     }
     let permits = Arc::new(Semaphore::new(connection_count_max));
     let mut connections = JoinSet::new();

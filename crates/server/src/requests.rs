@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use foldhash::HashMap;
 use muster_plan::JsonObject;
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinSet;
 use tokio_postgres::types::Type;
+use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
 use crate::ServerError;
@@ -59,18 +60,30 @@ pub(crate) async fn answer_requests(node: Arc<Node>) {
             WHERE created_at > now() - interval '1 minute'
               AND id NOT IN (SELECT request_id FROM muster.node_replies WHERE url = $1)
             LIMIT 1),
-        claim AS (INSERT INTO muster.node_replies SELECT id, $1 FROM request)
+        claim AS (INSERT INTO muster.node_replies SELECT id, $1 FROM request),
+        failure AS (UPDATE muster.node_replies SET content = $3
+                    WHERE url = $1 AND content IS NULL AND request_id <> ALL ($2))
         SELECT id, content FROM request";
-    let mut tasks = JoinSet::new();
+    // For a request that this URL has claimed, and that no task of this process answers.
+    let failure: Result<(), _> = Err("the node has restarted or could not save its reply");
+    let failure = serde_json::json!(failure).to_string();
+    let mut tasks = HashMap::<Uuid, AbortOnDropHandle<()>>::default();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        while tasks.try_join_next().is_some() {}
+        tasks.retain(|_, task| !task.is_finished());
+        let ids = Vec::from_iter(tasks.keys().copied());
+        let parameters = [
+            (&node.url as _, Type::TEXT),
+            (&ids as _, Type::UUID_ARRAY),
+            (&failure as _, Type::TEXT),
+        ];
         // The registry reports this connection's failures.
         if tasks.len() < CONCURRENT_REQUEST_COUNT_MAX
-            && let Ok(rows) = node.control.query(sql, &[(&node.url, Type::TEXT)]).await
+            && let Ok(rows) = node.control.query(sql, &parameters).await
             && let Some(row) = rows.first()
         {
-            tasks.spawn(answer_request(node.clone(), row.get(0), row.get(1)));
+            let task = tokio::spawn(answer_request(node.clone(), row.get(0), row.get(1)));
+            tasks.insert(row.get(0), AbortOnDropHandle::new(task));
         }
     }
 }

@@ -34,6 +34,8 @@ pub struct StoreOptions {
     pub disk_bytes_max: u64,
     /// For the logs and chunk indexes, and an eighth as much again for encoded messages.
     pub memory_bytes_max: u64,
+    /// Each loaded set keeps one file open.
+    pub set_count_max: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -314,10 +316,10 @@ impl SetStore {
         Ok(())
     }
 
-    /// Deletes the least recently changed sets that no device follows until `disk_bytes_max` and the
-    /// memory budget hold. Returns the bytes that remain on the disk.
+    /// Deletes the least recently changed sets that no device follows until `disk_bytes_max`, the
+    /// memory budget and the limit of loaded sets hold. Returns the bytes that remain on the disk.
     fn evict_sets(&self, disk_bytes_max: u64) -> Result<u64, SetError> {
-        let StoreOptions { directory, memory_bytes_max, .. } = &self.0.options;
+        let StoreOptions { directory, memory_bytes_max, set_count_max, .. } = &self.0.options;
         let mut directories = Vec::new();
         for entry in std::fs::read_dir(directory)? {
             let path = entry?.path();
@@ -327,7 +329,10 @@ impl SetStore {
         let mut disk_bytes: u64 = directories.iter().map(|((_, size), _)| size).sum();
         for ((_, size), path) in directories {
             let is_over_disk_budget = disk_bytes > disk_bytes_max;
-            if !is_over_disk_budget && self.get_statistics().memory_bytes <= *memory_bytes_max {
+            if !is_over_disk_budget
+                && self.0.table.lock().sets.len() <= *set_count_max
+                && self.get_statistics().memory_bytes <= *memory_bytes_max
+            {
                 break;
             }
             if self.unload_unused_set(&path) && is_over_disk_budget {

@@ -29,8 +29,12 @@ impl World {
             std::fs::remove_dir_all(&directory).expect("the temporary directory is writable");
         }
         // Eviction reads the wall clock, so no history may reach these budgets.
-        let options =
-            StoreOptions { directory, disk_bytes_max: 1 << 30, memory_bytes_max: 8 << 20 };
+        let options = StoreOptions {
+            directory,
+            disk_bytes_max: 1 << 30,
+            memory_bytes_max: 8 << 20,
+            set_count_max: usize::MAX,
+        };
         let store = SetStore::open(options).expect("the temporary directory is writable");
         let [history_bytes_max, collected_bytes_max] =
             [300, 1000].map(|small| if self.draw_fault(0.3) { small } else { 16 << 20 });

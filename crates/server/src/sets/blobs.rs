@@ -57,8 +57,8 @@ impl Sets {
             }
             BlobBackend::Objects(store, path) => {
                 let database_id = Uuid::from_bytes(self.database.get_database_id().0);
-                let store =
-                    PrefixStore::new(store.clone(), format!("{path}/{database_id}/{set_id}"));
+                let prefix = path.clone().join(database_id.to_string()).join(set_id.to_string());
+                let store = PrefixStore::new(store.clone(), prefix);
                 Arc::new(ObjectBlobs { runtime, store: Arc::new(store) })
             }
         }

@@ -25,6 +25,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use self::blobs::BlobBackend;
 pub(crate) use self::sending::{SetInput, send_sets};
 use self::tracking::Input;
+use crate::file_limits::get_file_limits;
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::session::lock;
@@ -87,6 +88,7 @@ impl SetStorage {
             directory,
             disk_bytes_max: config.limits.set_disk_mb << 20,
             memory_bytes_max: config.limits.set_memory_mb << 20,
+            set_count_max: get_file_limits().set_count,
         })?;
         Ok(Self { store, blobs: BlobBackend::open(&config.set_snapshots)?, temporary_directory })
     }

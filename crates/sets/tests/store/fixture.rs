@@ -16,7 +16,13 @@ const QUERY: &str = "-- name: names\n-- access: public\nSELECT id, name FROM par
 
 pub fn open_store(directory: &Path, disk_bytes_max: u64) -> SetStore {
     let directory = directory.to_owned();
-    SetStore::open(StoreOptions { directory, disk_bytes_max, memory_bytes_max: 64 << 20 }).unwrap()
+    SetStore::open(StoreOptions {
+        directory,
+        disk_bytes_max,
+        memory_bytes_max: 64 << 20,
+        set_count_max: usize::MAX,
+    })
+    .unwrap()
 }
 
 pub struct Table {
