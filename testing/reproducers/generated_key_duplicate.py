@@ -1,6 +1,5 @@
-"""A row that was inserted offline with a server-generated key, and then changed by a later write, is shown
-twice once the insert is confirmed and the later write is still pending. A sum over it counts both copies.
-A row lock makes a write between the two wait for some seconds.
+"""A row that was inserted offline with a server-generated key, and changed by a later write, is shown and summed once,
+also while only the insert is confirmed. A row lock makes a write between the two wait for some seconds.
 
 Control: no write waits, so one checkpoint confirms both.
 """
@@ -44,4 +43,4 @@ def check(cluster, has_trigger):
                         f"expected one row with 8 hours, got {format_result(result)}; the totals were {totals}")
 
 
-run_reproducer(check, known_failure="expected one row with 8 hours, got")
+run_reproducer(check)

@@ -1,6 +1,5 @@
-"""A column is widened from integer to numeric while a device has a pending write to it.
-When the device adopts the adapted query, it sorts the write's integer among the numerics by its bytes.
-The edited row leaves a `current`, complete top-3 list that awaits nothing, and returns with the verdict.
+"""A pending edit keeps its position in a top-3 list when its column is widened from integer to numeric.
+
 A row lock keeps the write pending for some seconds after the reconnect.
 
 Control: the column is numeric from the start.
@@ -40,4 +39,4 @@ def check(cluster, has_trigger):
                         f"the first wrong result has {format_result(result)}")
 
 
-run_reproducer(check, known_failure="expected the ids [1, 5, 2] throughout, got")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""A saved upsert is invisible in a list that was closed while an earlier deletion of the same key was rejected.
+"""A saved upsert is visible in a list that was closed while an earlier deletion of the same key was rejected.
 
 The upsert creates the row in every state of the database, so the device can show that it matches.
 
@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
     require_promise({"name": "theme", "content": "dark"} in rows, f"after the upsert of theme = dark, the list shows {rows}")
 
 
-run_reproducer(check, known_failure="after the upsert of theme = dark, the list shows")
+run_reproducer(check)

@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use muster_plan::decode_row;
 
 use crate::compiled::CompiledQuery;
+use crate::late_targets::list_arriving_rows;
 use crate::members::{MemberChanges, Members, get_root_key};
 use crate::rollbacks::Rollbacks;
 use crate::tables::encode_key;
@@ -112,11 +113,19 @@ impl Overlay {
         self.watermark = checkpoint.watermark;
         self.evidence_version += 1;
         self.reject_mutations(&checkpoint.rejected_ids);
+        let mut rows = Vec::new();
         for PreparedUpdate { query, changes, is_exhaustive, progress } in checkpoint.updates {
             if let Some(registered) = self.queries.get_mut(&query) {
+                rows.extend(list_arriving_rows(
+                    &registered.query,
+                    &self.log,
+                    &changes,
+                    progress.watermark,
+                ));
                 registered.advance(&self.log, changes, is_exhaustive, progress);
             }
         }
+        self.add_late_targets(rows);
         if self.faults.skip_query_watermark {
             for query in self.queries.values_mut() {
                 if let Some(&Members { is_exhaustive, progress, .. }) = query.members.as_ref() {

@@ -8,6 +8,7 @@ use muster_plan::{
 };
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
+use crate::conversion::convert_state;
 use crate::entry::get_list_index;
 use crate::evaluator::combine_truths;
 use crate::log::Log;
@@ -210,6 +211,18 @@ impl CompiledQuery {
     pub fn is_written(&self, log: &Log, watermark: MutationId) -> bool {
         self.sources.iter().any(|source| log.is_table_written(source.table.id, watermark))
             || self.is_hashed_table_written(log, watermark)
+    }
+
+    /// Gives the values of `state`, which is of a row of `table`, the types that this query has.
+    pub fn convert_state(&self, table: TableId, mut state: RowState) -> RowState {
+        for source in self.iter_sources(table) {
+            convert_state(
+                &mut state,
+                &self.plan.sources[source].table,
+                &self.sources[source].table,
+            );
+        }
+        state
     }
 
     pub fn get_column_number(&self, column: ColumnRef) -> usize {

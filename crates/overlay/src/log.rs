@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use muster_plan::Value;
+use muster_plan::{Action, Value};
 use smallvec::SmallVec;
 
 use crate::MutationId;
@@ -14,7 +14,7 @@ use crate::column_index::{ColumnIndex, ColumnValue, visit_column_values};
 use crate::mutation::{LoggedMutation, Write};
 use crate::rebase::Rebase;
 use crate::row_state::RowState;
-use crate::tables::{Image, Key, RowId, TableId, encode_key};
+use crate::tables::{Image, Key, RowId, TableId, encode_key, is_unknown};
 
 /// A shorter history is replayed from its start each time.
 const CACHED_HISTORY_LENGTH_MIN: usize = 6;
@@ -158,13 +158,31 @@ impl Log {
 
     /// Treats every later mutation as made before the verdict on mutation `id`.
     pub fn revise_verdict(&mut self, id: MutationId) {
-        let Self { mutations, rejected_ids, skips_rebase, .. } = std::mem::take(self);
-        (self.rejected_ids, self.skips_rebase) = (rejected_ids, skips_rebase);
-        for mutation in mutations.into_values() {
+        let revise_mutation = |mutation: &Arc<LoggedMutation>| {
             let mut revised = mutation.with_images(mutation.images.clone());
             revised.decided_id = revised.decided_id.min(id - 1);
-            self.add_mutation(Arc::new(revised));
-        }
+            revised
+        };
+        self.replace_mutations(self.mutations.values().map(revise_mutation).collect());
+    }
+
+    /// Replaces the mutations that have the ids of `revised`.
+    pub fn replace_mutations(&mut self, revised: Vec<LoggedMutation>) {
+        let Self { mut mutations, rejected_ids, skips_rebase, .. } = std::mem::take(self);
+        (self.rejected_ids, self.skips_rebase) = (rejected_ids, skips_rebase);
+        mutations.extend(revised.into_iter().map(|mutation| (mutation.id, Arc::new(mutation))));
+        mutations.into_values().for_each(|mutation| self.add_mutation(mutation));
+    }
+
+    /// Whether `row` stands for an insert with a generated key that `range` does not make, because its
+    /// membership has the real row. Also returns whether the later writes have found that row.
+    pub fn find_replacement(&self, row: &RowId, range: &LogRange) -> Option<bool> {
+        let get_mutation =
+            |id: &MutationId| range.rebase.mutations.get(id).or(self.mutations.get(id));
+        let mutations = self.get_write_ids(row, range.watermark).iter().filter_map(get_mutation);
+        let write = mutations.clone().flat_map(|own| &own.writes).find(|own| own.row == *row)?;
+        (write.action != Action::Insert && write.key_values.iter().any(is_unknown))
+            .then(|| mutations.clone().any(|mutation| mutation.has_late_images))
     }
 
     /// Drops the mutations up to `through_id`, except those that a rebase of later ones reads.

@@ -14,8 +14,8 @@ use crate::compiled::Reads;
 use crate::images::CompleteLookup;
 use crate::prediction::evaluate_field;
 use crate::tables::{
-    ANY_ORDINAL, Datum, Image, Presence, RowId, TableId, Tables, UNKNOWN_DATUM, encode_lookup_key,
-    is_unknown,
+    ANY_ORDINAL, Datum, Image, Presence, RowId, TableId, Tables, UNKNOWN_DATUM, encode_key,
+    encode_lookup_key, is_unknown,
 };
 use crate::{Mutation, MutationId, MutationImages};
 
@@ -26,6 +26,8 @@ pub(crate) struct LoggedMutation {
     pub images: HashMap<RowId, Image>,
     pub complete_lookups: Vec<CompleteLookup>,
     pub writes: Vec<Write>,
+    /// Some images are of rows that arrived after the mutation was made.
+    pub has_late_images: bool,
     plan: Arc<BoundMutation>,
     parameters: Arc<[Value]>,
 }
@@ -198,11 +200,8 @@ impl Write {
         &self,
         get_datum: impl Fn(usize) -> &'a Datum,
     ) -> Vec<(usize, Datum)> {
-        let mut target = Vec::new();
-        if !self.rows.is_empty() {
-            let columns = &self.statement.tables[0].columns;
-            target.extend(columns.iter().map(|&column| get_datum(column).clone()));
-        }
+        let target =
+            if self.rows.is_empty() { Vec::new() } else { self.statement.read_target(get_datum) };
         let scope =
             StatementScope { target: &target, rows: &self.rows, parameters: &self.parameters };
         let statement = &self.statement.plan;
@@ -254,6 +253,7 @@ impl LoggedMutation {
             images: HashMap::default(),
             complete_lookups: images.complete_lookups.clone(),
             writes: Vec::new(),
+            has_late_images: false,
             plan,
             parameters: append_time(&mutation.parameters, images.unix_ms),
         }
@@ -269,6 +269,29 @@ impl LoggedMutation {
             parameters: self.parameters.clone(),
             ..*self
         }
+    }
+
+    pub fn with_late_images(&self, images: HashMap<RowId, Image>) -> Self {
+        let images = self.images.clone().into_iter().chain(images).collect();
+        Self { has_late_images: true, ..self.with_images(images) }
+    }
+
+    pub fn has_filter(&self) -> bool {
+        self.plan.iter_filtered_statements().next().is_some()
+    }
+
+    /// Whether a statement finds this row of `table` by its condition.
+    pub fn is_filter_match(&self, row: &RowId, image: &Image) -> bool {
+        self.plan.iter_filtered_statements().any(|statement| {
+            let has_other_key = || {
+                let key = statement.plan.evaluate_key(&self.parameters);
+                key.is_none_or(|key| encode_key(&key) != row.key)
+            };
+            statement.tables[0].id == row.table
+                && !(statement.plan.has_key() && has_other_key())
+                && statement.test_filter(&self.parameters, |column| image.get_datum(column))
+                    == Truth::True
+        })
     }
 
     /// The rows that the mutation stores or writes. A row may repeat.

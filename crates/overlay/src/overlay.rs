@@ -13,6 +13,7 @@ use crate::checkpoint::{decode_puts, diff_entries};
 use crate::compiled::CompiledQuery;
 use crate::display::Environment;
 use crate::faults::Faults;
+use crate::late_targets::list_arriving_rows;
 use crate::local_rows::LocalRows;
 use crate::log::Log;
 use crate::members::Members;
@@ -94,7 +95,9 @@ impl Overlay {
             Some(members) => diff_entries(&registered.query, members, entries)?,
             None => decode_puts(&registered.query, &entries)?,
         };
+        let rows = list_arriving_rows(&registered.query, &self.log, &changes, progress.watermark);
         registered.advance(&self.log, changes, is_exhaustive, progress);
+        self.add_late_targets(rows);
         self.watermark = self.watermark.max(progress.watermark);
         self.evidence_version += 1;
         Ok(())

@@ -65,7 +65,7 @@ impl<'a> QueryRows<'a> {
                 state.apply_correction(&newer);
             }
         }
-        let state = Rc::new(state);
+        let state = Rc::new(self.query.convert_state(row.table, state));
         self.states.insert_row(row.clone(), state.clone());
         state
     }

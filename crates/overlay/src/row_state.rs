@@ -181,6 +181,13 @@ impl RowState {
         }
     }
 
+    /// The values of `column` before and after the writes.
+    pub fn iter_values_mut(&mut self, column: usize) -> impl Iterator<Item = &mut Value> {
+        let cell = self.cells.get_mut(column).into_iter();
+        let data = cell.flat_map(|cell| cell.written.iter_mut().chain([&mut cell.before]));
+        data.map(|datum| &mut datum.value)
+    }
+
     pub fn iter_known(&self, phase: Phase) -> impl Iterator<Item = (usize, &Datum)> {
         let data = (0..self.cells.len()).map(move |column| (column, self.get_datum(column, phase)));
         data.filter(|(_, datum)| !is_unknown(&datum.value))

@@ -40,7 +40,8 @@ pub(super) fn collect_data(rows: &QueryRows, row: &RowId) -> Vec<(usize, Datum)>
         let image = Image::merge_all(images);
         if image.is_some() {
             let range = rows.log.get_range(position[0].progress.watermark);
-            let state = rows.log.replay_row(row, image, &range);
+            let state =
+                rows.query.convert_state(row.table, rows.log.replay_row(row, image, &range));
             data.extend(list_data(&state, position[0].progress.ordinal));
         }
     }
@@ -55,7 +56,8 @@ pub(super) fn replay_shown(
     image: Image,
     (ordinal, shown_id): (u64, u64),
 ) -> Vec<(usize, Datum)> {
-    list_data(&rows.log.replay_row(row, Some(image), &rows.log.get_range(shown_id)), ordinal)
+    let state = rows.log.replay_row(row, Some(image), &rows.log.get_range(shown_id));
+    list_data(&rows.query.convert_state(row.table, state), ordinal)
 }
 
 impl NewestValues {

@@ -13,13 +13,13 @@ use super::entry::{History, PendingEntry, Retention, ValueOrdinals};
 use super::retention::Reason;
 use super::unhashed::Unhashed;
 use super::window::{count_known_sort_keys, is_position_known};
-use crate::Row;
 use crate::entry::EntryPath;
 use crate::evaluator::{Estimate, Evaluator};
 use crate::members::Members;
 use crate::proof::{Outcome, Prover, RecentChanges, Snapshot, Standard, find_newest_truth};
 use crate::query_rows::QueryRows;
-use crate::tables::{Image, Key, RowId, is_unknown};
+use crate::tables::{Image, Key, Presence, RowId, is_unknown};
+use crate::{MutationId, Row};
 
 /// What the last result had for a root row.
 #[derive(Clone, Copy)]
@@ -68,6 +68,9 @@ impl<'a> Decider<'a> {
         let member = self.rows.members.get_row(key);
         let mut evaluator = Evaluator::new(self.rows, key, member);
         let estimate = evaluator.estimate_root();
+        if member.is_none() && self.is_replaced_insert(key, estimate) {
+            return None;
+        }
         let is_disputed = !evaluator.inputs.disputed_rows.is_empty();
         let is_affected = is_disputed || !evaluator.inputs.written_rows.is_empty();
         if !is_affected && (member.is_some() || previous.row.is_none()) {
@@ -179,6 +182,12 @@ impl<'a> Decider<'a> {
             || entry.is_undecided
             || entry.depends_on_evidence;
         is_needed.then_some(entry)
+    }
+
+    /// Whether the root stands for a confirmed insert whose real row the result may have.
+    fn is_replaced_insert(&self, key: &Key, estimate: Estimate) -> bool {
+        let replacement = self.rows.log.find_replacement(&self.get_root_id(key), &self.rows.range);
+        replacement.is_some_and(|is_found| is_found || estimate.before != Truth::NotTrue)
     }
 
     /// Whether a later position than the query's proves that the root matches.
@@ -523,6 +532,29 @@ impl<'a> Decider<'a> {
                     && !write.assignments.iter().any(|(column, _)| is_tested(*column))
             })
             || self.test_corrected_row(source, row) == Truth::True
+            || self.is_established_by_writes(source, row)
+    }
+
+    /// Whether the writes after the rejection make `row` pass the filter of `source` in every state of
+    /// the database, as an upsert can.
+    fn is_established_by_writes(&self, source: usize, row: &RowId) -> bool {
+        let (log, rebase) = (self.rows.log, &self.rows.range.rebase);
+        let ids = log.get_write_ids(row, self.rows.find_dispute(row).unwrap_or(MutationId::MAX));
+        let mutations = (ids.iter().filter(|id| !rebase.rolled_back_ids.contains(id)))
+            .filter_map(|id| rebase.mutations.get(id).or(log.get_mutation(*id)));
+        let writes = mutations.flat_map(|own| &own.writes).filter(|write| write.row == *row);
+        [Presence::Absent, Presence::Present].into_iter().all(|presence| {
+            let mut image = Image::new(presence);
+            for write in writes.clone() {
+                write.apply_to_image(&mut image);
+                write
+                    .iter_key_columns()
+                    .for_each(|(column, value)| image.set_value(column, value.clone()));
+            }
+            image.presence == Presence::Present
+                && self.rows.query.test_filter(source, |column| image.get_value(column))
+                    == Truth::True
+        })
     }
 
     /// Tests `row` against the filter of `source` at the newest position that can tell, among those

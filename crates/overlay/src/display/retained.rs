@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::entry::{History, Retention, ValueOrdinals};
 use super::{Display, PendingEntry};
 use crate::compiled::CompiledQuery;
+use crate::conversion::convert_value;
 use crate::entry::check_entry_shape;
 use crate::images::{deserialize_row, serialize_row};
 use crate::log::Log;
@@ -166,6 +167,9 @@ impl RetainedRows {
                     .iter()
                     .map(|index| index.map_or(Value::Unknown, |index| values[index].clone()))
                     .collect();
+                for (value, field) in values.iter_mut().zip(&new_plan.fields) {
+                    convert_value(value, &field.value_type);
+                }
             }
             let is_predicted = |field: &usize| {
                 indexes[*field].is_some_and(|index| row.predicted_fields.contains(&index))

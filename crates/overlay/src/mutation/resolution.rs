@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use muster_plan::{
-    Action, CompareOperator, Expr, MutationPlan, Parameter, Statement, Truth, Value,
+    Action, Column, CompareOperator, Expr, MutationPlan, Parameter, Statement, Truth, Value,
 };
 
 use super::{StatementScope, Write, evaluate_or_unknown};
 use crate::MutationId;
+use crate::conversion::convert_value;
 use crate::prediction::{evaluate_proven, get_truth};
 use crate::tables::{
     ANY_ORDINAL, BoundTable, Datum, Image, Presence, RowId, TableId, Tables, encode_key, is_unknown,
@@ -74,6 +75,15 @@ impl BoundMutation {
         Self { plan, statements, unpredicted_tables }
     }
 
+    /// The updates and deletions that find their rows by a condition, those of conflicts included.
+    pub(super) fn iter_filtered_statements(&self) -> impl Iterator<Item = &Arc<BoundStatement>> {
+        let statements =
+            self.statements.iter().flat_map(|own| own.conflict_updates.iter().chain([own]));
+        statements.filter(|own| {
+            own.plan.filter.is_some() && matches!(own.plan.action, Action::Update | Action::Delete)
+        })
+    }
+
     pub fn resolve_writes(
         &self,
         id: MutationId,
@@ -85,7 +95,7 @@ impl BoundMutation {
         for statement in &self.statements {
             let writes = match (statement.plan.action, &statement.plan.filter) {
                 (Action::Call, _) | (Action::Insert, Some(_)) => Vec::new(),
-                (Action::Insert, None) => Vec::from_iter(resolver.resolve_insert(statement)),
+                (Action::Insert, None) => resolver.resolve_insert(statement),
                 (_, None) => vec![resolver.create_write(statement, None).0],
                 (_, Some(_)) => resolver.resolve_filter(statement),
             };
@@ -110,6 +120,21 @@ impl BoundStatement {
         })
     }
 
+    /// The columns of the statement's table, from the value that `get_datum` returns for each number.
+    pub fn read_target<'a>(&self, get_datum: impl Fn(usize) -> &'a Datum) -> Vec<Datum> {
+        let read_column = |(&number, column): (&usize, &Column)| {
+            let mut datum = get_datum(number).clone();
+            convert_value(&mut datum.value, &column.value_type);
+            datum
+        };
+        self.tables[0]
+            .columns
+            .iter()
+            .zip(&self.plan.rows[0].table.columns)
+            .map(read_column)
+            .collect()
+    }
+
     /// Tests the row whose value in each column number `get_datum` returns.
     pub fn test_filter<'a>(
         &self,
@@ -117,8 +142,7 @@ impl BoundStatement {
         get_datum: impl Fn(usize) -> &'a Datum,
     ) -> Truth {
         let Some(filter) = &self.plan.filter else { return Truth::True };
-        let target =
-            Vec::from_iter(self.tables[0].columns.iter().map(|&column| get_datum(column).clone()));
+        let target = self.read_target(get_datum);
         let scope = StatementScope { target: &target, rows: &[], parameters };
         let test = |own| {
             get_truth(&evaluate_proven(own, &scope, &|column| scope.get_datum(column).is_predicted))
@@ -188,20 +212,24 @@ impl Resolver<'_> {
         writes.filter(|(_, image)| is_match(image)).map(|(write, _)| write).collect()
     }
 
-    fn resolve_insert(&mut self, statement: &Arc<BoundStatement>) -> Option<Write> {
+    fn resolve_insert(&mut self, statement: &Arc<BoundStatement>) -> Vec<Write> {
         let (mut insert, image) = self.create_write(statement, None);
         let mut own_update = None;
         for update in &statement.conflict_updates {
             if update.plan.has_key() {
                 own_update = Some(self.create_write(update, None).0);
-            } else if let Some(write) = self.resolve_filter(update).pop() {
-                return statement.plan.changes_existing_rows().then_some(write);
+                continue;
+            }
+            // A pending insert and the real row that the server has made of it can both match.
+            let writes = self.resolve_filter(update);
+            if !writes.is_empty() {
+                return if statement.plan.changes_existing_rows() { writes } else { Vec::new() };
             }
         }
         if image.presence == Presence::Present
             && let Some(update) = own_update
         {
-            return Some(Write { alternative: Some(insert.into()), ..update });
+            return vec![Write { alternative: Some(insert.into()), ..update }];
         }
         // The device may lack a row that conflicts, so a value that this row would not get is a guess.
         let is_possible =
@@ -209,7 +237,7 @@ impl Resolver<'_> {
         for update in statement.conflict_updates.iter().filter(is_possible) {
             self.mark_guesses(&mut insert, update);
         }
-        Some(Write { alternative: own_update.map(Box::new), ..insert })
+        vec![Write { alternative: own_update.map(Box::new), ..insert }]
     }
 
     /// Marks the inserted values as predicted that can differ in a row after `update`.

@@ -127,7 +127,8 @@ impl<'a> Snapshot<'a> {
         };
         let row = Rc::new(SnapshotRow {
             key: key_columns.map(get_key_datum).collect(),
-            state: self.rows.log.replay_row(&id, merged, &self.range),
+            state: query
+                .convert_state(id.table, self.rows.log.replay_row(&id, merged, &self.range)),
             estimate,
             holders,
             ordinal: self.progress.ordinal,

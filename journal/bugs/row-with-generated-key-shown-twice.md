@@ -1,0 +1,18 @@
+# A row with a generated key was shown twice
+
+**Found by** the independent test of offline use, by a model. The journal already had the flicker of a statement that misses a later row.
+
+**Symptom.** Two offline upserts of one day's hours gave two rows, and their sum, once only the first was confirmed.
+
+**Cause.** A statement without a primary key is resolved into writes on the rows that the device had. The second upsert so wrote the first one's
+placeholder, which outlived its insert, and never reached the real row. For the same reason no such statement applied to a row that another writer added.
+
+**Fix.** When a membership brings in a row, each pending statement whose condition it passes gets an image of it, and is resolved again. A restart repeats
+that, so nothing is stored. A placeholder whose insert is confirmed leaves, unless the real row was not found and cannot be a member.
+
+**Open.** A table that has a large set gets no later targets, because the device loads a set's entry only when a write is made. Such a statement also does not search a
+set, and cannot test a column that no list selects. A function call shows nothing. The result awaits confirmation in each case.
+
+**Cost.** A checkpoint tests its changed rows against the pending statements of this kind, and rebuilds the log's indexes if one matches.
+
+**Tests.** `generated_key_duplicate.py` and `statement_reaches_later_rows.py`.
