@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A list whose spare rows are used up by pending deletions drops a reassigned row, and keeps one that moves back.
 
 The device has 5 rows and 25 spare ones, and deletes 26 offline. The office adds an earlier row and reassigns the last

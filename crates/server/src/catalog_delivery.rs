@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use muster_plan::DefinitionId;
 use muster_protocol::{CatalogRequest, ErrorCode, ServerMessage};
 
+use crate::ServerError;
 use crate::node::Node;
 use crate::session::{Session, lock};
 
@@ -23,6 +24,10 @@ struct DeviceCatalog {
     deployed_id: Option<DefinitionId>,
     /// What the device has, which may be an adaptation.
     known_id: Option<DefinitionId>,
+    /// The node does not know that catalog. It may be from a deployment that the node has yet to read.
+    is_unknown: bool,
+    /// A deployment has retired a definition that the device used, so it also gets the later ones.
+    follows_deployments: bool,
 }
 
 impl CatalogDelivery {
@@ -36,25 +41,38 @@ impl CatalogDelivery {
 impl Node {
     /// Answers the request of a session's `Hello`.
     pub fn start_catalog_delivery(&self, session: &Session, request: CatalogRequest) {
-        *lock(&session.catalog_delivery.state) = Some(match request {
-            CatalogRequest::Bundled { id, known_id } => {
-                DeviceCatalog { is_bundled: true, deployed_id: Some(id), known_id: Some(known_id) }
-            }
-            CatalogRequest::Newest(known_id) => {
-                DeviceCatalog { is_bundled: false, deployed_id: None, known_id }
-            }
+        let (deployed_id, known_id) = match request {
+            CatalogRequest::Bundled { id, known_id } => (Some(id), Some(known_id)),
+            CatalogRequest::Newest(known_id) => (None, known_id),
+        };
+        let is_bundled = deployed_id.is_some();
+        let is_whole = known_id.map(|id| self.definitions.load().is_catalog_whole(id));
+        *lock(&session.catalog_delivery.state) = Some(DeviceCatalog {
+            is_bundled,
+            deployed_id,
+            known_id,
+            is_unknown: !is_bundled && is_whole == Some(None),
+            follows_deployments: is_whole == Some(Some(false)),
         });
         self.deliver_catalog(session);
     }
 
     /// Sends the catalog that the device should have, if it lacks it. A device changes to a newer
-    /// deployment only when it connects or a query fails, so a deployment causes no storm.
+    /// deployment only when it connects or a definition fails it, so a deployment causes no storm.
     pub fn deliver_catalog(&self, session: &Session) {
+        let is_blocked = lock(&session.blocked_write).is_some();
         let mut state = lock(&session.catalog_delivery.state);
-        let Some(state) = &mut *state else { return };
+        let Some(state) = state.as_mut().filter(|state| !state.is_unknown) else { return };
         let definitions = self.definitions.load();
         let has_failed_query = session.catalog_delivery.has_failed_query.load(Ordering::Relaxed);
-        if !state.is_bundled && (state.deployed_id.is_none() || has_failed_query) {
+        state.follows_deployments |=
+            state.deployed_id.is_some_and(|id| definitions.is_catalog_whole(id) != Some(true));
+        if !state.is_bundled
+            && (state.deployed_id.is_none()
+                || state.follows_deployments
+                || has_failed_query
+                || is_blocked)
+        {
             state.deployed_id = definitions.newest_catalog_id;
         }
         if let Some((id, json)) =
@@ -63,6 +81,31 @@ impl Node {
         {
             session.send_message(ServerMessage::Catalog(json));
         }
+    }
+
+    /// Replaces the catalogs that this node does not know, once it has read every earlier deployment.
+    pub async fn replace_unknown_catalogs(&self) -> Result<(), ServerError> {
+        let mut sessions = self.sessions.list_sessions();
+        sessions.retain(|own| {
+            lock(&own.catalog_delivery.state).as_ref().is_some_and(|own| own.is_unknown)
+        });
+        if sessions.is_empty() {
+            return Ok(());
+        }
+        let sql =
+            "SELECT id FROM muster.catalogs WHERE retired_deployment IS DISTINCT FROM deployment
+            ORDER BY deployment DESC LIMIT 1";
+        let rows = self.control.query(sql, &[]).await?;
+        let newest_id = rows.first().and_then(|row| row.get::<_, &[u8]>(0).try_into().ok());
+        if newest_id.map(DefinitionId) == self.definitions.load().newest_catalog_id {
+            for session in sessions {
+                lock(&session.catalog_delivery.state)
+                    .iter_mut()
+                    .for_each(|own| own.is_unknown = false);
+                self.deliver_catalog(&session);
+            }
+        }
+        Ok(())
     }
 
     /// Follows a change of the schema or the catalogs, which may also have repaired failed queries.

@@ -35,6 +35,8 @@ pub(crate) struct Definitions {
     pub has_recorded_effects: bool,
     /// By deployed id: what devices get, and its JSON once one has needed that.
     catalogs: HashMap<DefinitionId, (Arc<Catalog>, OnceLock<Bytes>)>,
+    /// By deployed and by adapted id: whether every definition of the catalog is served.
+    whole_catalogs: HashMap<DefinitionId, bool>,
     pub newest_catalog_id: Option<DefinitionId>,
     pub adaptations: Arc<Adaptations>,
 }
@@ -60,6 +62,7 @@ impl Definitions {
             catalogs.iter().partition(|catalog| retired_catalog_ids.contains(&catalog.id));
         let mut definitions = Self::default();
         for catalog in retired {
+            definitions.whole_catalogs.insert(catalog.id, false);
             definitions.retired_ids.extend(catalog.queries.iter().map(|plan| plan.id));
             definitions.retired_ids.extend(catalog.mutations.iter().map(|plan| plan.id));
         }
@@ -105,13 +108,22 @@ impl Definitions {
             }
         }
         for (&id, (catalog, _)) in &mut self.catalogs {
+            let queries = catalog.queries.iter().map(|plan| plan.id);
+            let is_whole = (queries.chain(catalog.mutations.iter().map(|plan| plan.id)))
+                .all(|id| !self.retired_ids.contains(&id) && !self.suspensions.contains_key(&id));
             *catalog = adaptations.get_catalog(id).unwrap_or(catalog).clone();
+            self.whole_catalogs.extend([(id, is_whole), (catalog.id, is_whole)]);
         }
         Self { adaptations, ..self }
     }
 
     pub fn has_catalog(&self) -> bool {
         self.newest_catalog_id.is_some()
+    }
+
+    /// Whether every definition of catalog `id` is served. `None` if the node does not know it.
+    pub fn is_catalog_whole(&self, id: DefinitionId) -> Option<bool> {
+        self.whole_catalogs.get(&id).copied()
     }
 
     pub fn get_query_claims(&self) -> &[Parameter] {

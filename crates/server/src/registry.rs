@@ -117,6 +117,7 @@ impl<'a> Registry<'a> {
 
     async fn refresh(&mut self) -> Result<(), ServerError> {
         self.refresh_access().await?;
+        self.node.replace_unknown_catalogs().await?;
         if self.usage_reported_at.elapsed() >= USAGE_INTERVAL {
             self.report_usage().await?;
         }
