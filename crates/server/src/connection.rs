@@ -162,7 +162,10 @@ impl Connection {
         let (session, queues) =
             Session::new(id, device_id, token, shard_key, streams, profile, partition_index);
         *lock(&session.multiplexer) = multiplexer;
-        known_epoch.inspect(|&epoch| _ = session.known_epoch.set(epoch));
+        // A store without a checkpoint reports epoch 0.
+        known_epoch
+            .filter(|&epoch| epoch != 0)
+            .inspect(|&epoch| _ = session.known_epoch.set(epoch));
         lock(&session.hint).route = route.clone();
         node.sessions.insert(&session, node.config.limits.subject_connection_count_max)?;
         node.metrics.sessions.inc();

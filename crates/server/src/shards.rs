@@ -28,6 +28,7 @@ pub(crate) const FENCE_PREFIX: &str = "shard key ";
 pub(crate) const GENERATION_SQL: &str =
     "SELECT coalesce(max((to_jsonb(own) -> 'generation')::bigint), 0)
     FROM muster.shard_keys AS own WHERE shard_key = $1";
+const BALLOT_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const ATTEMPT_COUNT_MAX: usize = 3;
 /// A ballot's low bits are random, so that two attempts in one millisecond differ.
 const BALLOT_RANDOM_BITS: u32 = 20;
@@ -62,12 +63,19 @@ struct Shard {
     state: ArcSwap<ShardState>,
     /// The first attempt to read `state` has ended.
     is_polled: AtomicBool,
+    /// The last attempt has succeeded.
+    is_reachable: AtomicBool,
 }
 
 impl Shard {
     fn new(url: &str) -> Self {
         let connection = ControlConnection::new(url, Durability::Replicated);
-        Self { connection, state: ArcSwap::default(), is_polled: false.into() }
+        Self {
+            connection,
+            state: ArcSwap::default(),
+            is_polled: false.into(),
+            is_reachable: false.into(),
+        }
     }
 
     async fn refresh_state(&self) -> Result<(), ServerError> {
@@ -111,7 +119,9 @@ impl Shards {
         join_all(self.others.iter().chain([&self.own]).map(async |shard| {
             let mut handled_restore_us = None;
             loop {
-                if let Err(error) = shard.refresh_state().await {
+                let result = shard.refresh_state().await;
+                shard.is_reachable.store(result.is_ok(), Ordering::Relaxed);
+                if let Err(error) = result {
                     tracing::warn!(%error, "cannot read a shard's keys and nodes");
                 }
                 shard.is_polled.store(true, Ordering::Release);
@@ -225,7 +235,7 @@ impl Shards {
     pub async fn has_lost_device(&self, session: &Session) -> bool {
         let (token, device_id) = (session.token.load_full(), Uuid::from_bytes(session.device_id.0));
         let key = session.shard_key.as_deref().unwrap_or_default();
-        matches!(self.is_owner(&token.subject, device_id, key).await, Ok(false))
+        matches!(self.find_own_ballot(&token.subject, device_id, key).await, Ok(None))
     }
 
     /// `None` if the device is revoked: a node can read a new key before the revocations that came with it.
@@ -241,17 +251,34 @@ impl Shards {
         Ok(rows.first().map(|row| Acquisition { has_lost_writes: row.get(0) }))
     }
 
-    async fn is_owner(
+    /// The ballot with which this shard owns the device, if it does.
+    async fn find_own_ballot(
         &self,
         subject: &str,
         device_id: Uuid,
         key: &str,
-    ) -> Result<bool, ServerError> {
-        let sql = "SELECT FROM muster.shard_devices
+    ) -> Result<Option<i64>, ServerError> {
+        let sql = "SELECT ballot FROM muster.shard_devices
             WHERE subject = $1 AND device_id = $2 AND is_owned AND shard_key = $3";
         let parameters =
             [(&subject as _, Type::TEXT), (&device_id as _, Type::UUID), (&key as _, Type::TEXT)];
-        Ok(!self.own.connection.query(sql, &parameters).await?.is_empty())
+        Ok(self.own.connection.query(sql, &parameters).await?.first().map(|row| row.get(0)))
+    }
+
+    /// True if a restore that is not declared yet has undone a release of the device. A shard that
+    /// does not answer soon must not keep the other shards' devices from connecting.
+    async fn has_later_ballot(&self, subject: &str, device_id: Uuid, ballot: i64) -> bool {
+        let sql = "SELECT FROM muster.shard_devices WHERE (subject, device_id) = ($1, $2) AND ballot > $3";
+        let parameters = [
+            (&subject as _, Type::TEXT),
+            (&device_id as _, Type::UUID),
+            (&ballot as _, Type::INT8),
+        ];
+        let shards = self.others.iter().filter(|shard| shard.is_reachable.load(Ordering::Relaxed));
+        let queries = shards.map(|shard| {
+            tokio::time::timeout(BALLOT_CHECK_TIMEOUT, shard.connection.query(sql, &parameters))
+        });
+        join_all(queries).await.into_iter().flatten().flatten().any(|rows| !rows.is_empty())
     }
 
     pub async fn take_ownership(
@@ -260,7 +287,9 @@ impl Shards {
         device_id: Uuid,
         key: &str,
     ) -> Result<bool, ServerError> {
-        if self.is_owner(subject, device_id, key).await? {
+        if let Some(ballot) = self.find_own_ballot(subject, device_id, key).await?
+            && !self.has_later_ballot(subject, device_id, ballot).await
+        {
             return Ok(true);
         }
         let mut highest_ballot = 0;

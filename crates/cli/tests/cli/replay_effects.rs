@@ -49,6 +49,7 @@ UPDATE flags SET is_open = :is_open WHERE id = :id;
 -- access: public
 -- rows: any
 UPDATE flags SET label = :label WHERE is_open;";
+const NOTES: &str = "my_recent_notes";
 const ORDERS_SQL: &str = "SELECT string_agg(concat_ws(' ', id, label, total,
     (SELECT string_agg(label, '+' ORDER BY label) FROM lines WHERE order_id = orders.id)), ', ' ORDER BY id) FROM orders";
 const OPTIONS_SQL: &str = "SELECT string_agg(id || ' ' || label, ', ' ORDER BY id) FROM options";
@@ -129,6 +130,27 @@ fn no_older_write_uses_a_key_that_was_issued_again() {
 }
 
 #[test]
+fn pending_write_does_not_use_the_key_of_a_lost_row_but_a_new_store_uses_any() {
+    let (mut cluster, mut devices) = start_with_backup::<1>();
+    devices[0].subscribe(NOTES, json!({}));
+    cluster.wait_until_settled(&mut devices[0]);
+    restore_while_offline(&mut cluster, &mut devices);
+    let id = cluster.run_sql("INSERT INTO orders (label) VALUES ('office') RETURNING id");
+    let id = id.lines().next().unwrap();
+    cluster.declare_restore();
+    cluster.nodes[0].restart_empty();
+    let mut new_device = cluster.start_device(2, &[]);
+    new_device.set_online(false);
+    for (device, label) in [(&mut devices[0], "older"), (&mut new_device, "newer")] {
+        device.mutate("add_line", json!({"id": id, "label": label}));
+        device.mutate("count_order", json!({"id": "1"}));
+        reconnect(&cluster, device);
+    }
+    assert_eq!(list_superseded(&mut devices[0]), ["add_line"]);
+    assert_eq!(cluster.run_sql(ORDERS_SQL), format!("1 first 2, {id} office 0 newer"));
+}
+
+#[test]
 fn replayed_upsert_inserts_only_a_row_that_it_first_inserted() {
     let (mut cluster, mut devices) = start_with_backup::<1>();
     for (name, id) in [
@@ -190,6 +212,46 @@ fn write_without_a_recorded_effect_comes_back_and_is_not_undone_by_an_older_one(
         [vec!["remove_option", "add_option"], vec![]]
     );
     assert_eq!(cluster.run_sql(&sql), expected);
+}
+
+/// Open bug: only a sequence can be made to give a replayed row its first key.
+#[test]
+#[should_panic(expected = "an uncontested write was rejected")]
+fn write_to_a_row_with_a_random_default_key_comes_back() {
+    let (mut cluster, mut devices) = start_with_backup::<1>();
+    cluster.run_sql(
+        "ALTER TABLE orders ALTER id DROP IDENTITY, ALTER id SET DEFAULT 2 + random() * 1e15",
+    );
+    save_backup(&mut cluster);
+    fill_order(&cluster, &mut devices[0], "a");
+    restore_while_offline(&mut cluster, &mut devices);
+    cluster.declare_restore();
+    reconnect(&cluster, &mut devices[0]);
+    assert!(devices[0].get_rejections().is_empty(), "an uncontested write was rejected");
+}
+
+/// Open bug: after both restores, nothing has a record of the rejection.
+#[test]
+#[should_panic(expected = "a write that was reported as rejected was applied")]
+fn rejected_write_stays_rejected_if_the_database_and_the_device_are_restored() {
+    let (mut cluster, mut devices) = start_with_backup::<1>();
+    devices[0].set_online(false);
+    devices[0].mutate("count_order", json!({"id": "1"}));
+    let mut options = devices[0].options.clone();
+    options.store_path = cluster.get_path("backup.store");
+    for suffix in ["", "-wal"] {
+        let [from, to] = [&devices[0].options, &options]
+            .map(|own| format!("{}{suffix}", own.store_path.display()));
+        std::fs::copy(from, to).unwrap();
+    }
+    cluster.run_sql("DELETE FROM orders");
+    reconnect(&cluster, &mut devices[0]);
+    assert_eq!(devices[0].get_rejections()[0]["code"], "no_row");
+    restore_while_offline(&mut cluster, &mut devices);
+    cluster.declare_restore();
+    reconnect(&cluster, &mut DeviceProcess::start(options));
+    let total = cluster.run_sql("SELECT total FROM orders");
+    assert_eq!(total, "0", "a write that was reported as rejected was applied");
 }
 
 /// Open bug: a row that was inserted and deleted since the restore leaves no trace.

@@ -9,7 +9,7 @@ const NOTES: &str = "my_recent_notes";
 const USAGE: &str = "my_recent_part_usage";
 
 /// Shard 0 serves depot 3 and shard 1 depot 4. Both accept the tokens of shard 0.
-fn start_shards() -> [Cluster; 2] {
+pub fn start_shards() -> [Cluster; 2] {
     let mut shards = [Cluster::start(0), Cluster::start(0)];
     let urls: Vec<_> = shards.iter().map(|shard| shard.database_url.clone()).collect();
     expect_success(run_shards_command(&shards, &["assign", "3", "0"]));
@@ -25,7 +25,7 @@ fn start_shards() -> [Cluster; 2] {
     shards
 }
 
-fn run_shards_command(shards: &[Cluster; 2], arguments: &[&str]) -> std::process::Output {
+pub fn run_shards_command(shards: &[Cluster; 2], arguments: &[&str]) -> std::process::Output {
     let urls = shards.iter().flat_map(|shard| ["--database-url", &shard.database_url]);
     run_muster(
         &["shards"].into_iter().chain(urls).chain(arguments.iter().copied()).collect::<Vec<_>>(),
@@ -160,7 +160,7 @@ fn move_during_a_pause_of_the_old_node_does_not_empty_a_list() {
 }
 
 /// Replaces the rows of depot 3 that devices write to.
-fn copy_depot(source: &Cluster, target: &Cluster) {
+pub fn copy_depot(source: &Cluster, target: &Cluster) {
     for table in ["depot_stock", "part_usage"] {
         let rows =
             source.run_sql(&format!("COPY (SELECT * FROM {table} WHERE depot_id = 3) TO STDOUT"));

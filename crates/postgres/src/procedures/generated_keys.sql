@@ -121,15 +121,20 @@ BEGIN
     END IF;
 END $$;
 
--- The same for a mutation that was pending at a restore. Its device had seen only `known_epoch`, which
--- the database lacks if the backup is older than that.
+-- The last mark from before the last restore, for a write whose own time is unknown.
+CREATE OR REPLACE FUNCTION muster.find_backup_time() RETURNS timestamptz LANGUAGE sql AS $$
+    SELECT max(marked_at) FROM muster.clock_marks
+    WHERE NOT is_start AND marked_at < (SELECT max(declared_at) FROM muster.restores) AND epoch <> muster.get_epoch()
+$$;
+
+-- muster.check_key_arguments for a mutation that was pending at a restore. Its device had seen only
+-- `known_epoch`. The database lacks that if the backup is older, or if it is another shard's.
 CREATE OR REPLACE FUNCTION muster.check_pending_keys(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb)
 RETURNS void LANGUAGE sql AS $$
     SELECT muster.check_key_arguments(mutation_id, arguments, argument_offset, checks, muster.get_microseconds(known_at))
-    FROM (SELECT max(declared_at) FROM muster.restores) AS r (declared_at), coalesce(
+    FROM coalesce(
         (SELECT marked_at FROM muster.clock_marks WHERE epoch = (checks -> 'known_epoch')::bigint AND NOT is_start),
-        (SELECT max(marked_at) FROM muster.clock_marks
-         WHERE NOT is_start AND marked_at < declared_at AND epoch <> muster.get_epoch())) AS known_at
-    WHERE known_at < declared_at
+        (SELECT muster.find_backup_time() WHERE NOT EXISTS (SELECT FROM muster.shard_keys))) AS known_at
+    WHERE known_at < (SELECT max(declared_at) FROM muster.restores)
 $$;

@@ -74,6 +74,25 @@ async fn copy_revocations(clients: &[Client], target: &Client) -> Result<(), Ser
     Ok(())
 }
 
+/// The devices that last had `key` on `source`, and that no shard has acquired for another key. They
+/// include those that an interrupted assignment has released.
+async fn list_devices(
+    clients: &[Client],
+    source: &Client,
+    key: &str,
+) -> Result<Vec<(String, uuid::Uuid)>, ServerError> {
+    let sql = "SELECT subject, device_id FROM muster.shard_devices WHERE coalesce(shard_key, last_key) = $1";
+    let mut rows = source.query(sql, &[&key]).await?;
+    for client in clients {
+        let (subjects, ids): (Vec<&str>, Vec<uuid::Uuid>) =
+            rows.iter().map(|row| (row.get::<_, &str>(0), row.get::<_, uuid::Uuid>(1))).unzip();
+        let sql = "SELECT * FROM unnest($2::text[], $3::uuid[])
+            EXCEPT SELECT subject, device_id FROM muster.shard_devices WHERE shard_key <> $1";
+        rows = client.query(sql, &[&key, &subjects, &ids]).await?;
+    }
+    Ok(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
+}
+
 pub async fn list_shard_keys(urls: &[String]) -> Result<Vec<ShardKey>, ServerError> {
     read_keys(&connect_shards(urls).await?).await
 }
@@ -142,11 +161,11 @@ pub async fn assign_shard_key(
 
     let shards = Shards::new(&urls[shard_index], urls);
     for (_, source) in clients.iter().enumerate().filter(|(index, _)| *index != shard_index) {
-        let sql = "SELECT subject, device_id FROM muster.shard_devices WHERE shard_key = $1";
-        let takeovers = source.query(sql, &[&key]).await?.into_iter().map(|row| {
-            let shards = &shards;
-            async move { shards.take_ownership(row.get(0), row.get(1), key).await }
-        });
+        let takeovers =
+            list_devices(&clients, source, key).await?.into_iter().map(|(subject, id)| {
+                let shards = &shards;
+                async move { shards.take_ownership(&subject, id, key).await }
+            });
         let takeovers =
             futures_util::stream::iter(takeovers).buffer_unordered(TAKEOVER_CONCURRENCY);
         takeovers.try_for_each(async |_| Ok(())).await?;
