@@ -1,6 +1,7 @@
-"""A part that was logged offline in depot 3 is charged to depot 4, with no rejection.
+"""A part that was logged offline in depot 3 is not charged to depot 4.
 
-A column default reads `request.jwt.claims`, and the claim changes before the push. Control: the claim does not change.
+A column default reads `request.jwt.claims`, and the claim changes before the push.
+Control: the claim does not change.
 """
 
 from harness import require_promise, run_reproducer
@@ -27,4 +28,4 @@ def check(cluster, has_trigger):
                     f"depot_id is {depot_id!r}; expected 3 or a rejection")
 
 
-run_reproducer(check, known_failure="expected 3 or a rejection")
+run_reproducer(check)

@@ -1,7 +1,7 @@
-"""The verdict on a write with unverified recorded claims tells whether another tenant has a value.
+"""The verdict on a write with unverified recorded claims does not tell whether another tenant has a value.
 
-While offline, a device of tenant 1 is given an unsigned token that names tenant 2, and writes. It pushes with its own token.
-The node runs a trial with the recorded claims, so the write is applied exactly if tenant 2 also has that customer.
+While offline, a device of tenant 1 is given an unsigned token that names tenant 2, and writes. It pushes with its own
+token.
 Control: the device keeps its own token.
 """
 
@@ -44,4 +44,4 @@ def check(cluster, has_trigger):
                     f"the verdict is {verdicts[0]} for an email that tenant 2 has, and {verdicts[1]} for one that it lacks")
 
 
-run_reproducer(check, known_failure="for an email that tenant 2 has, and")
+run_reproducer(check)

@@ -1,22 +1,19 @@
 //! The frames of each direction, in every protocol version that a node serves.
 
-use crate::frame::{FrameError, PROTOCOL_VERSION, decode_frame, encode_frame};
+use crate::frame::{BASE_VERSION, FrameError, PROTOCOL_VERSION, decode_frame, encode_frame};
 use crate::{ClientMessage, ServerMessage, SetRequest, version_1};
 
 pub fn encode_client_frame(messages: &[ClientMessage]) -> Vec<u8> {
+    let is_new = messages.iter().any(|own| matches!(own, ClientMessage::RecordedClaims(_)));
     encode_frame(
-        PROTOCOL_VERSION,
+        if is_new { PROTOCOL_VERSION } else { BASE_VERSION },
         messages,
         !matches!(messages.last(), Some(ClientMessage::Piece(_))),
     )
 }
 
 pub fn encode_server_frame(messages: &[ServerMessage]) -> Vec<u8> {
-    encode_frame(
-        PROTOCOL_VERSION,
-        messages,
-        !matches!(messages.last(), Some(ServerMessage::Piece(_))),
-    )
+    encode_frame(BASE_VERSION, messages, !matches!(messages.last(), Some(ServerMessage::Piece(_))))
 }
 
 /// `size_max` bounds the messages' bytes after decompression.

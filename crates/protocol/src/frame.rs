@@ -12,7 +12,9 @@ use zstd::zstd_safe::{
 };
 
 /// Covers the framing, the messages, the row encoding and the digests.
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
+/// The version of each frame that has no message of a later one, so that older peers can read it.
+pub(crate) const BASE_VERSION: u16 = 2;
 /// The oldest version that a node serves.
 const PROTOCOL_VERSION_MIN: u16 = 1;
 /// The most messages that a decoder accepts in one frame.
@@ -50,7 +52,7 @@ pub enum FrameError {
 
 /// Only a receiver that has `dictionary` can decode the result, with [`remove_dictionary`].
 pub(crate) fn encode_with_dictionary(messages: &[impl Serialize], dictionary: &[u8]) -> Vec<u8> {
-    let frame = encode_frame(PROTOCOL_VERSION, messages, false);
+    let frame = encode_frame(BASE_VERSION, messages, false);
     let mut compressed = Vec::with_capacity(compress_bound(frame.len()));
     COMPRESSOR
         .with_borrow_mut(|context| {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DatabaseId, Dependency, DeviceId, Digest, PartialTransfer, Piece, PieceAcknowledgement,
-    Position, Receipt, Replay, SetRequest, StreamId, SubscriptionId, Wait,
+    Position, Receipt, RecordedClaims, Replay, SetRequest, StreamId, SubscriptionId, Wait,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub enum ClientMessage {
     /// At most one per frame.
     Piece(Piece),
     AcknowledgePieces(PieceAcknowledgement),
+    /// Precedes each push that has such mutations. It is new in version 3.
+    RecordedClaims(RecordedClaims),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,5 +1,5 @@
 //! Protocol 1, which devices of release 0.1.0 speak. A fleet takes days to upgrade, so a node
-//! translates it. Delete this module with the next change of [`crate::PROTOCOL_VERSION`].
+//! translates it.
 //!
 //! The types that are shared with today's messages have not changed since that release, which
 //! `crates/cli/tests/cli/stored_formats.rs` checks with its recorded frames.

@@ -12,6 +12,18 @@ pub struct Dependency {
     pub cursor: StreamCursor,
 }
 
+/// Consecutive mutations that were made under other claims than those of the connection's token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedClaims {
+    pub stream_id: StreamId,
+    pub first_sequence: u64,
+    pub last_sequence: u64,
+    /// A JSON object, without the claims that differ in every token.
+    pub claims: String,
+    /// A token with those claims, as proof, if the device has had one since it was opened.
+    pub token: Option<String>,
+}
+
 /// When the database decided consecutive mutations. The device keeps it for a replay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {

@@ -1,6 +1,6 @@
 //! Decides with which claims a pushed mutation runs.
 
-use muster_plan::{Value, encode_row};
+use muster_plan::{JsonObject, Parameter, Value, encode_row};
 use muster_postgres::{Mutation, list_target_keys};
 
 use crate::auth::{Token, bind_claim};
@@ -17,12 +17,10 @@ pub(crate) fn apply_claims(
     let Mutation::Run { plan, parameters: recorded } = &mutation else { return (mutation, None) };
     let claims =
         || plan.parameters.iter().zip(recorded).enumerate().filter(|(_, (own, _))| own.is_claim);
-    let changes = claims().filter_map(|(index, (claim, value))| {
-        let current = bind_claim(claim, token);
-        let encode = |value: &Value| encode_row(std::slice::from_ref(value));
-        (current.as_ref().map(encode) != Some(encode(value))).then_some((index, current))
-    });
-    let changes: Vec<_> = changes.collect();
+    let changes =
+        claims().filter(|(_, (claim, value))| !is_same_claim(claim, value, &token.claims));
+    let changes =
+        Vec::from_iter(changes.map(|(index, (claim, _))| (index, bind_claim(claim, token))));
     if changes.is_empty()
         || proven
             .is_some_and(|proven| claims().all(|(_, (claim, value))| proven.contains(claim, value)))
@@ -44,4 +42,12 @@ pub(crate) fn apply_claims(
         }
     }
     (Mutation::Run { plan, parameters }, Some(recorded.clone()))
+}
+
+/// Whether `claims` give the parameter `claim` exactly `value`.
+pub(crate) fn is_same_claim(claim: &Parameter, value: &Value, claims: &JsonObject) -> bool {
+    let encode = |value: &Value| encode_row(std::slice::from_ref(value));
+    let own =
+        claims.get(&*claim.name).and_then(|own| Value::from_json(&claim.value_type, own).ok());
+    own.is_some_and(|own| encode(&own) == encode(value))
 }

@@ -13,6 +13,7 @@ use muster_protocol::{
 use tokio::time::{Instant, timeout};
 
 use crate::auth::{TOKEN_SIZE_MAX, Token};
+use crate::claim_history::record_claims;
 use crate::definitions::BoundSubscription;
 use crate::error::{Refusal, create_error};
 use crate::node::Node;
@@ -178,6 +179,7 @@ impl Connection {
             }
         }
 
+        record_claims(node, &session);
         session.send_message(ServerMessage::Welcome {
             urls: route.urls,
             database_id: node.database.get_database_id(),
@@ -244,6 +246,7 @@ impl Connection {
                 return Err(create_error(ErrorCode::MalformedMessage, "a transfer holds a piece"));
             }
             ClientMessage::Push(push) => return pushes.enqueue_push(node, session, push).await,
+            ClientMessage::RecordedClaims(range) => return pushes.add_recorded_claims(range),
             ClientMessage::RefreshToken(token) => return self.refresh_token(&token).await,
             ClientMessage::Heartbeat { time_ms: device_time_ms } => {
                 let time_ms = self.hello_received_at.elapsed().as_micros().div_ceil(1000) as u64;

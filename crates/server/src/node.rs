@@ -14,6 +14,7 @@ use uuid::Uuid;
 
 use crate::admission::Admission;
 use crate::auth::{Token, Verifier};
+use crate::claim_readers::ClaimReaderCache;
 use crate::control::{ControlConnection, Durability, retry_until_available};
 use crate::definitions::Definitions;
 use crate::error::{Refusal, create_delayed_error, create_error};
@@ -44,6 +45,7 @@ pub(crate) struct Node {
     pub url: String,
     pub database: Database,
     pub control: ControlConnection,
+    pub claim_readers: ClaimReaderCache,
     pub partitions: Partitions,
     pub directory: Mutex<Directory>,
     pub sets: Arc<Sets>,
@@ -113,6 +115,7 @@ impl Node {
             directory: Directory::new(limits.get_partition_count()).into(),
             sets,
             control: ControlConnection::new(database_url, Durability::Disposable),
+            claim_readers: ClaimReaderCache::default(),
             admission: Admission::new(limits),
             definitions: ArcSwap::default(),
             used_definition_ids: Mutex::default(),

@@ -92,6 +92,7 @@ pub(crate) fn bind_push(
                 Conditions {
                     dependencies,
                     recorded_parameters,
+                    recorded_claims: None,
                     first_decision,
                     effect,
                     known_state,

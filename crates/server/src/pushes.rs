@@ -1,17 +1,19 @@
 //! One connection's pushes, from the socket to the database and back, in order.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 
 use futures_util::future::{Either, ready};
 use futures_util::{FutureExt, StreamExt};
 use muster_postgres::PushOutcome;
 use muster_protocol::{
-    ErrorCode, Push, PushReply, PushedMutation, ServerMessage, StreamCursor, Wait, WireError,
+    ErrorCode, Push, PushReply, PushedMutation, RecordedClaims, ServerMessage, StreamCursor, Wait,
+    WireError,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 
+use crate::changed_claims::{RecordedClaimList, check_changed_claims, get_range_size};
 use crate::error::create_error;
 use crate::node::Node;
 use crate::push_binding::{bind_push, reserve_memory};
@@ -28,6 +30,7 @@ const MUTATION_OVERHEAD_SIZE: usize = 256;
 /// A push, with its share of the connection's and of the node's memory.
 pub(crate) struct QueuedPush {
     push: Push,
+    claim_ranges: Vec<RecordedClaims>,
     own_permit: OwnedSemaphorePermit,
     node_permit: OwnedSemaphorePermit,
 }
@@ -38,17 +41,26 @@ type QueueEntry = Result<Box<QueuedPush>, WireError>;
 pub(crate) struct PushQueue {
     sender: mpsc::Sender<QueueEntry>,
     memory: Arc<Semaphore>,
+    recorded_claims: Mutex<RecordedClaimList>,
 }
 
 impl PushQueue {
     /// The future answers the queued pushes. It completes only after the queue is dropped.
+    #[expect(
+        clippy::async_yields_async,
+        reason = "pushes are submitted in order, and awaited together"
+    )]
     pub fn new<'a>(node: &'a Node, session: &'a Session) -> (Self, impl Future<Output = ()> + 'a) {
         let (sender, mut receiver) = mpsc::channel::<QueueEntry>(PUSH_COUNT_MAX);
         let answer_pushes =
             futures_util::stream::poll_fn(move |context| receiver.poll_recv(context))
-                .map(move |entry| match entry {
-                    Ok(queued) => Either::Left(submit_push(node, session, *queued)),
-                    Err(error) => Either::Right(ready(PushReply::Retry(error))),
+                .then(move |entry| async move {
+                    match entry {
+                        Ok(queued) => {
+                            Either::Left(Box::pin(submit_push(node, session, *queued)).await)
+                        }
+                        Err(error) => Either::Right(ready(PushReply::Retry(error))),
+                    }
                 })
                 .buffered(PUSH_COUNT_MAX)
                 .for_each(move |reply| {
@@ -71,7 +83,12 @@ impl PushQueue {
                     session.send_message(ServerMessage::PushReply(reply));
                     ready(())
                 });
-        (Self { sender, memory: Semaphore::new(FRAME_SIZE_MAX).into() }, answer_pushes)
+        let memory = Semaphore::new(FRAME_SIZE_MAX).into();
+        (Self { sender, memory, recorded_claims: Mutex::default() }, answer_pushes)
+    }
+
+    pub fn add_recorded_claims(&self, range: RecordedClaims) -> Result<(), WireError> {
+        lock(&self.recorded_claims).add_range(range)
     }
 
     /// Waits while this connection's queue is full, which stops the reading of its socket.
@@ -88,7 +105,9 @@ impl PushQueue {
             PushedMutation::Tombstone | PushedMutation::Discard => MUTATION_OVERHEAD_SIZE,
         };
         let receipts = push.replay.iter().flat_map(|replay| &replay.receipts);
+        let claim_ranges = lock(&self.recorded_claims).list_ranges(&push);
         let size = push.mutations.iter().map(get_size).sum::<usize>()
+            + claim_ranges.iter().map(get_range_size).sum::<usize>()
             + size_of_val(&push.dependencies[..])
             + receipts.map(|receipt| size_of_val(receipt) + receipt.proof.len()).sum::<usize>();
         let size = size.min(FRAME_SIZE_MAX) as u32;
@@ -97,7 +116,7 @@ impl PushQueue {
         let entry = reserve_memory(node, size).and_then(|node_permit| {
             node.admission.mutation_rate.consume(&session.token.load().subject, mutation_count)?;
             session.queued_mutation_count.fetch_add(mutation_count, Ordering::Relaxed);
-            Ok(QueuedPush { push, own_permit, node_permit }.into())
+            Ok(QueuedPush { push, claim_ranges, own_permit, node_permit }.into())
         });
         let _ = self.sender.send(entry).await;
         Ok(())
@@ -122,20 +141,27 @@ fn check_push(push: &Push) -> Result<(), WireError> {
 }
 
 /// Puts the push in the database's queue or refuses it, and returns the future of its reply.
-fn submit_push<'a>(
+async fn submit_push<'a>(
     node: &'a Node,
     session: &'a Session,
     queued: QueuedPush,
 ) -> impl Future<Output = PushReply> + 'a {
-    let QueuedPush { push, own_permit, mut node_permit } = queued;
+    let QueuedPush { push, claim_ranges, own_permit, mut node_permit } = queued;
     let mutation_count = push.mutations.len();
-    let submitted =
-        bind_push(node, session, &push, &mut node_permit).map(|(request, unbound_error)| {
-            let unbound_sequence = push.first_sequence + request.mutations.len() as u64;
-            // The database keeps the push when the connection ends, so the permit must stay too.
-            let outcome = node.database.push(request).inspect(move |_| drop(node_permit));
-            (tokio::spawn(outcome), unbound_error.map(|error| (unbound_sequence, error)))
-        });
+    let mut bound = bind_push(node, session, &push, &mut node_permit);
+    if let Ok((request, _)) = &mut bound
+        && let Err(error) = check_changed_claims(node, session, &claim_ranges, request).await
+    {
+        tracing::warn!(%error, "cannot check the changed claims of a push");
+        bound =
+            Err(create_error(ErrorCode::Unavailable, "the node cannot check the push's claims"));
+    }
+    let submitted = bound.map(|(request, unbound_error)| {
+        let unbound_sequence = push.first_sequence + request.mutations.len() as u64;
+        // The database keeps the push when the connection ends, so the permit must stay too.
+        let outcome = node.database.push(request).inspect(move |_| drop(node_permit));
+        (tokio::spawn(outcome), unbound_error.map(|error| (unbound_sequence, error)))
+    });
     let started_at = Instant::now();
     async move {
         let (outcome, unbound_error) = submitted?;

@@ -15,6 +15,7 @@ impl Access {
     /// Stores the claims of `token`, and returns whether they are new.
     pub(super) fn accept_token(&mut self, queue: &mut Queue, token: &str) -> Result<bool, Error> {
         let claims = read_claims(token, &self.claims)?;
+        queue.recent_tokens.add_token(&claims, token);
         if claims == self.claims && !self.is_signed_out {
             return Ok(false);
         }
@@ -115,6 +116,7 @@ impl Device {
             device.access.replace(&mut device.writes.queue, access.clone())
         })?;
         self.update_link(|link, now| link.forget_token(now));
+        self.writes.queue.recent_tokens = Default::default();
         self.bind_claims()?;
         self.wipe_confirmed_data()
     }

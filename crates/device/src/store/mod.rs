@@ -2,6 +2,7 @@
 
 mod confirmed;
 mod definitions;
+mod earlier_claims;
 mod eviction;
 mod files;
 mod manifests;

@@ -11,6 +11,7 @@ use muster_plan::{DefinitionId, MutationPlan, decode_row};
 use muster_protocol::{DatabaseId, DeviceId, PushedMutation, StreamCursor, StreamId};
 use rusqlite::{Connection, OptionalExtension};
 
+use super::earlier_claims::RecentTokens;
 use super::{Format, Verdicts, decode_json, encode_json, open_connection, prepare_file};
 use crate::{Error, JsonObject, MutationId};
 
@@ -59,6 +60,7 @@ const FORMAT: Format = Format {
     ",
         super::shown_writes::MIGRATION,
         super::verdicts::MIGRATION,
+        super::earlier_claims::MIGRATION,
     ],
 };
 
@@ -72,6 +74,7 @@ pub(crate) struct Queue {
     plans: HashMap<DefinitionId, Arc<MutationPlan>>,
     /// It bounds only new mutations: a full queue must still store the verdicts that let it shrink.
     size_max: u64,
+    pub recent_tokens: RecentTokens,
 }
 
 /// Whose store this is, and what remains to be done about a change of the claims.
@@ -154,7 +157,15 @@ impl Queue {
             last_id,
             ordinal,
         };
-        Ok((Self { connection, plans: HashMap::default(), size_max }, state))
+        Ok((
+            Self {
+                connection,
+                plans: HashMap::default(),
+                recent_tokens: RecentTokens::default(),
+                size_max,
+            },
+            state,
+        ))
     }
 
     pub fn save_access(&mut self, access: &Access) -> Result<(), Error> {

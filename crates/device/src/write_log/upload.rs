@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use muster_protocol::{
     Checkpoint, ClientMessage, Dependency, Push, PushReply, PushSummary, PushedMutation, Receipt,
-    Replay, StreamCursor, StreamState,
+    RecordedClaims, Replay, StreamCursor, StreamState,
 };
 
 use super::WriteLog;
@@ -99,6 +99,19 @@ impl WriteLog {
             let last_id = first_id + push.mutations.len() as u64 - 1;
             self.upload.window.record_push(last_id, size);
             self.large_push_ends.extend((size > LARGE_PUSH_SIZE).then_some(last_id));
+            for (ids, claims) in self.queue.load_earlier_claims(first_id..=last_id)? {
+                let [first_sequence, last_sequence] =
+                    [ids.start(), ids.end()].map(|id| push.first_sequence + id - first_id);
+                let token = self.queue.recent_tokens.find_token(&claims);
+                let range = RecordedClaims {
+                    token,
+                    stream_id: push.stream_id,
+                    first_sequence,
+                    last_sequence,
+                    claims,
+                };
+                messages.push(ClientMessage::RecordedClaims(range));
+            }
             messages.push(ClientMessage::Push(push));
         }
         Ok(())

@@ -156,7 +156,7 @@ BEGIN
             USING ERRCODE = 'MU102', DETAIL = array_to_string(exclusive_ids, ' ');
         END IF;
         -- A mutation that shares its transaction reads no claims but those of its parameters.
-        PERFORM set_config('search_path', state ->> 'search_path', true), muster.set_claims(claims[push_indexes[1]]);
+        PERFORM set_config('search_path', state ->> 'search_path', true), muster.set_claims(claims[push_indexes[1]], false);
         statuses := statuses || 'exclusive'::text;
     -- Most databases have none, and starting the aggregation costs more than the scan.
     ELSIF EXISTS (SELECT FROM pg_constraint WHERE condeferrable) THEN

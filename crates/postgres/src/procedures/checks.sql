@@ -1,6 +1,7 @@
 -- Runs one mutation that needs more than its function. `checks` can have:
 --   is_outdated         its function is not equivalent to its SQL, as after a change of a column's type
 --   recorded_arguments  the arguments with the claims that the device recorded, which the token lacks
+--   recorded_claims     null, or the text of `request.jwt.claims` that goes with those
 --   latest_us           it is a replay, first decided at some time from earliest_us to this one
 --   cursor              its effect is recorded under this subject, stream_id and sequence
 --   effect              it is a replay that must have this effect, or null if none was recorded
@@ -36,13 +37,17 @@ BEGIN
              muster.read_target(target, false), jsonb_each(value_hashes) AS v (name, hash));
 END $$;
 
--- What the mutation would write, or NULL if it would fail. A device can forge its recorded claims,
+-- What the mutation would write, or NULL if it would fail. The device no longer has its recorded claims,
 -- so nothing else of a trial is kept or reported.
 CREATE OR REPLACE FUNCTION muster.run_trial(mutation_id bigint, arguments text[], checks jsonb) RETURNS jsonb
 LANGUAGE plpgsql AS $$
 DECLARE
     targets jsonb;
 BEGIN
+    IF checks ->> 'trial_claims' IS NOT NULL THEN
+        PERFORM muster.set_claims(current_setting('request.jwt.claims', true), true);
+        PERFORM muster.set_claims(checks ->> 'trial_claims', false);
+    END IF;
     IF muster.run_statements(mutation_id, arguments, 0, checks) IS NULL THEN
         targets := muster.read_targets(mutation_id, checks -> 'keys');
     END IF;
@@ -77,7 +82,8 @@ BEGIN
         SELECT true AS is_dependency, own_arguments AS arguments, checks || jsonb_build_object('assumptions', own) AS checks
         FROM muster.list_assumptions(mutation_id, own_arguments, checks -> 'rejected_writes') AS own
         UNION ALL
-        SELECT false, ARRAY(SELECT jsonb_array_elements_text(checks -> 'recorded_arguments')), checks
+        SELECT false, ARRAY(SELECT jsonb_array_elements_text(checks -> 'recorded_arguments')),
+               checks || jsonb_build_object('trial_claims', checks -> 'recorded_claims')
         WHERE checks ? 'recorded_arguments'
     LOOP
         -- A value that differs between two equal runs comes from a sequence, a clock or chance.

@@ -108,6 +108,7 @@ fn create_functions_sql<'a>(
         + include_str!("checks.sql")
         + include_str!("sharing.sql")
         + include_str!("bindings.sql")
+        + include_str!("claims.sql")
         + include_str!("states.sql")
         + &format!(
             "CALL muster.bind_mutations('{{{}}}');\n",

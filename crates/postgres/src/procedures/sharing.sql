@@ -79,13 +79,13 @@ BEGIN
             WHERE attrelid = table_id AND events <> 8 AND t.oid >= 10000 AND t.typtype NOT IN ('b', 'e'));
 END $$;
 
--- Lets the application's SQL read the claims, in both forms that PostgREST has had.
-CREATE OR REPLACE FUNCTION muster.set_claims(claims text) RETURNS void LANGUAGE plpgsql AS $$
+-- Lets the application's SQL read the claims, in both forms that PostgREST has had, or clears them.
+CREATE OR REPLACE FUNCTION muster.set_claims(claims text, is_cleared boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM set_config('request.jwt.claims', claims, true);
     -- PostgreSQL cannot convert this escape to text. The names of settings ignore letter case.
     IF claims LIKE '{%' AND strpos(claims, '\u0000') = 0 THEN
-        PERFORM set_config('request.jwt.claim.' || key, value, true)
+        PERFORM set_config('request.jwt.claim.' || key, CASE WHEN is_cleared THEN '' ELSE value END, true)
         FROM (SELECT * FROM json_each_text(claims::json) ORDER BY key COLLATE "C" OFFSET 0) AS own
         WHERE key ~ '^[A-Za-z_][A-Za-z0-9_]*$';
     END IF;

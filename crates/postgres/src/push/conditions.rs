@@ -13,6 +13,8 @@ pub struct Conditions {
     /// The parameters as the device recorded them, if their claims are not those that run. The
     /// mutation must have the same effect with both.
     pub recorded_parameters: Option<Vec<Value>>,
+    /// What `request.jwt.claims` is for `recorded_parameters`, if it is not the token's payload.
+    pub recorded_claims: Option<String>,
     /// The mutation is replayed, and must not overwrite a write that is later than this.
     pub first_decision: Option<DecisionTime>,
     /// Present if the arguments do not determine the rows that the mutation changes.
@@ -64,6 +66,7 @@ impl Conditions {
                 value.to_postgres_text(&parameter.value_type).as_deref().map(escape_nul)
             });
             checks["recorded_arguments"] = texts.collect();
+            checks["recorded_claims"] = self.recorded_claims.clone().into();
         }
         if let Some(DecisionTime { earliest_us, latest_us }) = self.first_decision {
             (checks["earliest_us"], checks["latest_us"]) = (earliest_us.into(), latest_us.into());

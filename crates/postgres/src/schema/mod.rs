@@ -176,6 +176,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
             "GRANT INSERT, UPDATE, DELETE ON muster.set_snapshots, muster.set_positions, \
              muster.set_blobs TO {role}"
         ),
+        format!("GRANT INSERT, DELETE ON muster.claim_sets TO {role}"),
         format!("GRANT UPDATE ON muster.clock TO {role}"),
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.write_effects, muster.replayed_keys, \

@@ -47,7 +47,12 @@ fn the_frame_format_is_stable() {
     assert_eq!(encode_client_frame(&messages), frame);
     assert_eq!(decode_client_frame(&frame, 7).unwrap(), messages);
     assert_eq!(decode_client_frame(&frame, 5), Err(FrameError::TooLarge { size_max: 5 }));
-    assert_eq!(decode_client_frame(&[3, 0, 0, 7], 6), Err(FrameError::UnsupportedVersion(3)));
+    assert_eq!(decode_client_frame(&[4, 0, 0, 7], 6), Err(FrameError::UnsupportedVersion(4)));
+    let (stream_id, claims) = (StreamId([9; 16]), "{}".to_owned());
+    let range =
+        RecordedClaims { stream_id, first_sequence: 1, last_sequence: 5, claims, token: None };
+    let frame = [&[3, 0, 0, 11][..], &[9; 16], &[1, 5, 2], b"{}\0"].concat();
+    assert_eq!(encode_client_frame(&[ClientMessage::RecordedClaims(range)]), frame);
 }
 
 #[test]

@@ -9,6 +9,21 @@ DROP FUNCTION IF EXISTS muster.has_current_types, muster.are_argument_types_curr
 CREATE TABLE muster.schema_records (hash bytea PRIMARY KEY, content jsonb NOT NULL);
 ALTER TABLE muster.mutations ADD schema_hash bytea;
 
+-- The claims with which each device has connected, without those that differ in every token. They
+-- prove the claims that a device has recorded with a write.
+CREATE TABLE muster.claim_sets (
+    subject      text COLLATE "C" NOT NULL,
+    device_id    uuid NOT NULL,
+    hash         bytea NOT NULL,
+    claims       text NOT NULL,
+    presented_at timestamptz NOT NULL DEFAULT now(),
+    PRIMARY KEY (subject, device_id, hash)
+);
+
+-- Has a row if devices could connect before claims were recorded.
+CREATE TABLE muster.claim_set_gaps (ended_at timestamptz PRIMARY KEY);
+INSERT INTO muster.claim_set_gaps SELECT now() WHERE EXISTS (SELECT FROM muster.catalogs);
+
 -- The roles of existing nodes keep working.
 DO $$
 DECLARE
@@ -19,6 +34,7 @@ BEGIN
         WHERE oid = 'muster.rejections'::regclass AND privilege_type = 'INSERT'
           AND grantee NOT IN (0, relowner)
     LOOP
-        EXECUTE format('GRANT SELECT ON muster.schema_records TO %s', node_role);
+        EXECUTE format('GRANT SELECT ON muster.schema_records, muster.claim_set_gaps TO %1$s;
+                        GRANT SELECT, INSERT, DELETE ON muster.claim_sets TO %1$s', node_role);
     END LOOP;
 END $$;
