@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use muster_plan::{ColumnRef, CompareOperator, Expr, Function, Type};
 
-use super::composite_keys::{covers_composite_key, is_whole_link};
+use super::composite_keys::{covers_composite_key, find_type_column, is_whole_link};
 use super::injectivity::{find_injective_parameter, has_inexact_equality};
 use super::keys::are_unrelated;
 use super::references::{References, TableColumn};
@@ -105,6 +105,8 @@ pub(super) struct Facts<'a> {
     pub has_role: bool,
     /// The columns that equal a claim.
     pub claim_columns: BTreeSet<ColumnRef>,
+    /// The columns that equal a constant or another column.
+    pub fixed_columns: BTreeSet<ColumnRef>,
     /// `(column, row, column of that row)`: an equality that is only a part of a composite key.
     pub partial_links: BTreeSet<(ColumnRef, RowSource, usize)>,
     /// The statement of a mutation whose relations these are.
@@ -120,7 +122,8 @@ impl<'a> Facts<'a> {
 
     fn get_size(&self) -> usize {
         let required = self.parameters.values().filter(|own| !own.is_optional()).count();
-        let column_count = self.claim_columns.len() + self.partial_links.len();
+        let column_count =
+            self.claim_columns.len() + self.fixed_columns.len() + self.partial_links.len();
         self.parameters.len()
             + required
             + self.relations.len()
@@ -130,8 +133,15 @@ impl<'a> Facts<'a> {
 
     /// What the statement with `statement_index` may assume of these facts about another.
     pub fn pass_to_statement(&self, statement_index: usize) -> Self {
-        let (relations, claim_columns, partial_links) = Default::default();
-        Self { relations, claim_columns, partial_links, statement_index, ..self.clone() }
+        let (relations, claim_columns, fixed_columns, partial_links) = Default::default();
+        Self {
+            relations,
+            claim_columns,
+            fixed_columns,
+            partial_links,
+            statement_index,
+            ..self.clone()
+        }
     }
 
     fn intersect(mut self, other: Self, schema: &'a Schema) -> Self {
@@ -140,6 +150,7 @@ impl<'a> Facts<'a> {
         }
         self.relations.retain(|relation| other.relations.contains(relation));
         self.claim_columns.retain(|column| other.claim_columns.contains(column));
+        self.fixed_columns.retain(|column| other.fixed_columns.contains(column));
         self.partial_links.retain(|link| other.partial_links.contains(link));
         self.parameters.retain(|index, origin| {
             let merged = other.parameters.get(index).and_then(|own| origin.merge(*own, schema));
@@ -351,6 +362,12 @@ impl<'a> Analysis<'_, 'a> {
             return;
         }
         for (from, to) in [(left, right), (right, left)] {
+            if let Some(Term::Column(column)) = get_term(to)
+                && is_equality
+                && !from.contains(|own| matches!(own, Expr::Parameter(_)))
+            {
+                facts.fixed_columns.insert(column);
+            }
             let Some(origin) = self.statement.find_origin(from, facts) else { continue };
             match get_term(to) {
                 // A device chooses the rest of a parameter of which only an element or a part matches.
@@ -384,6 +401,7 @@ impl<'a> Analysis<'_, 'a> {
             }
             _ if facts.relations.contains(&column.source) => {}
             _ if origin.is_unrelated_to(self.statement.schema, own) => return,
+            _ if self.statement.lacks_type(column, facts) => return,
             Origin::Column(other, row) => return self.link_column((other, row), column, facts),
             Origin::NewKey(key) if own == key || own.refers_to(key) => {}
             _ => return,
@@ -430,6 +448,14 @@ impl<'a> Statement<'a> {
         TableColumn { table: self.relations[column.source].table, index: column.column }
     }
 
+    /// Whether `column` is a polymorphic reference, and `facts` leave open which table it refers to.
+    fn lacks_type(&self, column: ColumnRef, facts: &Facts) -> bool {
+        let type_column = find_type_column(self.schema, self.get_table_column(column))
+            .filter(|_| !facts.is_lenient);
+        type_column
+            .is_some_and(|own| !facts.fixed_columns.contains(&ColumnRef { column: own, ..column }))
+    }
+
     /// A restriction is evaluated on every tenant's rows, so its error would reveal their values.
     pub(super) fn can_fail(&self, expr: &Expr) -> bool {
         let is_unordered =
@@ -461,7 +487,8 @@ impl<'a> Statement<'a> {
                     false => RowSource::Relation { statement, relation },
                 };
                 let origin = Origin::Column(self.get_table_column(column), row);
-                facts.relations.contains(&relation).then_some(origin)
+                (facts.relations.contains(&relation) && !self.lacks_type(column, facts))
+                    .then_some(origin)
             }
         }
     }

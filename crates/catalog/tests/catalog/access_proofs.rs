@@ -22,6 +22,7 @@ const SCHEMA: &str = "
         PARTITION BY RANGE (at);
     CREATE TABLE all_events PARTITION OF events DEFAULT;
     ALTER TABLE all_events ADD FOREIGN KEY (project_id) REFERENCES projects;
+    CREATE TABLE comments (id int PRIMARY KEY, subject_type text, subject_id int, user_id int);
     CREATE TABLE remarks (id int PRIMARY KEY, event_id int);
     CREATE TABLE posts (id int PRIMARY KEY, user_id int, audience text, team text, is_open boolean);
     CREATE TABLE cards (id int PRIMARY KEY, user_id int, data jsonb,
@@ -108,6 +109,18 @@ const UNSAFE: &[(&str, &str)] = &[
         "users.nickname",
     ),
     ("UPDATE cards SET data = :data WHERE id = :id AND user_id = :auth_user", "cards.data"),
+    (
+        "SELECT id FROM comments WHERE subject_id IN (SELECT id FROM projects WHERE tenant_id = :auth_tenant)",
+        "comments",
+    ),
+    (
+        "SELECT id FROM comments WHERE subject_type = :x AND subject_id IN (SELECT id FROM projects WHERE tenant_id = :auth_tenant)",
+        "comments",
+    ),
+    (
+        "SELECT p.body FROM comments c JOIN projects p ON p.id = c.subject_id WHERE c.user_id = :auth_user",
+        "projects",
+    ),
     ("SELECT touch(:auth_user), touch(:id)", ""),
 ];
 
@@ -128,6 +141,8 @@ const SAFE: &[&str] = &[
     "INSERT INTO lines SELECT tenant_id, :invoice, :id FROM users WHERE id = :auth_user",
     "INSERT INTO desks SELECT :id, building, number, :auth_user FROM rooms WHERE user_id = :auth_user",
     "UPDATE posts SET is_open = :x WHERE id = :id AND user_id = :auth_user; UPDATE posts SET team = CASE WHEN is_open THEN :auth_team END WHERE id = :id AND user_id = :auth_user",
+    "SELECT id FROM comments WHERE subject_type = 'Project' AND subject_id IN (SELECT id FROM projects WHERE tenant_id = :auth_tenant)",
+    "SELECT p.body FROM comments c LEFT JOIN projects p ON p.id = c.subject_id AND c.subject_type = 'Project' WHERE c.user_id = :auth_user",
     "SELECT touch(:auth_user), touch(:auth_tenant)",
 ];
 

@@ -1,0 +1,14 @@
+# A ranking within one tenant sends spare rows
+
+**Found by** the caveats of the manual, by a model.
+
+**Symptom.** A device stores at least 25 rows after the `LIMIT` of a region's top three.
+
+**Cause.** A list that a claim restricts gets spare rows, so that it can be refilled offline.
+
+**Fix.** None. The ranking and "my open jobs, top 50" are the same SQL with other names. Without spare rows by default, every such list would shrink offline, and
+refusing both until they have `-- spare rows:` breaks nearly every application. `-- spare rows: 0` is the remedy for a ranking.
+
+**Cost.** None.
+
+**Tests.** `ranking_sends_spare_rows.py` is expected to fail.
