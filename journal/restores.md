@@ -34,7 +34,7 @@ A loaded dump has new xids. A mark whose own `xmin` has changed reveals that, an
 
 `xmin` speaks of whole rows. Once a replay has touched a row, hashes of its values are kept, so later replays compare single columns.
 
-Not covered: a primary key that is created again between the load of a dump and the replay.
+A primary key that was created again moved that boundary, so it is now [recorded once](bugs/reindex-let-replay-overwrite.md).
 
 ## Claims
 
@@ -77,4 +77,4 @@ My first version only logged that refusal in the stream's poll. PostgreSQL 18 st
 ## Revocations before the declaration
 
 A running node dropped the revocations that a restore had undone, and served those devices until the declaration. Keeping every one that vanishes with an epoch would also keep one that an operator undid
-just after a failover. The clock marks tell the two apart: a node keeps a revocation only if the database's last mark of that epoch is older than it. A node that starts after the restore has no source for them.
+just after a failover. The clock marks tell the two apart: a node keeps a revocation only if the database's last mark of that epoch is older than it. A node that starts after the restore reads them [from its disk](bugs/restarted-node-served-revoked-subject.md).

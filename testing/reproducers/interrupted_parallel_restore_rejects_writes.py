@@ -27,8 +27,8 @@ def check(cluster, has_trigger):
     device.set_online(False)
     device.run_mutation("rename_job", id=1, title="edited offline")
     dump_path = cluster.directory / "backup.dump"
-    run_command("pg_dump", "-Fc", "-f", dump_path, cluster.database.url)
-    command = ["pg_restore", "--clean", "--if-exists", "-d", cluster.database.url, dump_path]
+    run_command(cluster.database.binary_directory / "pg_dump", "-Fc", "-f", dump_path, cluster.database.url)
+    command = [cluster.database.binary_directory / "pg_restore", "--clean", "--if-exists", "-d", cluster.database.url, dump_path]
     process = start_process(cluster.stack, *command, *(["--jobs", 4] if has_trigger else []), stderr=subprocess.DEVNULL)
     cluster.wait_for_value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'", 1)
     time.sleep(4)

@@ -26,7 +26,7 @@ def check(cluster, has_trigger):
     cluster.start(SCHEMA, QUERIES, MUTATIONS)
     device = cluster.open_device("my_jobs")
     dump_path = cluster.directory / "backup.dump"
-    run_command("pg_dump", "-Fc", "-f", dump_path, cluster.database.url)
+    run_command(cluster.database.binary_directory / "pg_dump", "-Fc", "-f", dump_path, cluster.database.url)
     start_index = len(device.events)
     cluster.database.stop("immediate")
     device.run_mutation("rename_job", id=1, title="edited")
@@ -35,7 +35,7 @@ def check(cluster, has_trigger):
     cluster.database.start()
     for options in (["--schema-only"], ["--data-only", "--disable-triggers"]) if has_trigger else ([],):
         # The node's own rows can make the load of muster.censuses fail, which is harmless.
-        subprocess.run(["pg_restore", *options, "-d", cluster.database.url, dump_path], stderr=subprocess.DEVNULL,
+        subprocess.run([cluster.database.binary_directory / "pg_restore", *options, "-d", cluster.database.url, dump_path], stderr=subprocess.DEVNULL,
                        timeout=120, check=False)
         time.sleep(3)
     run_muster(cluster, "restore", "--no-revocations")

@@ -27,13 +27,13 @@ MUTATIONS = {"log_usage": "INSERT INTO usages (id, owner_id, quantity) VALUES (:
 def replace_database(cluster, name, while_down=lambda: None):
     """Dumps the database, and loads the dump into a new cluster at the same address."""
     dump_path = cluster.directory / f"{name}.dump"
-    run_command("pg_dump", "-Fc", "-f", dump_path, cluster.database.url)
+    run_command(cluster.database.binary_directory / "pg_dump", "-Fc", "-f", dump_path, cluster.database.url)
     cluster.database.stop("immediate")
     while_down()
     cluster.database = Postgres(cluster.stack, cluster.directory / name, port=cluster.database.port)
     cluster.database.initialize()
     cluster.database.start()
-    run_command("pg_restore", "-d", cluster.database.url, dump_path)
+    run_command(cluster.database.binary_directory / "pg_restore", "-d", cluster.database.url, dump_path)
 
 
 def check(cluster, has_trigger):

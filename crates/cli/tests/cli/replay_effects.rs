@@ -26,6 +26,9 @@ UPDATE orders SET label = :label WHERE id = :id;
 -- name: count_order
 -- access: public
 UPDATE orders SET total = total + 1 WHERE id = :id;
+-- name: charge_order
+-- access: public
+UPDATE orders SET total = total + 2 * :amount - :amount WHERE id = :id;
 -- name: add_line
 -- access: public
 INSERT INTO lines (order_id, label) VALUES (:id, :label);
@@ -112,7 +115,8 @@ fn no_older_write_uses_a_key_that_was_issued_again() {
     let (mut cluster, [mut device]) = start_with_backup();
     let dump = dump_database(&cluster);
     let id = fill_order(&cluster, &mut device, "a");
-    write(&cluster, &mut device, "count_order", json!({"id": "1"}));
+    // The amount equals the key that is issued again.
+    write(&cluster, &mut device, "charge_order", json!({"id": "1", "amount": 2}));
     device.set_online(false);
     device.mutate("add_line", json!({"id": id, "label": "pending"}));
     device.mutate("add_line", json!({"id": "1", "label": "kept"}));
@@ -123,7 +127,7 @@ fn no_older_write_uses_a_key_that_was_issued_again() {
     reconnect(&cluster, &mut device);
     let names = ["count_order", "rename_order", "add_line", "call_line", "add_line"];
     assert_eq!(list_superseded(&mut device), names);
-    assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 11 kept, 2 office 0, 3 a 0");
+    assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 12 kept, 2 office 0, 3 a 0");
     // The device now knows the row that has the key.
     write(&cluster, &mut device, "count_order", json!({"id": id}));
     assert_eq!(cluster.run_sql("SELECT total FROM orders WHERE id = 2"), "1");

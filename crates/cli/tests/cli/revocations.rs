@@ -70,3 +70,15 @@ fn undone_revocation_that_a_restore_brings_back_erases_no_write() {
     cluster.run_command(&declaration);
     cluster.wait_for_sql("SELECT body FROM notes", "Replayed");
 }
+
+/// Open bug: to a node without a record, a physical restore looks like a crash recovery.
+#[test]
+#[should_panic(expected = "the node serves a revoked subject")]
+fn node_with_an_empty_disk_refuses_a_revocation_that_a_restore_has_lost() {
+    let mut cluster = Cluster::start(1);
+    cluster.database.get_process().save_disk().unwrap();
+    cluster.run_command(&["revoke", "--subject", SUBJECT]);
+    cluster.restore_database();
+    cluster.nodes[0].restart_empty();
+    assert!(read_refusal(&cluster).is_some(), "the node serves a revoked subject");
+}

@@ -1,6 +1,8 @@
 //! Replays whose triggers and cascades change rows other than the statements' targets.
 
-use muster_postgres::{Conditions, DecisionTime, PushOutcome, PushRequest};
+use muster_postgres::{
+    Conditions, DecisionTime, EffectCheck, Options, PushOutcome, PushRequest, create_grant_sql,
+};
 
 use crate::support::*;
 
@@ -74,6 +76,38 @@ impl Restored {
             "SELECT coalesce(min(code), 'applied') FROM muster.rejections WHERE subject = 'subject''s {number}'"
         ))
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_with_the_printed_privileges_records_a_generated_key_and_replays_it() {
+    let schema = format!(
+        "{SCHEMA} CREATE TABLE orders (id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY, item integer)"
+    );
+    let mutations =
+        "-- name: create_order\n-- access: public\nINSERT INTO orders (item) VALUES (:id);";
+    let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
+    let grants = create_grant_sql(&fixture.connect().await, "node").await.unwrap();
+    fixture.run_sql(&format!("CREATE ROLE node LOGIN PASSWORD 'node'; {grants}"));
+    let url = format!("postgresql://node:node@127.0.0.1:{}/postgres", fixture.server.get_port());
+    let node = Node::start(Options::new(&url)).await;
+    let push = async |number: u8, conditions: Conditions| {
+        let mutation = create_mutation(&fixture.catalog, "create_order", &[("id", 7)]);
+        let conditions = [(0, conditions)].into();
+        let request = PushRequest { conditions, ..create_push(number, 1, vec![mutation]) };
+        assert_eq!(
+            node.database.push(request).await,
+            PushOutcome::Committed(create_cursor(number, 1))
+        );
+    };
+    let effect = Some(EffectCheck::Record("subject".into(), create_cursor(1, 1)));
+    push(1, Conditions { effect, ..Conditions::default() }).await;
+    let effect =
+        serde_json::from_str(&fixture.run_sql("SELECT effect FROM muster.write_effects")).unwrap();
+    fixture.run_sql("DELETE FROM orders; SELECT setval('orders_id_seq', 40)");
+    let (effect, first_decision) =
+        (Some(EffectCheck::Compare(Some(effect))), Some(DecisionTime::default()));
+    push(2, Conditions { effect, first_decision, ..Conditions::default() }).await;
+    assert_eq!(fixture.run_sql("SELECT id, nextval('orders_id_seq') FROM orders"), "1|41");
 }
 
 const AFTER_UPDATE: &str = "TRIGGER follow AFTER UPDATE ON items";

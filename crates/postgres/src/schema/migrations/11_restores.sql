@@ -74,7 +74,9 @@ $$;
 -- The next three need the privileges of the tables' owner, and only a node's role may call them.
 CREATE FUNCTION muster.check_node_role() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    IF NOT has_table_privilege(session_user, 'muster.rejections', 'INSERT') THEN
+    IF NOT has_table_privilege(coalesce(nullif(current_setting('role'), 'none'), session_user), 'muster.rejections', 'INSERT')
+        AND NOT has_table_privilege(session_user, 'muster.rejections', 'INSERT')
+    THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the role of a node may call this function';
     END IF;
 END $$;
