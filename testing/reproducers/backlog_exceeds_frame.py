@@ -1,7 +1,5 @@
-"""A backlog of 1,500 small edits, whose version guard finds its row by a UNIQUE column, makes the
-device send a frame above the node's limit at every connection. Each edit lists every earlier edit of the table as
-a dependency. The last edits are never applied or rejected, no verdict is stored, and the list stays stale, also
-after a restart.
+"""A backlog of 1,500 small edits, whose version guard finds its row by a UNIQUE column, must be applied.
+Its dependencies must not take a frame past the node's limit.
 
 Control: the guard finds its row by the primary key.
 """
@@ -42,4 +40,4 @@ def check(cluster, has_trigger):
     require_promise(applied_count == WRITE_COUNT, f"{applied_count} of {WRITE_COUNT} writes are applied")
 
 
-run_reproducer(check, known_failure="are applied, and the list is")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""A revision guard inside a boolean test, such as IS NOT FALSE, lets an edit overwrite another writer.
+"""A revision guard inside a boolean test, such as IS NOT FALSE, must not let an edit overwrite another writer.
 
 A refusal at `muster deploy` keeps the promise.
 Control: the equivalent guard `revision IS NULL OR revision = :expected_revision`.
@@ -21,4 +21,4 @@ def check(cluster, has_trigger):
     return check_dependent_edits(cluster, has_trigger, mutations)
 
 
-run_reproducer(check, known_failure="the first edit was rejected and the second overwrote the other writer, with")
+run_reproducer(check)

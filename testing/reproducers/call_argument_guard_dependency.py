@@ -1,4 +1,4 @@
-"""A revision check in the argument of a function call creates no dependency, so an edit overwrites another writer.
+"""A revision check in the argument of a function call must create a dependency, so that no edit overwrites another writer.
 
 A refusal at `muster deploy` keeps the promise.
 Control: the comparison is in the WHERE of the same SELECT.
@@ -20,4 +20,4 @@ def check(cluster, has_trigger):
     return check_dependent_edits(cluster, has_trigger, mutations)
 
 
-run_reproducer(check, known_failure="the first edit was rejected and the second overwrote the other writer, with")
+run_reproducer(check)

@@ -1,6 +1,5 @@
-"""An UPDATE that equates its primary key in a row comparison, `(id, revision) = (:id, :revision)`,
-is accepted although it matches no row. The first offline edit is lost without a rejection, and the second
-overwrites another writer's edit.
+"""An UPDATE that equates its primary key in a row comparison, `(id, revision) = (:id, :revision)`, must be rejected
+if it matches no row, and so must the edit that rests on it.
 
 Control: the same guard is written as `id = :id AND revision = :revision`.
 """
@@ -35,4 +34,4 @@ def check(cluster, has_trigger):
                     f"expected the titles ['office', 'office'] and 3 rejections, got {titles} and the rejections {codes}")
 
 
-run_reproducer(check, known_failure="expected the titles ['office', 'office'] and 3 rejections, got")
+run_reproducer(check)

@@ -1,7 +1,7 @@
-"""Dependencies confuse two tables that have the same name in different schemas.
+"""Dependencies must not confuse two tables that have the same name in different schemas.
 
-A valid edit of drafts.notes is rejected because an edit of published.notes with the same key was. And an insert into
-drafts.notes removes a real dependency, so an edit overwrites another writer's row in published.notes.
+A rejected edit of published.notes must not reject one of drafts.notes with the same key, and an insert into
+drafts.notes must not remove a dependency in published.notes.
 A refusal at `muster deploy` keeps the promise.
 Control: the second table is drafts.draft_notes.
 """
@@ -46,4 +46,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"draft 1 and published note 2 are {actual}; expected {expected}; rejections: {verdicts}")
 
 
-run_reproducer(check, known_failure="draft 1 and published note 2 are")
+run_reproducer(check)

@@ -1,6 +1,5 @@
-"""An UPDATE that equates a whole unique key is accepted although it matches no row, if the key is a
+"""An UPDATE that equates a whole unique key must be rejected if it matches no row, also if the key is a
 citext column, has a nondeterministic collation, is DEFERRABLE, or is equated with a scalar subquery.
-The offline edit of a reassigned row disappears, and no rejection is reported.
 
 Control: the key is a text column with a plain UNIQUE constraint.
 """
@@ -54,4 +53,4 @@ def check(cluster, has_trigger):
     require_promise(not unreported_names, f"these writes changed no row and were not rejected: {unreported_names}")
 
 
-run_reproducer(check, known_failure="these writes changed no row and were not rejected")
+run_reproducer(check)

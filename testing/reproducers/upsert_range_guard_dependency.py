@@ -1,4 +1,4 @@
-"""An upsert's guard `notes.revision <= excluded.revision` creates no dependency, so an edit overwrites another writer.
+"""An upsert's guard `notes.revision <= excluded.revision` must create a dependency, so that no edit overwrites another writer.
 
 The same holds if the guard names the argument directly. A refusal at `muster deploy` keeps the promise.
 Control: a plain UPDATE with the same guard, and the upsert with `=`.
@@ -23,4 +23,4 @@ def check(cluster, has_trigger):
     return check_dependent_edits(cluster, has_trigger, MUTATIONS if has_trigger else CONTROL_MUTATIONS)
 
 
-run_reproducer(check, known_failure="the first edit was rejected and the second overwrote the other writer, with")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""After a version guard rejects one offline edit, the next edit overwrites the other writer's text.
+"""After a version guard by a UNIQUE column rejects one offline edit, the next edit must not overwrite the other writer's text.
 
 Control: the guard selects the row by its primary key, and not by a UNIQUE column.
 """
@@ -30,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise(body == "office edit", f"the body is {body!r}, and {len(device.get_rejections())} of 2 edits were rejected")
 
 
-run_reproducer(check, known_failure="of 2 edits were rejected")
+run_reproducer(check)

@@ -48,4 +48,4 @@ pub use source::{
 pub use statement_text::{
     StatementNames, create_forwarding_select, has_wildcard, list_statement_names,
 };
-pub use stored::find_unsafe_definitions;
+pub use stored::{find_unsafe_definitions, require_guarded_rows};

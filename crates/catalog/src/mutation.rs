@@ -4,6 +4,7 @@ mod conflict;
 mod parameter_types;
 mod planner;
 mod subject;
+mod target_rows;
 
 use std::collections::BTreeSet;
 
@@ -14,6 +15,7 @@ use muster_plan::{
 
 pub(crate) use self::parameter_types::check_parameter_types;
 pub(crate) use self::subject::parse_mutation;
+use self::target_rows::{TargetRows, classify_target_rows};
 use crate::access::{self, FreeValue, References, Write, check_guard_order, check_mutation_access};
 use crate::annotations::format_identifier;
 use crate::binder::{
@@ -86,8 +88,11 @@ pub(crate) fn compile_mutation<'a>(
         let mut counts = definition.annotations.row_counts.iter();
         let declared =
             counts.rfind(|(line, _)| definition.find_statement_after(*line) == Some(index));
-        let mut plan =
-            bound.plan(&text.sql, declared.map_or_else(|| bound.choose_row_count(), |own| own.1));
+        let row_count = match declared {
+            Some((_, row_count)) => *row_count,
+            None => bound.infer_row_count(definition, index)?,
+        };
+        let mut plan = bound.plan(&text.sql, row_count);
         if let syntax::Statement::Insert { target, conflict: Some(clause), .. } = statement {
             let (clause, rules) = ((target, &**clause), definition.access_rules);
             writes.extend(conflict::plan_conflict(&mut bound, clause, text, rules, &mut plan)?);
@@ -111,6 +116,27 @@ pub(crate) fn compile_mutation<'a>(
     let plan =
         MutationPlan { id: DefinitionId::default(), name, parameters, statements, policy_role };
     Ok(CompiledMutation { plan, free_values })
+}
+
+/// The indexes of the statements of a stored `plan` that may affect any number of rows only because
+/// an earlier release did not recognize their guards. `definition` has its SQL.
+pub(crate) fn list_unrecognized_guards(
+    schema: &Schema,
+    definition: &ParsedDefinition,
+    plan: &MutationPlan,
+) -> Vec<usize> {
+    let statements = definition.statements.iter().zip(&plan.statements).enumerate();
+    let unrecognized = statements.filter(|(_, ((_, statement), stored))| {
+        let types = vec![None; definition.parameter_names.len()];
+        let bound = bind_statement(Binder::new(schema, Mode::Mutation, None, types), statement);
+        let is_declared =
+            stored.has_key() || bound.is_ok_and(|own| own.choose_row_count().is_none());
+        let outline = stored.create_outline(&plan.parameters);
+        stored.row_count == Some(RowCount::Any)
+            && !is_declared
+            && classify_target_rows(schema, statement, &outline) != TargetRows::Any
+    });
+    unrecognized.map(|(index, _)| index).collect()
 }
 
 /// PostgreSQL's type for each parameter that is used only where the binder determines none.

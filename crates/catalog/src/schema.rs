@@ -21,7 +21,12 @@ pub(crate) static CLOCK_TABLE: LazyLock<TableSchema> = LazyLock::new(|| {
     TableSchema {
         kind: TableKind::Table,
         primary_key: vec![0],
-        indexes: vec![IndexSchema { columns: vec![Some(0)], is_unique: true, predicate: None }],
+        indexes: vec![IndexSchema {
+            columns: vec![Some(0)],
+            is_unique: true,
+            predicate: None,
+            key_sql: Vec::new(),
+        }],
         ..TableSchema::from_columns(QualifiedName::new("muster", "clock"), columns.into())
     }
 });
@@ -175,6 +180,9 @@ pub struct IndexSchema {
     pub is_unique: bool,
     /// The SQL of a partial index's predicate.
     pub predicate: Option<String>,
+    /// The SQL of each key column of a unique index that is deferrable or has an expression.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_sql: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

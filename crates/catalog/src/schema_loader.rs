@@ -79,6 +79,8 @@ JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = ANY ($
 const INDEXES_SQL: &str = "
 SELECT i.indrelid AS table_oid, i.indisunique AND i.indimmediate AS is_unique, i.indisprimary,
        pg_get_expr(i.indpred, i.indrelid) AS predicate,
+       ARRAY(SELECT pg_get_indexdef(i.indexrelid, number, true) FROM generate_series(1, i.indnkeyatts) AS number
+             WHERE i.indisunique AND (NOT i.indimmediate OR i.indexprs IS NOT NULL) ORDER BY number) AS key_sql,
        ARRAY(SELECT a.attname::text FROM unnest(i.indkey::int2[]) WITH ORDINALITY k (attnum, position)
              LEFT JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = k.attnum
              WHERE k.position <= i.indnkeyatts ORDER BY k.position) AS columns
@@ -177,6 +179,7 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
             columns: names.into_iter().map(|name| table.find_column(name?)).collect(),
             is_unique: row.get("is_unique"),
             predicate: row.get("predicate"),
+            key_sql: row.get("key_sql"),
         };
         if index.is_unique && row.get("indisprimary") {
             table.primary_key = index.columns.iter().flatten().copied().collect();

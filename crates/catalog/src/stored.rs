@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use muster_plan::{
     Action, BlockInput, Catalog, Collation, ColumnRef, CompareOperator, Comparison, DefinitionId,
-    Expr, LinkKind, MutationPlan, Name, QueryPlan,
+    Expr, LinkKind, MutationPlan, Name, QueryPlan, RowCount,
 };
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
@@ -16,7 +16,7 @@ use crate::annotations::{
 use crate::binder::{Block, Relation};
 use crate::diagnostic::{Problem, Result};
 use crate::expr_tree::rewrite_leaves;
-use crate::mutation::{compile_mutation, parse_mutation};
+use crate::mutation::{compile_mutation, list_unrecognized_guards, parse_mutation};
 use crate::query::plan_hashing;
 use crate::schema::{CLOCK_TABLE, Schema};
 use crate::source::{DefinitionSource, tokenize};
@@ -47,6 +47,19 @@ pub fn find_unsafe_definitions(
     let problems =
         problems.filter(|(id, own)| own.exemption.is_some() || !checked_ids.contains(id));
     problems.map(|(id, problem)| (id, problem.message)).collect()
+}
+
+/// Makes each statement of `plan`, which an earlier release compiled, need a row if it would need one
+/// or a `-- rows:` today. The id stays, so this reaches pending writes.
+pub fn require_guarded_rows(schema: &Schema, plan: &mut MutationPlan) {
+    let mut schema = schema.clone();
+    let rows = plan.statements.iter().flat_map(|own| &own.rows);
+    schema.search_path.splice(0..0, rows.map(|row| row.table.name.schema.clone()));
+    let source = DefinitionSource { name: plan.name.to_string(), line: 1, sql: restore_sql(plan) };
+    let Ok(definition) = parse_mutation(&schema, &source) else { return };
+    for index in list_unrecognized_guards(&schema, &definition, plan) {
+        plan.statements[index].row_count = Some(RowCount::AtLeastOne);
+    }
 }
 
 fn recover_exemptions(

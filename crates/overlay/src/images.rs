@@ -94,17 +94,14 @@ impl MutationImages {
         self.decided_id = self.decided_id.min(id);
     }
 
-    /// The primary keys of the stored rows of a table.
-    pub fn iter_keys(&self, table: &QualifiedName) -> impl Iterator<Item = &[Value]> {
-        let rows = self.rows.iter().filter(move |image| image.row.table == *table);
-        rows.map(|image| image.row.key.as_slice())
-    }
-
-    /// What the device showed in `column` of the row with the primary key `key`, if it knew.
-    pub fn find_value(&self, table_name: &str, key: &[Value], column: &str) -> Option<&Value> {
-        let mut rows = self.rows.iter().map(|image| &image.row);
-        let row = rows.find(|row| &*row.table.name == table_name && row.key == key)?;
-        row.values.get(row.columns.iter().position(|name| &**name == column)?)
+    /// The primary key, the known columns and their values of each row of a table that the device showed.
+    pub fn iter_rows(
+        &self,
+        table: &QualifiedName,
+    ) -> impl Iterator<Item = (&[Value], &[Name], &[Value])> {
+        let rows = self.rows.iter().map(|image| &image.row);
+        rows.filter(move |row| row.table == *table && row.presence == Presence::Present)
+            .map(|row| (&row.key[..], &row.columns[..], &row.values[..]))
     }
 }
 

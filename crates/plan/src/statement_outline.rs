@@ -3,6 +3,7 @@
 //! A plan has no expression for a guard, because any SQL may appear there. The outline is read from
 //! the text instead, so it also exists for the plans that stores and bundled catalogs already have.
 
+mod comparisons;
 mod conditions;
 
 use std::ops::Range;
@@ -23,6 +24,8 @@ pub struct StatementOutline {
     pub assigned_columns: Vec<Name>,
     /// Those that it assigns in a row that exists.
     pub updated_columns: Vec<Name>,
+    /// `(column, parameter index)` of each inserted parameter, up to a cast, letter case or white space.
+    pub inserted_parameters: Vec<(Name, usize)>,
     /// For an insert without a column list, where that would be in [`Statement::sql`], and its length.
     pub omitted_list: Option<(usize, usize)>,
     /// The SELECT of an insert, in [`Statement::sql`].
@@ -40,6 +43,8 @@ pub struct StatementOutline {
 pub struct GuardedRelation {
     /// Without its schema.
     pub table_name: Name,
+    /// `None` if it follows from the search path.
+    pub schema_name: Option<Name>,
     /// The name as the statement writes it.
     pub table_sql: String,
     /// The names in conditions on an argument. Those that are columns of the table are compared with it.
@@ -48,6 +53,8 @@ pub struct GuardedRelation {
     pub joined_columns: Vec<Name>,
     /// `(column, parameter index)` of each condition `column = parameter` that its rows must meet.
     pub equalities: Vec<(Name, usize)>,
+    /// Like `equalities`, and also those that hold only up to a cast, letter case or white space.
+    pub approximate_equalities: Vec<(Name, usize)>,
     /// `(column, other relation, its column)` of each equality of columns that its rows must meet.
     pub joins: Vec<(Name, usize, Name)>,
     pub alias: Name,
@@ -65,6 +72,8 @@ pub struct ArgumentComparison {
     pub optional_parameter: Option<usize>,
     /// The statement affects no row unless it is true.
     pub is_required: bool,
+    /// It is no condition but a value of any type, in which a comparison is implicit or may be hidden.
+    pub is_value: bool,
 }
 
 /// A name in a condition.
@@ -130,8 +139,8 @@ impl Statement {
             tokens,
             ranges,
             outline,
-            inserted_arguments: Vec::new(),
-            is_in_value: false,
+            inserted_values: Vec::new(),
+            assigned_column: None,
         };
         reader.read_statement();
         reader.outline
@@ -144,9 +153,10 @@ struct Reader<'a> {
     tokens: Vec<Token<'a>>,
     ranges: Vec<Range<usize>>,
     outline: StatementOutline,
-    /// The columns of `excluded` whose values have an argument.
-    inserted_arguments: Vec<Name>,
-    is_in_value: bool,
+    /// The tokens of each column's value in `excluded`.
+    inserted_values: Vec<(Name, Range<usize>)>,
+    /// The column whose new value is being read.
+    assigned_column: Option<Name>,
 }
 
 impl Reader<'_> {
@@ -192,25 +202,29 @@ impl Reader<'_> {
             Action::Delete => (Vec::new(), Vec::new(), vec![0], self.read_table(2..end)),
         };
         for (column, value) in columns.iter().zip(values.clone()) {
-            if self.list_parameters(value.clone()).any(|own| !self.parameters[own].is_claim) {
-                self.inserted_arguments.push(column.clone());
+            if self.statement.action == Action::Insert {
+                self.inserted_values.push((column.clone(), value.clone()));
+                let parameter = self.list_parameters(self.find_text_operand(value.clone())).next();
+                self.outline.inserted_parameters.extend(parameter.map(|own| (column.clone(), own)));
             }
             self.read_assignment(self.statement, column, value);
         }
-        self.outline.assigned_columns = columns;
-        let scope = self.read_block(body_start..end, scope, &[], 0);
-        if self.statement.action == Action::Update {
-            self.read_values(values, &scope);
+        self.outline.assigned_columns = columns.clone();
+        let scope = self.read_block(body_start..end, scope, &[], Some(0));
+        self.read_values(&columns, values, &scope);
+        if self.statement.action == Action::Call && self.is_at(0, &["select"]) {
+            self.read_calls(1..self.find_top(1..end, &["from", "where"]), &scope);
         }
         if let Some(conflict) = self.statement.conflict.as_ref().filter(|own| own.is_update) {
+            self.read_conflict_key(end + 2);
             let range = self.find_top(end..token_count, &["set"]) + 1..token_count;
             let (columns, values) = self.read_set_list(range.clone());
             for (column, value) in columns.iter().zip(values.clone()) {
                 self.read_assignment(&conflict.updates[0], column, value);
             }
-            self.outline.assigned_columns.extend(columns);
-            self.read_block(range, vec![0], &[], self.outline.relations.len());
-            self.read_values(values, &[0]);
+            self.outline.assigned_columns.extend_from_slice(&columns);
+            self.read_block(range, vec![0], &[], None);
+            self.read_values(&columns, values, &[0]);
         }
     }
 
@@ -285,8 +299,15 @@ impl Reader<'_> {
         let alias =
             self.get_name(alias_position).filter(|_| alias_position < range.end && !is_keyword);
         let end = if alias.is_some() { alias_position + 1 } else { last + 1 };
+        let table_sql = &self.statement.sql[self.ranges[start].start..self.ranges[last].end];
+        let is_target = self.outline.relations.first().is_none_or(|own| own.table_sql == table_sql);
+        let schema_name = match self.statement.get_table().filter(|_| is_target) {
+            Some(target) => Some(target.name.schema.clone()),
+            None => (last > start).then(|| self.get_name(last - 2)).flatten(),
+        };
         self.outline.relations.push(GuardedRelation {
-            table_sql: self.statement.sql[self.ranges[start].start..self.ranges[last].end].into(),
+            table_sql: table_sql.into(),
+            schema_name,
             alias: alias.unwrap_or_else(|| table_name.clone()),
             table_name,
             ..Default::default()
@@ -310,8 +331,13 @@ impl Reader<'_> {
         uses[index].column = Some((name.clone(), relations));
     }
 
+    /// A word after AS or a period is a name, and no keyword.
     fn is_at(&self, position: usize, texts: &[&str]) -> bool {
-        self.tokens.get(position).is_some_and(|token| token.is_any(texts))
+        let is_name = |token: &Token| {
+            matches!(token, Token::Word(_))
+                && self.tokens[..position].last().is_some_and(|own| own.is_any(&["as", "."]))
+        };
+        self.tokens.get(position).is_some_and(|token| token.is_any(texts) && !is_name(token))
     }
 
     fn get_name(&self, position: usize) -> Option<Name> {
@@ -378,6 +404,18 @@ fn is_increment(expr: &Expr, column: usize) -> bool {
         },
         _ => false,
     }
+}
+
+/// Whether `expr` adds a value with `parameter` to the old value of `column`, or subtracts one.
+fn is_amount(expr: &Expr, column: usize, parameter: usize) -> bool {
+    expr.contains(|call| match call {
+        Expr::Call { function: Function::Greatest | Function::Least, .. } => false,
+        Expr::Call { arguments, .. } if is_increment(call, column) => {
+            let mut amounts = arguments.iter().filter(|own| !is_increment(own, column));
+            amounts.any(|own| own.contains(|leaf| *leaf == Expr::Parameter(parameter)))
+        }
+        _ => false,
+    })
 }
 
 fn is_old_value(expr: &Expr, column: usize) -> bool {

@@ -62,6 +62,7 @@ pub(crate) fn create_table_schema(
             columns: (0..key_length).map(Some).collect(),
             is_unique: true,
             predicate: None,
+            key_sql: Vec::new(),
         }],
         foreign_keys: foreign_keys
             .map(|(column, table)| ForeignKey {

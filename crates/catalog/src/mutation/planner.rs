@@ -4,14 +4,47 @@ use std::collections::BTreeSet;
 
 use muster_plan::{Action, ColumnRef, Expr, RowCount, RowLookup, Statement, Table, Type};
 
+use super::target_rows::{TargetRows, classify_target_rows};
 use super::{BoundStatement, TARGET, create_unknown};
+use crate::definition::ParsedDefinition;
+use crate::diagnostic::{Problem, Result};
 use crate::expr_tree::{
     TableBuilder, collect_columns, contains_unknown, get_column_equality, reads_rows,
     rewrite_leaves,
 };
 
 impl BoundStatement<'_> {
-    /// A statement that names one row must find it, and an insert must have a row to insert.
+    /// The row count of statement `index` of `definition`, which declares none.
+    pub fn infer_row_count(
+        &self,
+        definition: &ParsedDefinition,
+        index: usize,
+    ) -> Result<Option<RowCount>> {
+        let row_count = self.choose_row_count();
+        if row_count != Some(RowCount::Any) {
+            return Ok(row_count);
+        }
+        let (text, statement) = &definition.statements[index];
+        // A later statement can determine a type.
+        let types =
+            self.binder.parameter_types.iter().map(|own| own.clone().or(Some(Type::Text(None))));
+        let types = Vec::from_iter(types);
+        let outline =
+            self.plan(&text.sql, row_count).create_outline(&definition.create_parameters(&types)?);
+        match classify_target_rows(self.binder.get_schema(), statement, &outline) {
+            TargetRows::One => Ok(None),
+            TargetRows::Any => Ok(row_count),
+            TargetRows::Unclear(reason) => Err(Problem::new(
+                text.get_line(0),
+                format!("it is unclear whether the statement must affect a row, because {reason}"),
+                "put \"-- rows: one\" or \"-- rows: at least one\" before it to reject a write that \
+                 matches no row, or \"-- rows: any\" to accept that write",
+            )),
+        }
+    }
+
+    /// A statement that names one row by conditions that a device can evaluate must find it, and an
+    /// insert must have a row to insert.
     pub fn choose_row_count(&self) -> Option<RowCount> {
         let mut unique = Vec::new();
         while let Some(&relation) = self.block.relations.iter().find(|&&source| {

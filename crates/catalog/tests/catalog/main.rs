@@ -7,6 +7,7 @@ mod policies;
 mod queries;
 mod refusals;
 mod rewrites;
+mod row_counts;
 mod rows;
 mod source_text;
 mod support;

@@ -3,6 +3,8 @@
 //! A mutation depends on an earlier one if its guard compares an argument with a column that the
 //! earlier one assigned in that row: the application has read the argument from the predicted row.
 //! Everything here follows from the stored mutations, so a store of any version has dependencies.
+//! Two statements count as having the same row unless their rows are known to be different, so a
+//! mutation that has lost its images loses no dependency.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -11,29 +13,40 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use muster_overlay::{Mutation, MutationImages};
 use muster_plan::{
-    Action, ArgumentComparison, DefinitionId, GuardedRelation, MutationPlan, Name, Operand,
-    Statement, StatementOutline, Value, encode_equality_key,
+    Action, DefinitionId, Expr, MutationPlan, Name, Operand, RowCount, StatementOutline, Table,
+    Value,
 };
 
+use super::column_logs::{ColumnLog, Writer};
+use super::row_selectors::{Call, RowKey, RowSelector, is_relation_of};
 use super::writer_chains::{ChainPrefix, ColumnWriters, WriterChains};
 use crate::MutationId;
-
-const JOIN_DEPTH_MAX: usize = 3;
-
-/// A table's name and a primary key.
-type RowKey = (Name, Vec<u8>);
 
 #[derive(Default)]
 pub(super) struct Dependencies {
     outlines: HashMap<DefinitionId, Arc<[StatementOutline]>>,
-    /// The key columns of each table that a mutation has written.
-    key_columns: HashMap<Name, Vec<Name>>,
-    rows: HashMap<RowKey, RowWriters>,
-    /// Every update of a table's column in any row, and whether it is an increment.
-    column_updates: HashMap<(Name, Name), Vec<(MutationId, bool)>>,
+    /// Each table that a mutation has written.
+    tables: Vec<TableWriters>,
     by_mutation: BTreeMap<MutationId, Vec<MutationId>>,
+    /// For a mutation that does not list all its dependencies, the last of the others.
+    awaited_ids: BTreeMap<MutationId, MutationId>,
     rejected_ids: BTreeSet<MutationId>,
     chains: WriterChains,
+}
+
+struct TableWriters {
+    table: Table,
+    updated_columns: Vec<Name>,
+    rows: HashMap<RowKey, RowWriters>,
+    logs: BTreeMap<(Name, WriterKind), ColumnLog>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum WriterKind {
+    /// It is also in [`TableWriters::rows`].
+    Keyed,
+    KeylessUpdate,
+    KeylessInsert,
 }
 
 #[derive(Default)]
@@ -47,111 +60,135 @@ impl Dependencies {
     /// Mutations are added in order. One does not rest on those whose rejection the device had when
     /// it was made.
     pub fn add_mutation(&mut self, mutation: &Mutation, images: &MutationImages) {
-        let Mutation { id, plan, parameters } = mutation;
+        let Mutation { id, plan, .. } = mutation;
         let create_outlines =
             || plan.statements.iter().map(|own| own.create_outline(&plan.parameters)).collect();
         let outlines = self.outlines.entry(plan.id).or_insert_with(create_outlines).clone();
-        let targets =
-            Vec::from_iter(plan.statements.iter().map(|own| own.evaluate_key(parameters)));
-        let (mut earlier_ids, mut prefixes) = (Vec::new(), Vec::new());
-        for (outline, target) in outlines.iter().zip(&targets) {
-            let guard =
-                Guard { outline, target, parameters, images, key_columns: &self.key_columns };
-            for (index, relation) in outline.relations.iter().enumerate() {
-                let (table_name, columns) = (&relation.table_name, &relation.compared_columns);
-                if columns.is_empty() {
-                    continue;
-                }
-                if let Some(key) = guard.find_key(index, JOIN_DEPTH_MAX) {
-                    let writers = self.rows.get(&create_row_key(table_name, &key));
-                    earlier_ids.extend(writers.into_iter().flat_map(|own| own.iter_ids(columns)));
-                    prefixes.extend(writers.into_iter().flat_map(|own| own.iter_prefixes(columns)));
-                    continue;
-                }
-                // It may be any row. A guard that selects rows by other columns than their key
-                // depends only on increments, such as that of a version.
-                let has_key = guard.has_key_condition(relation);
-                for column in columns {
-                    let updates = self.column_updates.get(&(table_name.clone(), column.clone()));
-                    let updates = updates.into_iter().flatten();
-                    earlier_ids.extend(
-                        updates
-                            .filter(|(_, is_increment)| has_key || *is_increment)
-                            .map(|(id, _)| id),
-                    );
-                }
-            }
-        }
-        let decided_id = images.get_decided_id();
-        earlier_ids.retain(|own| *own > decided_id || !self.rejected_ids.contains(own));
-        for prefix in prefixes {
-            earlier_ids.extend(self.chains.add_dependent(*id, prefix, decided_id));
-        }
+        let calls = (plan.statements.iter().zip(outlines.iter()))
+            .map(|(statement, outline)| Call { mutation, statement, outline, images });
+        let mut earlier_ids = Vec::new();
+        calls.clone().for_each(|call| self.add_reader(&call, &mut earlier_ids));
+        earlier_ids
+            .retain(|own| *own > images.get_decided_id() || !self.rejected_ids.contains(own));
         earlier_ids.sort_unstable();
         earlier_ids.dedup();
         if !earlier_ids.is_empty() {
             self.by_mutation.insert(*id, earlier_ids);
         }
-        for (index, target) in targets.into_iter().enumerate() {
-            // The images have every row for which a statement without a key was predicted.
-            let statement = &plan.statements[index];
-            let searched = statement.get_table().filter(|_| {
-                statement.changes_existing_rows()
-                    && !statement.iter_branches().all(Statement::has_key)
-            });
-            let found = searched.into_iter().flat_map(|table| images.iter_keys(&table.name));
-            for key in target.as_deref().into_iter().chain(found) {
-                self.add_writer(mutation, index, &outlines[index], key);
-            }
-        }
+        calls.enumerate().for_each(|(index, call)| self.add_writer(&call, index));
     }
 
-    fn add_writer(
-        &mut self,
-        mutation: &Mutation,
-        index: usize,
-        outline: &StatementOutline,
-        key: &[Value],
-    ) {
-        let (id, statement) = (mutation.id, &mutation.plan.statements[index]);
-        let table = &statement.rows[0].table;
-        let list_key_columns =
-            || table.key.iter().map(|&own| table.columns[own].name.clone()).collect();
-        let table_name = &table.name.name;
-        self.key_columns.entry(table_name.clone()).or_insert_with(list_key_columns);
-        let writers = self.rows.entry(create_row_key(table_name, key)).or_default();
-        let is_rejected = self.rejected_ids.contains(&id);
-        if statement.action == Action::Insert && (!is_rejected || writers.insert.is_none()) {
-            writers.insert = Some((id, mutation.plan.clone(), index));
+    /// Adds the writers of the columns that the guard of `call` compares to `earlier_ids`.
+    fn add_reader(&mut self, call: &Call, earlier_ids: &mut Vec<MutationId>) {
+        let (id, decided_id) = (call.mutation.id, call.images.get_decided_id());
+        let tables = Vec::from_iter(self.tables.iter().map(|own| &own.table));
+        let mut reads = Vec::new();
+        let relations = call.outline.relations.iter().enumerate();
+        for (index, relation) in relations.filter(|(_, own)| !own.compared_columns.is_empty()) {
+            for (table_index, table) in tables.iter().enumerate() {
+                if is_relation_of(relation, &table.name) {
+                    let selector = Arc::new(call.select_guard_rows(index, table, &tables));
+                    reads.push((table_index, relation, selector));
+                }
+            }
         }
-        for name in &outline.updated_columns {
-            let updates =
-                self.column_updates.entry((table_name.clone(), name.clone())).or_default();
-            updates.push((id, outline.incremented_columns.contains(name)));
-            let position = writers.updates.iter().position(|(own, _)| own == name);
-            let position = position.unwrap_or_else(|| {
-                writers.updates.push((name.clone(), ColumnWriters::default()));
-                writers.updates.len() - 1
-            });
-            let reads_row = statement.conflict.is_some()
-                || (statement.assignments.iter()).any(|(column, expr)| {
-                    table.columns[*column].name == *name && expr.has_column()
-                });
+        let mut awaited_id = None;
+        for (table_index, relation, selector) in reads {
+            let TableWriters { updated_columns, rows, logs, .. } = &mut self.tables[table_index];
+            // The table's own name stands for its whole row.
+            let is_compared = |name: &Name| {
+                relation.compared_columns.iter().any(|own| own == name || *own == relation.alias)
+            };
+            if let Some(writers) = selector.key.as_ref().and_then(|key| rows.get(key)) {
+                earlier_ids.extend(writers.iter_ids(is_compared));
+                for prefix in writers.iter_prefixes(is_compared) {
+                    earlier_ids.extend(self.chains.add_dependent(id, prefix, decided_id));
+                    awaited_id = awaited_id.max(Some(prefix.last_id));
+                }
+            }
+            for ((_, kind), log) in logs.iter_mut().filter(|((name, _), _)| is_compared(name)) {
+                let may_have_row = match kind {
+                    WriterKind::Keyed => selector.key.is_none(),
+                    WriterKind::KeylessUpdate => true,
+                    WriterKind::KeylessInsert => {
+                        selector.key.is_none() || selector.is_key_predicted
+                    }
+                };
+                if may_have_row {
+                    let (ids, rejected_ids) = ((id, decided_id), &self.rejected_ids);
+                    let last_id =
+                        log.add_reader(ids, &selector, updated_columns, rejected_ids, earlier_ids);
+                    awaited_id = awaited_id.max(last_id);
+                }
+            }
+        }
+        let awaited_id = awaited_id.max(self.awaited_ids.get(&id).copied());
+        self.awaited_ids.extend(awaited_id.map(|own| (id, own)));
+    }
+
+    /// `index` is that of the statement of `call`.
+    fn add_writer(&mut self, call: &Call, index: usize) {
+        let (id, statement) = (call.mutation.id, call.statement);
+        let Some(table) = statement.get_table() else { return };
+        let position = self.tables.iter().position(|own| own.table.name == table.name);
+        let position = position.unwrap_or_else(|| {
+            let (updated_columns, rows, logs) = Default::default();
+            self.tables.push(TableWriters { table: table.clone(), updated_columns, rows, logs });
+            self.tables.len() - 1
+        });
+        let TableWriters { updated_columns, rows, logs, .. } = &mut self.tables[position];
+        let mut add_to_log =
+            |name: &Name, keyless_kind, selector: &Arc<RowSelector>, is_decisive| {
+                let kind = if selector.key.is_some() { WriterKind::Keyed } else { keyless_kind };
+                let writer = Writer { id, selector: selector.clone(), is_decisive };
+                logs.entry((name.clone(), kind)).or_default().writers.push(writer);
+            };
+        let is_rejected = self.rejected_ids.contains(&id);
+        if statement.action == Action::Insert {
+            let selector = Arc::new(call.select_inserted_row(table));
+            for name in statement.iter_inserted_columns() {
+                add_to_log(name, WriterKind::KeylessInsert, &selector, false);
+            }
+            let writers = selector.key.clone().map(|key| rows.entry(key).or_default());
+            if let Some(writers) = writers.filter(|own| !is_rejected || own.insert.is_none()) {
+                writers.insert = Some((id, call.mutation.plan.clone(), index));
+            }
+        }
+        if call.outline.updated_columns.is_empty() {
+            return;
+        }
+        let selector = Arc::new(call.select_target_rows(table));
+        // A statement that need not find a row can be accepted without having replaced the value.
+        let needs_row = statement.row_count != Some(RowCount::Any);
+        for name in &call.outline.updated_columns {
+            if !updated_columns.contains(name) {
+                updated_columns.push(name.clone());
+            }
             // A mutation that is rejected with the earlier ones stands for them. If its guard has an
             // alternative, it can be applied without them.
             let is_compared = |own: &Operand| own.name == *name && own.relations.contains(&0);
-            let comparisons = outline.comparisons.iter();
-            let is_decisive = (comparisons.filter(|own| own.operands.iter().any(is_compared)))
-                .map(ArgumentComparison::is_decisive)
-                .max();
-            let column_writers = &mut writers.updates[position].1;
-            if !is_rejected && (is_decisive == Some(true) || !reads_row) {
-                *column_writers = ColumnWriters::default();
+            let mut comparisons = call.outline.comparisons.iter();
+            let is_decisive = needs_row
+                && comparisons.any(|own| own.is_decisive() && own.operands.iter().any(is_compared));
+            let is_single = statement.row_count.is_none();
+            add_to_log(name, WriterKind::KeylessUpdate, &selector, is_decisive && is_single);
+            let Some(key) = &selector.key else { continue };
+            let is_unknown = |own: &Expr| matches!(own, Expr::Literal(Value::Unknown, _));
+            let mut values = statement.assignments.iter().enumerate();
+            let is_replaced = needs_row
+                && statement.conflict.is_none()
+                && values.any(|(index, (column, expr))| {
+                    let expr = statement.find_prediction(index).unwrap_or(expr);
+                    table.columns[*column].name == *name
+                        && !expr.has_column()
+                        && !expr.contains(is_unknown)
+                });
+            let writers = rows.entry(key.clone()).or_default().get_column_writers(name);
+            if !is_rejected && (is_decisive || is_replaced) {
+                *writers = ColumnWriters::default();
             }
-            column_writers.listed_ids.push(id);
-            if is_decisive == Some(false) {
-                self.chains.extend_prefix(column_writers, &self.rejected_ids);
-            }
+            writers.listed_ids.push(id);
+            self.chains.extend_prefix(writers, &self.rejected_ids);
         }
     }
 
@@ -163,18 +200,29 @@ impl Dependencies {
     /// For a rejected mutation that may have expired from the store.
     pub fn add_rejected_dependency(&mut self, id: MutationId, rejected_id: MutationId) {
         self.rejected_ids.insert(rejected_id);
+        self.add_dependency(id, rejected_id);
+    }
+
+    fn add_dependency(&mut self, id: MutationId, earlier_id: MutationId) {
         let earlier_ids = self.by_mutation.entry(id).or_default();
-        if let Err(index) = earlier_ids.binary_search(&rejected_id) {
-            earlier_ids.insert(index, rejected_id);
+        if let Err(index) = earlier_ids.binary_search(&earlier_id) {
+            earlier_ids.insert(index, earlier_id);
         }
     }
 
     /// Each `(mutation, one of rejected_ids that it may rest on)` of the mutations after `watermark`.
     pub fn list_dependents(
-        &self,
+        &mut self,
         watermark: MutationId,
         rejected_ids: &[MutationId],
     ) -> Vec<(MutationId, MutationId)> {
+        let mut unlisted = Vec::new();
+        for TableWriters { logs, updated_columns, .. } in &mut self.tables {
+            for log in logs.values_mut() {
+                unlisted.extend(log.list_rejections(watermark, rejected_ids, updated_columns));
+            }
+        }
+        unlisted.into_iter().for_each(|(id, earlier_id)| self.add_dependency(id, earlier_id));
         let dependents = self.by_mutation.range(watermark + 1..).flat_map(|(&id, earlier_ids)| {
             let rejected = earlier_ids.iter().filter(|own| rejected_ids.binary_search(own).is_ok());
             rejected.map(move |&own| (id, own))
@@ -190,7 +238,9 @@ impl Dependencies {
         ids: RangeInclusive<MutationId>,
         watermark: MutationId,
     ) -> Option<MutationId> {
-        self.chains.find_deferred_id(ids, watermark)
+        let awaited_ids = self.awaited_ids.range(ids.start()..);
+        let mut awaited_ids = awaited_ids.take_while(|(id, _)| ids.contains(id));
+        awaited_ids.find(|(_, awaited_id)| **awaited_id > watermark).map(|(&id, _)| id)
     }
 
     /// Those dependencies of `id` that are rejected, or have no verdict at `watermark`.
@@ -209,70 +259,36 @@ impl Dependencies {
 }
 
 impl RowWriters {
-    fn iter_ids(&self, columns: &[Name]) -> impl Iterator<Item = MutationId> {
-        let insert = self.insert.iter().filter(|(_, plan, index)| {
-            plan.statements[*index].iter_inserted_columns().any(|name| columns.contains(name))
+    fn get_column_writers(&mut self, name: &Name) -> &mut ColumnWriters {
+        let position = self.updates.iter().position(|(own, _)| own == name).unwrap_or_else(|| {
+            self.updates.push((name.clone(), ColumnWriters::default()));
+            self.updates.len() - 1
         });
-        let updates = self.iter_columns(columns).flat_map(|own| &own.listed_ids);
+        &mut self.updates[position].1
+    }
+
+    fn iter_ids(
+        &self,
+        is_compared: impl Fn(&Name) -> bool + Copy,
+    ) -> impl Iterator<Item = MutationId> {
+        let insert = self.insert.iter().filter(move |(_, plan, index)| {
+            plan.statements[*index].iter_inserted_columns().any(is_compared)
+        });
+        let updates = self.iter_columns(is_compared).flat_map(|own| &own.listed_ids);
         insert.map(|(id, ..)| id).chain(updates).copied()
     }
 
-    fn iter_prefixes(&self, columns: &[Name]) -> impl Iterator<Item = ChainPrefix> {
-        self.iter_columns(columns).filter_map(|own| own.prefix)
+    fn iter_prefixes(
+        &self,
+        is_compared: impl Fn(&Name) -> bool,
+    ) -> impl Iterator<Item = ChainPrefix> {
+        self.iter_columns(is_compared).filter_map(|own| own.prefix)
     }
 
-    fn iter_columns(&self, columns: &[Name]) -> impl Iterator<Item = &ColumnWriters> {
-        self.updates.iter().filter(|(name, _)| columns.contains(name)).map(|(_, writers)| writers)
+    fn iter_columns(
+        &self,
+        is_compared: impl Fn(&Name) -> bool,
+    ) -> impl Iterator<Item = &ColumnWriters> {
+        self.updates.iter().filter(move |(name, _)| is_compared(name)).map(|(_, writers)| writers)
     }
-}
-
-/// Finds the rows that one statement's guard reads.
-struct Guard<'a> {
-    outline: &'a StatementOutline,
-    target: &'a Option<Vec<Value>>,
-    parameters: &'a [Value],
-    images: &'a MutationImages,
-    key_columns: &'a HashMap<Name, Vec<Name>>,
-}
-
-impl Guard<'_> {
-    /// The primary key of the row of relation `index`, through at most `depth` joins.
-    fn find_key(&self, index: usize, depth: usize) -> Option<Vec<Value>> {
-        if index == 0 {
-            return self.target.clone();
-        }
-        let columns = self.key_columns.get(&self.outline.relations[index].table_name)?;
-        columns.iter().map(|column| self.find_equal_value(index, column, depth)).collect()
-    }
-
-    /// The value that the guard equates with a column.
-    fn find_equal_value(&self, index: usize, column: &Name, depth: usize) -> Option<Value> {
-        let relation = &self.outline.relations[index];
-        if let Some((_, parameter)) = relation.equalities.iter().find(|(own, _)| own == column) {
-            return Some(self.parameters[*parameter].clone());
-        }
-        let depth = depth.checked_sub(1)?;
-        let mut joins = relation.joins.iter().filter(|(own, ..)| own == column);
-        joins.find_map(|(_, other, other_column)| {
-            self.find_equal_value(*other, other_column, depth).or_else(|| {
-                let (table_name, key) =
-                    (&self.outline.relations[*other].table_name, self.find_key(*other, depth)?);
-                let value = self.images.find_value(table_name, &key, other_column)?;
-                (*value != Value::Unknown).then(|| value.clone())
-            })
-        })
-    }
-
-    fn has_key_condition(&self, relation: &GuardedRelation) -> bool {
-        let mut key_columns = self.key_columns.get(&relation.table_name).into_iter().flatten();
-        key_columns.any(|own| {
-            relation.joined_columns.contains(own) || relation.compared_columns.contains(own)
-        })
-    }
-}
-
-fn create_row_key(table_name: &Name, key: &[Value]) -> RowKey {
-    let mut bytes = Vec::new();
-    key.iter().for_each(|value| encode_equality_key(value, &mut bytes));
-    (table_name.clone(), bytes)
 }

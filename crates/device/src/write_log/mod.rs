@@ -1,8 +1,10 @@
 //! The device's writes: saving them, and recording their verdicts. [`upload`] pushes them.
 
+mod column_logs;
 mod dependencies;
 mod pending;
 mod push_window;
+mod row_selectors;
 mod streams;
 mod upload;
 mod verdicts;

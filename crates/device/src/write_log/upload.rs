@@ -15,7 +15,7 @@ use crate::store::Verdicts;
 use crate::{Error, MutationId};
 
 const PUSH_MUTATION_COUNT_MAX: u64 = 500;
-/// A push ends with the mutation that takes it past this many bytes.
+/// A push ends with the mutation that takes its arguments or its dependencies past this many bytes.
 const PUSH_SIZE_MAX: usize = 256 << 10;
 
 /// A push above this size can outlast a connection.
@@ -132,12 +132,19 @@ impl WriteLog {
             mutations.truncate(discard_count);
             (is_replay, size) = (false, 0);
         }
+        let mut dependencies = Vec::new();
+        for (id, index) in (first_id..).zip(0..mutations.len() as u32) {
+            if size_of_val(&dependencies[..]) >= PUSH_SIZE_MAX {
+                mutations.truncate(index as usize);
+                break;
+            }
+            let cursors = self
+                .dependencies
+                .iter_open(id, verified_id)
+                .map(|own| self.streams.get_cursor(own));
+            dependencies.extend(cursors.map(|cursor| Dependency { index, cursor }));
+        }
         let ids = first_id..first_id + mutations.len() as u64;
-        let dependencies = ids.clone().zip(0..).flat_map(|(id, index)| {
-            let earlier_ids = self.dependencies.iter_open(id, verified_id);
-            earlier_ids.map(move |own| Dependency { index, cursor: self.streams.get_cursor(own) })
-        });
-        let dependencies: Vec<_> = dependencies.collect();
         size += size_of_val(&dependencies[..]);
         let receipts =
             is_replay.then(|| self.queue.load_receipts(first_id, ids.end - 1)).transpose()?;

@@ -1,16 +1,15 @@
 //! Bounds the dependencies of a mutation on a long chain of updates to one value.
 //!
-//! An update whose guard has an alternative can be applied although the one before it was rejected,
+//! An update whose guard has an alternative or does not compare the value can be applied although the one before it was rejected,
 //! so a later mutation depends on the whole chain. Listing it for each mutation would be quadratic.
 //! A mutation lists only the latest updates, and is not pushed until the older ones have verdicts.
 //! It then also lists one of those that were rejected, which stands for all: they assign one column.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use crate::MutationId;
 
-const LISTED_UPDATE_COUNT_MAX: usize = 64;
+pub(super) const LISTED_UPDATE_COUNT_MAX: usize = 64;
 
 type ChainId = usize;
 
@@ -18,7 +17,7 @@ type ChainId = usize;
 #[derive(Clone, Copy)]
 pub(super) struct ChainPrefix {
     chain_id: ChainId,
-    last_id: MutationId,
+    pub last_id: MutationId,
 }
 
 impl ChainPrefix {
@@ -102,19 +101,6 @@ impl WriterChains {
             }
         }
         dependents
-    }
-
-    /// The first of `ids` that depends on an unlisted update without a verdict at `watermark`.
-    pub fn find_deferred_id(
-        &self,
-        ids: RangeInclusive<MutationId>,
-        watermark: MutationId,
-    ) -> Option<MutationId> {
-        let dependents = self.prefixes_by_dependent.range(ids.start()..);
-        dependents
-            .take_while(|(id, _)| ids.contains(id))
-            .find(|(_, prefixes)| prefixes.iter().any(|own| own.last_id > watermark))
-            .map(|(&id, _)| id)
     }
 
     fn iter_members(&self, id: MutationId) -> impl Iterator<Item = (ChainId, MutationId)> {

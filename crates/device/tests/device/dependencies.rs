@@ -66,6 +66,10 @@ WHERE id = 1 AND EXISTS (SELECT FROM notes WHERE (id = :id OR job_id = :id) AND 
 -- access: public
 INSERT INTO notes (id, job_id, author_id, body, revision) VALUES (:id, :id, 1, '', :n)
 ON CONFLICT (id) DO UPDATE SET revision = notes.revision + 1 WHERE notes.revision = excluded.revision;
+-- name: edit_by_job
+-- access: public
+-- rows: one
+UPDATE notes SET revision = :n + 1 WHERE job_id = :id AND revision = :n;
 -- name: take
 -- access: public
 UPDATE notes SET revision = revision - :n WHERE id = :id AND revision >= :n;
@@ -100,7 +104,7 @@ fn list_dependencies(pushes: &[Push]) -> Vec<(u64, u64)> {
 
 #[test]
 fn write_depends_on_those_that_assigned_a_column_that_its_guard_compares_with_an_argument() {
-    let cases: [(&str, &[(u64, u64)]); 22] = [
+    let cases: [(&str, &[(u64, u64)]); 24] = [
         ("edit, edit_in_value, edit_in_value 2", &[(2, 1)]),
         ("edit, edit_from_subquery", &[(2, 1)]),
         ("reset 2, approve_either", &[(2, 1)]),
@@ -127,7 +131,9 @@ fn write_depends_on_those_that_assigned_a_column_that_its_guard_compares_with_an
         ("create, rank_job, rank_job 2, edit_with_join", &[(4, 1), (4, 2)]),
         ("create, rank_job, rank_job 2, edit_with_in", &[(4, 1), (4, 2)]),
         ("rank_job, rank_job 2, edit_with_join", &[(3, 1), (3, 2)]),
-        ("touch, reset 2, approve_by_body", &[(3, 1)]),
+        ("touch, reset 2, approve_by_body", &[(3, 1), (3, 2)]),
+        ("edit_by_job, edit_by_job 2, edit_by_job, edit_by_job", &[(3, 1), (4, 3)]),
+        ("edit_by_job, edit, edit_by_job 2", &[(2, 1), (3, 2)]),
     ];
     for (calls, expected) in cases {
         let mut script = open_script();
@@ -195,6 +201,31 @@ fn long_backlog_of_guards_with_an_alternative_depends_on_its_only_rejected_write
             assert!(dependencies.contains(&(sequence, 2)), "write {sequence}");
             assert!(dependencies.iter().filter(|(own, _)| *own == sequence).count() <= 65);
         }
+    }
+}
+
+#[test]
+fn guard_without_a_key_lists_a_bounded_number_of_writers_and_every_rejected_row_up_to_128() {
+    const WRITER_COUNT: u64 = 300;
+    for (rejected_count, expected_count) in [(3, 3), (200, 128)] {
+        let mut script = open_script();
+        for row in 1..=WRITER_COUNT {
+            let arguments = json!({"id": format!("00000000-0000-0000-0000-{row:012}")});
+            let arguments = arguments.as_object().unwrap().clone();
+            script.request(Request::Mutate { name: "touch".into(), arguments }).unwrap();
+        }
+        make_writes(&mut script, "approve_by_body");
+        assert_eq!(list_dependencies(&filter_pushes(script.connect())), []);
+        let rejections = (1..=rejected_count).map(|own| script.create_rejection(0, own)).collect();
+        script.receive(ServerMessage::Checkpoint(Checkpoint {
+            rejections,
+            ..script.create_checkpoint(&[WRITER_COUNT])
+        }));
+        let expected = Vec::from_iter((1..=expected_count).map(|own| (WRITER_COUNT + 1, own)));
+        assert_eq!(list_dependencies(&script.take_pushes()), expected);
+        script.request(Request::SignOut).unwrap();
+        script.reopen(&[]);
+        assert_eq!(list_dependencies(&filter_pushes(script.connect())), expected);
     }
 }
 

@@ -2,88 +2,163 @@
 
 use std::ops::Range;
 
-use super::{ArgumentComparison, CLAUSE_KEYWORDS, JOIN_KEYWORDS, Operand, Reader};
+use super::comparisons::{COMPARISON_KEYWORDS, OPERATORS};
+use super::{CLAUSE_KEYWORDS, JOIN_KEYWORDS, Operand, Reader};
+use crate::Name;
 use crate::statement_tokens::Token;
-use crate::{Expr, Name};
 
-/// The keywords of a comparison whose only name is a column.
-const COMPARISON_KEYWORDS: &[&str] =
-    &["any", "all", "in", "not", "between", "and", "is", "distinct", "from"];
-const COMPARISON_SYMBOLS: &[&str] = &["=", "<>", "!=", "<", "<=", ">", ">=", "(", ")", ",", "."];
+const SET_OPERATORS: &[&str] = &["union", "intersect", "except"];
 
 /// Where a condition stands. The numbers are indexes of relations.
 #[derive(Clone, Copy)]
-struct Context<'c> {
+pub(super) struct Context<'c> {
     /// The relations to which an unqualified name is attributed.
     scope: &'c [usize],
     /// The relations that a qualified name can have.
     visible: &'c [usize],
     /// The rows of this relation and the later ones must meet the condition. For earlier ones it is
     /// an alternative, negated, or part of an outer join or a subquery.
-    first_constrained: usize,
+    pub first_constrained: usize,
+    /// The statement affects no row unless the condition is true.
+    pub is_required: bool,
+    /// No comparison around it has its operands, so each boolean expression in it is a condition.
+    is_in_value: bool,
 }
 
 /// The names and the parameters of one comparison.
 #[derive(Default)]
-struct Operands {
-    names: Vec<Operand>,
-    parameter_positions: Vec<usize>,
-    has_inserted_argument: bool,
+pub(super) struct Operands {
+    pub names: Vec<Operand>,
+    pub parameter_positions: Vec<usize>,
+    /// The parameters in the values of the columns of `excluded` that it names.
+    pub inserted_parameters: Vec<usize>,
 }
 
 impl Reader<'_> {
     /// Reads the FROM clause and the conditions of a statement or a subquery, and returns its scope.
+    /// `first_constrained` is 0 for the statement itself, and by default the block's first relation.
     pub(super) fn read_block(
         &mut self,
         range: Range<usize>,
         mut scope: Vec<usize>,
         outer: &[usize],
-        first_constrained: usize,
+        first_constrained: Option<usize>,
     ) -> Vec<usize> {
+        let is_required = first_constrained == Some(0);
+        let first_constrained = first_constrained.unwrap_or(self.outline.relations.len());
         let from = self.find_top(range.clone(), &["from", "using", "where"]);
-        let filter = self.find_top(from..range.end, &["where"]);
+        let tail = self.find_top(from..range.end, &["group", "having", "order", "limit", "for"]);
+        let filter = self.find_top(from..tail, &["where"]);
         let (mut conditions, mut join_kind) = (Vec::new(), from);
         for item in self.split_top(from + 1..filter, &[",", "join"]) {
             let count = self.outline.relations.len();
-            self.read_table(item.clone());
+            let start = item.start + usize::from(self.is_at(item.start, &["lateral"]));
+            if self.is_at(start, &["("]) {
+                let visible = &[&scope, outer].concat();
+                let context = self.create_value_context(&scope, visible);
+                self.read_operands(start..item.end, context, &mut Operands::default());
+            } else {
+                self.read_table(item.clone());
+            }
             scope.extend(count..self.outline.relations.len());
-            let first_constrained = match self.tokens[join_kind] {
-                Token::Word("left") => count,
-                Token::Word("right" | "full") => usize::MAX,
-                _ => first_constrained,
+            let constraint = match self.tokens[join_kind] {
+                Token::Word("left") => (count, false),
+                Token::Word("right" | "full") => (usize::MAX, false),
+                _ => (first_constrained, is_required),
             };
             join_kind = self.find_top(item.clone(), JOIN_KEYWORDS);
-            conditions.push((self.find_top(item, &["on"]) + 1..join_kind, first_constrained));
+            conditions.push((self.find_top(item, &["on"]) + 1..join_kind, constraint));
         }
-        let end = self.find_top(filter + 1..range.end, CLAUSE_KEYWORDS);
-        conditions.push((filter + 1..end, first_constrained));
+        let having = self.find_top(tail..range.end, &["having"]);
+        for (start, constraint) in
+            [(filter + 1, (first_constrained, is_required)), (having + 1, (usize::MAX, false))]
+        {
+            let end = self.find_top(start..range.end, CLAUSE_KEYWORDS);
+            conditions.push((start..if start > tail { end } else { end.min(tail) }, constraint));
+        }
         let visible = &[&scope, outer].concat();
-        for (condition, first_constrained) in conditions {
-            self.read_condition(condition, Context { scope: &scope, visible, first_constrained });
+        for (condition, (first_constrained, is_required)) in conditions {
+            let context = Context {
+                scope: &scope,
+                visible,
+                first_constrained,
+                is_required,
+                is_in_value: false,
+            };
+            self.read_condition(condition, context);
         }
         scope
     }
 
+    fn create_value_context<'c>(&self, scope: &'c [usize], visible: &'c [usize]) -> Context<'c> {
+        let first_constrained = self.outline.relations.len();
+        Context { scope, visible, first_constrained, is_required: false, is_in_value: true }
+    }
+
     /// Reads the conditions inside assigned values, as in `CASE WHEN version = :seen THEN :body END`.
-    pub(super) fn read_values(&mut self, values: Vec<Range<usize>>, scope: &[usize]) {
-        self.is_in_value = true;
-        for value in values {
-            let context = Context { scope, visible: scope, first_constrained: usize::MAX };
-            self.read_operands(value, context, &mut Operands::default());
+    pub(super) fn read_values(
+        &mut self,
+        columns: &[Name],
+        values: Vec<Range<usize>>,
+        scope: &[usize],
+    ) {
+        for (index, value) in values.into_iter().enumerate() {
+            self.assigned_column = columns.get(index).cloned();
+            self.read_value(
+                value,
+                self.create_value_context(scope, scope),
+                &mut Operands::default(),
+            );
         }
-        self.is_in_value = false;
+        self.assigned_column = None;
+    }
+
+    /// Reads the select list of a call. A function may compare any of its arguments with another.
+    pub(super) fn read_calls(&mut self, range: Range<usize>, scope: &[usize]) {
+        for item in self.split_top(range, &[","]) {
+            let (call, mut operands) = (self.remove_label(item), Operands::default());
+            let context = self.create_value_context(scope, scope);
+            self.read_operands(call.clone(), context, &mut operands);
+            self.read_comparison(&call, context, &operands, true);
+        }
+    }
+
+    /// Reads an expression of any type.
+    fn read_value(&mut self, range: Range<usize>, context: Context, operands: &mut Operands) {
+        let range = self.remove_label(range);
+        let is_boolean = [OPERATORS, &["and", "or", "not", "is", "between", "like"]]
+            .iter()
+            .any(|texts| self.has_top(&range, texts));
+        // The IN of `position(a IN b)` is no operator.
+        let is_position = range.start >= 2 && self.is_at(range.start - 2, &["position"]);
+        if context.is_in_value && is_boolean && !is_position {
+            self.read_condition(range, self.make_optional(context));
+        } else {
+            self.read_operands(range, context, operands);
+        }
+    }
+
+    /// The expression in `name => expression`, `WHERE expression` or `expression AS name`.
+    fn remove_label(&self, mut range: Range<usize>) -> Range<usize> {
+        if self.is_at(range.start + 1, &["=>", ":="]) {
+            range.start += 2;
+        } else if self.is_at(range.start, &["where", "distinct"]) {
+            range.start += 1;
+        }
+        range.start..self.find_top(range, &["as", "order"])
     }
 
     /// The context of a condition that only the relations of its own subqueries must meet.
     fn make_optional<'c>(&self, context: Context<'c>) -> Context<'c> {
-        Context { first_constrained: self.outline.relations.len().max(1), ..context }
+        Context { first_constrained: self.outline.relations.len(), is_required: false, ..context }
     }
 
-    fn has_top(&self, range: &Range<usize>, texts: &[&str]) -> bool {
+    pub(super) fn has_top(&self, range: &Range<usize>, texts: &[&str]) -> bool {
         self.find_top(range.clone(), texts) < range.end
     }
 
     fn read_condition(&mut self, range: Range<usize>, context: Context) {
+        let context = Context { is_in_value: false, ..context };
         let (Range { start, end }, optional) = (range.clone(), self.make_optional(context));
         if range.is_empty() {
             return;
@@ -98,7 +173,7 @@ impl Reader<'_> {
             return self.read_condition(start + 1..end, optional);
         }
         let is_group = self.is_at(start, &["("]) && self.find_group_end(start) + 1 == end;
-        if is_group && !self.is_at(start + 1, &["select"]) {
+        if is_group && !self.is_subquery(start + 1) {
             return self.read_condition(start + 1..end - 1, context);
         }
         let mut operands = Operands::default();
@@ -107,11 +182,12 @@ impl Reader<'_> {
         } else {
             self.read_operands(range.clone(), context, &mut operands);
         }
-        if operands.parameter_positions.is_empty() && !operands.has_inserted_argument {
+        if operands.parameter_positions.is_empty() && operands.inserted_parameters.is_empty() {
             self.read_join(&range, context, &operands.names);
         } else {
-            self.read_comparison(&range, context, &operands);
-            self.read_plain_comparison(range, context, operands);
+            self.read_comparison(&range, context, &operands, false);
+            self.read_equalities(range.clone(), context);
+            self.read_plain_comparison(range, operands);
         }
     }
 
@@ -129,9 +205,25 @@ impl Reader<'_> {
             match self.tokens[part.start - 1] {
                 Token::Word("when") if is_searched => self.read_condition(part, context),
                 Token::Word("then" | "else") if is_boolean => self.read_condition(part, context),
-                _ => self.read_operands(part, context, operands),
+                _ => self.read_value(part, context, operands),
             }
         }
+    }
+
+    /// Reads `CASE version WHEN :seen THEN ... END`, which compares without an operator.
+    fn read_simple_case(&mut self, range: Range<usize>, context: Context) {
+        let mut operands = Operands::default();
+        for part in self.split_top(range.start + 1..range.end - 1, &["when", "then", "else"]) {
+            match self.is_at(part.start - 1, &["case", "when"]) {
+                true => self.read_operands(part, context, &mut operands),
+                false => self.read_value(part, context, &mut Operands::default()),
+            }
+        }
+        self.read_comparison(&range, self.make_optional(context), &operands, true);
+    }
+
+    pub(super) fn is_subquery(&self, position: usize) -> bool {
+        self.is_at(position, &["select", "with"])
     }
 
     fn read_operands(&mut self, range: Range<usize>, context: Context, operands: &mut Operands) {
@@ -140,8 +232,14 @@ impl Reader<'_> {
             if self.is_at(position, &["("]) {
                 let inner = position + 1..self.find_group_end(position);
                 position = inner.end;
-                if self.is_at(inner.start, &["select"]) {
-                    self.read_subquery(inner, context, operands);
+                if self.is_subquery(inner.start) {
+                    for branch in self.split_top(inner, SET_OPERATORS) {
+                        self.read_subquery(branch, context, operands);
+                    }
+                } else if context.is_in_value {
+                    for part in self.split_top(inner, &[","]) {
+                        self.read_value(part, context, operands);
+                    }
                 } else if self.has_top(&inner, &["and", "or"])
                     && !self.has_top(&inner, &[",", "as", "where"])
                 {
@@ -151,8 +249,12 @@ impl Reader<'_> {
                 }
             } else if self.is_at(position, &["case"]) {
                 let inner = position + 1..self.find_top(position + 1..range.end, &["end"]);
+                if context.is_in_value && !self.is_at(inner.start, &["when"]) {
+                    self.read_simple_case(position..inner.end + 1, context);
+                } else {
+                    self.read_case(inner.clone(), false, context, operands);
+                }
                 position = inner.end;
-                self.read_case(inner, false, context, operands);
             } else if matches!(self.tokens[position], Token::Parameter(_)) {
                 operands.parameter_positions.push(position);
             } else if let Some(name) = self.get_name(position)
@@ -165,17 +267,29 @@ impl Reader<'_> {
         }
     }
 
-    fn read_name(&self, position: usize, name: Name, context: Context, operands: &mut Operands) {
+    pub(super) fn read_name(
+        &self,
+        position: usize,
+        name: Name,
+        context: Context,
+        operands: &mut Operands,
+    ) {
         let mut relations = context.scope.to_vec();
         let mut outer_relations = context.visible[relations.len()..].to_vec();
         if self.is_at(position - 1, &["."]) {
             let alias = self.get_name(position - 2);
             let has_alias =
                 |&&index: &&usize| Some(&self.outline.relations[index].alias) == alias.as_ref();
-            relations = context.visible.iter().find(has_alias).into_iter().copied().collect();
+            if self.is_at(position - 2, &["excluded"]) {
+                let values = self.inserted_values.iter().filter(|(own, _)| *own == name);
+                let positions = values.flat_map(|(_, value)| value.clone());
+                operands.inserted_parameters.extend(self.list_parameters(positions));
+                relations.clear();
+            } else if let Some(&index) = context.visible.iter().find(has_alias) {
+                relations = vec![index];
+            }
+            // Any other qualifier is the alias of a subquery, whose tables are in the scope.
             outer_relations.clear();
-            operands.has_inserted_argument |=
-                self.is_at(position - 2, &["excluded"]) && self.inserted_arguments.contains(&name);
         }
         operands.names.push(Operand {
             name,
@@ -187,12 +301,14 @@ impl Reader<'_> {
 
     /// The names in the select list are operands of the comparison around the subquery.
     fn read_subquery(&mut self, range: Range<usize>, context: Context, operands: &mut Operands) {
-        let Context { visible, first_constrained, .. } = self.make_optional(context);
-        let scope = &self.read_block(range.clone(), Vec::new(), visible, first_constrained);
+        let visible = context.visible;
+        let scope = &self.read_block(range.clone(), Vec::new(), visible, None);
         let from = self.find_top(range.clone(), &["from", "where"]);
         let (visible, name_count) = (&[scope, visible].concat(), operands.names.len());
-        let context = Context { scope, visible, first_constrained };
-        self.read_operands(range.start + 1..from, context, operands);
+        let context = self.make_optional(Context { scope, visible, ..context });
+        for item in self.split_top(self.find_top(range.clone(), &["select"]) + 1..from, &[","]) {
+            self.read_value(item, context, operands);
+        }
         for operand in &mut operands.names[name_count..] {
             operand.subquery_ranges.push(self.ranges[from - 1].end..self.ranges[range.end - 1].end);
         }
@@ -218,84 +334,5 @@ impl Reader<'_> {
                     .extend(others.map(|joined| (own.name.clone(), joined, other.name.clone())));
             }
         }
-    }
-
-    fn read_comparison(&mut self, range: &Range<usize>, context: Context, operands: &Operands) {
-        let is_range =
-            self.tokens[range.clone()].iter().any(|own| own.is_any(&["<", "<=", ">", ">="]));
-        let has_argument = |Operand { name, .. }: &&Operand| {
-            // In `SET stock = stock - :count WHERE stock >= :count`, the argument is an amount and
-            // says nothing about the value that the device has seen.
-            let has_amount = is_range && self.outline.incremented_columns.contains(name);
-            let is_amount = |parameter| has_amount && self.is_assigned_from(name, parameter);
-            (operands.has_inserted_argument && !has_amount)
-                || (self.list_parameters(operands.parameter_positions.clone()))
-                    .any(|own| !self.parameters[own].is_claim && !is_amount(own))
-        };
-        let compared = Vec::from_iter(operands.names.iter().filter(has_argument).cloned());
-        let is_inequality = self.has_top(range, &["<>", "!=", "distinct"]);
-        let is_equality = self.has_top(range, &["=", "in", "&&", "@>", "<@"]);
-        // `CASE WHEN best < :score THEN :score ELSE best END` suits any value of the column.
-        if self.is_in_value && !is_equality && !is_inequality {
-            return;
-        }
-        for Operand { name, relations, outer_relations, .. } in &compared {
-            for &index in relations.iter().chain(outer_relations) {
-                self.outline.relations[index].compared_columns.push(name.clone());
-            }
-        }
-        let comparison = ArgumentComparison {
-            range: self.ranges[range.start].start..self.ranges[range.end - 1].end,
-            result_if_different: (is_equality != is_inequality)
-                .then(|| is_inequality != self.has_top(range, &["not"])),
-            optional_parameter: self.find_optional_parameter(operands),
-            is_required: context.first_constrained == 0,
-            operands: compared,
-        };
-        if comparison.operands.iter().any(|own| own.relations.len() + own.outer_relations.len() > 0)
-        {
-            self.outline.comparisons.push(comparison);
-        }
-    }
-
-    fn find_optional_parameter(&self, operands: &Operands) -> Option<usize> {
-        let &[position] = operands.parameter_positions.as_slice() else { return None };
-        let is_first_operand = self.is_at(position.checked_sub(2)?, &["coalesce"]);
-        let fallback =
-            is_first_operand.then(|| self.get_name(self.find_group_end(position - 1) - 1))??;
-        let use_count = operands.names.iter().filter(|own| own.name == fallback).count();
-        self.list_parameters([position]).next().filter(|_| use_count == 2)
-    }
-
-    /// Records a comparison of one column with parameters.
-    fn read_plain_comparison(&mut self, range: Range<usize>, context: Context, operands: Operands) {
-        let tokens = &self.tokens[range];
-        let is_plain = tokens
-            .iter()
-            .all(|token| !matches!(token, Token::Symbol(_)) || token.is_any(COMPARISON_SYMBOLS));
-        let is_equality = tokens.iter().any(|token| token.is_any(&["="]))
-            && !tokens.iter().any(|token| token.is_any(COMPARISON_KEYWORDS));
-        let (true, [Operand { name, relations, .. }]) = (is_plain, operands.names.as_slice())
-        else {
-            return;
-        };
-        for position in operands.parameter_positions {
-            let Token::Parameter(parameter) = self.tokens[position] else { continue };
-            self.set_column(position, name, relations.clone());
-            for &index in relations {
-                if is_equality && index >= context.first_constrained {
-                    self.outline.relations[index].equalities.push((name.clone(), parameter));
-                }
-            }
-        }
-    }
-
-    fn is_assigned_from(&self, name: &Name, parameter: usize) -> bool {
-        self.statement.iter_branches().any(|statement| {
-            statement.assignments.iter().any(|(column, expr)| {
-                statement.rows[0].table.columns[*column].name == *name
-                    && expr.contains(|own| *own == Expr::Parameter(parameter))
-            })
-        })
     }
 }

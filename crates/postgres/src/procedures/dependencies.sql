@@ -12,19 +12,44 @@ BEGIN
             FROM jsonb_each_text(nullif(statement -> 'key', 'null')));
 END $$;
 
--- The `table`, the known columns of the `key`, and the `written` columns of each statement of
+-- The known values that an insert has in each unique index. The row that already has them is the one
+-- that an upsert updates, and the one that a later guard finds in place of the inserted row.
+CREATE OR REPLACE FUNCTION muster.list_unique_keys(statement jsonb, arguments text[]) RETURNS SETOF jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY
+    SELECT coalesce(jsonb_object_agg(attname, argument) FILTER (WHERE is_plain OR typcategory = 'S'), '{}')
+    FROM pg_index JOIN pg_attribute ON attrelid = indrelid JOIN pg_type AS t ON t.oid = atttypid, LATERAL (
+        SELECT attnum = ANY (indkey[0 : indnkeyatts - 1]), (statement -> 'inserted' ->> attname)::integer
+    ) AS own (is_plain, number), LATERAL (SELECT arguments[number]) AS a (argument)
+    WHERE statement ->> 'action' = 'Insert' AND indrelid = to_regclass(statement ->> 'table') AND indisunique
+      AND NOT (indisprimary AND statement -> 'key' <> 'null')
+      AND (is_plain OR indexprs::text ~ (':varattno ' || attnum || ' '))
+    GROUP BY indexrelid
+    -- A NULL or a value that the server generates equals no other.
+    HAVING bool_and(statement -> 'inserted' ? attname AND (number IS NULL OR argument IS NOT NULL OR indnullsnotdistinct));
+END $$;
+
+-- The `table`, the known columns of a `key`, and the `written` columns of each statement of
 -- `rejections`. A rejection names its mutation, so each version with those parameters counts. Without
--- one, the object is empty and stands for any value.
+-- one, the object is empty and stands for any value. A device lists at most 128 rejected writers of a
+-- column, so that many stand for every row.
 CREATE OR REPLACE FUNCTION muster.list_rejected_statements(rejections jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (
-        SELECT jsonb_agg(jsonb_strip_nulls(jsonb_build_object(
-            'table', statement -> 'table', 'written', statement -> 'written',
-            'key', muster.create_key(statement, ARRAY(
-                SELECT rejection -> 'arguments' ->> own_name FROM unnest(parameter_names) AS own_name)))))
+        SELECT jsonb_agg(DISTINCT jsonb_strip_nulls(jsonb_build_object(
+            'table', statement -> 'table', 'written', statement -> 'written', 'key', key, 'is_approximate', is_approximate)))
         FROM jsonb_array_elements(rejections) AS rejection
         LEFT JOIN muster.mutations ON name = rejection ->> 'mutation' AND rejection -> 'arguments' ?& parameter_names
-        LEFT JOIN jsonb_array_elements(statements) AS statement ON true);
+        LEFT JOIN jsonb_array_elements(statements) AS statement ON true,
+        LATERAL (SELECT ARRAY(SELECT rejection -> 'arguments' ->> own_name FROM unnest(parameter_names) AS own_name)) AS a (own),
+        LATERAL (
+            SELECT NULL::jsonb, false WHERE jsonb_array_length(rejections) >= 128
+            UNION ALL
+            SELECT muster.create_key(statement, own), false
+            WHERE (statement ->> 'action' = 'Insert' AND statement -> 'key' = 'null') IS NOT TRUE
+            UNION ALL
+            SELECT muster.list_unique_keys(statement, own), true) AS k (key, is_approximate));
 END $$;
 
 -- The condition that a rejected statement would have written the column of `column_use` in the
@@ -34,10 +59,15 @@ RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (
         SELECT '((' || string_agg(DISTINCT coalesce(
-            (SELECT string_agg(format('%I.%I = %L', column_use ->> 'alias', key, value), ' AND ')
+            (SELECT string_agg(format(
+                 CASE WHEN statement -> 'is_approximate' = 'true'
+                      THEN '(%1$I.%2$I = %3$L OR lower(btrim(%1$I.%2$I::text)) = lower(btrim(%3$L)))'
+                      ELSE '%I.%I = %L' END,
+                 column_use ->> 'alias', key, value), ' AND ')
              FROM jsonb_each_text(statement -> 'key')), 'true'), ' OR ') || ') IS TRUE)'
         FROM jsonb_array_elements(rejected_statements) AS statement
-        WHERE (statement -> 'written' ? (column_use ->> 'written_column')) IS NOT FALSE
+        -- The table's own name stands for its whole row.
+        WHERE (statement -> 'written' ? (column_use ->> 'written_column') OR column_use -> 'written_column' = column_use -> 'alias') IS NOT FALSE
           AND (to_regclass(statement ->> 'table') = to_regclass(column_use ->> 'table')) IS NOT FALSE
           AND NOT EXISTS (
               SELECT FROM jsonb_array_elements_text(column_use -> 'inner_tables') AS inner_table, pg_attribute

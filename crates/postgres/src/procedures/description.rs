@@ -7,8 +7,8 @@ use muster_catalog::{
     order_guards_without_repeated_calls,
 };
 use muster_plan::{
-    ArgumentComparison, Expr, MutationPlan, Operand, Parameter, ParameterUse, PolicyRole,
-    Statement, StatementOutline, Type,
+    Action, ArgumentComparison, Expr, MutationPlan, Operand, Parameter, ParameterUse, PolicyRole,
+    Statement, StatementOutline, Type, Value,
 };
 use serde_json::{Value as Json, json};
 
@@ -62,12 +62,26 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "columns": Vec::from_iter(columns().map(|own| &own.name)),
         "required": Vec::from_iter(columns().filter(|own| !own.is_nullable).map(|own| &own.name)),
     });
+    description["inserted"] = describe_inserted_values(statement, &outline);
     description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);
     for key in ["uses", "suffix", "source"] {
         description[key] = texts[key].take();
     }
     description
+}
+
+/// For each column whose value an insert determines, the number of its parameter if it has one.
+fn describe_inserted_values(statement: &Statement, outline: &StatementOutline) -> Json {
+    let assignments = statement.assignments.iter();
+    let known = assignments.filter(|(_, expr)| !matches!(expr, Expr::Literal(Value::Unknown, _)));
+    let names = known.map(|(column, _)| &statement.rows[0].table.columns[*column].name);
+    let names =
+        names.chain(&outline.assigned_columns).filter(|_| statement.action == Action::Insert);
+    Json::from_iter(names.map(|name| {
+        let parameter = outline.inserted_parameters.iter().find(|(own, _)| own == name);
+        (&**name, parameter.map(|(_, index)| index + 1))
+    }))
 }
 
 /// What `bindings.sql` needs. `probe` is a format string for the statement, whose arguments are the
@@ -230,6 +244,9 @@ impl<'a> Template<'a> {
         let is_written = tests.join(" or ");
         let condition = self.format_range(comparison.range.clone(), index);
         match comparison.result_if_different {
+            _ if comparison.is_value => {
+                format!(" case when {is_written} then null else {condition} end ")
+            }
             Some(false) => format!(" ( {condition} and not ( {is_written} ) ) "),
             Some(true) => format!(" ( {condition} or {is_written} ) "),
             None => {

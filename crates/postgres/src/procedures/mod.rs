@@ -4,7 +4,7 @@ mod description;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_catalog::{create_set_statement, order_guards};
+use muster_catalog::{create_set_statement, load_schema, order_guards, require_guarded_rows};
 use muster_plan::{
     Action, Catalog, MutationPlan, Parameter, RowCount, Statement, Type, quote_identifier,
     quote_literal,
@@ -50,15 +50,29 @@ pub(crate) async fn create_push_upgrade_sql(client: &Client) -> Result<String, E
         catalogs.push(catalog.map_err(|error| Error::InvalidCatalog(error.to_string()))?);
     }
     let plans = catalogs.iter().flat_map(|catalog| &catalog.mutations);
-    let plans = BTreeMap::from_iter(plans.map(|plan| (plan.id, &**plan)));
+    let mut plans = BTreeMap::from_iter(plans.map(|plan| (plan.id, MutationPlan::clone(plan))));
+    let (schema, current_ids) = (load_schema(client).await?, load_current_ids(client).await?);
+    for plan in plans.values_mut().filter(|own| !current_ids.contains(&own.id.0[..])) {
+        require_guarded_rows(&schema, plan);
+    }
     Ok(format!(
         "SELECT set_config('muster.search_path', current_setting('search_path'), true);\n\
          SELECT set_config('search_path', {}, true);\n\
          DROP FUNCTION muster.apply_pushes;\n\n{}\n\
          SELECT set_config('search_path', current_setting('muster.search_path'), true);\n",
         quote_literal(row.get(0)),
-        create_functions_sql(plans.into_values(), false)
+        create_functions_sql(plans.values(), false)
     ))
+}
+
+/// The ids of the definitions that a release after 5416902 has compiled.
+async fn load_current_ids(client: &Client) -> Result<BTreeSet<Vec<u8>>, Error> {
+    let sql = "SELECT FROM pg_attribute WHERE attrelid = to_regclass('muster.definitions') AND attname = 'check_version'";
+    if client.query_typed_opt(sql, &[]).await?.is_none() {
+        return Ok(BTreeSet::new());
+    }
+    let sql = "SELECT id FROM muster.definitions WHERE check_version IS NOT NULL";
+    Ok(client.query_typed(sql, &[]).await?.iter().map(|row| row.get(0)).collect())
 }
 
 /// `is_compiled` says that the plans were compiled for the schema as it is now.

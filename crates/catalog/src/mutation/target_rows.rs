@@ -1,0 +1,320 @@
+//! Decides from PostgreSQL's unique indexes whether an UPDATE or a DELETE names one row.
+//!
+//! It reads the syntax tree, because a bound condition has only what a device can evaluate.
+
+use std::collections::BTreeSet;
+
+use muster_plan::{CompareOperator, Operand, StatementOutline};
+
+use super::TARGET;
+use crate::schema::{IndexSchema, Schema, TableSchema};
+use crate::syntax::{FromItem, JoinConstraint, Node, NodeKind, Statement, parse_expression};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TargetRows {
+    /// Its conditions equate a whole unique key.
+    One,
+    /// It may be meant for one row, for this reason.
+    Unclear(&'static str),
+    Any,
+}
+
+/// `statement` has `outline`. It is [`TargetRows::Any`] unless it is an update or a delete.
+pub(crate) fn classify_target_rows(
+    schema: &Schema,
+    statement: &Statement,
+    outline: &StatementOutline,
+) -> TargetRows {
+    let (Statement::Update { from, condition, .. } | Statement::Delete { from, condition }) =
+        statement
+    else {
+        return TargetRows::Any;
+    };
+    let has_key = |is_strict| {
+        let mut guard =
+            Guard { schema, outline, is_strict, relations: Vec::new(), conjuncts: Vec::new() };
+        guard.add_block(from, condition.as_ref(), &[], true);
+        // The tree does not show the elements of a row comparison.
+        for (column, parameter) in &outline.relations[TARGET].equalities {
+            let value = Node { kind: NodeKind::Parameter(*parameter), line: 1 };
+            let column = Node::from_column(&TARGET.to_string(), column, 1);
+            let kind = NodeKind::Compare(CompareOperator::Equal, column.into(), value.into());
+            guard.conjuncts.push(Node { kind, line: 1 });
+        }
+        guard.has_unique_target()
+    };
+    let is_version = |own: &Operand| {
+        own.relations.contains(&TARGET) && outline.incremented_columns.contains(&own.name)
+    };
+    let mut equalities =
+        outline.comparisons.iter().filter(|own| own.result_if_different == Some(false));
+    if has_key(true) {
+        TargetRows::One
+    } else if has_key(false) {
+        TargetRows::Unclear("it compares a unique key in a form that can match several rows")
+    } else if equalities.any(|own| own.is_required && own.operands.iter().any(is_version)) {
+        TargetRows::Unclear("it compares a version, but no unique key")
+    } else {
+        TargetRows::Any
+    }
+}
+
+struct Relation<'a> {
+    table: Option<&'a TableSchema>,
+    alias: String,
+    /// An expression can read it and still have one value.
+    is_single: bool,
+}
+
+/// Each column in its nodes has the index of its relation as its qualifier.
+struct Guard<'a> {
+    schema: &'a Schema,
+    outline: &'a StatementOutline,
+    /// Otherwise a form that resembles an equality counts as one.
+    is_strict: bool,
+    relations: Vec<Relation<'a>>,
+    conjuncts: Vec<Node>,
+}
+
+impl Guard<'_> {
+    /// Adds the tables of a block, and its conditions if `is_joined`. Returns the visible relations.
+    fn add_block(
+        &mut self,
+        from: &[FromItem],
+        condition: Option<&Node>,
+        outer: &[usize],
+        is_joined: bool,
+    ) -> Vec<usize> {
+        let start = self.relations.len();
+        self.relations.extend(from.iter().map(|item| Relation {
+            table: self.schema.find_table(&item.name),
+            alias: item.get_alias().to_owned(),
+            is_single: !is_joined,
+        }));
+        let visible = Vec::from_iter((start..self.relations.len()).chain(outer.iter().copied()));
+        let joins = from.iter().filter_map(|item| match &item.constraint {
+            JoinConstraint::On(own) if !item.is_left_join => Some(own),
+            _ => None,
+        });
+        for conjunct in joins.chain(condition).filter(|_| is_joined).flat_map(list_conjuncts) {
+            self.add_conjunct(conjunct, &visible);
+        }
+        visible
+    }
+
+    fn add_conjunct(&mut self, mut conjunct: Node, visible: &[usize]) {
+        match &mut conjunct.kind {
+            NodeKind::Exists(select) if !self.is_strict => {
+                self.add_block(&select.from, select.condition.as_ref(), visible, true);
+            }
+            NodeKind::InSubquery(operands, select) if !self.is_strict => {
+                let inner = self.add_block(&select.from, select.condition.as_ref(), visible, true);
+                for (operand, value) in operands.iter_mut().zip(select.list_values()) {
+                    let mut value = value.clone();
+                    self.resolve_columns(operand, visible);
+                    self.resolve_columns(&mut value, &inner);
+                    let kind = NodeKind::Compare(
+                        CompareOperator::Equal,
+                        operand.clone().into(),
+                        value.into(),
+                    );
+                    self.conjuncts.push(Node { kind, line: conjunct.line });
+                }
+            }
+            _ => {
+                self.resolve_columns(&mut conjunct, visible);
+                self.conjuncts.push(conjunct);
+            }
+        }
+    }
+
+    /// Also removes the casts that PostgreSQL adds when it prints an index.
+    fn resolve_columns(&mut self, node: &mut Node, visible: &[usize]) {
+        while let NodeKind::Cast(operand, type_name) = &node.kind
+            && (matches!(operand.kind, NodeKind::String(_) | NodeKind::Number(_))
+                || matches!(&*type_name.to_sql(), "text" | "varchar" | "character varying"))
+        {
+            *node = (**operand).clone();
+        }
+        if let NodeKind::Column(parts) = &mut node.kind {
+            let (name, qualifier) = parts.split_last().expect("a column has a name");
+            let relation = visible.iter().find(|&&own| match qualifier.last() {
+                Some(alias) => self.relations[own].alias == *alias,
+                None => {
+                    self.relations[own].table.is_some_and(|table| table.find_column(name).is_some())
+                }
+            });
+            *parts = vec![relation.map(usize::to_string).unwrap_or_default(), name.clone()];
+        }
+        let (operands, select) = node.get_parts_mut();
+        operands.into_iter().for_each(|own| self.resolve_columns(own, visible));
+        if let Some(select) = select {
+            let inner = self.add_block(&select.from, None, visible, false);
+            select.list_nodes_mut().into_iter().for_each(|own| self.resolve_columns(own, &inner));
+        }
+    }
+
+    fn has_unique_target(&mut self) -> bool {
+        while let Some(relation) = (0..self.relations.len()).find(|&relation| {
+            let Relation { table, is_single, .. } = self.relations[relation];
+            let mut indexes = table.into_iter().flat_map(|own| &own.indexes);
+            !is_single && indexes.any(|own| self.is_key_equated(relation, own))
+        }) {
+            self.relations[relation].is_single = true;
+        }
+        self.relations[TARGET].is_single
+    }
+
+    fn is_key_equated(&mut self, relation: usize, index: &IndexSchema) -> bool {
+        let table = self.relations[relation].table.expect("it has the index");
+        let create_column =
+            |&own: &usize| Node::from_column(&relation.to_string(), &table.columns[own].name, 1);
+        let mut parse = |sql: &String| {
+            let mut node = parse_expression(sql)?;
+            self.resolve_columns(&mut node, &[relation]);
+            Some(node)
+        };
+        let key: Option<Vec<_>> = match index.is_unique && index.key_sql.is_empty() {
+            true => index.columns.iter().map(|own| own.as_ref().map(create_column)).collect(),
+            false => index.key_sql.iter().map(&mut parse).collect(),
+        };
+        let predicate = index.predicate.as_ref().map(parse);
+        let Some(key) = key.filter(|own| !own.is_empty()) else { return false };
+        let is_equated =
+            |part: &Node| self.conjuncts.iter().any(|own| self.equates(own, relation, part));
+        if !key.iter().all(is_equated) {
+            return false;
+        }
+        let Some(predicate) = predicate else { return true };
+        let conjuncts = BTreeSet::from_iter(self.conjuncts.iter().map(Node::format_fingerprint));
+        let is_implied = |own: &Node| {
+            conjuncts.contains(&own.format_fingerprint())
+                || matches!(&own.kind, NodeKind::Not(test) if matches!(&test.kind, NodeKind::IsNull(operand)
+                    if key.iter().any(|part| part.format_fingerprint() == operand.format_fingerprint())))
+        };
+        predicate.is_some_and(|own| list_conjuncts(&own).iter().all(is_implied))
+            || !self.is_strict
+                && key.iter().any(|part| self.is_compared_with_argument(relation, part))
+    }
+
+    /// Whether `condition` gives `part` of a key of `relation` one value.
+    fn equates(&self, condition: &Node, relation: usize, part: &Node) -> bool {
+        let columns = list_columns(part);
+        let has_part = |own: &Node| match self.is_strict {
+            true => own.format_fingerprint() == part.format_fingerprint(),
+            false => !columns.is_disjoint(&list_columns(own)),
+        };
+        let is_equality = |left: &Node, right: &Node| {
+            has_part(left) && self.has_one_value(right)
+                || has_part(right) && self.has_one_value(left)
+        };
+        let is_boolean = |own: &Node| matches!(own.kind, NodeKind::Bool(_));
+        match &condition.kind {
+            NodeKind::Compare(CompareOperator::Equal, left, right) if is_equality(left, right) => {
+                true
+            }
+            NodeKind::InList(left, list) => {
+                matches!(&list[..], [right] if is_equality(left, right))
+                    || self.is_hidden_comparison(left, relation, part)
+            }
+            NodeKind::Not(operand) => match &operand.kind {
+                NodeKind::Compare(CompareOperator::IsDistinctFrom, left, right)
+                    if is_boolean(right) =>
+                {
+                    matches!(right.kind, NodeKind::Bool(true)) && self.equates(left, relation, part)
+                }
+                NodeKind::Compare(CompareOperator::IsDistinctFrom, left, right) => {
+                    is_equality(left, right)
+                        && (!self.is_strict || !self.is_nullable(relation, part))
+                }
+                NodeKind::Compare(CompareOperator::NotEqual, left, right) => {
+                    is_equality(left, right)
+                }
+                _ => false,
+            },
+            NodeKind::And(operands) => operands.iter().any(|own| self.equates(own, relation, part)),
+            _ if self.is_strict => false,
+            // Each alternative names a row, possibly by another key.
+            NodeKind::Or(operands) => {
+                let has_key = |own: &Node| {
+                    self.equates(own, relation, part) || self.equates_key_column(own, relation)
+                };
+                operands.iter().any(|own| self.equates(own, relation, part))
+                    && operands.iter().all(has_key)
+            }
+            NodeKind::Compare(
+                CompareOperator::Equal | CompareOperator::IsDistinctFrom,
+                left,
+                right,
+            ) => {
+                is_boolean(right) && self.equates(left, relation, part)
+                    || self.is_hidden_comparison(left, relation, part)
+            }
+            NodeKind::Case { .. } | NodeKind::Call(..) => {
+                let mut condition = condition.clone();
+                condition.get_parts_mut().0.iter().any(|own| self.equates(own, relation, part))
+            }
+            _ => self.is_hidden_comparison(condition, relation, part),
+        }
+    }
+
+    fn equates_key_column(&self, condition: &Node, relation: usize) -> bool {
+        let table = self.relations[relation].table.expect("it has an index");
+        let columns = (0..table.columns.len()).filter(|&own| table.has_unique_key_within(&[own]));
+        let mut parts = columns
+            .map(|own| Node::from_column(&relation.to_string(), &table.columns[own].name, 1));
+        parts.any(|part| self.equates(condition, relation, &part))
+    }
+
+    /// Whether `node` is one that the syntax tree does not show, and may compare `part`.
+    fn is_hidden_comparison(&self, node: &Node, relation: usize, part: &Node) -> bool {
+        !self.is_strict
+            && matches!(node.kind, NodeKind::Unsupported(_))
+            && self.outline.comparisons.iter().any(|own| {
+                let is_part = |operand: &Operand| {
+                    list_columns(part).iter().any(|(_, name)| **name == *operand.name)
+                };
+                relation == TARGET
+                    && own.is_required
+                    && own.result_if_different == Some(false)
+                    && own.operands.iter().any(is_part)
+            })
+    }
+
+    fn is_compared_with_argument(&self, relation: usize, part: &Node) -> bool {
+        let compared = &self.outline.relations[TARGET].compared_columns;
+        relation == TARGET
+            && list_columns(part).iter().any(|(_, name)| compared.iter().any(|own| **own == **name))
+    }
+
+    fn has_one_value(&self, node: &Node) -> bool {
+        let is_single = |own: usize| self.relations[own].is_single;
+        list_columns(node).iter().all(|(relation, _)| relation.parse().is_ok_and(is_single))
+            && !(self.is_strict && node.contains(|own| matches!(own, NodeKind::Unsupported(_))))
+    }
+
+    /// Any number of rows can have NULL in a unique key.
+    fn is_nullable(&self, relation: usize, part: &Node) -> bool {
+        let (NodeKind::Column(name), Some(table)) = (&part.kind, self.relations[relation].table)
+        else {
+            return true;
+        };
+        table.find_column(&name[1]).is_none_or(|own| table.columns[own].is_nullable)
+    }
+}
+
+fn list_conjuncts(condition: &Node) -> Vec<Node> {
+    match &condition.kind {
+        NodeKind::And(operands) => operands.iter().flat_map(list_conjuncts).collect(),
+        _ => vec![condition.clone()],
+    }
+}
+
+/// `(relation, name)` of each resolved column in `node`.
+fn list_columns(node: &Node) -> BTreeSet<(String, String)> {
+    let columns = node.list_columns().into_iter().filter_map(|own| match own.kind {
+        NodeKind::Column(parts) => <[String; 2]>::try_from(parts).ok().map(Into::into),
+        _ => None,
+    });
+    columns.collect()
+}

@@ -1,0 +1,139 @@
+//! Finds the dependencies between statements of which one has no known primary key.
+//!
+//! A mutation depends on each earlier writer of the column whose rows may be its own. It lists only
+//! the latest of them, and is not pushed until the older ones have verdicts. It then also lists those
+//! that were rejected.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use muster_plan::Name;
+
+use super::row_selectors::RowSelector;
+use super::writer_chains::LISTED_UPDATE_COUNT_MAX;
+use crate::MutationId;
+
+/// The number of latest writers with which a new mutation is compared.
+const SEARCHED_WRITER_COUNT_MAX: usize = 512;
+/// From this many rejected dependencies on, `muster.list_rejected_statements` takes each for a write
+/// of every row, so further ones of the same column add nothing.
+const LISTED_REJECTION_COUNT_MAX: usize = 128;
+
+pub(super) struct Writer {
+    pub id: MutationId,
+    pub selector: Arc<RowSelector>,
+    /// It is rejected if an earlier writer of its row is.
+    pub is_decisive: bool,
+}
+
+/// Writers of one column, in order.
+#[derive(Default)]
+pub(super) struct ColumnLog {
+    pub writers: Vec<Writer>,
+    readers: Vec<Reader>,
+}
+
+/// A mutation that depends on writers that it does not list.
+struct Reader {
+    id: MutationId,
+    selector: Arc<RowSelector>,
+    /// Those writers are among the first this many.
+    writer_count: usize,
+    /// The indexes of the rejected ones that it lists.
+    listed_indexes: Vec<usize>,
+}
+
+impl ColumnLog {
+    /// Adds the dependencies of mutation `id` to `earlier_ids`, and returns the last writer whose verdict
+    /// it must await. Those up to `decided_id` had their verdicts when it was made.
+    pub fn add_reader(
+        &mut self,
+        (id, decided_id): (MutationId, MutationId),
+        selector: &Arc<RowSelector>,
+        updated_columns: &[Name],
+        rejected_ids: &BTreeSet<MutationId>,
+        earlier_ids: &mut Vec<MutationId>,
+    ) -> Option<MutationId> {
+        let (mut writer_count, mut listed_count) = (self.writers.len(), 0);
+        for writer in self.writers.iter().rev().take(SEARCHED_WRITER_COUNT_MAX) {
+            if selector.may_overlap(&writer.selector, updated_columns) {
+                if listed_count == LISTED_UPDATE_COUNT_MAX {
+                    break;
+                }
+                listed_count += 1;
+                earlier_ids.push(writer.id);
+                if writer.is_decisive
+                    && !rejected_ids.contains(&writer.id)
+                    && selector.is_equivalent(&writer.selector, updated_columns)
+                {
+                    return None;
+                }
+            }
+            writer_count -= 1;
+        }
+        let last_id = self.writers[..writer_count].last()?.id;
+        let mut reader =
+            Reader { id, selector: selector.clone(), writer_count, listed_indexes: Vec::new() };
+        let indexes = find_indexes(&self.writers, rejected_ids.range(decided_id + 1..));
+        earlier_ids.extend(reader.list_rejections(&self.writers, indexes, updated_columns));
+        self.readers.push(reader);
+        Some(last_id)
+    }
+
+    /// Makes the mutations after `watermark` list the writers among `rejected_ids`, and returns each
+    /// `(mutation, writer)`.
+    pub fn list_rejections(
+        &mut self,
+        watermark: MutationId,
+        rejected_ids: &[MutationId],
+        updated_columns: &[Name],
+    ) -> Vec<(MutationId, MutationId)> {
+        let writers = &self.writers;
+        let mut indexes = Vec::from_iter(find_indexes(writers, rejected_ids.iter()));
+        indexes.dedup_by(|later, earlier| {
+            writers[*later].selector.is_equivalent(&writers[*earlier].selector, updated_columns)
+        });
+        let mut dependents = Vec::new();
+        for reader in self.readers.iter_mut().filter(|own| own.id > watermark) {
+            let ids = reader.list_rejections(writers, indexes.iter().copied(), updated_columns);
+            dependents.extend(ids.into_iter().map(|own| (reader.id, own)));
+        }
+        dependents
+    }
+}
+
+impl Reader {
+    /// Lists those of the rejected writers at the ascending `indexes` that it needs, and returns their ids.
+    fn list_rejections(
+        &mut self,
+        writers: &[Writer],
+        indexes: impl Iterator<Item = usize>,
+        updated_columns: &[Name],
+    ) -> Vec<MutationId> {
+        let old_count = self.listed_indexes.len();
+        for index in indexes.take_while(|&own| own < self.writer_count) {
+            if self.listed_indexes.len() == LISTED_REJECTION_COUNT_MAX {
+                break;
+            }
+            let selector = &writers[index].selector;
+            let is_equivalent =
+                |&own: &usize| writers[own].selector.is_equivalent(selector, updated_columns);
+            if self.selector.may_overlap(selector, updated_columns)
+                && !self.listed_indexes.iter().any(is_equivalent)
+            {
+                self.listed_indexes.push(index);
+            }
+        }
+        self.listed_indexes[old_count..].iter().map(|&own| writers[own].id).collect()
+    }
+}
+
+/// The indexes of the writers with the ascending `ids`.
+fn find_indexes<'a>(
+    writers: &[Writer],
+    ids: impl Iterator<Item = &'a MutationId>,
+) -> impl Iterator<Item = usize> {
+    ids.flat_map(|&id| {
+        writers.partition_point(|own| own.id < id)..writers.partition_point(|own| own.id <= id)
+    })
+}

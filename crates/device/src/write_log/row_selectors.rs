@@ -1,0 +1,277 @@
+//! What a device knows about the rows that a statement reads or writes in one table.
+
+use muster_overlay::{Mutation, MutationImages};
+use muster_plan::{
+    Action, Column, Expr, GuardedRelation, Name, QualifiedName, RowScope, Statement,
+    StatementOutline, Table, Value, encode_equality_key,
+};
+
+const JOIN_DEPTH_MAX: usize = 3;
+
+/// The encoding of a primary key.
+pub(super) type RowKey = Vec<u8>;
+
+#[derive(Default)]
+pub(super) struct RowSelector {
+    /// The only row.
+    pub key: Option<RowKey>,
+    /// The key comes from a prediction, so it may be that of an insert whose key the server generates.
+    pub is_key_predicted: bool,
+    /// Without a key, the sorted keys of the rows for which the statement was predicted.
+    predicted_keys: Vec<RowKey>,
+    values: Vec<ColumnValue>,
+}
+
+/// A value that each selected row has.
+#[derive(PartialEq)]
+struct ColumnValue {
+    column: Name,
+    value: Value,
+    /// Otherwise a text may differ in anything but its letters and digits, and in their case.
+    is_exact: bool,
+}
+
+impl RowSelector {
+    /// False only if the rows are known to be different. The values of `updated_columns` show nothing,
+    /// because one row can have had both.
+    pub fn may_overlap(&self, other: &Self, updated_columns: &[Name]) -> bool {
+        if let (Some(own), Some(other)) = (&self.key, &other.key) {
+            return own == other;
+        }
+        let is_different = |own: &ColumnValue| {
+            other.values.iter().any(|other| own.column == other.column && own.is_different(other))
+                && !updated_columns.contains(&own.column)
+        };
+        !self.values.iter().any(is_different)
+            || self.get_keys().iter().any(|own| other.get_keys().binary_search(own).is_ok())
+    }
+
+    /// Whether both have the same conditions, apart from those on `updated_columns`.
+    pub fn is_equivalent(&self, other: &Self, updated_columns: &[Name]) -> bool {
+        let is_constant = |own: &&ColumnValue| !updated_columns.contains(&own.column);
+        let (values, other_values) = (self.values.iter(), other.values.iter());
+        self.key == other.key
+            && self.predicted_keys == other.predicted_keys
+            && values.filter(is_constant).eq(other_values.filter(is_constant))
+    }
+
+    fn get_keys(&self) -> &[RowKey] {
+        if self.key.is_some() { self.key.as_slice() } else { &self.predicted_keys }
+    }
+
+    fn add_value(&mut self, column: &Name, value: &Value, is_exact: bool) {
+        use Value::*;
+        let is_known = |own: &ColumnValue| own.column == *column && own.value == *value;
+        if matches!(value, Bool(_) | Int(_) | Text(_) | Uuid(_) | Date(_))
+            && !self.values.iter().any(is_known)
+        {
+            self.values.push(ColumnValue {
+                column: column.clone(),
+                value: value.clone(),
+                is_exact,
+            });
+        }
+    }
+}
+
+impl ColumnValue {
+    fn is_different(&self, other: &Self) -> bool {
+        match (&self.value, &other.value) {
+            (Value::Text(left), Value::Text(right)) if !(self.is_exact && other.is_exact) => {
+                left.is_ascii() && right.is_ascii() && fold_text(left).ne(fold_text(right))
+            }
+            (left, right) => {
+                std::mem::discriminant(left) == std::mem::discriminant(right) && left != right
+            }
+        }
+    }
+}
+
+fn fold_text(text: &str) -> impl Iterator<Item = u8> {
+    text.bytes().filter(u8::is_ascii_alphanumeric).map(|own| own.to_ascii_lowercase())
+}
+
+pub(super) fn is_relation_of(relation: &GuardedRelation, table: &QualifiedName) -> bool {
+    relation.table_name == table.name
+        && relation.schema_name.as_ref().is_none_or(|own| *own == table.schema)
+}
+
+/// One statement of a mutation.
+pub(super) struct Call<'a> {
+    pub mutation: &'a Mutation,
+    pub statement: &'a Statement,
+    pub outline: &'a StatementOutline,
+    pub images: &'a MutationImages,
+}
+
+impl Call<'_> {
+    /// The row that an insert creates.
+    pub fn select_inserted_row(&self, table: &Table) -> RowSelector {
+        let key = self.statement.evaluate_key(&self.mutation.parameters);
+        let mut selector =
+            RowSelector { key: key.as_deref().map(encode_key), ..Default::default() };
+        for (column, expr) in &self.statement.assignments {
+            if let Some(value) = self.evaluate_constant(expr) {
+                selector.add_value(&table.columns[*column].name, &value, true);
+            }
+        }
+        selector
+    }
+
+    /// The existing rows that the statement changes.
+    pub fn select_target_rows(&self, table: &Table) -> RowSelector {
+        let mut selector = RowSelector::default();
+        let key = self.find_target_key(table);
+        match &key {
+            Some(key) => {
+                self.set_key(&mut selector, table, key);
+                selector.is_key_predicted = !self.get_update().has_key();
+            }
+            None => {
+                selector.predicted_keys = self.iter_predicted_keys().map(encode_key).collect();
+                selector.predicted_keys.sort_unstable();
+            }
+        }
+        let update = self.get_update();
+        for (column, value) in update.filter.iter().flatten().flat_map(Expr::iter_equal_sides) {
+            if let (Expr::Column(own), Some(value)) = (column, self.evaluate_constant(value)) {
+                selector.add_value(&update.rows[0].table.columns[own.column].name, &value, true);
+            }
+        }
+        self.add_equalities(&mut selector, 0);
+        selector
+    }
+
+    /// The rows of `table` that the guard reads as relation `index`. `tables` are those whose keys are known.
+    pub fn select_guard_rows(&self, index: usize, table: &Table, tables: &[&Table]) -> RowSelector {
+        let is_target = |target: &&Table| {
+            let joins = &self.outline.relations[index].joins;
+            let mut names = target.key.iter().map(|&own| &target.columns[own].name);
+            index == 0
+                || target.name == table.name
+                    && names.all(|name| joins.contains(&(name.clone(), 0, name.clone())))
+        };
+        if let Some(target) = self.statement.get_table().filter(is_target) {
+            return self.select_target_rows(target);
+        }
+        let mut selector = RowSelector::default();
+        if let Some(key) = self.find_key(index, table, tables, JOIN_DEPTH_MAX) {
+            self.set_key(&mut selector, table, &key);
+        }
+        self.add_equalities(&mut selector, index);
+        selector
+    }
+
+    /// The statement, or its DO UPDATE.
+    fn get_update(&self) -> &Statement {
+        let conflict = self.statement.conflict.as_ref().filter(|own| own.is_update);
+        conflict.map_or(self.statement, |own| &own.updates[0])
+    }
+
+    fn set_key(&self, selector: &mut RowSelector, table: &Table, key: &[Value]) {
+        selector.key = Some(encode_key(key));
+        let key_values = table.key.iter().map(|&own| &table.columns[own].name).zip(key);
+        for (column, value) in key_values.chain(self.iter_values(table, key)) {
+            selector.add_value(column, value, true);
+        }
+    }
+
+    fn add_equalities(&self, selector: &mut RowSelector, index: usize) {
+        let relations = self.outline.relations.get(index).into_iter();
+        for (column, parameter) in relations.flat_map(|own| &own.approximate_equalities) {
+            selector.add_value(column, &self.mutation.parameters[*parameter], false);
+        }
+    }
+
+    fn evaluate_constant(&self, expr: &Expr) -> Option<Value> {
+        let scope = RowScope { row: &[], parameters: &self.mutation.parameters };
+        (!expr.has_column()).then(|| expr.evaluate(&scope).ok()).flatten()
+    }
+
+    /// The key from the arguments, or that of the only row for which a statement on exactly one row
+    /// was predicted.
+    fn find_target_key(&self, table: &Table) -> Option<Vec<Value>> {
+        if self.get_update().has_key() {
+            return self.get_update().evaluate_key(&self.mutation.parameters);
+        }
+        let statements = self.mutation.plan.statements.iter().flat_map(Statement::iter_branches);
+        let lookups = statements.flat_map(|own| &own.rows);
+        let is_only_use = lookups.filter(|own| own.table.name == table.name).count() == 1;
+        let is_single =
+            self.statement.row_count.is_none() && self.statement.action != Action::Insert;
+        let mut keys = self.iter_predicted_keys().filter(|_| is_only_use && is_single);
+        let key = keys.next().filter(|own| keys.next().is_none() && !own.contains(&Value::Unknown));
+        key.map(<[Value]>::to_vec)
+    }
+
+    /// The keys of the rows among the images that pass the statement's filter.
+    fn iter_predicted_keys(&self) -> impl Iterator<Item = &[Value]> {
+        let Statement { rows, filter, .. } = self.get_update();
+        self.images.iter_rows(&rows[0].table.name).filter_map(move |(key, names, values)| {
+            let find_value = |column: &Column| {
+                let index = names.iter().position(|own| *own == column.name);
+                index.map_or(Value::Unknown, |index| values[index].clone())
+            };
+            let mut row = Vec::from_iter(rows[0].table.columns.iter().map(find_value));
+            rows[0].table.key.iter().zip(key).for_each(|(&own, value)| row[own] = value.clone());
+            let scope = RowScope { row: &row, parameters: &self.mutation.parameters };
+            let is_true = |own: &Expr| matches!(own.evaluate(&scope), Ok(Value::Bool(true)));
+            filter.iter().flatten().all(is_true).then_some(key)
+        })
+    }
+
+    /// What the device showed in the row of `table` with `key`.
+    fn iter_values(&self, table: &Table, key: &[Value]) -> impl Iterator<Item = (&Name, &Value)> {
+        let row = self.images.iter_rows(&table.name).find(|(own, ..)| *own == key);
+        row.into_iter().flat_map(|(_, names, values)| names.iter().zip(values))
+    }
+
+    /// The primary key of the row of relation `index`, through at most `depth` joins.
+    fn find_key(
+        &self,
+        index: usize,
+        table: &Table,
+        tables: &[&Table],
+        depth: usize,
+    ) -> Option<Vec<Value>> {
+        if index == 0 && self.statement.action != Action::Call {
+            return self.find_target_key(table);
+        }
+        let columns = table.key.iter().map(|&own| &table.columns[own].name);
+        columns.map(|column| self.find_equal_value(index, column, tables, depth)).collect()
+    }
+
+    /// The value that the guard equates with a column.
+    fn find_equal_value(
+        &self,
+        index: usize,
+        column: &Name,
+        tables: &[&Table],
+        depth: usize,
+    ) -> Option<Value> {
+        let relation = &self.outline.relations[index];
+        if let Some((_, parameter)) = relation.equalities.iter().find(|(own, _)| own == column) {
+            return Some(self.mutation.parameters[*parameter].clone());
+        }
+        let depth = depth.checked_sub(1)?;
+        let mut joins = relation.joins.iter().filter(|(own, ..)| own == column);
+        joins.find_map(|(_, other, other_column)| {
+            self.find_equal_value(*other, other_column, tables, depth).or_else(|| {
+                let relation = &self.outline.relations[*other];
+                let mut candidates =
+                    self.statement.get_table().into_iter().chain(tables.iter().copied());
+                let table = candidates.find(|own| is_relation_of(relation, &own.name))?;
+                let key = self.find_key(*other, table, tables, depth)?;
+                let mut values = self.iter_values(table, &key);
+                let (_, value) = values.find(|(own, _)| *own == other_column)?;
+                (*value != Value::Unknown).then(|| value.clone())
+            })
+        })
+    }
+}
+
+fn encode_key(key: &[Value]) -> RowKey {
+    let mut bytes = Vec::new();
+    key.iter().for_each(|value| encode_equality_key(value, &mut bytes));
+    bytes
+}
