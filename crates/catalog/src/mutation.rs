@@ -15,7 +15,7 @@ use muster_plan::{
 
 pub(crate) use self::parameter_types::check_parameter_types;
 pub(crate) use self::subject::parse_mutation;
-use self::target_rows::{TargetRows, classify_target_rows};
+use self::target_rows::{TargetRows, classify_target_rows, has_version_guard};
 use crate::access::{self, FreeValue, References, Write, check_guard_order, check_mutation_access};
 use crate::annotations::format_identifier;
 use crate::binder::{
@@ -134,7 +134,12 @@ pub(crate) fn list_unrecognized_guards(
         let outline = stored.create_outline(&plan.parameters);
         stored.row_count == Some(RowCount::Any)
             && !is_declared
-            && classify_target_rows(schema, statement, &outline) != TargetRows::Any
+            && match classify_target_rows(schema, statement, &outline) {
+                TargetRows::One => true,
+                // A rejection must not undo other statements on a guess.
+                TargetRows::Unclear(_) => plan.statements.len() == 1 || has_version_guard(&outline),
+                TargetRows::Any => false,
+            }
     });
     unrecognized.map(|(index, _)| index).collect()
 }

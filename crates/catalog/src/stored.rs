@@ -49,8 +49,8 @@ pub fn find_unsafe_definitions(
     problems.map(|(id, problem)| (id, problem.message)).collect()
 }
 
-/// Makes each statement of `plan`, which an earlier release compiled, need a row if it would need one
-/// or a `-- rows:` today. The id stays, so this reaches pending writes.
+/// Makes each statement of `plan`, which an earlier release compiled, need a row if its guard was not
+/// recognized then. The id stays, so this reaches pending writes.
 pub fn require_guarded_rows(schema: &Schema, plan: &mut MutationPlan) {
     let mut schema = schema.clone();
     let rows = plan.statements.iter().flat_map(|own| &own.rows);

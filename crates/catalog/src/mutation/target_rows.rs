@@ -43,20 +43,25 @@ pub(crate) fn classify_target_rows(
         }
         guard.has_unique_target()
     };
+    if has_key(true) {
+        TargetRows::One
+    } else if has_key(false) {
+        TargetRows::Unclear("its conditions may name one row by a unique key")
+    } else if has_version_guard(outline) {
+        TargetRows::Unclear("it compares a version, but no unique key")
+    } else {
+        TargetRows::Any
+    }
+}
+
+/// Whether the statement equates an argument with a column that it increments.
+pub(crate) fn has_version_guard(outline: &StatementOutline) -> bool {
     let is_version = |own: &Operand| {
         own.relations.contains(&TARGET) && outline.incremented_columns.contains(&own.name)
     };
     let mut equalities =
         outline.comparisons.iter().filter(|own| own.result_if_different == Some(false));
-    if has_key(true) {
-        TargetRows::One
-    } else if has_key(false) {
-        TargetRows::Unclear("it compares a unique key in a form that can match several rows")
-    } else if equalities.any(|own| own.is_required && own.operands.iter().any(is_version)) {
-        TargetRows::Unclear("it compares a version, but no unique key")
-    } else {
-        TargetRows::Any
-    }
+    equalities.any(|own| own.is_required && own.operands.iter().any(is_version))
 }
 
 struct Relation<'a> {
@@ -107,7 +112,11 @@ impl Guard<'_> {
             NodeKind::Exists(select) if !self.is_strict => {
                 self.add_block(&select.from, select.condition.as_ref(), visible, true);
             }
-            NodeKind::InSubquery(operands, select) if !self.is_strict => {
+            // An ORM filters an update through a subquery on the target's own table.
+            NodeKind::InSubquery(operands, select)
+                if !self.is_strict
+                    || select.from.first().is_some_and(|own| self.is_target_table(own)) =>
+            {
                 let inner = self.add_block(&select.from, select.condition.as_ref(), visible, true);
                 for (operand, value) in operands.iter_mut().zip(select.list_values()) {
                     let mut value = value.clone();
@@ -126,6 +135,11 @@ impl Guard<'_> {
                 self.conjuncts.push(conjunct);
             }
         }
+    }
+
+    fn is_target_table(&self, item: &FromItem) -> bool {
+        let table = self.schema.find_table(&item.name);
+        table.map(|own| &own.name) == self.relations[TARGET].table.map(|own| &own.name)
     }
 
     /// Also removes the casts that PostgreSQL adds when it prints an index.
@@ -186,6 +200,13 @@ impl Guard<'_> {
             return false;
         }
         let Some(predicate) = predicate else { return true };
+        // `SET is_default = false WHERE user_id = :id AND is_default` is also right without such a row.
+        let is_assigned = |(_, name): &(String, String)| {
+            self.outline.updated_columns.iter().any(|own| **own == **name)
+        };
+        if self.is_strict && predicate.iter().flat_map(list_columns).any(|own| is_assigned(&own)) {
+            return false;
+        }
         let conjuncts = BTreeSet::from_iter(self.conjuncts.iter().map(Node::format_fingerprint));
         let is_implied = |own: &Node| {
             conjuncts.contains(&own.format_fingerprint())

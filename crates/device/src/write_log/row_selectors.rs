@@ -177,8 +177,15 @@ impl Call<'_> {
     }
 
     fn add_equalities(&self, selector: &mut RowSelector, index: usize) {
-        let relations = self.outline.relations.get(index).into_iter();
-        for (column, parameter) in relations.flat_map(|own| &own.approximate_equalities) {
+        let relation = &self.outline.relations[index];
+        let joined = relation.joins.iter().flat_map(|(column, other, other_column)| {
+            let equalities = self.outline.relations[*other].approximate_equalities.iter();
+            equalities
+                .filter(move |(own, _)| own == other_column)
+                .map(move |(_, own)| (column, own))
+        });
+        let equalities = relation.approximate_equalities.iter().map(|(column, own)| (column, own));
+        for (column, parameter) in equalities.chain(joined) {
             selector.add_value(column, &self.mutation.parameters[*parameter], false);
         }
     }
