@@ -318,7 +318,7 @@ impl Reader<'_> {
     fn read_join(&mut self, range: &Range<usize>, context: Context, names: &[Operand]) {
         let [first, second] = names else { return };
         if !self.has_top(range, &["=", "in"])
-            || self.has_top(range, &["+", "-", "*", "/", "%", "||"])
+            || self.has_top(range, &["+", "-", "*", "/", "%", "||", "not", "any", "all"])
         {
             return;
         }
