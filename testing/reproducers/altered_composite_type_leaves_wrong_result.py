@@ -1,6 +1,4 @@
-"""After `ALTER TYPE ... DROP ATTRIBUTE`, a list stays `current` with the old values of a composite column.
-
-The background audit is disabled, because it rebuilds one random view every 10 s.
+"""A list follows ALTER TYPE on the composite type of one of its columns.
 
 Control: no migration.
 """
@@ -42,4 +40,4 @@ def check(cluster, has_trigger):
     require_promise(not problem, f"12 s after the reconnect, {problem}")
 
 
-run_reproducer(check, known_failure="12 s after the reconnect")
+run_reproducer(check)

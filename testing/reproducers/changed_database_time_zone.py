@@ -1,4 +1,4 @@
-"""After ALTER DATABASE ... SET timezone, `current_date` keeps the old time zone, so "today" is the wrong list.
+"""`current_date` follows ALTER DATABASE ... SET timezone while the node runs.
 
 The two zones are 25 hours apart, so their dates always differ.
 
@@ -36,4 +36,4 @@ def check(cluster, has_trigger):
     require_settled(device, is_error_allowed=has_trigger)
 
 
-run_reproducer(check, known_failure="jobs_today")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""IS [NOT] DISTINCT FROM, nullif and jsonb_agg(DISTINCT) compare citext values with their letter case.
+"""IS [NOT] DISTINCT FROM, nullif and jsonb_agg(DISTINCT) never compare citext values with their letter case.
 
 Control: all stored addresses are in lower case.
 """
@@ -26,4 +26,4 @@ def check(cluster, has_trigger):
     return check_queries(cluster, SCHEMA.format(email="Ann@Example.com" if has_trigger else "ann@example.com"), QUERIES, True)
 
 
-run_reproducer(check, known_failure="Ann@Example.com")
+run_reproducer(check)

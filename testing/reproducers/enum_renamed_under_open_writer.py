@@ -1,4 +1,4 @@
-"""A reassigned row stays in a `current` list if an enum label is renamed while the row's writer is open.
+"""A reassigned row leaves its list although an enum label is renamed while the row's writer is open.
 
 ALTER TYPE ... RENAME VALUE locks no table. A transaction that wrote before the rename and commits after it is decoded
 with the old label. The background audit is off, because it can reach one of only two views within the timeout.
@@ -39,4 +39,4 @@ def check(cluster, has_trigger):
     require_settled(device, is_error_allowed=True)
 
 
-run_reproducer(check, known_failure="jobs_by_status")
+run_reproducer(check)

@@ -1,7 +1,4 @@
-"""With PostgreSQL 18's `event_triggers = off`, undone DDL is never noticed, and a deleted row stays in a `current` list.
-
-The triggers still look enabled in `pg_event_trigger`, so the poll omits its check for undone DDL. The background audit
-is off, because it can reach the only view within the timeout.
+"""With PostgreSQL 18's event_triggers = off, nodes notice DDL that was undone, as they do without the event triggers.
 
 Control: the triggers are disabled with ALTER EVENT TRIGGER instead.
 """
@@ -39,4 +36,4 @@ def check(cluster, has_trigger):
 
 
 os.environ["MUSTER_POSTGRES_BIN"] = os.environ["MUSTER_NEWEST_POSTGRES_BIN"]
-run_reproducer(check, known_failure="Failure")
+run_reproducer(check)

@@ -1,6 +1,4 @@
-"""A list is `current` and empty although PostgreSQL returns rows, if its IMMUTABLE function compares `citext` values.
-
-Nodes call the function with `search_path = pg_catalog`, where its `=` is the case-sensitive operator of `text`.
+"""An IMMUTABLE function that compares `citext` values has the operators of the deployment's search path.
 
 Control: the function has its own `SET search_path = public`.
 """
@@ -31,4 +29,4 @@ def check(cluster, has_trigger):
     require_settled(device, is_error_allowed=has_trigger)
 
 
-run_reproducer(check, known_failure="active_jobs")
+run_reproducer(check)

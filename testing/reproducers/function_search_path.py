@@ -1,4 +1,4 @@
-"""A query that `muster deploy` accepts always fails if its IMMUTABLE function calls another by an unqualified name.
+"""An IMMUTABLE function can call another by an unqualified name.
 
 Control: the function's body qualifies the name.
 """
@@ -23,4 +23,4 @@ def check(cluster, has_trigger):
     require_settled(device)
 
 
-run_reproducer(check, known_failure="titles")
+run_reproducer(check)

@@ -1,6 +1,4 @@
-"""After the function of a stored generated column is redefined, a `current` list shows values that the table never had.
-
-PostgreSQL keeps the stored values of existing rows. Nodes compute the column again from its expression.
+"""A generated column never differs from its stored value after its function is redefined.
 
 Control: the function is not redefined.
 """
@@ -32,4 +30,4 @@ def check(cluster, has_trigger):
     require_settled(device, is_error_allowed=has_trigger)
 
 
-run_reproducer(check, known_failure="is current")
+run_reproducer(check)

@@ -1,7 +1,6 @@
-"""After a partition moves to another table, its changes are shown as rows of the table that it left.
+"""After a partition moves to another table, its changes are rows of that table only.
 
-One transaction detaches a partition from `jobs` and attaches it to `archived_jobs`, and the next statement updates its
-rows. Each later update of an archived row makes it appear in the list of `jobs`, with the status `current`.
+One transaction detaches a partition from `jobs` and attaches it to `archived_jobs`, and the next statement updates its rows.
 
 Control: 3 s pass between the move and the first update.
 """
@@ -48,4 +47,4 @@ def check(cluster, has_trigger):
     require_no_wrong_current_result(device, delay_s=0)
 
 
-run_reproducer(check, known_failure="jobs is current with ids")
+run_reproducer(check)

@@ -1,9 +1,8 @@
-"""Rows of a partition return to a `current` list of its former table after DETACH PARTITION CONCURRENTLY.
+"""Rows of a partition stay out of its former table's lists after DETACH PARTITION CONCURRENTLY.
 
 While the detachment waits for a reader, the table no longer has the partition's rows, but pgoutput still sends their
-changes. The node shows them as rows of the table, also after the detachment has finished. The partition has the CHECK
-constraint that PostgreSQL's manual recommends for ATTACH PARTITION. The background audit is off, because it can reach
-the only view within the timeout.
+changes. The partition has the CHECK constraint that PostgreSQL's manual recommends for ATTACH PARTITION. The background
+audit is off, because it can reach the only view within the timeout.
 
 Control: the partition is updated after the detachment has finished.
 """
@@ -44,4 +43,4 @@ def check(cluster, has_trigger):
     require_settled(device)
 
 
-run_reproducer(check, known_failure="is current")
+run_reproducer(check)

@@ -1,8 +1,7 @@
-"""A reassigned row stays in a `current` list if its table returns to the publication while the writer is open.
+"""A reassigned row leaves its list although its table returns to the publication while the writer is open.
 
-ALTER PUBLICATION ... ADD TABLE does not wait for writers. A change that was made while the table was unpublished, and
-commits after the nodes have refetched their views, is in neither the fetch nor the change stream. The background
-audit is off, because it can reach the only view within the timeout.
+ALTER PUBLICATION ... ADD TABLE does not wait for writers, and the change stream omits a change that was made while the
+table was unpublished. The background audit is off, because it can reach the only view within the timeout.
 
 Control: the writer commits before the table is added again.
 """
@@ -29,4 +28,4 @@ def check(cluster, has_trigger):
     require_settled(device, is_error_allowed=True)
 
 
-run_reproducer(check, known_failure="all_tickets")
+run_reproducer(check)

@@ -10,6 +10,7 @@ use tokio_postgres::Client;
 
 use crate::Error;
 use crate::fetch::Binary;
+use crate::pool::APPLICATION_PATH_SQL;
 use crate::sql::join;
 
 struct PlanSql<'a> {
@@ -93,6 +94,7 @@ pub async fn run_query_plan(
     row_limit: Option<usize>,
     mut handle_row: impl FnMut(&[u8]),
 ) -> Result<(), Error> {
+    client.batch_execute(APPLICATION_PATH_SQL).await?;
     let names = PlanSql { plan, parameters };
     let fields = join(&plan.fields, |field| {
         format!(
@@ -147,6 +149,7 @@ pub async fn explain_row(
     parameters: &[Value],
     key: &[Value],
 ) -> Result<RowExplanation, Error> {
+    client.batch_execute(APPLICATION_PATH_SQL).await?;
     let names = PlanSql { plan, parameters };
     let table = &plan.sources[0].table;
     let equalities = table.key.iter().zip(key).map(|(&column, value)| {

@@ -360,6 +360,7 @@ async fn read_slices(
         slices[row.get::<_, i64>(0) as usize - 1].push(values);
         check_result_size(request, turn, row_count, byte_count)?;
     }
+    session.reset_search_path().await?;
     // It comes last, so that it sees every change that the snapshot sees.
     check_generated_columns(session.get_client(), &request.plan, request.source).await?;
     check_policies(session.get_client(), &request.plan, request.source, adaptations).await?;

@@ -35,6 +35,14 @@ const SESSION_SETTINGS: &str = "
     SET jit = off;
     SET max_parallel_workers_per_gather = 0;
     SET plan_cache_mode = force_generic_plan;";
+/// Gives a session the schemas in which the deployments resolved names, those of the newest first.
+/// The body of a function, `IS DISTINCT FROM` and `nullif` find their operators there.
+pub(crate) const APPLICATION_PATH_SQL: &str = "
+    SELECT pg_catalog.set_config('search_path', pg_catalog.concat_ws(', ', 'pg_catalog', (
+        SELECT pg_catalog.string_agg(pg_catalog.quote_ident(name), ', ' ORDER BY deployment DESC, number)
+        FROM (SELECT DISTINCT ON (name) name, deployment, number
+              FROM muster.catalogs, pg_catalog.unnest(search_path) WITH ORDINALITY AS path (name, number)
+              ORDER BY name, deployment DESC) AS schemas), 'pg_temp'), false)";
 /// For statements whose futures may be dropped. The server ends them when their connection closes.
 pub(crate) const CONNECTION_CHECK_SQL: &str = "SET client_connection_check_interval = '1s'";
 /// The setting exists from PostgreSQL 17 on. It also ends a walsender in a long transaction.
@@ -63,6 +71,7 @@ pub(crate) struct DatabaseSession {
     /// False once a result is abandoned, since the next statement would wait for the rest of it.
     pub is_reusable: bool,
     statements: HashMap<String, Statement>,
+    has_application_path: bool,
     /// Restores the role and the settings with which the session began.
     reset_sql: String,
 }
@@ -93,6 +102,7 @@ impl DatabaseSession {
             process_id,
             is_reusable: true,
             statements: HashMap::default(),
+            has_application_path: false,
         })
     }
 
@@ -132,6 +142,7 @@ impl DatabaseSession {
 
     /// Prepares `sql` once per connection.
     pub async fn prepare(&mut self, sql: &str) -> Result<Statement, Error> {
+        self.reset_search_path().await?;
         if let Some(statement) = self.statements.get(sql) {
             return Ok(statement.clone());
         }
@@ -145,8 +156,22 @@ impl DatabaseSession {
 
     /// For `sql` that calls an application's functions. A cached plan keeps the constant result of a
     /// function that an inlined function calls, even after that is redefined.
-    pub async fn prepare_uncached(&self, sql: &str) -> Result<Statement, Error> {
-        Ok(self.connection.client.prepare(sql).await?)
+    ///
+    /// The session has the application's search path until the next call of [`Self::prepare`] or
+    /// [`Self::reset_search_path`].
+    pub async fn prepare_uncached(&mut self, sql: &str) -> Result<Statement, Error> {
+        self.has_application_path = true;
+        let client = &self.connection.client;
+        let set_path = client.batch_execute(APPLICATION_PATH_SQL);
+        Ok(tokio::try_join!(biased; set_path, client.prepare(sql))?.1)
+    }
+
+    pub async fn reset_search_path(&mut self) -> Result<(), Error> {
+        if self.has_application_path {
+            self.get_client().batch_execute("SET search_path = pg_catalog, pg_temp").await?;
+            self.has_application_path = false;
+        }
+        Ok(())
     }
 
     pub fn discard_statement(&mut self, sql: &str) {

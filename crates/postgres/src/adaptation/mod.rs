@@ -1,27 +1,31 @@
 //! How the deployed catalogs relate to the schema as it is now.
 
 mod collations;
+mod composed;
+mod labels;
+mod left_joins;
 mod plans;
 mod policies;
 mod retyping;
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
-use muster_plan::{Catalog, CompiledPolicies, DefinitionId, QualifiedName, QueryPlan};
+use foldhash::{HashMap, HashSet};
+use muster_plan::{Catalog, CompiledPolicies, DefinitionId, QualifiedName, QueryPlan, Type};
 use tokio::sync::watch;
 use tokio_postgres::Client;
 use tokio_postgres::types::Json;
 
 use self::collations::{CollationRequirement, CompiledCollation};
+use self::labels::LabelRequirement;
 use self::policies::Declarations;
 use crate::error::Error;
 use crate::schema::{TableFacts, TypeDescription, check_source, load_catalogs};
 
-/// The catalogs, and a text that changes with every deployment, table's state and enum.
+/// The catalogs, and a text that changes with every deployment, retirement, table's state and enum.
 const VERSION_SQL: &str = "
     SELECT ARRAY(SELECT id FROM muster.catalogs ORDER BY deployment),
-           concat_ws(' ', (SELECT max(deployment) FROM muster.catalogs),
+           concat_ws(' ', (SELECT ARRAY[max(deployment), sum(retired_deployment)] FROM muster.catalogs),
                      (SELECT array_agg(xmin ORDER BY schema_name, table_name) FROM muster.tables),
                      (SELECT ARRAY[count(*), sum(xmin::text::bigint)] FROM pg_enum))";
 const ENUMS_SQL: &str = "SELECT muster.describe_type(oid, -1) FROM pg_type WHERE typtype = 'e'";
@@ -69,6 +73,11 @@ pub struct Adaptations {
     queries: HashMap<DefinitionId, (DefinitionId, Arc<QueryPlan>)>,
     /// By the id of a deployed query.
     collations: HashMap<DefinitionId, Vec<CollationRequirement>>,
+    /// By the id of a deployed query: those of every catalog that is not retired.
+    labels: HashMap<DefinitionId, Vec<LabelRequirement>>,
+    enum_types: Vec<Type>,
+    /// The adapted queries that fail with [`left_joins::PROBLEM`].
+    miscompiled_ids: HashSet<DefinitionId>,
 }
 
 impl Adaptations {
@@ -88,10 +97,12 @@ impl Adaptations {
         for row in client.query(ENUMS_SQL, &[]).await? {
             enum_types.push(row.try_get::<_, Json<TypeDescription>>(0)?.0.to_type());
         }
-        let rows = client.query("SELECT id, collations FROM muster.catalogs", &[]).await?;
+        let sql = "SELECT id, collations, retired_deployment IS DISTINCT FROM deployment FROM muster.catalogs";
+        let rows = client.query(sql, &[]).await?;
         let sql = "SELECT ARRAY(SELECT id FROM muster.definitions WHERE decision = 'retire')";
         let retired = client.query_one(sql, &[]).await?;
-        let declarations = policies::list_declarations(catalogs, &retired.get::<_, Vec<_>>(0));
+        let retired_ids: Vec<&[u8]> = retired.get(0);
+        let declarations = policies::list_declarations(catalogs, &retired_ids);
         let mut adaptations = Self { version, declarations, ..Self::default() };
         for catalog in catalogs {
             let Some(row) = rows.iter().find(|row| row.get::<_, &[u8]>(0) == catalog.id.0) else {
@@ -102,6 +113,11 @@ impl Adaptations {
             for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
                 let requirements = collations::list_requirements(catalog, plan, &compiled);
                 adaptations.collations.insert(plan.id, requirements);
+                if row.get(2) {
+                    let is_served = |own: &QueryPlan| !retired_ids.contains(&&own.id.0[..]);
+                    let requirements = labels::list_requirements(catalog, plan, is_served);
+                    adaptations.labels.entry(plan.id).or_default().extend(requirements);
+                }
             }
             let Some(adapted) =
                 plans::adapt_catalog(catalog, &enum_types, |name| Some(&tables.get(name)?.1))
@@ -111,10 +127,12 @@ impl Adaptations {
             let pairs = catalog.queries.iter().zip(&adapted.queries);
             for (deployed, plan) in pairs.filter(|(deployed, plan)| deployed.id != plan.id) {
                 adaptations.queries.insert(plan.id, (deployed.id, plan.clone()));
+                let is_miscompiled = plans::is_miscompiled(catalog, deployed);
+                adaptations.miscompiled_ids.extend(is_miscompiled.then_some(plan.id));
             }
             adaptations.catalogs.insert(catalog.id, adapted.into());
         }
-        Ok(Self { tables, ..adaptations })
+        Ok(Self { tables, enum_types, ..adaptations })
     }
 
     /// The version and the facts of table `name` when this was loaded.
@@ -154,10 +172,16 @@ impl Adaptations {
         facts: &TableFacts,
     ) -> Result<(), Error> {
         let name = &plan.sources[index].table.name;
-        let mut collations =
-            self.collations.get(&self.get_deployed_id(plan.id)).into_iter().flatten();
+        let deployed_id = self.get_deployed_id(plan.id);
+        let mut collations = self.collations.get(&deployed_id).into_iter().flatten();
+        let mut labels = self.labels.get(&deployed_id).into_iter().flatten();
         check_source(plan, index, facts, self.find_declaration(plan, index).is_some())
             .and_then(|()| collations.try_for_each(|collation| collation.check(name, facts)))
+            .and_then(|()| labels.try_for_each(|label| label.check(name, facts, &self.enum_types)))
+            .and_then(|()| match self.miscompiled_ids.contains(&plan.id) {
+                true => Err(left_joins::PROBLEM.into()),
+                false => Ok(()),
+            })
             .map_err(|problem| Error::UnsupportedTable { table: name.to_string(), problem })?;
         if plans::is_outdated(plan, name, facts) { Err(Error::OutdatedPlan) } else { Ok(()) }
     }

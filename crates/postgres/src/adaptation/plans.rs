@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use muster_plan::{
-    Catalog, DefinitionId, Expr, GroupValue, Name, Output, QualifiedName, QueryPlan, SortKey, Type,
+    Catalog, ComposedQuery, DefinitionId, Expr, GroupValue, Name, Output, QualifiedName, QueryPlan,
+    SortKey, Type,
 };
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::composed::{Widening, Widenings, widen_query};
+use super::left_joins;
 use super::retyping::{Retyper, TypeChange};
 use crate::schema::TableFacts;
 
@@ -42,14 +45,56 @@ pub(super) fn adapt_catalog<'a>(
         };
         adapted.map_or_else(|| plan.clone(), Arc::new)
     };
-    let queries: Vec<_> = catalog.queries.iter().map(adapt).collect();
+    let mut queries: Vec<_> = catalog.queries.iter().map(adapt).collect();
+    // Its parts can be those of the right plan too, so they fail under ids of their own.
+    for plan in queries.iter_mut().filter(|plan| is_miscompiled(catalog, plan)) {
+        Arc::make_mut(plan).id = compute_id(&(plan.id, left_joins::PROBLEM));
+    }
+    let composed_queries = Vec::from_iter(catalog.composed_queries.iter().map(|query| {
+        Arc::new(adapt_composed_query(query, |name| {
+            let plan = catalog.find_query(name).expect("a part is in its catalog");
+            (plan, &parents[&plan.id])
+        }))
+    }));
     let ids = Vec::from_iter(queries.iter().map(|plan| plan.id));
-    catalog.queries.iter().zip(&ids).any(|(plan, id)| plan.id != *id).then(|| Catalog {
-        id: compute_id(&(catalog.id, &ids)),
+    let has_other_plan = catalog.queries.iter().zip(&ids).any(|(plan, id)| plan.id != *id);
+    let id = match composed_queries == catalog.composed_queries {
+        true => has_other_plan.then(|| compute_id(&(catalog.id, &ids)))?,
+        false => compute_id(&(catalog.id, &ids, &composed_queries)),
+    };
+    Some(Catalog {
+        id,
         adapted_from: Some(catalog.id),
         queries,
+        composed_queries,
         ..catalog.clone()
     })
+}
+
+/// Whether `plan` is a part of a composed query of `catalog` that must not be served.
+pub(super) fn is_miscompiled(catalog: &Catalog, plan: &QueryPlan) -> bool {
+    let query = catalog.find_composed_query(plan.get_definition_name());
+    query.is_some_and(|own| left_joins::is_miscompiled(catalog, own))
+}
+
+/// `find_part` returns the deployed plan with a name, and its adaptation.
+fn adapt_composed_query<'a>(
+    query: &ComposedQuery,
+    find_part: impl Fn(&str) -> (&'a Arc<QueryPlan>, &'a Adaptation),
+) -> ComposedQuery {
+    let mut query = query.clone();
+    let adapt_part = |part: &mut muster_plan::Part| -> Widenings {
+        let (deployed, adaptation) = find_part(&part.queries[0].0);
+        part.columns = adaptation.plan.as_ref().unwrap_or(deployed).get_output_columns();
+        let changes = part.columns.iter().map(|(name, _)| adaptation.field_changes.get(name));
+        let widenings = changes.map(|change| {
+            change.filter(|own| !own.is_enum()).map(|own| Widening::new(&own.old, &own.new))
+        });
+        widenings.chain(part.ranked_columns.iter().map(|_| None)).collect()
+    };
+    let widenings = Vec::from_iter(query.parts.iter_mut().map(adapt_part));
+    widen_query(&mut query, &widenings);
+    query
 }
 
 /// Whether `plan` must be adapted to the facts of its table `name`.

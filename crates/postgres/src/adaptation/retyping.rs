@@ -5,7 +5,7 @@ use std::sync::Arc;
 use muster_plan::{Expr, Function, Parameter, Type, Value};
 
 /// The functions whose operands and result share one scalar type.
-const POLYMORPHIC_FUNCTIONS: &[Function] = {
+pub(super) const POLYMORPHIC_FUNCTIONS: &[Function] = {
     use Function::*;
     &[
         Add,
@@ -33,7 +33,7 @@ const POLYMORPHIC_FUNCTIONS: &[Function] = {
 /// A change of a scalar type after which every value has its earlier representation.
 #[derive(Clone, Debug)]
 pub(super) struct TypeChange {
-    old: Type,
+    pub old: Type,
     pub new: Type,
 }
 

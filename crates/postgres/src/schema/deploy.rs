@@ -105,7 +105,9 @@ fn create_catalog_sql(catalog: &Catalog, decisions: &[(DefinitionId, Decision)])
          SELECT decode('{:016x}', 'hex'), coalesce(max(deployment), 0) + 1, now(), {}\n\
          FROM muster.catalogs\n\
          ON CONFLICT (id) DO UPDATE SET deployment = excluded.deployment, deployed_at = now(),\n    \
-             collations = excluded.collations;\nSELECT muster.accept_load(), muster.advance_clock();\n\n{OWNERSHIP_SQL}\n{RECORD_SQL}",
+             collations = excluded.collations, search_path = excluded.search_path;\n\
+         SELECT muster.accept_load();\n\
+         SELECT muster.advance_clock() WHERE EXISTS (SELECT FROM muster.clock WHERE instant = '-infinity');\n\n{OWNERSHIP_SQL}\n{RECORD_SQL}",
         create_push_sql(catalog),
         create_calls_sql(catalog),
         create_states_sql(catalog, decisions),
@@ -114,7 +116,8 @@ fn create_catalog_sql(catalog: &Catalog, decisions: &[(DefinitionId, Decision)])
     )
 }
 
-/// Makes a redefined function invalidate the views that may have called it.
+/// Makes a redefined function invalidate the views that may have called it, and fail the queries of
+/// the generated columns that it has computed.
 fn create_calls_sql(catalog: &Catalog) -> String {
     let plans = catalog.queries.iter().filter(|plan| has_sql_expression(plan));
     let names = BTreeSet::from_iter(plans.map(|plan| &plan.sources[0].table.name));
@@ -124,8 +127,24 @@ fn create_calls_sql(catalog: &Catalog) -> String {
             format_table_arguments(name)
         )
     };
-    // This takes the lock of the nodes' polls before any row's.
-    format!("{RECORD_SQL}\n{}", String::from_iter(names.into_iter().map(format_update)))
+    let generated_columns = catalog.queries.iter().flat_map(|plan| {
+        let columns = plan.generated_columns.iter().filter(|own| !own.expr.is_exact());
+        columns.map(|own| (&plan.sources[own.source].table.name, &own.name))
+    });
+    let (mut checks, mut updates) =
+        (String::new(), String::from_iter(names.into_iter().map(format_update)));
+    for (table, column) in BTreeSet::from_iter(generated_columns) {
+        let (arguments, column) = (format_table_arguments(table), quote_literal(column));
+        checks += &format!("SELECT muster.verify_generated_column({arguments}, {column});\n");
+        updates += &format!(
+            "UPDATE muster.tables SET generation_versions = generation_versions || jsonb_build_object(\n    \
+                 {column}, muster.get_generation_version({}::regclass, {column}))\n\
+             WHERE (schema_name, table_name) = ({arguments});\n",
+            quote_literal(&table.to_sql())
+        );
+    }
+    // This takes the lock of the nodes' polls after the checks, which can be slow, and before any row's.
+    format!("{checks}{RECORD_SQL}\n{updates}")
 }
 
 /// Every deployed catalog, oldest first, with the secret that hashes unselected keys.

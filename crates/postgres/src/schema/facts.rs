@@ -39,6 +39,10 @@ pub(crate) struct TypeDescription {
 }
 
 impl TypeDescription {
+    pub fn has_modifier(&self) -> bool {
+        self.modifier >= 0
+    }
+
     pub fn to_type(&self) -> Type {
         let enum_type = self.enum_type.clone().map(Type::Enum);
         match (self.is_array, enum_type.or_else(|| Type::from_oid(self.id, self.modifier))) {

@@ -3,6 +3,7 @@
 mod definitions;
 mod deploy;
 mod facts;
+mod generated_columns;
 mod privileges;
 mod requirements;
 mod subscribers;
@@ -12,9 +13,10 @@ use std::time::Duration;
 pub use definitions::{Decision, DefinitionStates, OutdatedDefinition};
 pub use deploy::{create_deployment_sql, deploy_catalog, deploy_with_decisions, load_catalogs};
 pub(crate) use facts::{TableFacts, TypeDescription};
+pub(crate) use generated_columns::check_generated_columns;
 use muster_plan::quote_identifier;
 use muster_protocol::DatabaseId;
-pub(crate) use requirements::{check_generated_columns, check_policies, check_source};
+pub(crate) use requirements::{check_policies, check_source};
 pub use subscribers::{check_subscribers, create_subscriber_sql};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, GenericClient, Transaction};
@@ -35,6 +37,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/09_check_version.sql"),
     include_str!("migrations/10_bindings.sql"),
     include_str!("migrations/11_restores.sql"),
+    include_str!("migrations/12_results.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the

@@ -16,6 +16,13 @@ const BOUND_TABLES_SQL: &str = "
          pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace
     WHERE id = ANY ($1) AND c.oid = to_regclass(identity #>> '{}') AND c.oid >= 16384";
 
+/// The schemas in which a query's functions resolve names. A search path skips one without USAGE.
+const PATH_SCHEMAS_SQL: &str = "
+    SELECT DISTINCT nspname::text FROM muster.catalogs AS own, pg_namespace
+    WHERE to_jsonb(own) -> 'search_path' ? nspname AND retired_deployment IS DISTINCT FROM deployment
+      AND EXISTS (SELECT FROM muster.tables AS t WHERE to_jsonb(t) -> 'has_calls' = 'true')
+    ORDER BY 1";
+
 /// The statements for the definitions that are served, without the objects that no longer exist.
 /// `role` is quoted.
 pub(super) async fn list_application_grants(
@@ -61,6 +68,9 @@ pub(super) async fn list_application_grants(
         {
             grants.push(format!("GRANT {} TO {role}", quote_identifier(name)));
         }
+    }
+    for row in client.query(PATH_SCHEMAS_SQL, &[]).await? {
+        grants.push(format!("GRANT USAGE ON SCHEMA {} TO {role}", quote_identifier(row.get(0))));
     }
     for (table, privileges) in privileges {
         let sql = "SELECT FROM pg_class JOIN pg_namespace AS n ON n.oid = relnamespace

@@ -81,31 +81,6 @@ fn find_retyped_argument<'a>(
     found
 }
 
-/// Fails if a generated column of source `index` no longer has the expression that `plan` has in
-/// its place. Such a change reloads the table's views, and so leads here.
-pub(crate) async fn check_generated_columns(
-    client: &Client,
-    plan: &QueryPlan,
-    index: usize,
-) -> Result<(), Error> {
-    const SQL: &str = "
-        SELECT FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-        WHERE attrelid = to_regclass($1) AND attname = $2 AND attgenerated <> '' AND pg_get_expr(adbin, adrelid) = $3";
-    let table = &plan.sources[index].table.name;
-    for column in plan.generated_columns.iter().filter(|own| own.source == index) {
-        if client
-            .query_opt(SQL, &[&table.to_sql(), &&*column.name, &column.definition])
-            .await?
-            .is_none()
-        {
-            let problem =
-                format!("the generated column {} has changed; run muster deploy", column.name);
-            return Err(Error::UnsupportedTable { table: table.to_string(), problem });
-        }
-    }
-    Ok(())
-}
-
 /// The columns that identify a joined row: those of the link, and those that equal a constant.
 fn list_join_columns(source: &Source) -> Option<Vec<usize>> {
     let link = source.link.as_ref().filter(|link| link.kind != LinkKind::Subquery)?;

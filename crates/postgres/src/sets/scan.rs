@@ -15,9 +15,9 @@ use tokio_postgres::{Row, RowStream, Statement};
 use super::{BOUNDS_COLUMNS, SetDatabase, parse_bounds};
 use crate::error::{Error, run_with_timeout};
 use crate::fetch::{RowDecoder, check_table, classify_result, create_filter_sql};
-use crate::pool::{CONTROL_TIMEOUT, DatabaseSession, Primary};
+use crate::pool::{APPLICATION_PATH_SQL, CONTROL_TIMEOUT, DatabaseSession, Primary};
 use crate::schema::{check_generated_columns, check_policies};
-use crate::sql::join;
+use crate::sql::{has_sql_expression, join};
 
 const TIMEOUT: Duration = Duration::from_secs(3600);
 /// For this long after a scan has found its table locked, the table's other scans fail at once.
@@ -109,6 +109,9 @@ impl SetDatabase {
         check_table(&adaptations, &query.plan, 0, row.get(3))?;
         check_generated_columns(client, &query.plan, 0).await?;
         check_policies(client, &query.plan, 0, &adaptations).await?;
+        if has_sql_expression(&query.plan) {
+            client.batch_execute(APPLICATION_PATH_SQL).await?;
+        }
         let (bounds, table_version) = (parse_bounds(&row, session.epoch)?, row.get(4));
         Ok(SetScan { session, primary, query: query.clone(), bounds, table_version })
     }

@@ -13,8 +13,8 @@ use crate::error::Error;
 
 struct TableState {
     message: RelationMessage,
-    /// `message.name` has been replaced by that of the table whose queries read these rows.
-    has_owner: bool,
+    /// The table whose queries read these rows. It holds until that table is invalidated.
+    owner: Option<QualifiedName>,
     relation: Option<Arc<Relation>>,
     /// `relation` matches `message` and the current definitions of its types.
     is_resolved: bool,
@@ -55,8 +55,8 @@ impl Decoder {
                 let previous = self.tables.remove(&id);
                 let size_bytes = previous.as_ref().map_or(0, |table| table.size_bytes);
                 let relation = previous.and_then(|table| table.relation);
-                let (has_owner, is_resolved) = (false, false);
-                let table = TableState { message, has_owner, relation, is_resolved, size_bytes };
+                let (owner, is_resolved) = (None, false);
+                let table = TableState { message, owner, relation, is_resolved, size_bytes };
                 self.tables.insert(id, table);
             }
             Message::Row { relation_id, is_insert, old, new } => {
@@ -65,14 +65,13 @@ impl Decoder {
                     self.resolve_table(relation_id, client).await?;
                     table = get_table(&mut self.tables, relation_id)?;
                 }
-                if !table.has_owner || self.invalid_tables.contains(&table.message.name) {
+                if table.owner.as_ref().is_none_or(|own| self.invalid_tables.contains(own)) {
                     return Ok(());
                 }
                 match table.decode_change(is_insert, old, new) {
                     Some(change) => self.add_change(relation_id, change, bytes.len())?,
                     None => {
-                        let name = table.message.name.clone();
-                        self.invalidate_table(name);
+                        table.owner.clone().into_iter().for_each(|own| self.invalidate_table(own))
                     }
                 }
             }
@@ -95,9 +94,9 @@ impl Decoder {
         client: &Client,
     ) -> Result<Option<QualifiedName>, Error> {
         let table = get_table(&mut self.tables, id)?;
-        if !table.has_owner && !self.unowned_ids.contains(&id) {
+        if table.owner.is_none() && !self.unowned_ids.contains(&id) {
             match resolve_owner(client, id, &table.message.name).await? {
-                Owner::Table(name) => (table.message.name, table.has_owner) = (name, true),
+                Owner::Table(name) => table.owner = Some(name),
                 Owner::AnyOf(names) => {
                     self.unowned_ids.push(id);
                     names.into_iter().for_each(|name| self.invalidate_table(name));
@@ -105,7 +104,7 @@ impl Decoder {
                 }
             }
         }
-        Ok(table.has_owner.then(|| table.message.name.clone()))
+        Ok(table.owner.clone())
     }
 
     /// Leaves relation `id` unresolved if its owner is unknown or invalid, or a type is missing.
@@ -140,6 +139,10 @@ impl Decoder {
 
     /// Returns the transaction's changes, invalidations first, and the memory that they take.
     pub fn finish_transaction(&mut self) -> (Vec<Change>, usize) {
+        // A partition may have left an invalid table, which a query during this transaction cannot see.
+        for name in &self.invalid_tables {
+            self.tables.values_mut().for_each(|table| drop(table.owner.take_if(|own| own == name)));
+        }
         let mut changes = std::mem::take(&mut self.changes);
         changes.splice(0..0, self.invalid_tables.drain(..).map(Change::Invalidate));
         if self.size_bytes > 0 {
@@ -158,8 +161,8 @@ impl Decoder {
         self.changes.push(change);
         while self.size_bytes > self.size_bytes_max
             && let Some(largest) = self.tables.values().max_by_key(|table| table.size_bytes)
+            && let Some(name) = largest.owner.clone()
         {
-            let name = largest.message.name.clone();
             tracing::warn!(table = %name, "a transaction exceeds transaction_bytes_max");
             self.invalidate_table(name);
         }
@@ -167,7 +170,7 @@ impl Decoder {
     }
 
     fn invalidate_table(&mut self, name: QualifiedName) {
-        for table in self.tables.values_mut().filter(|table| table.message.name == name) {
+        for table in self.tables.values_mut().filter(|table| table.owner.as_ref() == Some(&name)) {
             table.is_resolved = false;
             self.size_bytes -= std::mem::take(&mut table.size_bytes);
         }
@@ -229,7 +232,14 @@ fn decode_row(
             }
             (Datum::Binary(bytes), Some(value_type), _) => {
                 // Such as an array of two dimensions. It concerns only the views that would show it.
-                Value::from_postgres_binary(value_type, bytes).unwrap_or(Value::Unknown)
+                let value =
+                    Value::from_postgres_binary(value_type, bytes).unwrap_or(Value::Unknown);
+                // A row has the labels of the time when it was written, and a rename waits for no writer.
+                let has_labels = matches!(value_type.get_scalar_type(), Type::Enum(_));
+                if has_labels && value != Value::Unknown && value.check_type(value_type).is_err() {
+                    return None;
+                }
+                value
             }
             (Datum::Unchanged | Datum::Text, ..) => return None,
         });

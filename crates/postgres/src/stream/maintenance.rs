@@ -44,7 +44,11 @@ const STATE_SQL: &str = "
            muster.get_epoch(),
            (SELECT pg_current_wal_lsn() - restart_lsn > $2::bigint
                    AND has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE')
-            FROM pg_replication_slots WHERE slot_name = $1) IS TRUE";
+            FROM pg_replication_slots WHERE slot_name = $1) IS TRUE,
+           (SELECT source IN ('database', 'global') FROM pg_settings WHERE name = 'TimeZone')
+           AND NOT EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) AS setting
+                           WHERE setrole = 0 AND setting ILIKE 'TimeZone=%' AND setdatabase IN
+                               (0, (SELECT oid FROM pg_database WHERE datname = current_database())))";
 
 /// Once a second: advances the LSN to acknowledge, records DDL that no trigger saw, loads new
 /// catalogs, ends scans that block DDL, and notices a replication connection that the server has given up.
@@ -88,6 +92,10 @@ async fn run_round(context: &Context, session: &mut DatabaseSession) -> Result<(
     }
     if row.get::<_, i64>(1).cast_unsigned() != session.epoch {
         return Err(Error::Interrupted("the database was restored from a dump".into()));
+    }
+    // Only a new session learns the server's time zone, which the clock needs from now on.
+    if row.get(3) {
+        return Err(Error::Interrupted("the database's time zone was reset".into()));
     }
     if row.get(2) && slot.is_some_and(|slot| slot.is_own) {
         client.batch_execute("SELECT pg_log_standby_snapshot()").await?;

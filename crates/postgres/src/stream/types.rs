@@ -9,10 +9,13 @@ use crate::pool::CONTROL_TIMEOUT;
 use crate::schema::TypeDescription;
 
 /// The partitioned tables, and relation `$1` itself if it is published under its own name.
+/// `member_ids` can be a second old, so a root must also be an ancestor of the relation now.
 const TABLES_SQL: &str = "
-    SELECT schema_name, table_name, CASE WHEN $1 = ANY (member_ids) THEN 'root' ELSE 'other' END AS role
+    SELECT schema_name, table_name,
+           CASE WHEN $1 = ANY (member_ids) AND c.oid IN (SELECT relid FROM pg_partition_ancestors($1))
+                THEN 'root' ELSE 'other' END AS role
     FROM muster.tables JOIN pg_namespace AS n ON nspname = schema_name::name
-    JOIN pg_class ON (relnamespace, relname) = (n.oid, table_name::name)
+    JOIN pg_class AS c ON (relnamespace, relname) = (n.oid, table_name::name)
     WHERE relkind = 'p'
     UNION ALL
     SELECT $2, $3, 'itself'

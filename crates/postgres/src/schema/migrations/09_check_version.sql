@@ -20,13 +20,29 @@ UPDATE muster.catalogs SET content = content;
 CREATE OR REPLACE VIEW muster.table_states AS
 WITH conflicts AS MATERIALIZED (TABLE muster.identity_conflicts),
 triggers AS (
-    SELECT count(*) = 2 AS are_enabled, string_agg(xmin::text, ' ' ORDER BY evtname) AS history
+    -- From version 17 on, a setting of the server, a database or a role can disable them.
+    SELECT count(*) = 2 AND current_setting('event_triggers', true) IS DISTINCT FROM 'off' AND NOT EXISTS (
+               SELECT FROM pg_db_role_setting, unnest(setconfig) AS setting
+               WHERE setting ~* '^event_triggers=(of|f|n|0)') AS are_enabled,
+           string_agg(xmin::text, ' ' ORDER BY evtname) AS history
     FROM pg_event_trigger WHERE evtname IN ('muster_ddl', 'muster_repair') AND evtenabled = 'A'),
--- PostgreSQL does not record which functions a function calls, so a change to any counts.
+-- PostgreSQL does not record which functions, operators and types a function uses, so a change to
+-- any counts. A device gets a composite value through a function too.
 functions AS (
     SELECT ARRAY[count(*), sum(xmin::text::bigint)] AS version FROM (
         SELECT p.xmin FROM pg_proc AS p JOIN pg_namespace AS n ON n.oid = pronamespace
         WHERE p.oid >= 16384 AND nspname !~ '^(muster$|pg_temp)' AND prorettype <> 'trigger'::regtype
+        UNION ALL SELECT a.xmin FROM pg_attribute AS a JOIN pg_class AS c ON c.oid = attrelid
+        WHERE c.oid >= 16384 AND attnum > 0 AND (relkind = 'c' OR c.oid IN (
+            -- A table's row type counts if it is the type of a column.
+            SELECT typrelid FROM pg_type WHERE oid >= 16384 AND typtype = 'c' AND EXISTS (
+                SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid IN (pg_type.oid, typarray)
+                AND classid = 'pg_class'::regclass AND objsubid > 0)))
+        UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typtype = 'd'
+        UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_enum
         UNION ALL SELECT xmin FROM pg_ts_config_map UNION ALL SELECT xmin FROM pg_ts_dict) AS definitions),
 policy_roles AS MATERIALIZED (
     SELECT oid, rolname, rolsuper OR rolbypassrls AS is_exempt FROM pg_roles

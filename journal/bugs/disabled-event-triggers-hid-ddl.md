@@ -1,0 +1,12 @@
+# event_triggers = off hid DDL that was undone
+
+Found by the independent test of the database, by a model.
+
+**How it showed.** On PostgreSQL 18 with that setting, a row that was deleted from a briefly detached partition stayed
+`current`.
+
+**Cause.** The triggers counted as enabled, so a table's version left out the history of its catalog rows.
+
+**Fix.** They count as disabled if the setting is off for the server, or for any database or role.
+
+**Tests.** `event_triggers_setting_off.py`.

@@ -1,0 +1,22 @@
+# A writer that was open across DDL left a ghost row
+
+Found by the independent test of the database, by a model.
+
+**How it showed.** A reassigned row stayed `current` if its writer was open while an enum label was renamed, or while
+the table returned to the publication.
+
+**Cause.** Neither statement waits for writers. The views were fetched without the open transaction, and the stream then
+had its rows with the old label, or not at all.
+
+**Fix.** Recording a table's new state also records its open writers, and the table is invalidated again when one ends.
+After a gap in the publication, its queries fail until they have ended. The decoder invalidates a table at once for a
+label that its enum lacks.
+
+**Rejected.** Failing the queries for every kind of DDL. A long transaction would then stop lists after a harmless
+migration.
+
+**Cost.** Under write load, a change of the schema makes nodes fetch the table's views twice. If two labels are swapped
+under an open writer, its rows can be wrong until the next poll, a second later.
+
+**Tests.** `enum_renamed_under_open_writer.py`; `republished_under_open_writer.py`;
+`enum_labels_swapped_under_open_writer.py`.
