@@ -12,6 +12,9 @@ count into `count(*)` without a requirement that a node checks.
 **Fix.** Nodes derive a composed plan's number types again from those of its parts. A result that is still an integer
 keeps its type for installed applications. The compiler keeps such a cast, and a derived query relies on no constraint.
 
+A parent or part is adapted together with the queries that a device computes from it. Its new rows would otherwise arrive
+up to two seconds before their plans, and overflow or divide as the old type does.
+
 **Deployed plans.** Composed plans are adapted. The dropped cast and the count left no trace, so they stay until the
 application is deployed again.
 

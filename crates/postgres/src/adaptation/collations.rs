@@ -109,7 +109,7 @@ fn list_collated_columns(plan: &QueryPlan) -> BTreeSet<ColumnRef> {
     columns
 }
 
-fn add_columns(expr: &Expr, columns: &mut BTreeSet<ColumnRef>) {
+pub(super) fn add_columns(expr: &Expr, columns: &mut BTreeSet<ColumnRef>) {
     expr.visit(&mut |inner| {
         if let Expr::Column(column) = inner {
             columns.insert(*column);

@@ -18,6 +18,7 @@ use tokio_postgres::types::Json;
 
 use self::collations::{CollationRequirement, CompiledCollation};
 use self::labels::LabelRequirement;
+use self::plans::DeviceColumns;
 use self::policies::Declarations;
 use crate::error::Error;
 use crate::schema::{TableFacts, TypeDescription, check_source, load_catalogs};
@@ -75,6 +76,8 @@ pub struct Adaptations {
     collations: HashMap<DefinitionId, Vec<CollationRequirement>>,
     /// By the id of a deployed query: those of every catalog that is not retired.
     labels: HashMap<DefinitionId, Vec<LabelRequirement>>,
+    /// By the id of a deployed query: those of every catalog.
+    device_columns: HashMap<DefinitionId, DeviceColumns>,
     enum_types: Vec<Type>,
     /// The adapted queries that fail with [`left_joins::PROBLEM`].
     miscompiled_ids: HashSet<DefinitionId>,
@@ -105,6 +108,12 @@ impl Adaptations {
         let declarations = policies::list_declarations(catalogs, &retired_ids);
         let mut adaptations = Self { version, declarations, ..Self::default() };
         for catalog in catalogs {
+            for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
+                let columns = plans::list_device_columns(catalog, plan);
+                adaptations.device_columns.entry(plan.id).or_default().extend(columns);
+            }
+        }
+        for catalog in catalogs {
             let Some(row) = rows.iter().find(|row| row.get::<_, &[u8]>(0) == catalog.id.0) else {
                 continue;
             };
@@ -120,7 +129,9 @@ impl Adaptations {
                 }
             }
             let Some(adapted) =
-                plans::adapt_catalog(catalog, &enum_types, |name| Some(&tables.get(name)?.1))
+                plans::adapt_catalog(catalog, &enum_types, &adaptations.device_columns, |name| {
+                    Some(&tables.get(name)?.1)
+                })
             else {
                 continue;
             };
@@ -183,6 +194,10 @@ impl Adaptations {
                 false => Ok(()),
             })
             .map_err(|problem| Error::UnsupportedTable { table: name.to_string(), problem })?;
-        if plans::is_outdated(plan, name, facts) { Err(Error::OutdatedPlan) } else { Ok(()) }
+        if plans::is_outdated(plan, self.device_columns.get(&deployed_id), name, facts) {
+            Err(Error::OutdatedPlan)
+        } else {
+            Ok(())
+        }
     }
 }

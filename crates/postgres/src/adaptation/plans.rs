@@ -1,12 +1,13 @@
 //! Rewrites query plans for harmless changes of the schema: other enum labels, wider numbers and a
 //! foreign key that no longer holds. A rewritten plan has an id of its own, as after a deployment.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use muster_plan::{
-    Catalog, ComposedQuery, DefinitionId, Expr, GroupValue, Name, Output, QualifiedName, QueryPlan,
-    SortKey, Type,
+    Catalog, ColumnRef, ComposedQuery, DefinitionId, Expr, GroupValue, Name, Output, QualifiedName,
+    QueryPlan, SortKey, Type,
 };
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
@@ -18,6 +19,11 @@ use crate::schema::TableFacts;
 
 /// By source and column.
 type ColumnChanges = Vec<Vec<Option<TypeChange>>>;
+
+/// The columns of a plan whose change of type outdates a derived or composed query, although the
+/// plan only passes their values on. The plan is then adapted too, so that a device gets no new row
+/// before it has the other query's new plan.
+pub(super) type DeviceColumns = BTreeSet<ColumnRef>;
 
 #[derive(Default)]
 struct Adaptation {
@@ -31,11 +37,15 @@ struct Adaptation {
 pub(super) fn adapt_catalog<'a>(
     catalog: &Catalog,
     enum_types: &[Type],
+    device_columns: &HashMap<DefinitionId, DeviceColumns>,
     get_facts: impl Fn(&QualifiedName) -> Option<&'a TableFacts>,
 ) -> Option<Catalog> {
     let mut parents = HashMap::<DefinitionId, Adaptation>::default();
     for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
-        parents.insert(plan.id, adapt_query(plan, enum_types, &get_facts));
+        parents.insert(
+            plan.id,
+            adapt_query(plan, enum_types, device_columns.get(&plan.id), &get_facts),
+        );
     }
     let adapt = |plan: &Arc<QueryPlan>| {
         let parent = &parents[&plan.parent.unwrap_or(plan.id)];
@@ -98,13 +108,35 @@ fn adapt_composed_query<'a>(
 }
 
 /// Whether `plan` must be adapted to the facts of its table `name`.
-pub(crate) fn is_outdated(plan: &QueryPlan, name: &QualifiedName, facts: &TableFacts) -> bool {
-    adapt_query(plan, &[], |other| (other == name).then_some(facts)).plan.is_some()
+pub(super) fn is_outdated(
+    plan: &QueryPlan,
+    device_columns: Option<&DeviceColumns>,
+    name: &QualifiedName,
+    facts: &TableFacts,
+) -> bool {
+    adapt_query(plan, &[], device_columns, |other| (other == name).then_some(facts)).plan.is_some()
+}
+
+pub(super) fn list_device_columns(catalog: &Catalog, plan: &QueryPlan) -> DeviceColumns {
+    let derived = Vec::from_iter(catalog.queries.iter().filter(|own| own.parent == Some(plan.id)));
+    let mut columns = DeviceColumns::new();
+    for field in &plan.fields {
+        let Some(change) = TypeChange::create_example(&field.value_type) else { continue };
+        let is_composed = plan.is_part() && !change.is_enum();
+        let field_changes = HashMap::from_iter([(field.name.clone(), change)]);
+        let parent = Adaptation { plan: None, field_changes };
+        if is_composed || derived.iter().any(|own| adapt_derived_query(own, &[], &parent).is_some())
+        {
+            super::collations::add_columns(&field.expr, &mut columns);
+        }
+    }
+    columns
 }
 
 fn adapt_query<'a>(
     plan: &QueryPlan,
     enum_types: &[Type],
+    device_columns: Option<&DeviceColumns>,
     get_facts: impl Fn(&QualifiedName) -> Option<&'a TableFacts>,
 ) -> Adaptation {
     let changes = list_column_changes(plan, |table, column| {
@@ -129,7 +161,10 @@ fn adapt_query<'a>(
         adapted.sources[index].link.iter_mut().for_each(|link| link.has_foreign_key = false);
     }
     let (has_effect, field_changes) = retype_plan(&mut adapted, &changes, enum_types);
-    let plan = (has_effect || !broken_links.is_empty()).then(|| assign_id(adapted));
+    let has_device_effect =
+        device_columns.into_iter().flatten().any(|own| changes[own.source][own.column].is_some());
+    let plan =
+        (has_effect || has_device_effect || !broken_links.is_empty()).then(|| assign_id(adapted));
     Adaptation { plan, field_changes }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_plan::{Expr, Function, Parameter, Type, Value};
+use muster_plan::{EnumType, Expr, Function, Parameter, Type, Value};
 
 /// The functions whose operands and result share one scalar type.
 pub(super) const POLYMORPHIC_FUNCTIONS: &[Function] = {
@@ -48,6 +48,18 @@ impl TypeChange {
             }
             _ => None,
         }
+    }
+
+    /// A change that `planned` can have, for finding the expressions that depend on it.
+    pub fn create_example(planned: &Type) -> Option<Self> {
+        let planned = planned.get_scalar_type();
+        let actual = match planned {
+            Type::Enum(own) => {
+                Type::Enum(EnumType { name: own.name.clone(), labels: Vec::new() }.into())
+            }
+            _ => Type::Int8,
+        };
+        Self::find(planned, &actual)
     }
 
     /// The change of the enum that `expr` casts to, which need not be any column's type.

@@ -86,7 +86,7 @@ fn describe(plan: &QueryPlan) -> String {
 async fn harmless_change_replaces_the_plans_that_it_affects_by_those_of_the_compiler() {
     let fixture = Fixture::start_with(SCHEMA, &create_queries_sql(), "").await;
     let url = fixture.server.get_url();
-    let ordered = "sorted by_mood by_history moods above chosen best";
+    let ordered = "plain sorted by_mood by_history moods above chosen best";
     let mut deployed = fixture.catalog.clone();
     for (sql, expected) in [
         ("ALTER TYPE mood ADD VALUE 'calm' BEFORE 'glad'", ordered),
