@@ -1,4 +1,4 @@
-"""A non-finite number in a `jsonb` document that is an array is not refused, and is stored as a string.
+"""A non-finite number in a `jsonb` document that is an array must be refused.
 
 Control: the same array inside an object.
 """
@@ -20,4 +20,4 @@ def check(cluster, has_trigger):
                     f"{document} was accepted, and PostgreSQL has {cluster.run_sql('SELECT readings FROM tickets WHERE id = 1')}")
 
 
-run_reproducer(check, known_failure="SELECT readings FROM tickets WHERE id = 1")
+run_reproducer(check)

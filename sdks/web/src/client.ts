@@ -157,15 +157,18 @@ export class Client {
       });
     });
     const client = new Client(options, clientId, version, lifetime);
+    // Every tab loads the module now, so that it can take over without a network.
+    const loadingError = loadModule().then(
+      () => undefined,
+      ({ message }: Error) => new MusterError({ code: 'worker_failed', message }),
+    );
     try {
-      // Every tab loads the module now, so that it can take over without a network.
-      await loadModule().catch(({ message }: Error) => {
-        throw new MusterError({ code: 'worker_failed', message });
-      });
       // The store may be open in another tab, for another subject.
       if (options.token !== undefined) await client.setToken(options.token);
       if (options.isOnline !== undefined) await client.setOnline(options.isOnline);
       await Promise.all([client.call({ op: 'get_status' }), client.durability.checkPersistence()]);
+      const error = await loadingError;
+      if (error) throw error;
     } catch (error) {
       await client.close();
       throw error;

@@ -38,9 +38,10 @@ function encodeValue(name: string, value: unknown, isInDocument: boolean): unkno
   if (typeof value !== 'number') return value;
   if (Object.is(value, -0)) return new RawJson('-0');
   if (!Number.isFinite(value)) {
+    // A string would be valid in a document that is an array. Only a number type accepts this form.
     return isInDocument
       ? refuseArgument(`${name} is ${String(value)}, which JSON lacks`)
-      : String(value);
+      : new RawJson(String(value));
   }
   // The exponent marks a number that may have been rounded, which a `bigint` parameter refuses.
   const isUnsafe = !isInDocument && Math.abs(value) > Number.MAX_SAFE_INTEGER;

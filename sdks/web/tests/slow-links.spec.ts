@@ -77,3 +77,38 @@ test('a write of 1 MB arrives although no connection lasts long enough', async (
   );
   expect(row!.photo.equals(photo)).toBe(true);
 });
+
+test('a list that takes over 20 s arrives after a fast link has become slow', async ({
+  owner,
+  cluster,
+  tablet,
+}) => {
+  await owner.insertReadings(1000);
+  const replaceSummaries = (seed: number, count: number) =>
+    cluster.runSql(
+      `UPDATE readings SET summary = $2 || ' ' || (
+         SELECT string_agg(encode(sha256(int8send(id * 1000 + $2::int * 100 + n)), 'base64'), '')
+         FROM generate_series(1, $3::int) AS n)
+       WHERE owner_id = $1`,
+      owner.id,
+      String(seed),
+      count,
+    );
+  const page = await owner.openList();
+  const getSeeds = () =>
+    page.evaluate(() => {
+      const query = window.muster.defineQuery<object, { summary: string }>('reading_summaries');
+      const { status, rows } = window.client.getResult(query, {});
+      return [status, ...new Set(rows.map(({ summary }) => summary?.split(' ')[0]))];
+    });
+  // The first 3 MB widen the window, and with it the messages.
+  await replaceSummaries(1, 90);
+  await page.evaluate(() => void window.waitForResult('reading_summaries', {}, 'current'));
+  await expect.poll(getSeeds).toEqual(['current', '1']);
+
+  tablet.network.bitsPerSecond = 100_000;
+  tablet.network.setConnected(false);
+  await replaceSummaries(2, 10);
+  tablet.network.setConnected(true);
+  await expect.poll(getSeeds, { timeout: TRANSFER_TIMEOUT_MS }).toEqual(['current', '2']);
+});

@@ -59,6 +59,8 @@ test('long numbers and -0 are exact, and other values are refused', async ({ own
     const changes = [
       { id: 2 ** 60 },
       { document: { a: NaN } },
+      { document: [1.5, NaN] },
+      { document: -Infinity },
       { document: '\ud800' },
       { document: '\0' },
     ];
@@ -66,6 +68,6 @@ test('long numbers and -0 are exact, and other values are refused', async ({ own
       window.mutate('set_document', { id, document: 1, ratio: 1, ...change });
     return Promise.all(changes.map((change) => write(change).catch(String)));
   }, id);
-  const reasons = ['floating-point', 'a is NaN', 'lone surrogates', 'U+0000'];
+  const reasons = ['floating-point', 'a is NaN', 'NaN', '-Infinity', 'lone surrogates', 'U+0000'];
   expect(errors).toEqual(reasons.map((reason) => expect.stringContaining(reason) as unknown));
 });

@@ -73,7 +73,8 @@ fn format_type(value_type: &Type, is_input: bool) -> String {
                 .join(" | ");
         }
         (Type::Array(element), _) => {
-            return format!("ReadonlyArray<{}>", format_type(element, is_input));
+            // No constraint that the catalog knows keeps NULL out of an array.
+            return format!("ReadonlyArray<{} | null>", format_type(element, is_input));
         }
     };
     name.into()

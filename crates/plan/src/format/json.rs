@@ -3,7 +3,9 @@
 use serde_json::Value as Json;
 
 use super::datetime::{OffsetRule, format_timestamp, parse_timestamp};
-use super::raw_json::{embed_document, format_document, get_raw_json, is_number, parse_json};
+use super::raw_json::{
+    NON_FINITE_TEXTS, embed_document, format_document, get_raw_json, is_number, parse_json,
+};
 use crate::{Numeric, Type, Value, ValueError};
 
 impl Value {
@@ -19,6 +21,10 @@ impl Value {
                 let text = get_raw_json(json)
                     .ok_or_else(|| ValueError::from_json_kind(value_type, json))?;
                 match parse_json(text) {
+                    // Unlike a string, such a raw value cannot end up in a document.
+                    Err(_) if value_type.is_number() && NON_FINITE_TEXTS.contains(&text) => {
+                        Value::parse(value_type, text)
+                    }
                     Ok(_) if value_type.is_number() && is_number(text) => {
                         parse_number(value_type, text)
                     }

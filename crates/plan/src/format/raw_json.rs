@@ -15,6 +15,8 @@ use crate::{JsonObject, Numeric};
 const RAW_KEY: &str = "$json";
 /// A deeper value is raw, so that a message around it stays below the usual limit of 128 levels.
 const DEPTH_MAX: usize = 100;
+/// JSON lacks these numbers, so only a parameter of a number type accepts their raw values.
+pub(crate) const NON_FINITE_TEXTS: [&str; 3] = ["NaN", "Infinity", "-Infinity"];
 
 /// The raw value that stands for `text`.
 pub fn create_raw_json(text: &str) -> Json {
@@ -149,7 +151,9 @@ impl serde::Serialize for Spliced<'_> {
 
 /// Replaces each raw value with its `serde_json::Value`, where that has the same value.
 pub fn simplify_json(json: &mut Json) {
-    if let Some(Ok(raw)) = get_raw_json(json).map(serde_json::from_str::<&RawValue>) {
+    if let Some(text) = get_raw_json(json).filter(|text| NON_FINITE_TEXTS.contains(text)) {
+        *json = text.into();
+    } else if let Some(Ok(raw)) = get_raw_json(json).map(serde_json::from_str::<&RawValue>) {
         *json = embed_document(raw.get(), false);
     } else if let Json::Array(elements) = json {
         elements.iter_mut().for_each(simplify_json);

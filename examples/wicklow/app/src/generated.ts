@@ -13,7 +13,7 @@ export const queries = {
     "id": string;
     "job_id": string;
     "body": string;
-    "photo_keys": ReadonlyArray<string>;
+    "photo_keys": ReadonlyArray<string | null>;
     "is_customer_visible": boolean;
     "revision": number;
     "created_at": muster.Timestamp;
@@ -140,7 +140,7 @@ export const queries = {
     "id": bigint;
     "display_name": string;
     "phone": string | null;
-    "skills": ReadonlyArray<string>;
+    "skills": ReadonlyArray<string | null>;
   }>("depot_technicians_by_name"),
   depotSitesByName: muster.defineQuery<{
     "name_start": string;
@@ -164,7 +164,7 @@ export const queries = {
     "due_at": muster.Timestamp | null;
   }>("depot_jobs_at_risk"),
   depotClaimableJobs: muster.defineQuery<{
-    "skills": ReadonlyArray<string>;
+    "skills": ReadonlyArray<string | null>;
   }, {
     "id": string;
     "job_number": bigint;
@@ -174,7 +174,7 @@ export const queries = {
     "kind": "repair" | "maintenance" | "inspection" | "installation";
     "priority": number;
     "due_at": muster.Timestamp | null;
-    "required_skills": ReadonlyArray<string>;
+    "required_skills": ReadonlyArray<string | null>;
   }>("depot_claimable_jobs"),
   regionSites: muster.defineQuery<muster.NoArguments, {
     "id": bigint;
@@ -186,7 +186,7 @@ export const queries = {
     "longitude": number;
     "contact_phone": string | null;
     "access_instructions": string | null;
-    "hazards": ReadonlyArray<string>;
+    "hazards": ReadonlyArray<string | null>;
     "is_active": boolean;
   }>("region_sites"),
   regionAssets: muster.defineQuery<muster.NoArguments, {
@@ -210,7 +210,7 @@ export const queries = {
     "list_price": muster.Decimal;
     "description": string;
     "specification": muster.Json;
-    "compatible_models": ReadonlyArray<string>;
+    "compatible_models": ReadonlyArray<string | null>;
     "is_discontinued": boolean;
     "superseded_by_id": bigint | null;
   }>("parts_catalogue"),
@@ -229,7 +229,7 @@ export const queries = {
   myProfile: muster.defineQuery<muster.NoArguments, {
     "id": bigint;
     "display_name": string;
-    "skills": ReadonlyArray<string>;
+    "skills": ReadonlyArray<string | null>;
     "depot_name": string;
     "depot_phone": string;
     "region_name": string;
@@ -248,7 +248,7 @@ export const queries = {
     "site_name": string;
     "address": string;
     "access_instructions": string | null;
-    "hazards": ReadonlyArray<string>;
+    "hazards": ReadonlyArray<string | null>;
     "asset_id": bigint | null;
     "asset_model": string | null;
     "serial_number": string | null;
@@ -288,7 +288,7 @@ export const queries = {
     "job_id": string;
     "author_id": bigint | null;
     "body": string;
-    "photo_keys": ReadonlyArray<string>;
+    "photo_keys": ReadonlyArray<string | null>;
     "is_customer_visible": boolean;
     "revision": number;
     "created_at": muster.Timestamp;
@@ -391,7 +391,7 @@ export const queries = {
     "job_id": string;
     "author_id": bigint | null;
     "body": string;
-    "photo_keys": ReadonlyArray<string>;
+    "photo_keys": ReadonlyArray<string | null>;
     "is_customer_visible": boolean;
     "revision": number;
     "created_at": muster.Timestamp;
@@ -474,14 +474,14 @@ export const mutations = {
   createNote: muster.defineMutation<{
     "note_id": string;
     "body": string;
-    "photo_keys": ReadonlyArray<string>;
+    "photo_keys": ReadonlyArray<string | null>;
     "is_customer_visible": boolean;
     "occurred_at": muster.TimestampInput;
     "job_id": string;
   }>("create_note"),
   editNote: muster.defineMutation<{
     "body": string;
-    "photo_keys": ReadonlyArray<string>;
+    "photo_keys": ReadonlyArray<string | null>;
     "occurred_at": muster.TimestampInput | null;
     "note_id": string;
     "expected_revision": number;

@@ -8,6 +8,7 @@ import { loadValues, saveValue } from './storage.ts';
 export class LocalState {
   private readonly listeners = new Set<() => void>();
   private readonly channel: BroadcastChannel;
+  private revision = 0;
 
   static async load(technicianId: string): Promise<LocalState> {
     const prefix = `technician-${technicianId}/`;
@@ -27,6 +28,13 @@ export class LocalState {
     return () => this.listeners.delete(listener);
   };
 
+  /** Changes with every value. */
+  readonly getRevision = (): number => this.revision;
+
+  listKeys(): string[] {
+    return [...this.values.keys()];
+  }
+
   getValue<Value>(key: string): Value | undefined {
     return this.values.get(key) as Value | undefined;
   }
@@ -40,6 +48,7 @@ export class LocalState {
 
   private showValue(key: string, value: unknown): void {
     this.values.set(key, value);
+    this.revision++;
     this.listeners.forEach((listener) => listener());
   }
 }

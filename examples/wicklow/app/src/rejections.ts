@@ -19,10 +19,12 @@ export interface RejectedWrite {
 /** `jobId` is empty if the job is unknown. */
 export interface RejectedWork extends WriteTarget {
   writes: RejectedWrite[];
+  /** False if a rejection shows that the job is gone, so that a note would be rejected too. */
+  acceptsNote: boolean;
 }
 
 /** The ids of the last dismissal. They are acknowledged once it can no longer be undone. */
-export const DISMISSED_KEY = 'dismissed';
+const DISMISSED_KEY = 'dismissed';
 
 /** The arguments that a technician enters, each with the prefix of its value. */
 const ENTERED_ARGUMENTS = {
@@ -34,7 +36,18 @@ const ENTERED_ARGUMENTS = {
   quantity: 'Quantity ',
 };
 
-function explainRejection({ code, mutation }: Rejection): string {
+/** These need only a job in the technician's region. */
+const REGION_MUTATIONS = ['create_note', 'create_follow_up_job'];
+
+function explainRejection({ code, mutation, reason }: Rejection): string {
+  if (code === 'no_row' && mutation === 'log_part') {
+    return reason.startsWith('statement 2 ')
+      ? 'Your depot has no stock record for this part.'
+      : 'The job or the part was deleted, or the job left your region.';
+  }
+  if (code === 'no_row' && REGION_MUTATIONS.includes(mutation)) {
+    return 'The job does not exist, or has left your region.';
+  }
   if (code === 'no_row' && /^(edit|delete)_note$/.test(mutation)) {
     return 'The note was changed or deleted before your work arrived.';
   }
@@ -51,22 +64,30 @@ export function useRejectedWork(): RejectedWork[] {
   const { localState } = useApp();
   const [dismissedIds] = useLocalState<number[]>(DISMISSED_KEY);
   const workByJob = new Map<string, RejectedWork>();
+  // A follow-up job that was never created takes no note, so its work belongs to its parent.
+  const parents = new Map<string, WriteTarget>();
   for (const rejection of useRejections()) {
-    const { mutationId, mutation } = rejection;
-    if (dismissedIds?.includes(mutationId)) continue;
+    const { mutationId, mutation, code } = rejection;
     const values = rejection.arguments as Record<string, string | null>;
-    const { jobId, jobLabel, itemLabel }: WriteTarget = findWriteTarget(localState, mutationId) ?? {
+    const target: WriteTarget = findWriteTarget(localState, mutationId) ?? {
       jobId: values.parent_job_id ?? values.job_id ?? '',
       jobLabel: 'Earlier work',
     };
+    const { jobId, jobLabel } = parents.get(target.jobId) ?? target;
+    if (mutation === 'create_follow_up_job') parents.set(values.job_id!, { jobId, jobLabel });
+    if (dismissedIds?.includes(mutationId)) continue;
     const lines = Object.entries(ENTERED_ARGUMENTS).flatMap(([name, prefix]) =>
       values[name] ? prefix + values[name] : [],
     );
-    const work = workByJob.get(jobId) ?? { jobId, jobLabel, writes: [] };
+    if (values.outcome) lines.push(`Outcome: ${formatLabel(values.outcome)}`);
+    const work = workByJob.get(jobId) ?? { jobId, jobLabel, writes: [], acceptsNote: jobId !== '' };
+    if (code === 'no_row' && REGION_MUTATIONS.includes(mutation) && jobId === target.jobId) {
+      work.acceptsNote = false;
+    }
     workByJob.set(jobId, work);
     work.writes.push({
       mutationId,
-      label: itemLabel ?? formatLabel(mutation),
+      label: target.itemLabel ?? formatLabel(mutation),
       text: lines.join('\n'),
       explanation: explainRejection(rejection),
     });
@@ -83,4 +104,12 @@ export async function replaceDismissal(
   const ids = localState.getValue<number[]>(DISMISSED_KEY) ?? [];
   await Promise.all(ids.map((id) => client.acknowledgeRejection(id)));
   await localState.setValue(DISMISSED_KEY, nextIds);
+}
+
+/** Fails if another tab has made the dismissal of `ids` final. */
+export async function undoDismissal(localState: LocalState, ids: number[]): Promise<void> {
+  if (String(localState.getValue<number[]>(DISMISSED_KEY)) !== String(ids)) {
+    throw new Error('This dismissal can no longer be undone.');
+  }
+  await localState.setValue(DISMISSED_KEY, undefined);
 }

@@ -19,8 +19,18 @@ const OFFLINE_KEY = 'offline';
 const TOKEN_CHECK_INTERVAL_MS = 5000;
 const HISTORY_YEAR_COUNT = 4;
 
+/** Tells the other tabs that the stored session has ended. */
+const sessionChannel = new BroadcastChannel('wicklow-session');
+
 export function loadSession(): Promise<Session | undefined> {
   return loadValue(SESSION_KEY);
+}
+
+/** A tablet has one session, so that signing out in any tab leaves no technician signed in. */
+export class SessionConflict extends Error {
+  constructor() {
+    super('Another technician has signed in on this tablet, and must sign out first.');
+  }
 }
 
 export async function signIn(technicianId: string): Promise<Session> {
@@ -28,7 +38,12 @@ export async function signIn(technicianId: string): Promise<Session> {
   const start = new Date(Date.UTC(now.getUTCFullYear() - HISTORY_YEAR_COUNT, now.getUTCMonth()));
   const historyStart = start.toISOString().slice(0, 10);
   const session = { technicianId, historyStart, ...(await callOffice('signIn', { technicianId })) };
-  await saveValue(SESSION_KEY, session);
+  let isReplacing = false;
+  await updateValue<Session>(SESSION_KEY, (stored) => {
+    isReplacing = stored !== undefined && stored.technicianId !== technicianId;
+    return isReplacing ? stored : session;
+  });
+  if (isReplacing) throw new SessionConflict();
   return session;
 }
 
@@ -38,8 +53,19 @@ export async function signIn(technicianId: string): Promise<Session> {
  */
 export async function signOut(client?: Client): Promise<void> {
   await Promise.all([saveValue(SESSION_KEY, undefined), saveValue(OFFLINE_KEY, false)]);
-  if (client) await client.signOut();
-  else location.assign('/');
+  try {
+    if (client) await client.signOut();
+    else location.assign('/');
+  } finally {
+    sessionChannel.postMessage(undefined);
+  }
+}
+
+/** A tab without a client can end the session, and so can any tab while this one opens its client. */
+async function leaveEndedSession(client: Client, session: Session): Promise<void> {
+  if ((await loadSession())?.technicianId === session.technicianId) return;
+  await client.signOut().catch(console.error);
+  location.assign('/');
 }
 
 async function renewToken(client: Client, session: Session): Promise<void> {
@@ -58,7 +84,8 @@ export async function setOfflineSwitch(client: Client, isOffline: boolean): Prom
 
 export async function openClient(session: Session): Promise<Client> {
   const { technicianId, token, urls } = session;
-  const isOnline = !(await loadValue<boolean>(OFFLINE_KEY));
+  // With `true`, this tab would undo the switch if another tab sets it during the opening.
+  const isOnline = (await loadValue<boolean>(OFFLINE_KEY)) ? false : undefined;
   const name = `technician-${technicianId}`;
   const client = await Client.open({ name, urls, token, catalog, isOnline });
   setInterval(() => {
@@ -68,6 +95,8 @@ export async function openClient(session: Session): Promise<Client> {
   client.subscribeToState(() => {
     if (client.getStatus().connection === 'signed_out') location.assign('/');
   });
+  sessionChannel.onmessage = () => void leaveEndedSession(client, session);
+  await leaveEndedSession(client, session);
   keepQueriesSynced(client, session);
   // The first screen is drawn with its stored rows, never without them.
   await new Promise((resolve) => client.subscribe(queries.myOpenJobDetails, {}, resolve));

@@ -1,4 +1,4 @@
-import type { ArgumentsOf, Mutation } from '@muster/web';
+import type { ArgumentsOf, MusterError, Mutation } from '@muster/web';
 import { useClient } from '@muster/web/react';
 
 import { useApp } from './context.ts';
@@ -35,8 +35,12 @@ export function useWrite(target: WriteTarget): Write {
   const client = useClient();
   const { localState, showToast } = useApp();
   return async (mutation, values, itemLabel) => {
-    const saved = await client.mutate(mutation, values).catch((error: Error) => {
-      showToast({ message: `Not saved: ${error.message}` });
+    const saved = await client.mutate(mutation, values).catch((error: MusterError) => {
+      const message =
+        error.code === 'write_outcome_unknown'
+          ? 'This may have been saved. Reload the app, and check before you enter it again.'
+          : `Not saved: ${error.message}`;
+      showToast({ message });
     });
     if (!saved) return false;
     const id = saved.mutationId;

@@ -117,7 +117,7 @@ test('a rejected close does not return the job', async ({ tablet, desktop, offic
   await page.reload();
   await page.getByRole('link', { name: 'Rejected' }).click();
   const rejection = page.locator('.rejection').filter({ hasText: 'Close job' });
-  await expect(rejection.locator('blockquote')).toHaveText(RESOLUTION);
+  await expect(rejection.locator('blockquote')).toHaveText(`${RESOLUTION} Outcome: Completed`);
   await rejection.getByRole('button', { name: 'Save as a note' }).click();
   await expect(rejection).toHaveCount(0);
   await page.getByRole('link', { name: 'Closed' }).click();
@@ -129,7 +129,7 @@ test('a rejected close does not return the job', async ({ tablet, desktop, offic
   expect(findViolations(recorder.getStates(page))).toEqual([]);
   const notes = await office.cluster.runSql(
     'SELECT job_id FROM notes WHERE body LIKE $1',
-    `%Close job: ${RESOLUTION}`,
+    `%Close job: ${RESOLUTION}\nOutcome: Completed`,
   );
   expect(notes).toEqual([{ job_id: jobId }]);
 });

@@ -48,3 +48,16 @@ test('a failed, waiting or outdated reassignment says so', async ({ desktop, off
   await expect(page.getByText('1 job not reassigned')).toBeVisible();
   expect(await office.cluster.runSql(OWNER_SQL, [jobId])).toEqual([{ id: COLLEAGUE_ID }]);
 });
+
+test('a failure is shown after another technician was selected', async ({ desktop, office }) => {
+  const page = await openWorkload(desktop, office, 24);
+  const [jobId] = await listAssignedJobs(office, 24);
+  await page.getByLabel('New technician').selectOption('20');
+  await page.locator(`input[value="${jobId}"]`).check();
+  await office.cluster.runSql('BEGIN');
+  await reassignToColleague(office, jobId);
+  await page.getByRole('button', { name: 'Reassign selected' }).click();
+  await page.locator('nav button').first().click();
+  await office.cluster.runSql('COMMIT');
+  await expect(page.getByRole('alert')).toContainText(/not reassigned|was not confirmed/);
+});

@@ -2,11 +2,15 @@ package muster
 
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.NonCancellable
+import kotlinx.coroutines.currentCoroutineContext
+import kotlinx.coroutines.ensureActive
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.distinctUntilChanged
 import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.flow.map
+import kotlinx.coroutines.isActive
 import kotlinx.coroutines.withContext
+import kotlinx.coroutines.withTimeoutOrNull
 import uniffi.muster_mobile.Activity
 import uniffi.muster_mobile.CoreChange
 import uniffi.muster_mobile.CoreClient
@@ -22,6 +26,8 @@ typealias PendingWrite = uniffi.muster_mobile.PendingWrite
 typealias QueryStatus = uniffi.muster_mobile.QueryStatus
 typealias Rejection = uniffi.muster_mobile.Rejection
 typealias SyncStatus = uniffi.muster_mobile.SyncStatus
+
+private const val STATUS_INTERVAL_MS = 1000L
 
 /** `code` is stable, such as `store_in_use` or `invalid_arguments`. */
 class MusterException(val code: String, message: String) : Exception(message)
@@ -53,7 +59,13 @@ class Client private constructor(private val core: CoreClient) {
             token: String?,
             catalog: String? = null,
             isOnline: Boolean = true,
-        ) = Client(callCore { openClient(storePath, urls, token, catalog, isOnline) })
+        ): Client {
+            // The opening cannot be interrupted, so a cancelled call waits for it, and releases the store.
+            val client = withContext(NonCancellable) { Client(callCore { openClient(storePath, urls, token, catalog, isOnline) }) }
+            if (!currentCoroutineContext().isActive) client.close()
+            currentCoroutineContext().ensureActive()
+            return client
+        }
 
         /**
          * Deletes a store that is not open. Unless `discardWrites` is true, it fails with `store_has_writes` if the
@@ -93,7 +105,14 @@ class Client private constructor(private val core: CoreClient) {
         }
     }
 
-    val status: Flow<SyncStatus> = activity.map { callCore { core.getStatus() } }.distinctUntilChanged()
+    val status: Flow<SyncStatus> = flow {
+        var eventCount: ULong? = null
+        while (true) {
+            // The device has no event for a change of `lastError`.
+            withTimeoutOrNull(STATUS_INTERVAL_MS) { eventCount = callCore { core.waitForActivity(eventCount) }.eventCount }
+            emit(callCore { core.getStatus() })
+        }
+    }.distinctUntilChanged()
 
     /** The rejections that are not acknowledged, oldest first. */
     val rejections: Flow<List<Rejection>> = activity.map { callCore { core.getRejections() } }.distinctUntilChanged()

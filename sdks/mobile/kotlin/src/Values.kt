@@ -13,7 +13,7 @@ sealed interface Cell<out T> {
 
     /**
      * A pending write set it to something that only the database can compute, or the row is from a version of the
-     * query that has no column of this name and type.
+     * query that has no column of this name and type, or it is a `numeric` that `BigDecimal` cannot hold.
      */
     data object Unknown : Cell<Nothing>
 
@@ -30,7 +30,7 @@ interface Labeled {
     }
 }
 
-/** Converts the values of one SQL type. [canDecode] is false for a value that only another version of a column allows. */
+/** Converts the values of one SQL type. [canDecode] is false for a value that `T` cannot hold. */
 class Codec<T>(
     val encode: (T) -> CoreValue,
     val canDecode: (CoreValue) -> Boolean,
@@ -62,7 +62,11 @@ object Codecs {
     val double = Codec<Double>({ CoreValue.Real(it) }, { (it as CoreValue.Real).value })
     val json = Codec<String>({ CoreValue.Document(requireUnicode(it)) }, { (it as CoreValue.Document).json })
     val text = createTextCodec<String>({ it }, { it })
-    val decimal = createTextCodec<BigDecimal>(BigDecimal::toPlainString) { BigDecimal(it) }
+    val decimal = Codec<BigDecimal>(
+        { text.encode(it.toPlainString()) },
+        { it is CoreValue.Text && it.value !in listOf("NaN", "Infinity", "-Infinity") },
+        { BigDecimal(text.decode(it)) },
+    )
     val uuid = createTextCodec<UUID>(UUID::toString, UUID::fromString)
     val bytes = createTextCodec<ByteArray>({ "\\x" + it.toHexString() }, { it.drop(2).hexToByteArray() })
     val instant = createTextCodec(::formatInstant, ::parseInstant)

@@ -26,6 +26,9 @@ fun main(arguments: Array<String>) = runBlocking {
     runTest("signing out hides the rows and keeps the unsent writes") { testSignOut(cluster) }
     runTest("a waiting write is listed with its reason and can be discarded") { testDiscard(cluster) }
     runTest("an enum label that was added later is unrecognized") { testUnrecognizedLabel() }
+    runTest("a numeric that is not finite is unknown") { testNonFiniteDecimals(cluster) }
+    runTest("the status reports an error that no event accompanies") { testLastError(cluster) }
+    runTest("a cancelled opening releases the store") { testCancelledOpening(cluster) }
     runTest("errors have codes") { testErrors(cluster) }
 }
 
@@ -164,6 +167,36 @@ private suspend fun testDiscard(cluster: Cluster) = coroutineScope {
     cluster.runSql("DROP FUNCTION report_full_disk CASCADE")
     coroutineContext.cancelChildren()
     client.close()
+}
+
+private suspend fun testNonFiniteDecimals(cluster: Cluster) {
+    val client = cluster.openClient(80)
+    for ((id, text) in listOf(8001L to "NaN", 8002L to "Infinity", 8003L to "-Infinity")) {
+        cluster.runSql("INSERT INTO items (id, owner_id, title, amount) VALUES ($id, 80, 'a', '$text')")
+        assertEquals(Cell.Unknown, client.subscribe(Queries.ItemValues(id)).first { it.rows.isNotEmpty() }.rows.single().amount)
+    }
+    client.close()
+}
+
+private suspend fun testLastError(cluster: Cluster) = coroutineScope {
+    java.net.ServerSocket(0, 8, java.net.InetAddress.getByName("127.0.0.1")).use { server ->
+        val client = Client.open(cluster.getStorePath(81), listOf("ws://127.0.0.1:${server.localPort}"), cluster.createToken(81))
+        val status = client.status.stateIn(this)
+        withContext(Dispatchers.IO) { server.accept().close() }
+        status.first { it.lastError != null }
+        coroutineContext.cancelChildren()
+        client.close()
+    }
+}
+
+private suspend fun testCancelledOpening(cluster: Cluster) = coroutineScope {
+    val storePath = cluster.getStorePath(82)
+    repeat(20) {
+        launch(start = CoroutineStart.UNDISPATCHED) { Client.open(storePath, listOf("ws://127.0.0.1"), null, isOnline = false).close() }.cancelAndJoin()
+        // The opening has ended by now, so it cannot create the files again or hold their lock.
+        assertEquals(true, File(storePath).exists())
+        Client.deleteStore(storePath)
+    }
 }
 
 private suspend fun testErrors(cluster: Cluster) {

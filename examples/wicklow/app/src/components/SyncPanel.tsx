@@ -1,7 +1,8 @@
-import { useClient, useSyncStatus } from '@muster/web/react';
+import { useClient, useQuery, useSyncStatus } from '@muster/web/react';
 
 import { useApp } from '../context.ts';
 import { formatCount, formatLabel } from '../format.ts';
+import { queries } from '../generated.ts';
 import { setOfflineSwitch } from '../session.ts';
 
 const CONNECTION_LABELS = {
@@ -13,6 +14,22 @@ const CONNECTION_LABELS = {
   signed_out: 'Signed out',
   closed: 'Stopped: reload the app',
 };
+
+/** A download has no progress without a connection, but its queries are still `loading`. */
+function UnfinishedDownloads() {
+  const history = { history_start: useApp().session.historyStart, asset_id: 0 };
+  const results = [
+    useQuery(queries.depotStockByPartName),
+    useQuery(queries.storedSite, { site_id: 0 }),
+    useQuery(queries.allAssetsByText, { pattern: '%' }),
+    useQuery(queries.wholeAssetHistory, history),
+  ];
+  return (
+    results.some(({ status }) => status === 'loading' || status === 'hidden') && (
+      <small className="warning">Parts, assets or their history have not finished loading.</small>
+    )
+  );
+}
 
 export function SyncPanel() {
   const client = useClient();
@@ -57,6 +74,7 @@ export function SyncPanel() {
           <button onClick={() => client.acknowledgeLostWrites()}>Dismiss</button>
         </small>
       )}
+      {connection !== 'connected' && <UnfinishedDownloads />}
       {downloads.map(({ query, storedRowCount, rowCount }) => (
         <label key={query} className="download">
           <small>

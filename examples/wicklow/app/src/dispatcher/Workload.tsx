@@ -6,7 +6,7 @@ import { formatCount, formatDateTime, formatJobNumber } from '../format.ts';
 import { callOffice, type Technician, useOffice } from '../office.ts';
 
 /** The result of the last reassignment. */
-interface Report {
+export interface Report {
   status?: string;
   warning?: string;
 }
@@ -32,9 +32,10 @@ export function Workload(props: {
   colleagues: Technician[];
   targetId: string;
   setTargetId: (id: string) => void;
+  report: Report | undefined;
+  setReport: (report: Report) => void;
 }): ReactNode {
-  const { technician, colleagues, targetId } = props;
-  const [report, setReport] = useState<Report>({});
+  const { technician, colleagues, targetId, report, setReport } = props;
   const [checkedIds, setCheckedIds] = useState<Record<string, boolean>>({});
   const { output: jobs, error } = useOffice('listJobs', { technicianId: technician.id }, report);
   const jobIds = jobs?.map(({ id }) => id).filter((id) => checkedIds[id]) ?? [];
@@ -67,13 +68,13 @@ export function Workload(props: {
           </button>
         </div>
       </header>
-      {report.warning && (
+      {report?.warning && (
         <p className="warning" role="alert">
           {report.warning}
         </p>
       )}
       {error && <p className="warning">This list is not updating: {error}</p>}
-      {report.status && <pre role="status">{report.status}</pre>}
+      {report?.status && <pre role="status">{report.status}</pre>}
       <div className="card">
         {jobs?.map((job) => (
           <label key={job.id} className="entry">

@@ -7,7 +7,7 @@ import { Form } from '../components/forms.tsx';
 import { ListEnd, PendingMark } from '../components/labels.tsx';
 import { formatQuantity } from '../format.ts';
 import { mutations, queries } from '../generated.ts';
-import { useLocalState } from '../local-state.ts';
+import { useJobDraft } from './drafts.ts';
 import { type Job, useJobWrite } from './job.ts';
 
 export function Checklist({ job }: { job: Job }): ReactNode {
@@ -27,7 +27,7 @@ export function Checklist({ job }: { job: Job }): ReactNode {
 
 function Step({ job, task }: { job: Job; task: RowOf<typeof queries.myJobTasks> }): ReactNode {
   const write = useJobWrite(job);
-  const [reading = '', setReading] = useLocalState<string>(`reading/${task.id}`);
+  const [reading = '', setReading] = useJobDraft<string>(job, `reading/${task.id}`, task.label);
   const isEditable = job.status === 'in_progress' && !task.completed_at;
   const completeTask = (): Promise<boolean> => {
     const values = { task_id: task.id!, reading: reading || null, occurred_at: new Date() };

@@ -3,13 +3,13 @@ import type { ReactNode } from 'react';
 
 import { Form } from '../components/forms.tsx';
 import { mutations } from '../generated.ts';
-import { useLocalState } from '../local-state.ts';
 import { type ActionDraft, ActionForm } from './ActionForm.tsx';
+import { useJobDraft } from './drafts.ts';
 import { type Job, useJobWrite } from './job.ts';
 
 export function JobActions({ job }: { job: Job }): ReactNode {
   const write = useJobWrite(job);
-  const [draft, setDraft] = useLocalState<ActionDraft>(`action/${job.id}`);
+  const [draft, setDraft] = useJobDraft<ActionDraft>(job, `action/${job.id}`);
   if (draft) return <ActionForm job={job} draft={draft} setDraft={setDraft} />;
   if (job.status === 'closed' || job.status === 'removed') return null;
   return (

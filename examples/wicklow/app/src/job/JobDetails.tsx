@@ -5,9 +5,31 @@ import { useState } from 'react';
 import { Badge, PendingMark } from '../components/labels.tsx';
 import { formatDateTime, formatJobNumber, formatLabel } from '../format.ts';
 import { queries } from '../generated.ts';
+import { DraftCard } from './DraftCard.tsx';
+import { useOrphanedDrafts } from './drafts.ts';
 import type { Job, OpenJob } from './job.ts';
 import { JobActions } from './JobActions.tsx';
 import { JobRecords } from './JobRecords.tsx';
+
+function JobPlaceholder({ isMissing }: { isMissing: boolean }) {
+  const drafts = useOrphanedDrafts();
+  if (drafts.length > 0) {
+    return (
+      <section className="details" aria-label="Drafts">
+        <h2>Drafts of jobs that are no longer on your list</h2>
+        {drafts.map((draft) => (
+          <DraftCard key={draft.key} draft={draft} />
+        ))}
+      </section>
+    );
+  }
+  return (
+    <section className="details placeholder">
+      <ClipboardList />
+      {isMissing ? 'This job is no longer on your list' : 'Select a job'}
+    </section>
+  );
+}
 
 /** A job that leaves the list while it is open stays on screen, so that no typed text is lost. */
 export function JobDetails(props: { job: OpenJob | undefined; isMissing: boolean }) {
@@ -15,14 +37,7 @@ export function JobDetails(props: { job: OpenJob | undefined; isMissing: boolean
   if (props.job && props.job !== job) setJob(props.job);
   const hold = useQuery(queries.myHeldJobs).rows.find(({ id }) => id === job?.id);
   const isClosed = useQuery(queries.myRecentlyClosedJobs).rows.some(({ id }) => id === job?.id);
-  if (!job) {
-    return (
-      <section className="details placeholder">
-        <ClipboardList />
-        {props.isMissing ? 'This job is no longer on your list' : 'Select a job'}
-      </section>
-    );
-  }
+  if (!job) return <JobPlaceholder isMissing={props.isMissing} />;
   const current: Job = props.job ?? { ...job, status: isClosed ? 'closed' : 'removed' };
   return (
     <section className="details" aria-label="Job">

@@ -3,8 +3,8 @@ import type { ReactNode } from 'react';
 
 import { Form, RequiredText } from '../components/forms.tsx';
 import { mutations, type queries } from '../generated.ts';
-import { useLocalState } from '../local-state.ts';
 import { createNoteArguments } from '../writes.ts';
+import { useJobDraft } from './drafts.ts';
 import { type Job, useJobWrite } from './job.ts';
 
 export type Note = RowOf<typeof queries.myJobNotes>;
@@ -17,7 +17,10 @@ export interface NoteEdit {
 
 export function NewNoteForm({ job }: { job: Job }): ReactNode {
   const write = useJobWrite(job);
-  const [draft, setDraft] = useLocalState<{ body: string; isVisible: boolean }>(`note/${job.id}`);
+  const [draft, setDraft] = useJobDraft<{ body: string; isVisible: boolean }>(
+    job,
+    `note/${job.id}`,
+  );
   const { body = '', isVisible = false } = draft ?? {};
   return (
     <Form

@@ -5,8 +5,8 @@ import { Badge, ListEnd, PendingMark } from '../components/labels.tsx';
 import { useApp } from '../context.ts';
 import { formatDateTime } from '../format.ts';
 import { mutations, queries } from '../generated.ts';
-import { useLocalState } from '../local-state.ts';
 import { createNoteArguments } from '../writes.ts';
+import { useJobDraft } from './drafts.ts';
 import { type Job, useJobWrite } from './job.ts';
 import { EditNoteForm, NewNoteForm, type Note, type NoteEdit } from './NoteForm.tsx';
 
@@ -14,7 +14,7 @@ export function Notes({ job }: { job: Job }): ReactNode {
   const ownId = BigInt(useApp().session.technicianId);
   const jobNotes = useQuery(queries.myJobNotes);
   const ownNotes = useQuery(queries.myRecentNotes);
-  const [edit, setEdit] = useLocalState<NoteEdit>(`note-edit/${job.id}`);
+  const [edit, setEdit] = useJobDraft<NoteEdit>(job, `note-edit/${job.id}`);
   // A removed job's notes leave with it, except the technician's own.
   const isRemoved = job.status === 'removed';
   const notes = (

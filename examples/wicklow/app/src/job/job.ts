@@ -2,7 +2,7 @@ import type { RowOf } from '@muster/web';
 
 import { formatJobNumber } from '../format.ts';
 import type { queries } from '../generated.ts';
-import { useWrite, type Write } from '../writes.ts';
+import { useWrite, type Write, type WriteTarget } from '../writes.ts';
 
 export type OpenJob = RowOf<typeof queries.myOpenJobDetails>;
 
@@ -11,6 +11,10 @@ export interface Job extends Pick<OpenJob, 'id' | 'job_number' | 'title'> {
   status?: OpenJob['status'] | 'removed';
 }
 
+export function createJobTarget(job: Job): WriteTarget {
+  return { jobId: job.id!, jobLabel: `${formatJobNumber(job.job_number)} ${job.title}` };
+}
+
 export function useJobWrite(job: Job): Write {
-  return useWrite({ jobId: job.id!, jobLabel: `${formatJobNumber(job.job_number)} ${job.title}` });
+  return useWrite(createJobTarget(job));
 }

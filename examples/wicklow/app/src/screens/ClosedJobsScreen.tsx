@@ -1,4 +1,4 @@
-import { useQuery } from '@muster/web/react';
+import { useQuery, useSyncStatus } from '@muster/web/react';
 import { CircleCheckBig } from 'lucide-react';
 import type { ReactNode } from 'react';
 
@@ -10,6 +10,10 @@ import { JobRecords } from '../job/JobRecords.tsx';
 export function ClosedJobsScreen({ selectedId }: { selectedId?: string }): ReactNode {
   const result = useQuery(queries.myRecentlyClosedJobs);
   const selected = result.rows.find((job) => job.id === selectedId);
+  const advice =
+    useSyncStatus().pendingWriteCount > 0
+      ? 'The office has only those that have been sent.'
+      : 'The office has the older ones.';
   return (
     <main className="split">
       <section className="list" aria-label="Recently closed">
@@ -32,7 +36,7 @@ export function ClosedJobsScreen({ selectedId }: { selectedId?: string }): React
               <small className="truncated">{job.resolution}</small>
             </a>
           ))}
-          <ListEnd result={result} moreRowsAdvice="The office has the older ones.">
+          <ListEnd result={result} moreRowsAdvice={advice}>
             No closed jobs
           </ListEnd>
         </div>

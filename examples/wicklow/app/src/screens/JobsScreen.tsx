@@ -5,6 +5,7 @@ import { SearchBox } from '../components/forms.tsx';
 import { Badge, ListEnd, ListHeader, PendingMark } from '../components/labels.tsx';
 import { formatCount, formatDateTime, formatJobNumber, matchesSearch } from '../format.ts';
 import { queries } from '../generated.ts';
+import { useOrphanedDrafts } from '../job/drafts.ts';
 import { JobDetails } from '../job/JobDetails.tsx';
 import type { OpenJob } from '../job/job.ts';
 
@@ -31,6 +32,17 @@ const JobItem = memo(function JobItem({ job, isSelected }: { job: OpenJob; isSel
   );
 });
 
+function DraftsLink() {
+  const count = useOrphanedDrafts().length;
+  return (
+    count > 0 && (
+      <a className="warning" href="#/jobs">
+        {formatCount(count, 'draft')} of jobs that are no longer on your list
+      </a>
+    )
+  );
+}
+
 export function JobsScreen({ selectedId }: { selectedId?: string }) {
   const result = useQuery(queries.myOpenJobDetails);
   const [text, setText] = useState('');
@@ -47,6 +59,7 @@ export function JobsScreen({ selectedId }: { selectedId?: string }) {
           value={text}
           onChange={setText}
         />
+        <DraftsLink />
         <div className="items">
           {jobs.map((job) => (
             <JobItem key={job.$key} job={job} isSelected={job === selected} />

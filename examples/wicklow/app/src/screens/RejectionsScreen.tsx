@@ -5,9 +5,9 @@ import { Form, TEXT_LENGTH_MAX } from '../components/forms.tsx';
 import { useApp } from '../context.ts';
 import { mutations } from '../generated.ts';
 import {
-  DISMISSED_KEY,
   type RejectedWork,
   replaceDismissal,
+  undoDismissal,
   useRejectedWork,
 } from '../rejections.ts';
 import { createNoteArguments, useWrite } from '../writes.ts';
@@ -28,18 +28,19 @@ export function RejectionsScreen(): ReactNode {
 }
 
 function RejectionCard({ work }: { work: RejectedWork }): ReactNode {
-  const { jobId, jobLabel, writes } = work;
+  const { jobId, jobLabel, writes, acceptsNote } = work;
   const client = useClient();
   const { localState, showToast } = useApp();
   const write = useWrite({ jobId, jobLabel });
   const summary = writes.map(({ label, text }) => (text ? `${label}: ${text}` : label)).join('\n');
   const mutationIds = writes.map(({ mutationId }) => mutationId);
   const hideCard = (): Promise<void> => replaceDismissal(client, localState, mutationIds);
-  const undo = (): Promise<void> => localState.setValue(DISMISSED_KEY, undefined).catch(showToast);
+  const undo = (): Promise<void> => undoDismissal(localState, mutationIds).catch(showToast);
   const saveNote = async (): Promise<boolean> => {
     const isSaved = await write(mutations.createNote, createNoteArguments(jobId, summary));
-    if (isSaved) await hideCard().catch(showToast);
-    return isSaved;
+    if (!isSaved) return false;
+    await Promise.all(mutationIds.map((id) => client.acknowledgeRejection(id))).catch(showToast);
+    return true;
   };
   return (
     <Form className="form card rejection" onSave={saveNote}>
@@ -58,7 +59,7 @@ function RejectionCard({ work }: { work: RejectedWork }): ReactNode {
       </ul>
       <div className="actions">
         {/* A note is accepted on any job of the region, whoever has the job now. */}
-        {jobId && summary.length <= TEXT_LENGTH_MAX && (
+        {acceptsNote && summary.length <= TEXT_LENGTH_MAX && (
           <button className="primary">Save as a note</button>
         )}
         <button

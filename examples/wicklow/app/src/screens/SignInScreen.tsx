@@ -3,18 +3,18 @@ import { useState } from 'react';
 import { Form } from '../components/forms.tsx';
 import { Brand } from '../components/labels.tsx';
 import { useOffice } from '../office.ts';
-import { signIn, signOut } from '../session.ts';
+import { SessionConflict, signIn, signOut } from '../session.ts';
 
 export function SignInScreen() {
   const technicians = useOffice('listTechnicians', {});
-  const [error, setError] = useState<string>();
-  const failure = error ?? technicians.error;
+  const [error, setError] = useState<Error>();
+  const failure = error?.message ?? technicians.error;
   return (
     <main className="welcome">
       <Form
         onSaved={() => location.reload()}
         onSave={({ technicianId = '' }) =>
-          signIn(technicianId).then(Boolean, (error: Error) => (setError(error.message), false))
+          signIn(technicianId).then(Boolean, (error: Error) => (setError(error), false))
         }
       >
         <Brand />
@@ -29,7 +29,13 @@ export function SignInScreen() {
           </select>
         </label>
         <button className="primary">Sign in</button>
-        {failure && <p role="alert">Signing in needs a connection: {failure}</p>}
+        {failure && (
+          <p role="alert">
+            {error instanceof SessionConflict
+              ? failure
+              : `Signing in needs a connection: ${failure}`}
+          </p>
+        )}
         <a href="/dispatcher.html" target="_blank">
           Open the dispatcher’s page
         </a>

@@ -1,0 +1,75 @@
+/** Text that a technician has typed for a job, and has not saved. */
+
+import { useQuery } from '@muster/web/react';
+import { useSyncExternalStore } from 'react';
+
+import { useApp } from '../context.ts';
+import { formatLabel } from '../format.ts';
+import { queries } from '../generated.ts';
+import { useLocalState } from '../local-state.ts';
+import type { WriteTarget } from '../writes.ts';
+import { createJobTarget, type Job } from './job.ts';
+
+const TARGET_PREFIX = 'draft-target/';
+const DRAFT_KEY = /^(action|note|note-edit|reading)\/(.+)$/;
+
+type Draft = string | { action?: string; outcome?: string; text?: string; body?: string };
+
+export interface OrphanedDraft extends WriteTarget {
+  key: string;
+  text: string;
+  discard: () => void;
+}
+
+/** Like `useLocalState`, and remembers the job, which can leave the tablet before the draft does. */
+export function useJobDraft<Value extends Draft>(
+  job: Job,
+  key: string,
+  itemLabel?: string,
+): [Value | undefined, (value?: Value) => void] {
+  const [draft, setDraft] = useLocalState<Value>(key);
+  const [target, setTarget] = useLocalState<WriteTarget>(TARGET_PREFIX + key);
+  const saveDraft = (value?: Value) => {
+    setDraft(value);
+    if (value === undefined) setTarget();
+    else if (!target) setTarget({ ...createJobTarget(job), itemLabel });
+  };
+  return [draft, saveDraft];
+}
+
+function getTypedText(draft: Draft): string {
+  return typeof draft === 'string' ? draft : (draft.text ?? draft.body ?? '');
+}
+
+/** The drafts whose job is no longer on the technician's list. */
+export function useOrphanedDrafts(): OrphanedDraft[] {
+  const { localState, showToast } = useApp();
+  useSyncExternalStore(localState.subscribe, localState.getRevision);
+  const openJobs = useQuery(queries.myOpenJobDetails);
+  const closedJobs = useQuery(queries.myRecentlyClosedJobs).rows;
+  if (openJobs.status === 'loading' || openJobs.status === 'hidden') return [];
+  return localState.listKeys().flatMap((key) => {
+    const [, kind, id = ''] = DRAFT_KEY.exec(key) ?? [];
+    const draft = kind && localState.getValue<Draft>(key);
+    if (!draft || !getTypedText(draft).trim()) return [];
+    // The key of a reading names its task.
+    const target = localState.getValue<WriteTarget>(TARGET_PREFIX + key) ?? {
+      jobId: kind === 'reading' ? '' : id,
+      jobLabel: 'Earlier work',
+    };
+    const typedText = getTypedText(draft);
+    const isSaved = closedJobs.some((job) => job.id === id && job.resolution === typedText);
+    if (isSaved || !target.jobId || openJobs.rows.some((job) => job.id === target.jobId)) return [];
+    const outcome = typeof draft === 'string' ? undefined : draft.outcome;
+    const text =
+      kind === 'reading'
+        ? `${target.itemLabel}: Reading ${typedText}`
+        : typedText + (outcome ? `\nOutcome: ${formatLabel(outcome)}` : '');
+    const discard = () => {
+      for (const own of [key, TARGET_PREFIX + key]) {
+        localState.setValue(own, undefined).catch(showToast);
+      }
+    };
+    return { ...target, key, text, discard };
+  });
+}
