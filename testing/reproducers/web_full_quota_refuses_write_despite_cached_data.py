@@ -1,4 +1,4 @@
-"""When other files of the origin fill its quota, the web SDK must still save writes.
+"""When other files of the origin fill its quota, the web SDK must delete downloaded data before it refuses a write.
 
 The store has an unsubscribed large set of several MB, and its reserve file. Control: the other files leave 8 MB free.
 """
@@ -47,6 +47,18 @@ def check(cluster, has_trigger):
     failures = [reply for reply in replies if "code" in reply]
     require_promise(not failures, f"{len(failures)} of 5 small writes fail with {failures[:1]}, "
                                   f"although the store keeps {store_size / 1e6:.0f} MB of downloaded data and reserve")
+
+    if has_trigger:
+        saved_count = 0
+        while "code" not in (reply := tab.run_mutation("rename_ticket", id=1, title="x" * 200_000)):
+            saved_count += 1
+        tab.subscribe("all_readings")
+        # The response to a later request follows the subscription's first result.
+        pending_count = len(tab.evaluate_expression("client.getPendingWrites().then((writes) => writes.map(() => 0))"))
+        row_count = tab.get_result("all_readings")["rowCount"]
+        require_promise(reply["code"] == "store_full" and row_count == 0 and pending_count == 5 + saved_count,
+                        f"after {saved_count} large writes, one fails with {reply}; {pending_count} are pending, "
+                        f"and the unsubscribed set still has {row_count} rows")
 
 
 run_reproducer(check)

@@ -133,7 +133,10 @@ export interface ClosedMessage {
 }
 
 /** What a worker sends to its own tab, which has started it with the name of the store. */
-export type WorkerReport = 'files_acquired' | ErrorFields;
+export type WorkerReport = 'files_acquired' | RecoveryStep | ErrorFields;
+
+/** What the next worker does about a full store; `worker/quota.ts` has the steps. */
+export type RecoveryStep = 'evict' | 'retry';
 
 /** A tab answers `files_acquired` with these and the compiled module. */
 export interface WorkerOptions {
@@ -145,6 +148,7 @@ export interface WorkerOptions {
   readonly settings: Settings;
   /** The token is from before this opening, so it must not undo a sign-out. */
   readonly isTakeover: boolean;
+  readonly recoveryStep?: RecoveryStep | undefined;
 }
 
 export function getRequestKey(clientId: string, requestId: number): string {

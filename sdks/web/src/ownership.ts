@@ -1,5 +1,10 @@
 import type { ErrorFields } from './errors.js';
-import { getChannelName, type WorkerOptions, type WorkerReport } from './messages.js';
+import {
+  getChannelName,
+  type RecoveryStep,
+  type WorkerOptions,
+  type WorkerReport,
+} from './messages.js';
 import workerSource from './worker/source.js';
 
 /** A tab gives up when this many of its workers crash within `CRASH_WINDOW_MS`. */
@@ -50,9 +55,19 @@ export function competeForStore(
     navigator.locks
       .request(getChannelName(name), options, async () => {
         if (options.signal.aborted) return;
-        const worker = startWorker(name, () => prepareWorker(options.signal), onFailure);
+        let worker: Worker | undefined;
+        const replaceWorker = (recoveryStep?: RecoveryStep) => {
+          worker?.terminate();
+          if (options.signal.aborted) return;
+          const getOptions = async () => ({
+            ...(await prepareWorker(options.signal)),
+            recoveryStep,
+          });
+          worker = startWorker(name, getOptions, replaceWorker, onFailure);
+        };
+        replaceWorker();
         await waitForAbort(options.signal);
-        worker.terminate();
+        worker?.terminate();
       })
       .catch((error: unknown) => onFailure({ code: 'worker_failed', message: String(error) }));
   };
@@ -66,12 +81,14 @@ export function competeForStore(
 function startWorker(
   name: string,
   getOptions: () => Promise<WorkerOptions>,
+  onRecovery: (step: RecoveryStep) => void,
   onFailure: (error: ErrorFields) => void,
 ): Worker {
   workerUrl ??= URL.createObjectURL(new Blob([workerSource], { type: 'text/javascript' }));
   const worker = new Worker(workerUrl, { type: 'module' });
   worker.onmessage = ({ data }: MessageEvent<WorkerReport>) => {
-    if (data !== 'files_acquired') return onFailure(data);
+    if (typeof data !== 'string') return onFailure(data);
+    if (data !== 'files_acquired') return onRecovery(data);
     // The previous worker outlives its tab's lock, and can change the settings until it has ended.
     Promise.all([getOptions(), loadModule()]).then(
       (message) => worker.postMessage(message),

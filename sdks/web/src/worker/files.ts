@@ -9,6 +9,7 @@ export interface AccessHandle {
   read(buffer: Uint8Array, options: { at: number }): number;
   write(buffer: Uint8Array, options: { at: number }): number;
   getSize(): number;
+  truncate(size: number): void;
 }
 
 interface WorkerFileHandle extends FileSystemFileHandle {

@@ -20,6 +20,7 @@ import {
 } from '../messages.js';
 import type { StoreStatus } from '../state.js';
 import { Driver } from './driver.js';
+import type { QuotaRecovery } from './quota.js';
 import type { Receipts } from './receipts.js';
 import type { WasmDevice } from '../../wasm/dist/muster_wasm.js';
 
@@ -78,10 +79,13 @@ export class Hub {
   private changedState: Partial<SharedState> = {};
   /** Once it is set, no further request runs, so no tab's token can sign in again. */
   private closure: ClosedMessage | undefined;
+  /** `activeRequest` did not fit. It stays unanswered, so that its tab sends it to the next worker. */
+  private isRecoveryDue = false;
 
   constructor(
     private readonly device: WasmDevice,
     private readonly receipts: Receipts,
+    private readonly recovery: QuotaRecovery,
     private readonly options: WorkerOptions,
   ) {
     const status = this.readStatus();
@@ -161,6 +165,8 @@ export class Hub {
     if (this.closure) {
       this.postMessage(this.closure);
       close();
+    } else if (this.isRecoveryDue) {
+      this.recovery.start();
     }
   }
 
@@ -272,8 +278,6 @@ export class Hub {
   private finishRequest(response: Response): void {
     if (!this.activeRequest) throw new Error('the device answered a request that was not made');
     const { clientId, id, operation } = this.activeRequest;
-    this.activeRequest = undefined;
-    this.outputs.push({ clientId, requestId: id, response });
     // The store is marked as signed out before its rows are erased, which can fail.
     if (operation.op === 'sign_out') {
       const connection = response.error && this.readStatus()?.connection;
@@ -281,11 +285,19 @@ export class Hub {
         this.closure = { type: 'closed', code: 'signed_out' };
       }
     }
+    if (clientId !== HUB_CLIENT_ID && !this.closure && this.recovery.canRecover(response.error)) {
+      this.isRecoveryDue = true;
+      return;
+    }
+    this.activeRequest = undefined;
+    this.outputs.push({ clientId, requestId: id, response });
     // eslint-disable-next-line @typescript-eslint/only-throw-error -- it fails the opening
     if (response.error && clientId === HUB_CLIENT_ID) throw response.error;
     if (response.error) return;
     this.lastMutationId = Math.max(this.lastMutationId, response.mutation_id ?? 0);
-    if (operation.op === 'subscribe') {
+    if (operation.op === 'mutate') {
+      this.recovery.recordSavedWrite();
+    } else if (operation.op === 'subscribe') {
       const target = { query: operation.query, args: operation.args };
       const targets = this.subscriptions.get(clientId);
       if (targets) targets.set(getTargetKey(target), target);

@@ -3,10 +3,11 @@
 import type { WorkerOptions, WorkerReport } from '../messages.js';
 import { acquireFiles } from './files.js';
 import { Hub } from './hub.js';
+import { QuotaRecovery, replaceWorker } from './quota.js';
 import { Receipts, RECEIPTS_FILE_NAME } from './receipts.js';
 import initialize, { FileSystem, WasmDevice } from '../../wasm/dist/muster_wasm.js';
 
-/** SQLite needs a rollback journal to put a new database into WAL mode. */
+/** SQLite needs a rollback journal to put a new database into WAL mode. The reserve is last. */
 const DATABASE_FILE_NAMES = ['store', 'store-confirmed']
   .flatMap((name) => ['', '-wal', '-journal'].map((suffix) => name + suffix))
   .concat('store-reserve');
@@ -34,10 +35,25 @@ async function openStore(name: string) {
   });
   await initialize({ module_or_path: module });
   const fileSystem = new FileSystem(DATABASE_FILE_NAMES, databaseFiles);
-  const { urls, settings, isTakeover } = options;
-  const token = isTakeover ? undefined : settings.token;
-  const deviceOptions = JSON.stringify({ urls, token, isOnline: settings.isOnline ?? true });
-  const seed = crypto.getRandomValues(new Uint8Array(32));
-  const device = new WasmDevice(fileSystem, deviceOptions, options.catalog, seed);
-  new Hub(device, new Receipts(receiptsFile!, device.getStoreId()), options);
+  const { urls, settings, isTakeover, catalog } = options;
+  const openDevice = (token: string | undefined, isOnline: boolean) => {
+    const seed = crypto.getRandomValues(new Uint8Array(32));
+    return new WasmDevice(fileSystem, JSON.stringify({ urls, token, isOnline }), catalog, seed);
+  };
+  const recovery = new QuotaRecovery(databaseFiles.at(-1)!, options);
+  try {
+    if (options.recoveryStep === 'evict') {
+      const device = openDevice(undefined, false);
+      device.freeDiskSpace();
+      // It writes the buffers.
+      device.takeOutputs();
+      return replaceWorker('retry');
+    }
+    const device = openDevice(isTakeover ? undefined : settings.token, settings.isOnline ?? true);
+    new Hub(device, new Receipts(receiptsFile!, device.getStoreId()), recovery, options);
+  } catch (error) {
+    if (options.recoveryStep === 'evict') return replaceWorker('retry');
+    if (!recovery.canRecover(error)) throw error;
+    recovery.start();
+  }
 }
