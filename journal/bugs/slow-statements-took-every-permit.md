@@ -16,9 +16,13 @@ statement ends when its view is unsubscribed, or has had no subscriber for 15 s.
 **Rejected.** One permit per owner: a user's own long query would then block that user's short ones. Ending a statement
 as soon as its device disconnects: on a bad link, a query of 20 s would never finish.
 
-**What remains.** Two users together can hold all slow permits until their statements end, for at most 300 s each.
+A limit per owner alone still let two users hold every permit, and a limit per query would have blocked other users of
+that query. So all slow statements but one run to their end, and the last gives way after 5 s if another waits.
 
-**Cost.** Two more connections per node. A view that takes over 15 s to fetch is not prefetched.
+**What remains.** While all other permits are held, a statement that needs over 5 s waits until one of their holders
+ends, which takes at most 300 s each. A shorter one waits 5 s for each slow session ahead of it.
+
+**Cost.** A statement that gives way starts again. Two more connections per node. A view that takes over 15 s to fetch is not prefetched.
 
 **Tests.** `slow_evaluation_stalls_collated_lists.py`; `abandoned_fetches_block_other_queries.py`;
-`slow_statements_of_one_user.py`.
+`slow_statements_of_one_user.py`; `slow_statements_of_several_users.py`.

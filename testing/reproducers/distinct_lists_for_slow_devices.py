@@ -1,15 +1,15 @@
 """Slow devices that download distinct large lists delay no other device, and each gets its whole list.
 
 12 devices on links of 20 kB/s each open a list of 20 MB, which is more than a node keeps in memory for transfers. Another
-device gets its list meanwhile. Then the links recover.
+device meanwhile gets five of them, which is more than one checkpoint has. Then the links recover.
 
 Control: all links are fast.
 """
 
 from harness import Device, Proxy, require_promise, run_reproducer, wait_until
-from stress_support import poll_until
+from stress_support import count_current_results, poll_until
 
-DEVICE_COUNT, ROW_COUNT, TIMEOUT_S = 12, 200, 120
+DEVICE_COUNT, OTHER_LIST_COUNT, ROW_COUNT, TIMEOUT_S = 12, 5, 200, 120
 SCHEMA = f"""
 CREATE TABLE manuals (id bigint PRIMARY KEY, owner_id int NOT NULL, body text NOT NULL);
 INSERT INTO manuals
@@ -43,8 +43,11 @@ def check(cluster, has_trigger):
     if has_trigger:
         require_promise(poll_until(lambda: any(node.directory.glob("cache/transfers/*")), TIMEOUT_S), "no transfer is kept in a file")
     other = ProxiedDevice(cluster, fast_proxy, "other")
-    other.subscribe("manuals", start_id=DEVICE_COUNT)
-    other.wait_until_settled(timeout_s=TIMEOUT_S)
+    other.set_online(False)
+    for index in range(OTHER_LIST_COUNT):
+        other.subscribe("manuals", start_id=index)
+    other.set_online(True)
+    wait_until(lambda: count_current_results(other, "manuals") == OTHER_LIST_COUNT, "the other device's lists are current", TIMEOUT_S)
     slow_proxy.downstream_bytes_per_s = None
     for device in devices:
         device.wait_until_settled(timeout_s=TIMEOUT_S)

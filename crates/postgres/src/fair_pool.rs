@@ -3,9 +3,9 @@
 //! Each statement has a time slice. One that outlasts it, or that is blocked, as by a lock, continues only
 //! if it serves one party and a slow permit is free. Otherwise it is cancelled, and its caller runs
 //! it again: first in parts, and then in [`Lane::Slow`] (journal/isolation.md). One owner never has
-//! all slow permits.
+//! all slow permits, and the statements of several owners take turns on the last one.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// Most retries block again, and the others wait behind them, so they are sampled early.
 const FIRST_RETRY_SAMPLE_INTERVAL: Duration = Duration::from_millis(1);
 const TIME_SLICE_MIN: Duration = Duration::from_millis(100);
+/// An owner's turn on the last slow permit, while others wait for one.
+const SLOW_TIME_SLICE: Duration = Duration::from_secs(5);
 
 /// A cold cache slows every statement, so a wait for a data file counts this many times less.
 const READ_TIME_DIVISOR: u32 = 10;
@@ -37,6 +39,10 @@ pub(crate) struct FairPool {
     retry_permits: Semaphore,
     slow_permits: Arc<Semaphore>,
     owner_permits: SemaphoreMap<Owner>,
+    /// For the slow statements of owners that run to their end. It has fewer permits than `slow_permits`.
+    long_permits: Semaphore,
+    /// The statements that wait for one of `slow_permits`.
+    waiting_count: AtomicUsize,
 }
 
 /// A running statement's claim to its connection.
@@ -46,6 +52,21 @@ pub(crate) struct Turn {
     /// The owner's if it has one, and the pool's. A slow statement has a permit of each.
     semaphores: Vec<Arc<Semaphore>>,
     slow_permit: OnceLock<Vec<OwnedSemaphorePermit>>,
+}
+
+struct WaitGuard<'a>(&'a AtomicUsize);
+
+impl<'a> WaitGuard<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Ordering::Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for WaitGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 impl Turn {
@@ -82,6 +103,8 @@ impl FairPool {
             retry_permits: Semaphore::new(Lane::get_retry_count_max(pool.size)),
             slow_permits: Semaphore::new(slow_count_max).into(),
             owner_permits: SemaphoreMap::new(Lane::get_owner_count_max(slow_count_max)),
+            long_permits: Semaphore::new(Lane::get_owner_count_max(slow_count_max)),
+            waiting_count: 0.into(),
             pool,
         }
     }
@@ -95,7 +118,7 @@ impl FairPool {
         self.run_for_owner(lane, None, operation).await
     }
 
-    /// Like [`Self::run`], but within the share of `owner`.
+    /// Like [`Self::run`], but within the share of `owner`, whose statement can be preempted in any lane.
     pub async fn run_for_owner<T>(
         &self,
         lane: Lane,
@@ -112,6 +135,8 @@ impl FairPool {
         if lane == Lane::Slow {
             let mut permits = Vec::new();
             for semaphore in &turn.semaphores {
+                let is_shared = Arc::ptr_eq(semaphore, &self.slow_permits);
+                let _guard = is_shared.then(|| WaitGuard::new(&self.waiting_count));
                 let permit = semaphore.clone().acquire_owned().await;
                 permits.push(permit.expect("the semaphore is never closed"));
             }
@@ -120,17 +145,46 @@ impl FairPool {
         let supervise = async move |session: &mut DatabaseSession| {
             let process_id = session.process_id;
             let mut work = std::pin::pin!(operation(session, &turn));
-            tokio::select! {
-                biased;
-                result = &mut work => return result,
-                () = self.wait_until_slow(process_id, &turn) => {}
-            }
-            // The session is not reused before the signal is sent, so that hits no other statement.
-            let is_cancelled = !turn.try_extend()
-                && self.query_backend("pg_cancel_backend(pid)", process_id).await.is_some();
-            work.await.map_err(|error| if is_cancelled { Error::Preempted } else { error })
+            let mut is_cancelled = false;
+            let result = loop {
+                tokio::select! {
+                    biased;
+                    result = &mut work => break result,
+                    () = self.wait_until_preempted(process_id, &turn, owner.is_some()) => {}
+                }
+                // The session is not reused before the signal is sent, so that hits no other statement.
+                is_cancelled |=
+                    self.query_backend("pg_cancel_backend(pid)", process_id).await.is_some();
+                // A signal can fall between two statements of an evaluation's pipeline.
+                if owner.is_none() {
+                    break work.await;
+                }
+            };
+            result.map_err(|error| if is_cancelled { Error::Preempted } else { error })
         };
         self.pool.run(supervise).await
+    }
+
+    /// Returns when the statement must give up its connection.
+    async fn wait_until_preempted(&self, process_id: i32, turn: &Turn, has_owner: bool) {
+        self.wait_until_slow(process_id, turn).await;
+        if !turn.try_extend() {
+            return;
+        }
+        if !has_owner {
+            return std::future::pending().await;
+        }
+        let end_turn = async {
+            tokio::time::sleep(SLOW_TIME_SLICE).await;
+            while self.waiting_count.load(Ordering::Relaxed) == 0 {
+                tokio::time::sleep(SAMPLE_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _permit = self.long_permits.acquire() => std::future::pending().await,
+            () = end_turn => {}
+        }
     }
 
     /// Returns when the backend has used up its time slice, or is blocked in two samples in a row.

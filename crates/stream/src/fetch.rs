@@ -100,7 +100,7 @@ pub enum Lane {
     Single,
     /// Like `Single`, after a failure. These wait for a share of the connections.
     Retry,
-    /// It waits for a smaller share, and is never preempted.
+    /// It waits for a smaller share, and is preempted only to take turns with other owners.
     Slow,
 }
 

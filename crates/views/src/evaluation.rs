@@ -90,7 +90,8 @@ impl EvaluationQueue {
         if !is_slow {
             return running.count() < EVALUATION_COUNT_MAX;
         }
-        running.clone().count() < SLOW_EVALUATION_COUNT_MAX
+        // One more waits in the pool, which then ends another's turn.
+        running.clone().count() <= SLOW_EVALUATION_COUNT_MAX
             && running.filter(|own| own.owner == queued.owner).count()
                 < Lane::get_owner_count_max(SLOW_EVALUATION_COUNT_MAX)
     }
