@@ -1,5 +1,4 @@
-"""A device on a full disk that receives a newly deployed catalog ends every connection, although its
-4 MB reserve is unused. Its list stays stale and keeps a reassigned row.
+"""A device on a full disk that receives a newly deployed catalog keeps synchronizing, and drops a reassigned row.
 
 Control: no catalog is deployed while the device is stopped.
 """
@@ -29,4 +28,4 @@ def check(cluster, has_trigger):
                             f"last_error is {device.get_status()['last_error']!r}") from error
 
 
-run_reproducer(check, known_failure="of which 1 is reassigned; last_error is")
+run_reproducer(check)

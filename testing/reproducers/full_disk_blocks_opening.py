@@ -1,5 +1,5 @@
-"""On a full disk, the store does not open with a token in which any claim other than exp, iat,
-jti or nbf has changed, although its 4 MB reserve is unused. The lists are unavailable, and the saved write is not pushed.
+"""On a full disk, the store opens with a token in which a claim other than exp, iat, jti or nbf has
+changed, and pushes its saved write.
 
 Control: the refreshed token has the same claims.
 """
@@ -29,4 +29,4 @@ def check(cluster, has_trigger):
     assert cluster.run_sql("SELECT title FROM tickets WHERE id = 1") == "edited"
 
 
-run_reproducer(check, known_failure="expected the stored list, got")
+run_reproducer(check)

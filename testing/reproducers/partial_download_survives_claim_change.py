@@ -1,4 +1,4 @@
-"""The downloaded part of a large set stays in the store after a node accepts a token of another tenant.
+"""The downloaded part of a large set leaves the store after a node accepts a token of another tenant.
 
 The device goes offline during the set's first download. The old tenant's values are incompressible, so they can be
 found in the store's files. Control: the download is complete before the claim changes.
@@ -46,4 +46,4 @@ def check(cluster, has_trigger):
                     f"after 30 s the store has {count_stored_samples(device)} of the {initial_count} sampled rows of tenant 1")
 
 
-run_reproducer(check, known_failure="after 30 s the store has")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""A restart adds a row beyond the LIMIT to a derived list. One write removed that row from the parent and is
+"""A restart adds no row beyond the LIMIT to a derived list. One write removed that row from the parent and is
 confirmed, and a later one that restores it is pending behind a row lock.
 
 Control: the device does not connect, so no write is confirmed.
@@ -35,4 +35,4 @@ def check(cluster, has_trigger):
                     f"the ids were {expected_ids} before the restart, and are {device.get_ids('first_jobs')}")
 
 
-run_reproducer(check, known_failure="before the restart, and are")
+run_reproducer(check)

@@ -1,6 +1,6 @@
 """A device runs offline for one minute with its wall clock reset to the past, as after a discharged
-battery. One minute after the next opening with a correct clock, it deletes a list that was closed two minutes
-earlier. That list is then `loading`, without its rows and its pending edit. It takes about 130 s, and needs `cc`.
+battery. A list that was closed just before still has its rows and its pending edit one minute after the next
+opening with a correct clock. It takes about 130 s, and needs `cc`.
 
 Control: the clock is correct throughout.
 """
@@ -42,4 +42,4 @@ def check(cluster, has_trigger):
                     f"expected the 5 stored rows, got {format_result(device.last_results['next_tickets'])}")
 
 
-run_reproducer(check, known_failure="expected the 5 stored rows, got")
+run_reproducer(check)

@@ -2,8 +2,7 @@
 
 use std::io::Write;
 use std::path::PathBuf;
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::thread::JoinHandle;
+use std::time::Duration;
 
 use anyhow::Context;
 use muster_client::{Catalog, Driver, Options};
@@ -11,6 +10,7 @@ use muster_device::json::JsonAdapter;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::signals::listen_for_termination;
 
@@ -40,6 +40,9 @@ pub struct Arguments {
     result_row_count_max: u64,
 }
 
+/// How long the last lines wait for a reader after a signal.
+const PRINT_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut termination = std::pin::pin!(listen_for_termination()?);
     let context = format!("cannot open the store {}", arguments.store.display());
@@ -48,27 +51,45 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut lines = BufReader::new(tokio::io::stdin()).split(b'\n');
     let mut has_input = true;
     let printer = Printer::start();
-    loop {
+    let mut refusal = None;
+    let is_terminated = loop {
         let outputs = std::iter::from_fn(|| driver.poll_output());
-        printer.print_lines(outputs.flat_map(|output| adapter.format_output(&output)))?;
+        let output_lines = refusal
+            .take()
+            .into_iter()
+            .chain(outputs.flat_map(|output| adapter.format_output(&output)));
+        tokio::select! {
+            biased;
+            result = printer.print_lines(Vec::from_iter(output_lines)) => result?,
+            () = &mut termination => break true,
+        }
         if !has_input && adapter.get_unanswered_count() == 0 {
-            break;
+            break false;
         }
         tokio::select! {
-            () = &mut termination => break,
+            () = &mut termination => break true,
             input = driver.wait_for_input() => driver.handle_input(input).await,
             line = lines.next_segment(), if has_input => match line? {
                 None => has_input = false,
                 Some(line) if line.trim_ascii().is_empty() => {}
                 Some(line) => match adapter.parse_request(&line) {
                     Ok(request) => driver.handle_request(request).await,
-                    Err(refusal) => printer.print_lines([refusal])?,
+                    Err(line) => refusal = Some(line),
                 },
             },
         }
-    }
+    };
     driver.close().await;
-    Ok(printer.finish()?)
+    let deadline = async {
+        if !is_terminated {
+            termination.await;
+        }
+        tokio::time::sleep(PRINT_TIMEOUT).await
+    };
+    tokio::select! {
+        result = printer.finish() => result,
+        () = deadline => Ok(()),
+    }
 }
 
 fn create_options(arguments: Arguments) -> anyhow::Result<Options> {
@@ -96,8 +117,8 @@ fn create_options(arguments: Arguments) -> anyhow::Result<Options> {
 /// Writes to standard output on its own thread. A device that waited for a slow reader would let its
 /// results become stale, and would then print each of them again.
 struct Printer {
-    sender: SyncSender<String>,
-    thread: JoinHandle<std::io::Result<()>>,
+    sender: mpsc::Sender<String>,
+    result: oneshot::Receiver<std::io::Result<()>>,
 }
 
 impl Printer {
@@ -105,28 +126,26 @@ impl Printer {
     const QUEUE_LENGTH: usize = 16;
 
     fn start() -> Self {
-        let (sender, receiver) = sync_channel(Self::QUEUE_LENGTH);
-        let write_text = |text: String| std::io::stdout().write_all(text.as_bytes());
-        Self {
-            sender,
-            thread: std::thread::spawn(move || receiver.iter().try_for_each(write_text)),
-        }
+        let (sender, mut receiver) = mpsc::channel::<String>(Self::QUEUE_LENGTH);
+        let (result_sender, result) = oneshot::channel();
+        std::thread::spawn(move || {
+            let mut texts = std::iter::from_fn(|| receiver.blocking_recv());
+            result_sender
+                .send(texts.try_for_each(|text| std::io::stdout().write_all(text.as_bytes())))
+        });
+        Self { sender, result }
     }
 
-    fn print_lines(
-        &self,
-        lines: impl IntoIterator<Item = serde_json::Value>,
-    ) -> anyhow::Result<()> {
-        let text: String =
-            lines.into_iter().map(|line| muster_plan::format_json(&line) + "\n").collect();
+    async fn print_lines(&self, lines: Vec<serde_json::Value>) -> anyhow::Result<()> {
+        let text: String = lines.iter().map(|line| muster_plan::format_json(line) + "\n").collect();
         if !text.is_empty() {
-            self.sender.send(text).ok().context("cannot write to standard output")?;
+            self.sender.send(text).await.ok().context("cannot write to standard output")?;
         }
         Ok(())
     }
 
-    fn finish(self) -> std::io::Result<()> {
+    async fn finish(self) -> anyhow::Result<()> {
         drop(self.sender);
-        self.thread.join().expect("writing does not panic")
+        Ok(self.result.await??)
     }
 }

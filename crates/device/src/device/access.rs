@@ -1,8 +1,8 @@
 //! Follows the token: new claims, their verification by a node, revocation and signing out.
 
-use super::Device;
+use super::{Device, MAINTENANCE_INTERVAL};
 use crate::queries::Queries;
-use crate::store::{Access, Queue};
+use crate::store::Access;
 use crate::token::{get_subject_claim, read_claims};
 use crate::{Error, JsonObject};
 
@@ -12,32 +12,39 @@ impl Access {
         if self.is_signed_out { JsonObject::new() } else { self.claims.clone() }
     }
 
-    /// Stores the claims of `token`, and returns whether they are new.
-    pub(super) fn accept_token(&mut self, queue: &mut Queue, token: &str) -> Result<bool, Error> {
+    /// The access with the claims of `token`, or `None` if they are not new.
+    pub(super) fn accept_token(&self, token: &str) -> Result<Option<Self>, Error> {
         let claims = read_claims(token, &self.claims)?;
         queue.recent_tokens.add_token(&claims, token);
         if claims == self.claims && !self.is_signed_out {
-            return Ok(false);
+            return Ok(None);
         }
         // A store without claims has no rows that new ones could fail to cover.
         let is_verified = self.is_signed_out || self.claims.is_empty();
-        self.replace(queue, Self { claims, is_verified, is_signed_out: false, ..*self })?;
-        Ok(true)
-    }
-
-    fn replace(&mut self, queue: &mut Queue, access: Self) -> Result<(), Error> {
-        queue.save_access(&access)?;
-        *self = access;
-        Ok(())
+        Ok(Some(Self { claims, is_verified, is_signed_out: false, ..*self }))
     }
 }
 
 impl Device {
+    fn replace_access(&mut self, access: Access) -> Result<(), Error> {
+        self.run_with_disk_space(|device| device.writes.queue.save_access(&access))?;
+        (self.access, self.has_unsaved_access) = (access, false);
+        Ok(())
+    }
+
+    pub(super) fn flush_access(&mut self) -> Result<(), Error> {
+        if self.has_unsaved_access { self.replace_access(self.access.clone()) } else { Ok(()) }
+    }
+
     pub(super) fn set_token(&mut self, token: String) -> Result<(), Error> {
         let was_signed_out = self.access.is_signed_out;
-        let has_new_claims = self.run_with_disk_space(|device| {
-            device.access.accept_token(&mut device.writes.queue, &token)
-        })?;
+        let new_access = self.access.accept_token(&token)?;
+        let has_new_claims = new_access.is_some();
+        if let Some(access) = new_access {
+            // The erasure may have failed for lack of space.
+            let is_verified = access.is_verified && self.access.erased_through_id.is_none();
+            self.replace_access(Access { is_verified, ..access })?;
+        }
         if has_new_claims && self.link.is_open() {
             self.close_link();
         }
@@ -68,18 +75,18 @@ impl Device {
         if self.access.is_verified && !self.queries.has_hidden_queries() {
             return Ok(());
         }
-        let mut access = Access { is_verified: true, ..self.access.clone() };
-        if self.update_queries(|queries, _| queries.delete_hidden_queries())? {
-            access.erased_through_id = Some(self.writes.get_last_id());
+        if self.update_queries(Queries::delete_hidden_queries)? {
+            self.access.erased_through_id = Some(self.writes.get_last_id());
         }
-        self.access.replace(&mut self.writes.queue, access)
+        self.replace_access(Access { is_verified: true, ..self.access.clone() })
     }
 
     /// Continues the deletion that a crash may have interrupted.
     pub(super) fn resume_erasure(&mut self, was_signed_out: bool) -> Result<(), Error> {
         self.queries.is_signed_out = self.access.is_signed_out;
-        if was_signed_out {
-            self.wipe_confirmed_data()?;
+        // The store must open without space too, so that its writes can be pushed.
+        if was_signed_out && let Err(error) = self.wipe_confirmed_data() {
+            self.last_error = Some(error.to_string());
         }
         if self.access.erased_through_id.is_some() {
             self.queries.store.start_scrubbing()?;
@@ -92,12 +99,20 @@ impl Device {
     /// those until the verdicts arrive.
     pub(super) fn finish_erasure(&mut self) -> Result<(), Error> {
         let Some(through_id) = self.access.erased_through_id else { return Ok(()) };
-        if self.writes.get_verdicts().decided_id < through_id || self.queries.store.is_scrubbing() {
+        if self.writes.get_verdicts().decided_id < through_id
+            || self.queries.store.is_scrubbing()
+            || self.now.monotonic < self.erasure_retry_at
+        {
             return Ok(());
         }
-        self.writes.queue.wipe_images(through_id)?;
-        let access = Access { erased_through_id: None, ..self.access.clone() };
-        self.access.replace(&mut self.writes.queue, access)
+        self.erasure_retry_at = self.now.monotonic + MAINTENANCE_INTERVAL;
+        if self.run_with_disk_space(|device| device.writes.queue.wipe_images(through_id))? {
+            // A later write may have copied the images of one that was pending.
+            let erased_through_id = Some(self.writes.get_last_id()).filter(|id| *id > through_id);
+            self.replace_access(Access { erased_through_id, ..self.access.clone() })?;
+            self.erasure_retry_at = self.now.monotonic;
+        }
+        Ok(())
     }
 
     pub(super) fn receive_revocation(&mut self) -> Result<(), Error> {
@@ -112,16 +127,21 @@ impl Device {
     pub(super) fn sign_out(&mut self) -> Result<(), Error> {
         let claims = get_subject_claim(&self.access.claims);
         let access = Access { claims, is_signed_out: true, ..self.access.clone() };
-        self.run_with_disk_space(|device| {
-            device.access.replace(&mut device.writes.queue, access.clone())
-        })?;
+        self.replace_access(access)?;
         self.update_link(|link, now| link.forget_token(now));
         self.writes.queue.recent_tokens = Default::default();
         self.bind_claims()?;
         self.wipe_confirmed_data()
     }
 
+    /// What does not fit on the disk is left to [`Self::finish_erasure`] and to the next `Welcome`.
     pub(super) fn wipe_confirmed_data(&mut self) -> Result<(), Error> {
-        self.run_with_disk_space(|device| device.update_queries(Queries::wipe_confirmed_data))
+        let result =
+            self.run_with_disk_space(|device| device.update_queries(Queries::wipe_confirmed_data));
+        if result != Ok(true) {
+            self.access.erased_through_id = Some(self.writes.get_last_id());
+            (self.access.is_verified, self.has_unsaved_access) = (false, true);
+        }
+        result.and_then(|_| self.flush_access())
     }
 }

@@ -8,7 +8,8 @@ use super::Device;
 use crate::error::ReceiveError;
 use crate::link::{Action, ConnectionId, Failure, Link};
 use crate::queries::Queries;
-use crate::{SERVER_FRAME_SIZE_MAX, Time};
+use crate::store::ReserveShare;
+use crate::{Error, SERVER_FRAME_SIZE_MAX, Time};
 
 impl Device {
     pub fn poll_action(&mut self, now: Time) -> Option<Action> {
@@ -79,6 +80,11 @@ impl Device {
         let result = self.receive_messages(messages).and(decoded);
         if let Err(error) = result {
             self.fail_link(error.to_string(), Duration::ZERO);
+            if matches!(error, ReceiveError::Store(Error::StoreFull)) {
+                self.update_queries(|queries, log| {
+                    queries.free_reserved_space(log, ReserveShare::Verdicts)
+                });
+            }
         }
         self.link.multiplexer.cancel_pushes(|push| self.writes.abandon_push(push, now.monotonic));
         // A step would delay the outputs that the frame has caused.
@@ -120,7 +126,9 @@ impl Device {
         match message {
             ServerMessage::Welcome { urls, database_id, .. } => {
                 if self.database_id.is_none() {
-                    self.writes.queue.save_database_id(database_id)?;
+                    self.run_with_disk_space(|device| {
+                        device.writes.queue.save_database_id(database_id)
+                    })?;
                     self.database_id = Some(database_id);
                 }
                 self.last_error = None;

@@ -16,7 +16,8 @@ use crate::link::{Dialer, Link};
 use crate::queries::{Effect, Queries};
 use crate::random::Random;
 use crate::store::{
-    Access, CONFIRMED_SUFFIX, ConfirmedStore, Queue, RESERVE_SUFFIX, Reserve, append_suffix,
+    Access, CONFIRMED_SUFFIX, ConfirmedStore, Queue, RESERVE_SUFFIX, Reserve, ReserveShare,
+    append_suffix,
 };
 use crate::write_log::WriteLog;
 use crate::{
@@ -46,12 +47,18 @@ pub struct Device {
     now: Time,
     storage_limits: StorageLimits,
     maintenance_at: Duration,
+    /// When the store's retention clock was last advanced.
+    clock_advanced_at: Duration,
 
     link: Link,
     writes: WriteLog,
     queries: Queries,
 
     access: Access,
+    /// The store has an earlier `access`, because the disk had no room.
+    has_unsaved_access: bool,
+    /// An erasure that did not fit on the disk waits until then.
+    erasure_retry_at: Duration,
     catalog_state: CatalogState,
     /// The store has been wiped since the last `Welcome`.
     is_wiped: bool,
@@ -66,19 +73,31 @@ pub struct Device {
 impl Device {
     /// Opens or creates the store, and starts a write stream.
     pub fn open(config: Config, now: Time) -> Result<Self, Error> {
+        let create_reserve = || {
+            let path = append_suffix(&config.store_path, RESERVE_SUFFIX);
+            Reserve::new(path, config.storage.reserved_size)
+        };
+        match Self::open_store(config.clone(), create_reserve(), now) {
+            // A migration, or the reset of a damaged file, did not fit.
+            Err(Error::StoreFull) if create_reserve().release_all() == Ok(true) => {
+                let mut device = Self::open_store(config.clone(), create_reserve(), now)?;
+                device.queries.is_reserve_lent = true;
+                Ok(device)
+            }
+            result => result,
+        }
+    }
+
+    fn open_store(config: Config, reserve: Reserve, now: Time) -> Result<Self, Error> {
         let mut dialer = Dialer::new(config.urls)?;
         let mut random = Random::new(&config.seed);
         let new_device_id = DeviceId(random.generate_bytes());
-        let (mut queue, state) =
+        let (queue, state) =
             Queue::open(&config.store_path, config.storage.queue_size_max, new_device_id)?;
-        let mut access = state.access.clone();
-        if let Some(token) = &config.token {
-            access.accept_token(&mut queue, token)?;
-        }
-        let reserve = Reserve::new(
-            append_suffix(&config.store_path, RESERVE_SUFFIX),
-            config.storage.reserved_size,
-        );
+        let new_access = config.token.as_ref().map(|token| state.access.accept_token(token));
+        let new_access = new_access.transpose()?.flatten();
+        let has_unsaved_access = new_access.is_some();
+        let access = new_access.unwrap_or_else(|| state.access.clone());
         let (confirmed, ordinal) = ConfirmedStore::open(
             &append_suffix(&config.store_path, CONFIRMED_SUFFIX),
             state.device_id,
@@ -115,6 +134,9 @@ impl Device {
             writes,
             queries,
             access,
+            has_unsaved_access,
+            erasure_retry_at: now.monotonic,
+            clock_advanced_at: now.monotonic,
             catalog_state,
             is_wiped: false,
             last_error: None,
@@ -123,6 +145,10 @@ impl Device {
             outputs: VecDeque::new(),
         };
         device.resume_erasure(state.access.is_signed_out)?;
+        // The lists must be shown on a full disk too, and both are repeated later.
+        if let Err(error) = device.flush_access().and_then(|()| device.advance_clock()) {
+            device.last_error = Some(error.to_string());
+        }
         device.repeat_rejections()?;
         device.publish_changes();
         Ok(device)
@@ -162,7 +188,10 @@ impl Device {
         }
         if self.maintenance_at <= now.monotonic {
             self.maintenance_at = now.monotonic + MAINTENANCE_INTERVAL;
-            if let Err(error) = self.run_with_disk_space(Self::expire_stored_data) {
+            if let Err(error) = self
+                .flush_access()
+                .and_then(|()| self.run_with_disk_space(Self::expire_stored_data))
+            {
                 self.last_error = Some(error.to_string());
             }
         }
@@ -203,14 +232,25 @@ impl Device {
         result
     }
 
-    /// Repeats `store`, which must change nothing if it fails, while cached data can give way to it.
+    /// Repeats `store`, which must change nothing if it fails, while cached data or the reserve can
+    /// give way to it.
     fn run_with_disk_space<T>(
         &mut self,
+        store: impl FnMut(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.repeat_while_full(store, |queries, log| {
+            queries.free_reserved_space(log, ReserveShare::Verdicts)
+        })
+    }
+
+    fn repeat_while_full<T>(
+        &mut self,
         mut store: impl FnMut(&mut Self) -> Result<T, Error>,
+        free_space: fn(&mut Queries, &mut WriteLog) -> bool,
     ) -> Result<T, Error> {
         loop {
             match store(self) {
-                Err(Error::StoreFull) if self.update_queries(Queries::free_disk_space) => {}
+                Err(Error::StoreFull) if self.update_queries(free_space) => {}
                 result => return result,
             }
         }
@@ -265,14 +305,31 @@ impl Device {
         }
     }
 
+    /// Returns a time that the true one has reached.
+    fn advance_clock(&mut self) -> Result<u64, Error> {
+        let elapsed_ms =
+            self.now.monotonic.saturating_sub(self.clock_advanced_at).as_millis() as u64;
+        let receipt_time_ms =
+            (self.writes.get_verdicts().decided_at_us / 1000).try_into().unwrap_or(0);
+        let time_ms =
+            self.queries.store.advance_clock(self.now.unix_ms, elapsed_ms, receipt_time_ms)?;
+        self.clock_advanced_at = self.now.monotonic;
+        Ok(time_ms)
+    }
+
+    /// A retention period starts at the later of the two clocks' times, and ends by the earlier one.
     fn expire_stored_data(&mut self) -> Result<(), Error> {
-        let now_ms = self.now.unix_ms;
+        let time_ms = self.advance_clock().inspect_err(|error| {
+            self.update_queries(|queries, _| queries.recover_confirmed_store(error))
+        })?;
+        let (start_ms, now_ms) = (time_ms.max(self.now.unix_ms), time_ms.min(self.now.unix_ms));
         let get_cutoff = |retention: Duration| {
             now_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX))
         };
         let StorageLimits { query_retention, mutation_retention, .. } = self.storage_limits;
-        let stored_watermark =
-            self.update_queries(|queries, _| queries.expire_queries(get_cutoff(query_retention)))?;
+        let stored_watermark = self.update_queries(|queries, _| {
+            queries.expire_queries(start_ms, get_cutoff(query_retention))
+        })?;
         let watermark =
             stored_watermark.unwrap_or(MutationId::MAX).min(self.writes.get_verdicts().verified_id);
         self.writes.queue.expire_mutations(

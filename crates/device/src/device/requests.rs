@@ -174,7 +174,12 @@ impl Device {
                 if id == catalog.adapted_from.unwrap_or(catalog.id) => {}
             CatalogRequest::Bundled { .. } => return Ok(()),
         }
-        self.writes.queue.save_catalog(json)?;
+        // Without it the next opening downloads the catalog again.
+        if let Err(error) =
+            self.run_with_disk_space(|device| device.writes.queue.save_catalog(json))
+        {
+            self.last_error = Some(error.to_string());
+        }
         self.update_queries(|queries, log| queries.set_catalog(log, catalog));
         Ok(())
     }

@@ -5,6 +5,7 @@ use muster_plan::{bind_parameters, encode_row, parse_arguments};
 use muster_protocol::{StreamCursor, check_decoded_size};
 
 use super::Device;
+use crate::queries::Queries;
 use crate::{Error, Event, JsonObject, MUTATION_SIZE_MAX, MutationId, SavedWrite};
 
 impl Device {
@@ -36,11 +37,14 @@ impl Device {
             .map_err(|error| Error::from_arguments(&name, error))?;
         self.queries.is_starting = false;
         let ordinal = self.queries.get_ordinal();
-        let StreamCursor { stream_id, sequence } = self
-            .run_with_disk_space(|device| {
-                device.writes.append_mutation(&mutation, &encoded_parameters, &images, ordinal)
-            })?
-            .ok_or(Error::StoreFull)?;
+        // A store that has a write must know its subject.
+        self.flush_access()?;
+        self.update_queries(Queries::restore_reserve);
+        let append = |device: &mut Self| {
+            device.writes.append_mutation(&mutation, &encoded_parameters, &images, ordinal)
+        };
+        let StreamCursor { stream_id, sequence } =
+            self.repeat_while_full(append, Queries::free_disk_space)?.ok_or(Error::StoreFull)?;
         self.update_queries(|queries, _| queries.show_write(mutation, &images));
         self.emit_event(Event::WriteSaved(SavedWrite {
             mutation_id,

@@ -5,6 +5,7 @@ use muster_plan::{CompareOperator, Expr, LinkKind, QueryPlan, Value};
 
 use super::Queries;
 use crate::binding::Binding;
+use crate::store::Download;
 use crate::write_log::WriteLog;
 use crate::{Error, JsonObject, QueryId};
 
@@ -66,29 +67,51 @@ impl Queries {
         self.by_id.values().any(|query| query.is_hidden)
     }
 
-    /// A node has verified the claims. Deletes the stored queries that they do not cover, and
-    /// returns whether there were any.
-    pub fn delete_hidden_queries(&mut self) -> Result<bool, Error> {
+    /// A node has verified the claims. Deletes the stored queries and the downloads that they do not
+    /// cover, and returns whether there were any.
+    pub fn delete_hidden_queries(&mut self, log: &mut WriteLog) -> Result<bool, Error> {
         let mut record_ids = Vec::new();
         for (record_id, binding) in self.store.load_bindings()? {
             record_ids.extend((!self.can_show(&binding)).then_some(record_id));
         }
-        let downloading = self.by_id.values().filter(|query| query.working_set.is_some());
-        let download_keys: Vec<_> = downloading.map(|query| query.key.as_str()).collect();
-        if !record_ids.is_empty() {
-            self.store.erase_queries(&record_ids, &download_keys)?;
+        let mut download_keys = Vec::new();
+        for Download { key, plan_id, parameters } in self.store.list_downloads()? {
+            let mut plans = self.catalog.iter().flat_map(|catalog| &catalog.queries);
+            let plan = plans.find(|plan| plan.id == plan_id);
+            let is_covered = plan.is_some_and(|plan| match parameters {
+                Some(parameters) => self.can_show(&Binding::new(plan.clone(), parameters)),
+                None => plan.parameters.iter().all(|own| !own.is_claim),
+            });
+            download_keys.extend((!is_covered).then_some(key));
+        }
+        let has_deleted = !record_ids.is_empty() || !download_keys.is_empty();
+        if has_deleted {
+            let erase = |queries: &mut Self, rewrites_lists| {
+                queries.store.erase_queries(&record_ids, &download_keys, rewrites_lists)
+            };
+            // The other lists may be larger than all the space that can be freed.
+            match self.run_with_reserved_space(log, |queries, _| erase(queries, true)) {
+                Err(Error::StoreFull) => erase(self, false),
+                result => result,
+            }?;
             self.has_set_work = true;
+        }
+        for id in
+            Vec::from_iter(download_keys.iter().flat_map(|key| self.ids_by_key.get(key).copied()))
+        {
+            self.end_subscription(id);
+            self.reload_membership(log, id);
         }
         self.forget_derived_rows(|parent| parent.is_hidden);
         self.by_id.values_mut().for_each(|query| query.is_hidden = false);
-        Ok(!record_ids.is_empty())
+        Ok(has_deleted)
     }
 
     /// Deletes every row that the device has received, and the writes that have their verdicts.
-    /// The other writes and the rejection reports stay.
-    pub fn wipe_confirmed_data(&mut self, log: &mut WriteLog) -> Result<(), Error> {
-        let wiped = log.queue.erase_decided_mutations(log.get_verdicts().verified_id);
-        let wiped = wiped.and_then(|()| log.queue.wipe_images(log.get_last_id()));
+    /// The other writes and the rejection reports stay. Returns what [`Queue::wipe_images`] does.
+    ///
+    /// [`Queue::wipe_images`]: crate::store::Queue::wipe_images
+    pub fn wipe_confirmed_data(&mut self, log: &mut WriteLog) -> Result<bool, Error> {
         // The overlay has the images too, and a new write would store them again.
         self.reset_evidence();
         self.overlay = Overlay::new(self.faults.get_overlay_options());
@@ -98,10 +121,13 @@ impl Queries {
             self.clear_membership(id);
         }
         self.forget_derived_rows(|_| true);
+        // This frees space for the queue's part.
         let reset = self.reset_confirmed_store();
+        let wiped = log.queue.erase_decided_mutations(log.get_verdicts().verified_id);
+        let wiped = wiped.and_then(|()| log.queue.wipe_images(log.get_last_id()));
         self.load_log(log, log.get_verdicts().decided_id)?;
         self.show_verdicts(log, Vec::new());
-        wiped.and(reset)
+        reset.and(wiped)
     }
 }
 

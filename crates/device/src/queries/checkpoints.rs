@@ -13,7 +13,7 @@ use crate::error::ReceiveError;
 use crate::query::{Confirmed, Query};
 use crate::sets::ShownSet;
 use crate::staged_change::StagedChange;
-use crate::store::{CheckpointRecord, QueryWrite, RecordId};
+use crate::store::{CheckpointRecord, QueryWrite, RecordId, ReserveShare};
 use crate::write_log::WriteLog;
 use crate::{AppliedCheckpoint, Error, Event, MutationId, QueryId, Time};
 
@@ -202,7 +202,7 @@ impl Queries {
             self.fail_link(error.to_string(), Duration::ZERO);
             self.recover_confirmed_store(&error);
             if error == Error::StoreFull {
-                self.free_disk_space(log);
+                self.free_reserved_space(log, ReserveShare::Lists);
             }
         } else if log.needs_new_connection() {
             self.close_link();
@@ -219,7 +219,9 @@ impl Queries {
             staged;
         let is_replay = watermark < log.get_verdicts().decided_id;
         self.store.finish_batch()?;
-        let reports = self.save_verdicts(log, watermark, &rejections)?;
+        let reports = self.run_with_reserved_space(log, |queries, log| {
+            queries.save_verdicts(log, watermark, &rejections)
+        })?;
         let rejected_ids = Vec::from_iter(rejections.into_keys());
         let has_base =
             |query: &Query| query.subscription.as_ref().is_some_and(|own| own.base.is_some());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Effect, Queries};
 use crate::Error;
-use crate::store::EvictionScope;
+use crate::store::{EvictionScope, ReserveShare};
 use crate::write_log::WriteLog;
 
 /// Each attempt makes the node send a set's manifest again.
@@ -23,6 +23,7 @@ impl Queries {
         }
         self.is_reserve_due = self.reserve.add_block()?;
         if self.reserve.is_full() {
+            self.is_reserve_lent = false;
             self.store.adapt_wal_size(self.reserve.get_size_max())?;
         }
         Ok(true)
@@ -34,7 +35,7 @@ impl Queries {
         self.reserve.release_part()
     }
 
-    /// A write, a verdict or a list did not fit. Frees some space, and returns whether it did.
+    /// A new write did not fit. Frees some space, and returns whether it did.
     pub fn free_disk_space(&mut self, log: &mut WriteLog) -> bool {
         // A list that is not open yet may be the next one that the application shows.
         let scope = if self.is_starting {
@@ -42,14 +43,60 @@ impl Queries {
         } else {
             EvictionScope::AllButOpenLists
         };
-        let result = self.release_reserve_part().and_then(|is_released| match is_released {
-            true => Ok(true),
-            false => self.evict_cached_data(log, scope),
+        let result = self.release_reserve_part().and_then(|is_released| {
+            Ok(is_released || self.evict_cached_data(log, scope)? || self.shrink_logs(log)?)
         });
         result.unwrap_or_else(|error| {
             self.effects.push_back(Effect::Error(error.to_string()));
             false
         })
+    }
+
+    /// The same for what keeps the device in sync, which must fit even after writes have been refused.
+    pub fn free_reserved_space(&mut self, log: &mut WriteLog, share: ReserveShare) -> bool {
+        self.free_disk_space(log) || self.lend_reserve(share)
+    }
+
+    /// Returns whether any of `share` was left.
+    pub(super) fn lend_reserve(&mut self, share: ReserveShare) -> bool {
+        self.is_reserve_lent = true;
+        self.reserve.release_share(share).unwrap_or(false)
+    }
+
+    /// Repeats `store`, which must change nothing if it fails, while the verdicts' share has space.
+    pub(super) fn run_with_reserved_space<T>(
+        &mut self,
+        log: &mut WriteLog,
+        mut store: impl FnMut(&mut Self, &mut WriteLog) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        loop {
+            match store(self, log) {
+                Err(Error::StoreFull) if self.free_reserved_space(log, ReserveShare::Verdicts) => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Call it before a new write, which must not get the space of [`Self::free_reserved_space`].
+    pub fn restore_reserve(&mut self, log: &mut WriteLog) {
+        if std::mem::take(&mut self.is_reserve_lent) {
+            // The write reports a full disk itself.
+            let _ = self.shrink_logs(log);
+        }
+    }
+
+    /// A WAL has many versions of each page, but copying it can need space, which the reserve lends.
+    /// Returns whether one had a committed page.
+    fn shrink_logs(&mut self, log: &mut WriteLog) -> Result<bool, Error> {
+        self.reserve.release_all()?;
+        let results = [log.queue.truncate_log(), self.store.shrink_log()];
+        self.refill_reserve();
+        Ok(results.contains(&Ok(true)))
+    }
+
+    /// What does not fit is missed only when the reserve is next needed.
+    fn refill_reserve(&mut self) {
+        while self.reserve.add_block().is_ok_and(|is_added| is_added) {}
     }
 
     /// A task on a large set did not fit. The sets wait for space, and the lists continue.
@@ -94,8 +141,7 @@ impl Queries {
         self.reserve.release_all()?;
         let result = self.store.evict(victims, self.reserve.get_size_max());
         self.store.abort_batch()?;
-        // What does not fit is missed only at the next eviction.
-        while self.reserve.add_block().is_ok_and(|is_added| is_added) {}
+        self.refill_reserve();
         if scope >= EvictionScope::UnusedLists {
             let sets = self.by_id.iter().filter(|(_, query)| query.working_set.is_some());
             for id in sets.map(|(&id, _)| id).collect::<Vec<_>>() {

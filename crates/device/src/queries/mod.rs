@@ -55,6 +55,8 @@ pub(crate) struct Queries {
     copied_size: Option<u64>,
     /// Whether the reserve should be filled although no large set needs it.
     is_reserve_due: bool,
+    /// More of the reserve has been released than a new write may take.
+    pub is_reserve_lent: bool,
     /// Neither a write nor maintenance has occurred since the store was opened.
     pub is_starting: bool,
     ordinals: Ordinals,
@@ -75,6 +77,8 @@ pub(crate) struct Queries {
     is_evidence_outdated: bool,
     /// By the definition of the large set.
     indexes: HashMap<DefinitionId, IndexDefinition>,
+    /// The highest revision that any large set has had.
+    last_revision: u64,
     /// Whether another step of work on large sets is due.
     pub has_set_work: bool,
     /// A failure has ended that work while a derived query needs a scan.
@@ -156,6 +160,8 @@ impl Queries {
             reserve,
             copied_size: None,
             is_reserve_due: true,
+            is_reserve_lent: false,
+            last_revision: 0,
             is_starting: true,
             catalog: catalog.map(Catalog::into_device_form),
             definitions: HashMap::default(),
@@ -239,15 +245,19 @@ impl Queries {
     }
 
     /// Deletes the queries that have been closed since `before_ms`, and returns the lowest
-    /// watermark of the others.
-    pub fn expire_queries(&mut self, before_ms: u64) -> Result<Option<MutationId>, Error> {
+    /// watermark of the others. A query that is newly closed has been so since `start_ms`.
+    pub fn expire_queries(
+        &mut self,
+        start_ms: u64,
+        before_ms: u64,
+    ) -> Result<Option<MutationId>, Error> {
         (self.has_set_work, self.is_reserve_due, self.is_starting) = (true, true, false);
         let keys = self.ids_by_key.keys().chain(self.evidence.keys());
         let subscribed_keys: Vec<_> = keys.map(String::as_str).collect();
         let plans = self.catalog.iter().flat_map(|catalog| &catalog.queries);
         let plan_ids = Vec::from_iter(plans.map(|plan| plan.id));
         self.store
-            .expire_queries(&subscribed_keys, self.now.unix_ms, before_ms)
+            .expire_queries(&subscribed_keys, start_ms, before_ms)
             .and_then(|()| self.store.expire_definitions(&plan_ids))
             .and_then(|()| self.store.get_lowest_watermark())
             .inspect_err(|error| self.recover_confirmed_store(error))
@@ -279,7 +289,7 @@ impl Queries {
 
     /// If `error` shows that the confirmed data is damaged, deletes it and downloads it again. The
     /// memberships in memory were verified, so they are shown meanwhile.
-    fn recover_confirmed_store(&mut self, error: &Error) {
+    pub fn recover_confirmed_store(&mut self, error: &Error) {
         if matches!(error, Error::StoreCorrupt(_)) {
             self.close_link();
             if let Err(error) = self.reset_confirmed_store() {

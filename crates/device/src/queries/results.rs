@@ -7,7 +7,7 @@ use muster_overlay::ShownWrites;
 use super::{Effect, Queries};
 use crate::query::Query;
 use crate::sets::SetError;
-use crate::store::RecordId;
+use crate::store::{RecordId, ReserveShare};
 use crate::write_log::WriteLog;
 use crate::{Error, Event, QueryId, QueryResult, ResultChange, Rows};
 
@@ -24,7 +24,10 @@ impl Queries {
             }
             if let Some(set) = query.confirmed.as_mut().and_then(|own| own.set.as_mut()) {
                 let result = self.overlay.get_result(id).unwrap_or_else(|| NO_ROWS.clone());
-                set.update_rows(&self.store, result, row_count_max).map_err(|error| (id, error))?;
+                // The time keeps the revisions of different openings apart, and is exact in JavaScript.
+                self.last_revision = self.last_revision.max(self.now.unix_ms * 1000);
+                (set.update_rows(&self.store, result, row_count_max, &mut self.last_revision))
+                    .map_err(|error| (id, error))?;
             }
         }
         self.update_derived_queries();
@@ -34,6 +37,7 @@ impl Queries {
 
     /// Stores the written rows that the results keep, so that they are the same after a restart.
     pub(super) fn save_retained_rows(&mut self, log: &WriteLog) -> Result<(), Error> {
+        let is_in_transaction = self.store.is_in_transaction();
         let mut changes = self.overlay.take_changed_retained_rows();
         for (&id, query) in &mut self.by_id {
             let is_shown = !query.shows_earlier_version();
@@ -44,8 +48,18 @@ impl Queries {
         }
         for (id, rows) in changes {
             let Some(query) = self.by_id.get(&id) else { continue };
-            if let Some(record_id) = self.get_source(query).get_record_id() {
-                self.store.save_retained_rows(&query.key, record_id, &rows, log.get_last_id())?;
+            let Some(record_id) = self.get_source(query).get_record_id() else { continue };
+            let key = query.key.clone();
+            // An eviction would change the results that these rows belong to.
+            while let Err(error) =
+                self.store.save_retained_rows(&key, record_id, &rows, log.get_last_id())
+            {
+                if error != Error::StoreFull
+                    || is_in_transaction
+                    || !self.lend_reserve(ReserveShare::Lists)
+                {
+                    return Err(error);
+                }
             }
         }
         Ok(())

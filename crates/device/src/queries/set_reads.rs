@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_plan::{Value, encode_row};
+use muster_plan::{Type, Value, encode_row};
 
 use super::Queries;
 use crate::query::{Query, create_query_key};
-use crate::sets::{SetError, ShownSet};
+use crate::sets::{SetError, ShownSet, has_equal_key};
 use crate::store::ConfirmedStore;
 use crate::write_log::WriteLog;
 use crate::{Error, JsonObject, PAGE_ROW_COUNT_MAX, QueryId, Response, Row, RowPage};
@@ -99,18 +99,24 @@ impl Queries {
                 format!("the key has {} values, expected {}", key.len(), plan.key_fields.len());
             return Err(Error::from_arguments(&plan.name, reason));
         }
-        let values = plan
-            .key_fields
-            .iter()
-            .zip(key)
-            .map(|(&field, json)| Value::from_json(&plan.fields[field].value_type, json));
+        let values = plan.key_fields.iter().zip(key).map(|(&field, json)| {
+            let value_type = &plan.fields[field].value_type;
+            Value::from_json(value_type, json).map(|value| match (value_type, &value) {
+                (&Type::Char(length @ 1..), Value::Text(text)) => {
+                    let width = length as usize;
+                    Value::Text(format!("{:width$}", text.trim_end_matches(' ')).into())
+                }
+                _ => value,
+            })
+        });
         let key = encode_row(
             &values
                 .collect::<Result<Vec<_>, _>>()
                 .map_err(|error| Error::from_arguments(&plan.name, error))?,
         );
-        let select =
-            |rows: &[Arc<Row>]| rows.iter().filter(|row| row.get_key() == key).cloned().collect();
+        let select = |rows: &[Arc<Row>]| {
+            rows.iter().filter(|row| has_equal_key(row, &key)).cloned().collect()
+        };
         self.read_rows(log, id, |set, store| set.read_row(store, &key).map(Vec::from_iter), select)
     }
 

@@ -224,6 +224,7 @@ impl Queries {
             !has_source_set
         };
         let set = query.working_set.as_mut().ok_or(SetError::Mismatch)?;
+        self.store.save_set_parameters(set.id, &target.parameters)?;
         set.start_reconciliation(&mut self.store, digest, chunks)?;
         #[cfg(feature = "simulator")]
         set.assign_light_role(&target.parameters, _is_new);

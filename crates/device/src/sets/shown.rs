@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use muster_overlay::{Progress, QueryResult, Row, StoredQuery};
-use muster_plan::QualifiedName;
+use muster_plan::{QualifiedName, decode_row, encode_equality_key};
 use muster_protocol::Digest;
 
 use super::{MergedRows, Page, PageId, Pages, SetError, SetFormat, WrittenRows, count_rows};
@@ -53,6 +53,16 @@ pub(super) struct RowCache {
     pub pages: HashMap<Digest, Arc<[Arc<Row>]>>,
     /// For a set with order pages: by sort key, each with its page.
     pub rows: HashMap<Vec<u8>, (PageId, Arc<Row>)>,
+}
+
+/// Whether the entry key `key` equals that of `row` as in SQL, where `5` equals `5.00`.
+pub(crate) fn has_equal_key(row: &Row, key: &[u8]) -> bool {
+    let normalize = |key| {
+        let mut normalized = Vec::new();
+        decode_row(key).ok()?.iter().for_each(|value| encode_equality_key(value, &mut normalized));
+        Some(normalized)
+    };
+    row.get_key() == key || normalize(row.get_key()) == normalize(key)
 }
 
 impl ShownSet {
@@ -119,10 +129,11 @@ impl ShownSet {
         store: &ConfirmedStore,
         key: &[u8],
     ) -> Result<Option<Arc<Row>>, SetError> {
-        if self.is_loaded(key) {
-            return Ok(self.written.shown.iter().find(|row| row.get_key() == key).cloned());
+        if let Some(row) = self.written.shown.iter().find(|row| has_equal_key(row, key)) {
+            return Ok(Some(row.clone()));
         }
-        self.read_entry(store, key)?.map(|entry| self.format.decode_row(&entry)).transpose()
+        let row = self.read_entry(store, key)?.map(|entry| self.format.decode_row(&entry));
+        Ok(row.transpose()?.filter(|row| !self.is_loaded(row.get_key())))
     }
 
     /// Whether the overlay decides what the result has for this entry key.
@@ -167,12 +178,11 @@ impl ShownSet {
         Ok(entries)
     }
 
-    /// Takes the revision of `previous`, and the rows that it has decoded.
+    /// Takes the rows that `previous` has decoded.
     pub fn continue_from(&mut self, previous: Self) {
         if previous.query.plan.id == self.query.plan.id {
             self.cache = previous.cache;
         }
-        self.summary.revision = previous.summary.revision;
     }
 
     /// Computes the next revision of the result, unless nothing has changed. The result has every
@@ -182,6 +192,7 @@ impl ShownSet {
         store: &ConfirmedStore,
         overlay_result: Arc<QueryResult>,
         row_count_max: u64,
+        last_revision: &mut u64,
     ) -> Result<(), SetError> {
         if self.overlay_result.as_ref().is_some_and(|last| Arc::ptr_eq(last, &overlay_result))
             && self.summed_rows.stored.len() == self.written.stored.len()
@@ -190,7 +201,8 @@ impl ShownSet {
         }
         self.written.shown = overlay_result.rows.clone();
         let LargeSet { revision, checksum } = &mut self.summary;
-        *revision += 1;
+        *last_revision += 1;
+        *revision = *last_revision;
         self.written.visit_changes(&self.summed_rows, |row, is_added| {
             let hash = self.format.hash_row(row);
             *checksum = checksum.wrapping_add(if is_added { hash } else { hash.wrapping_neg() });

@@ -10,7 +10,10 @@ use muster_protocol::{DeviceId, Digest, Position, get_short_hash};
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::definitions::retire_query;
-use super::{Format, decode_json, encode_json, open_connection, prepare_file, reset_file};
+use super::{
+    Format, decode_json, encode_json, has_checksum, hash_values, open_connection, prepare_file,
+    reset_file,
+};
 use crate::binding::Binding;
 use crate::staged_change::StagedChange;
 use crate::{Error, MutationId};
@@ -40,6 +43,8 @@ const FORMAT: Format = Format {
         super::retained::MIGRATION,
         super::manifests::MIGRATION,
         super::definitions::MIGRATION,
+        super::sets::CHECKSUM_MIGRATION,
+        super::clock::MIGRATION,
     ],
 };
 
@@ -95,6 +100,11 @@ impl CheckpointRecord {
     pub fn get_progress(&self) -> Progress {
         let Self { watermark, ordinal, .. } = *self;
         Progress { watermark, ordinal }
+    }
+
+    fn compute_checksum(&self) -> i64 {
+        let Self { ordinal, position, watermark, confirmed_at_ms } = *self;
+        hash_values(&(ordinal, position.epoch, position.lsn, watermark, confirmed_at_ms))
     }
 
     /// Reads the columns `ordinal, epoch, lsn, watermark, confirmed_at_ms` from the start of `row`.
@@ -219,11 +229,15 @@ impl ConfirmedStore {
     ) -> Result<Option<QueryRecord>, Error> {
         let mut statement = self.connection.prepare_cached(
             "SELECT ordinal, epoch, lsn, watermark, confirmed_at_ms, q.id, plan_id, parameters, digest,
-                    is_exhaustive, is_set, unsubscribed_at_ms IS NOT NULL
+                    is_exhaustive, is_set, unsubscribed_at_ms IS NOT NULL, checksum
              FROM queries AS q JOIN checkpoints AS c ON c.id = checkpoint_id WHERE key = ?",
         )?;
         let mut rows = statement.query([key])?;
         let Some(row) = rows.next()? else { return Ok(None) };
+        let checkpoint = CheckpointRecord::from_row(row)?;
+        if !has_checksum(row.get_ref(12)?, checkpoint.compute_checksum()) {
+            return Err(Error::from_corruption("a checkpoint does not match its checksum"));
+        }
         let plan_id: [u8; 8] = row.get(6)?;
         let plan = match known_plan {
             Some(plan) if plan.id.0 == plan_id => plan.clone(),
@@ -241,7 +255,7 @@ impl ConfirmedStore {
             digest: Digest(row.get(8)?),
             is_exhaustive: row.get(9)?,
             is_set: row.get(10)?,
-            checkpoint: CheckpointRecord::from_row(row)?,
+            checkpoint,
             is_unsubscribed: row.get(11)?,
         }))
     }
@@ -463,8 +477,16 @@ pub(super) fn write_checkpoint(
     let CheckpointRecord { ordinal, position, watermark, confirmed_at_ms } = checkpoint;
     let (epoch, lsn) = (position.epoch.cast_signed(), position.lsn.cast_signed());
     let mut statement =
-        transaction.prepare_cached("REPLACE INTO checkpoints VALUES (?, ?, ?, ?, ?, ?)")?;
-    Ok(statement.insert((id, ordinal, epoch, lsn, watermark, confirmed_at_ms))?)
+        transaction.prepare_cached("REPLACE INTO checkpoints VALUES (?, ?, ?, ?, ?, ?, ?)")?;
+    Ok(statement.insert((
+        id,
+        ordinal,
+        epoch,
+        lsn,
+        watermark,
+        confirmed_at_ms,
+        checkpoint.compute_checksum(),
+    ))?)
 }
 
 pub(super) fn delete_query(transaction: &Connection, id: RecordId) -> Result<(), Error> {

@@ -163,7 +163,8 @@ pub(super) fn retire_query(transaction: &Connection, id: RecordId) -> Result<(),
         delete_query(transaction, older_id)?;
     }
     transaction.execute("DELETE FROM sets WHERE key = ?", [&new_key])?;
-    let sql = "INSERT INTO sets SELECT NULL, ?, plan_id, NULL FROM queries WHERE id = ? AND is_set";
+    let sql =
+        "INSERT INTO sets (key, plan_id) SELECT ?, plan_id FROM queries WHERE id = ? AND is_set";
     if transaction.execute(sql, (&new_key, id))? > 0 {
         transaction.execute(
             "INSERT INTO set_pages SELECT sign(set_id) * ?, page_id, 1, 1 FROM sets, set_pages

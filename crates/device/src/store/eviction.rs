@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use muster_plan::{QueryPlan, decode_row};
+use muster_plan::{DefinitionId, QueryPlan, Value, decode_row};
 
 use super::confirmed::{delete_query, delete_unused_checkpoints};
 use super::{ConfirmedStore, RecordId, decode_json, encode_json};
@@ -31,6 +31,13 @@ pub(crate) enum Victim {
     /// A set that lacks some pages is `loading`, and downloads only those again.
     Pages(Vec<PageId>),
     List(RecordId),
+}
+
+pub(crate) struct Download {
+    pub key: String,
+    pub plan_id: DefinitionId,
+    /// Those of its last manifest. `None` if a release that did not store them has started it.
+    pub parameters: Option<Vec<Value>>,
 }
 
 impl ConfirmedStore {
@@ -121,25 +128,57 @@ impl ConfirmedStore {
         bindings.collect()
     }
 
-    /// Deletes the queries, and the unfinished downloads other than `download_keys`. Their bytes
+    /// The sets that have a page or a manifest beyond their confirmed membership.
+    pub fn list_downloads(&self) -> Result<Vec<Download>, Error> {
+        let mut statement = self.connection.prepare(
+            "SELECT key, plan_id, parameters FROM sets WHERE id IN (SELECT set_id FROM set_manifests)
+             OR EXISTS (SELECT 1 FROM set_pages WHERE set_id IN (id, -id) AND NOT is_shown)",
+        )?;
+        let downloads = statement.query_and_then([], |row| {
+            let (key, plan_id, parameters): (_, _, Option<Vec<u8>>) = row.try_into()?;
+            let parameters = parameters.and_then(|own| decode_row(&own).ok());
+            Ok(Download { key, plan_id: DefinitionId(plan_id), parameters })
+        })?;
+        downloads.collect()
+    }
+
+    /// Deletes the queries, and the unconfirmed pages of the sets `download_keys`. Their bytes
     /// have left the file when [`Self::is_scrubbing`] is false again.
-    pub fn erase_queries(&mut self, ids: &[RecordId], download_keys: &[&str]) -> Result<(), Error> {
+    pub fn erase_queries(
+        &mut self,
+        ids: &[RecordId],
+        download_keys: &[String],
+        rewrites_lists: bool,
+    ) -> Result<(), Error> {
         self.last_group = None;
         self.start_scrubbing()?;
         let transaction = self.connection.transaction()?;
-        ids.iter().try_for_each(|&id| delete_query(&transaction, id))?;
+        for &id in ids {
+            transaction.execute(
+                "DELETE FROM sets WHERE key = (SELECT key FROM queries WHERE id = ?)",
+                [id],
+            )?;
+            delete_query(&transaction, id)?;
+        }
         delete_unused_checkpoints(&transaction)?;
-        transaction.execute(
-            "DELETE FROM sets WHERE key NOT IN (SELECT key FROM queries UNION SELECT value FROM json_each(?))",
-            [encode_json(&download_keys)],
-        )?;
+        for key in download_keys {
+            for sql in [
+                "DELETE FROM sets WHERE key = ?1 AND key NOT IN (SELECT key FROM queries WHERE is_set)",
+                "DELETE FROM set_manifests WHERE set_id IN (SELECT id FROM sets WHERE key = ?1)",
+                "DELETE FROM set_pages WHERE abs(set_id) IN (SELECT id FROM sets WHERE key = ?1) AND NOT is_shown",
+            ] {
+                transaction.execute(sql, [key])?;
+            }
+        }
         // The pages of the other lists still have the bytes of entries that were deleted earlier.
-        transaction.execute_batch(
-            "CREATE TABLE kept_entries AS SELECT * FROM entries;
+        if rewrites_lists {
+            transaction.execute_batch(
+                "CREATE TABLE kept_entries AS SELECT * FROM entries;
              DELETE FROM entries;
              INSERT INTO entries SELECT * FROM kept_entries;
              DROP TABLE kept_entries;",
-        )?;
+            )?;
+        }
         transaction.commit()?;
         self.truncate_log()
     }
@@ -158,7 +197,7 @@ impl ConfirmedStore {
         if self.is_scrubbing {
             self.finish_batch()?;
             self.truncate_log()?;
-            self.connection.pragma_update(None, "secure_delete", false)?;
+            self.connection.pragma_update(None, "secure_delete", "FAST")?;
             self.is_scrubbing = false;
         }
         Ok(())

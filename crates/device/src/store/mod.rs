@@ -1,8 +1,10 @@
 //! The SQLite files of a device; `docs/contributing/device-store.md` describes them.
 
+mod clock;
 mod confirmed;
 mod definitions;
 mod earlier_claims;
+mod erasure;
 mod eviction;
 mod files;
 mod manifests;
@@ -19,12 +21,13 @@ use std::path::Path;
 use std::time::Duration;
 
 pub(crate) use confirmed::*;
-pub(crate) use eviction::EvictionScope;
+pub(crate) use eviction::{Download, EvictionScope};
 pub(crate) use files::{CONFIRMED_SUFFIX, RESERVE_SUFFIX, append_suffix};
 pub use files::{delete_store, get_ticket_path};
 pub(crate) use queue::*;
-pub(crate) use reserve::Reserve;
+pub(crate) use reserve::{Reserve, ReserveShare};
 use rusqlite::config::DbConfig;
+use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, TransactionBehavior};
 pub(crate) use sets::{PageData, PageEdit, SetId, SetRecord};
 pub(crate) use verdicts::{VerdictRecords, Verdicts};
@@ -62,6 +65,7 @@ fn prepare_file(connection: &mut Connection, format: &Format) -> Result<(), Erro
          PRAGMA synchronous = FULL;
          PRAGMA fullfsync = ON;
          PRAGMA cell_size_check = ON;
+         PRAGMA secure_delete = FAST;
          PRAGMA cache_size = -128;",
     )?;
     wal::set_wal_size(connection, wal::SHORT_WAL_SIZE)?;
@@ -100,6 +104,18 @@ fn read_version(connection: &Connection, format: &Format) -> Result<usize, Error
         return Err(Error::StoreVersion { actual: version, supported: format.migrations.len() });
     }
     Ok(version)
+}
+
+/// The checksum of the columns of a row that no digest covers.
+fn hash_values(values: &impl serde::Serialize) -> i64 {
+    let mut bytes = Vec::new();
+    muster_protocol::append_item(values, &mut bytes);
+    xxhash_rust::xxh3::xxh3_64(&bytes).cast_signed()
+}
+
+/// `stored` is NULL in a row that an earlier release wrote.
+fn has_checksum(stored: ValueRef, expected: i64) -> bool {
+    stored == ValueRef::Null || stored == ValueRef::Integer(expected)
 }
 
 fn encode_json(value: &impl serde::Serialize) -> String {

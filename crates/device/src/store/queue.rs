@@ -190,24 +190,6 @@ impl Queue {
         Ok(())
     }
 
-    /// Removes the rows that the mutations up to `through_id` read, and every deleted byte from the
-    /// free pages and the log of the file.
-    pub fn wipe_images(&mut self, through_id: MutationId) -> Result<(), Error> {
-        let transaction = self.connection.transaction()?;
-        transaction.execute("DELETE FROM shown_writes WHERE shown_id <= ?", [through_id])?;
-        let bases: Vec<(MutationId, MutationId)> = transaction
-            .prepare("SELECT id, base_id FROM mutations WHERE id <= ?")?
-            .query_map([through_id], |row| row.try_into())?
-            .collect::<Result<_, _>>()?;
-        for (id, base_id) in bases {
-            transaction
-                .prepare_cached("UPDATE mutations SET images = ? WHERE id = ?")?
-                .execute((MutationImages::create_empty(base_id).to_bytes(), id))?;
-        }
-        transaction.commit()?;
-        Ok(self.connection.execute_batch("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")?)
-    }
-
     pub fn load_catalog(&self) -> Result<Option<Vec<u8>>, Error> {
         Ok(self
             .connection
@@ -254,9 +236,17 @@ impl Queue {
         if self.size_max < transaction.prepare_cached(sql)?.query_row([], |row| row.get(0))? {
             return Ok(false);
         }
-        transaction.commit()?;
+        transaction.commit().inspect_err(|_| self.overwrite_failed_commit())?;
         self.plans.insert(plan.id, plan.clone());
         Ok(true)
+    }
+
+    /// If only its fsync has failed, a transaction is whole in the WAL, and the recovery after a crash
+    /// would commit it. The next one starts at the same offset, and so breaks its chain of checksums.
+    fn overwrite_failed_commit(&self) {
+        let sql = format!("PRAGMA user_version = {}", FORMAT.migrations.len());
+        // The frame is written although this fsync may fail too.
+        let _ = self.connection.execute_batch(&sql);
     }
 
     /// The stored mutations among `ids`, in order.
@@ -353,10 +343,13 @@ impl Queue {
         let transaction = self.connection.transaction()?;
         super::shown_writes::delete_oldest(&transaction)?;
         // A prefix of the decisions, so that one made with a wrong clock expires no earlier one.
+        // A receipt has the database's time, so that it does not expire early itself.
         let expired_id: MutationId = transaction.query_row(
             "SELECT min(?1, coalesce(max(through_id), 0)) FROM decisions
              WHERE through_id < coalesce(
-                 (SELECT min(through_id) FROM decisions WHERE decided_at_ms >= ?2), through_id + 1)",
+                 (SELECT min(through_id) FROM decisions WHERE decided_at_ms >= ?2), through_id + 1)
+               AND through_id < coalesce(
+                 (SELECT min(first_id) FROM receipts WHERE decided_at_us / 1000 >= ?2), through_id + 1)",
             (through_id, before_ms),
             |row| row.get(0),
         )?;

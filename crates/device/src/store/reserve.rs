@@ -13,6 +13,15 @@ use crate::Error;
 /// The file grows by one block at a time, so that no other work waits long.
 const BLOCK_SIZE: u64 = 256 << 10;
 
+/// What may take the half of the reserve that new writes leave.
+#[derive(Clone, Copy)]
+pub(crate) enum ReserveShare {
+    /// They leave an eighth for the verdicts.
+    Lists,
+    /// Also the claims, the catalog and an erasure. Without them the device would stop.
+    Verdicts,
+}
+
 pub(crate) struct Reserve {
     path: PathBuf,
     block_count_max: u64,
@@ -49,6 +58,15 @@ impl Reserve {
     pub fn release_part(&mut self) -> Result<bool, Error> {
         let sql = "DELETE FROM blocks WHERE rowid > max(?, (SELECT max(rowid) FROM blocks) - ?)";
         self.release_blocks(sql, (self.block_count_max / 2, self.block_count_max.div_ceil(4)))
+    }
+
+    /// Frees all that `share` may take. Returns whether there was any.
+    pub fn release_share(&mut self, share: ReserveShare) -> Result<bool, Error> {
+        let kept_count = match share {
+            ReserveShare::Lists => self.block_count_max.div_ceil(8),
+            ReserveShare::Verdicts => 0,
+        };
+        self.release_blocks("DELETE FROM blocks WHERE rowid > ?", [kept_count])
     }
 
     pub fn release_all(&mut self) -> Result<bool, Error> {

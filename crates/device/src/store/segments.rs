@@ -3,7 +3,7 @@
 use rusqlite::OptionalExtension;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::ConfirmedStore;
+use super::{ConfirmedStore, has_checksum, hash_values};
 use crate::Error;
 use crate::sets::{PageId, SLOT_COUNT_MAX, Segment};
 
@@ -28,13 +28,16 @@ impl ConfirmedStore {
     /// The segments of every set with this index definition, in the order of their ids.
     pub fn load_segments(&self, index_id: u64) -> Result<Vec<Segment>, Error> {
         let mut statement = self.connection.prepare_cached(
-            "SELECT id, bit_count, width FROM segments
+            "SELECT id, bit_count, width, checksum FROM segments
              WHERE index_id = ? AND bit_count > 0 AND width BETWEEN 1 AND ? / 8 ORDER BY id",
         )?;
         let segments = statement.query_map((index_id.cast_signed(), SLOT_COUNT_MAX), |row| {
-            Ok(Segment { id: row.get(0)?, bit_count: row.get(1)?, width: row.get(2)? })
+            let segment = Segment { id: row.get(0)?, bit_count: row.get(1)?, width: row.get(2)? };
+            let checksum = hash_values(&(index_id.cast_signed(), segment.bit_count, segment.width));
+            // The pages of a damaged segment are indexed again.
+            Ok(has_checksum(row.get_ref(3)?, checksum).then_some(segment))
         })?;
-        Ok(segments.collect::<Result<_, _>>()?)
+        Ok(segments.filter_map(Result::transpose).collect::<Result<_, _>>()?)
     }
 
     /// Returns the id of the segment.
@@ -45,7 +48,8 @@ impl ConfirmedStore {
         width: usize,
     ) -> Result<i64, Error> {
         let values = (index_id.cast_signed(), bit_count, width);
-        self.execute_in_batch("INSERT INTO segments VALUES (NULL, ?, ?, ?)", values)?;
+        let values = (values.0, bit_count, width, hash_values(&values));
+        self.execute_in_batch("INSERT INTO segments VALUES (NULL, ?, ?, ?, ?)", values)?;
         (self.has_unused_space, self.has_unused_segments) = (true, true);
         Ok(self.connection.last_insert_rowid())
     }
@@ -81,8 +85,13 @@ impl ConfirmedStore {
     }
 
     pub fn save_document(&mut self, page_id: PageId, index_id: u64, id: i64) -> Result<(), Error> {
-        let sql = "UPDATE pages SET index_id = ?, document_id = ? WHERE id = ?";
-        self.execute_in_batch(sql, (index_id.cast_signed(), id, page_id)).map(drop)
+        let sql =
+            "UPDATE pages SET index_id = ?, document_id = ?, document_checksum = ? WHERE id = ?";
+        self.execute_in_batch(
+            sql,
+            (index_id.cast_signed(), id, hash_values(&(index_id, id)), page_id),
+        )
+        .map(drop)
     }
 
     /// Deletes a few blocks of a segment that no page refers to. Returns whether there is one.

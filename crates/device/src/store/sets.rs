@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use muster_plan::DefinitionId;
+use muster_plan::{DefinitionId, Value, encode_row};
 use muster_protocol::{Digest, apply_patch, decode_items, decompress_items};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
 use super::confirmed::{delete_unused_checkpoints, insert_query, write_checkpoint};
-use super::{CheckpointRecord, ConfirmedStore, RecordId};
+use super::{CheckpointRecord, ConfirmedStore, RecordId, has_checksum, hash_values};
 use crate::Error;
 use crate::binding::Binding;
 use crate::sets::{Page, PageId, SetError, compute_digest};
@@ -42,6 +42,15 @@ pub(super) const MIGRATION: &str = "
         BEGIN INSERT OR IGNORE INTO unused_pages VALUES (old.page_id); END;
     CREATE TRIGGER release_set AFTER DELETE ON sets
         BEGIN DELETE FROM set_pages WHERE set_id IN (old.id, -old.id); END;
+";
+
+/// A row that an earlier release wrote has NULL in these columns, and is not verified.
+pub(super) const CHECKSUM_MIGRATION: &str = "
+    ALTER TABLE sets ADD parameters BLOB;
+    ALTER TABLE pages ADD range_checksum INTEGER;
+    ALTER TABLE pages ADD document_checksum INTEGER;
+    ALTER TABLE segments ADD checksum INTEGER;
+    ALTER TABLE checkpoints ADD checksum INTEGER;
 ";
 
 /// A change at an index of a page's entries.
@@ -93,6 +102,10 @@ impl ConfirmedStore {
         Ok(self.get_batch()?.prepare_cached(sql)?.execute(parameters)?)
     }
 
+    pub fn is_in_transaction(&self) -> bool {
+        !self.connection.is_autocommit()
+    }
+
     /// It must precede every call of a method that is not in this module.
     pub fn finish_batch(&mut self) -> Result<(), Error> {
         if !self.connection.is_autocommit() {
@@ -137,7 +150,8 @@ impl ConfirmedStore {
     /// The shown pages and the working pages.
     fn load_pages(&self, id: SetId) -> Result<[Vec<Arc<Page>>; 2], Error> {
         let mut statement = self.connection.prepare_cached(
-            "SELECT id, first_key, last_key, digest, row_count, checksum, index_id, is_shown, is_working, document_id
+            "SELECT id, first_key, last_key, digest, row_count, checksum, index_id, is_shown, is_working, document_id,
+                    range_checksum, document_checksum
              FROM set_pages JOIN pages ON id = page_id WHERE set_id = ?",
         )?;
         let (mut rows, mut shown_pages, mut working_pages) =
@@ -153,6 +167,14 @@ impl ConfirmedStore {
                 document_id: row.get::<_, i64>(9)?.into(),
                 index_id: row.get(6).map(i64::cast_unsigned)?.into(),
             });
+            if !has_checksum(row.get_ref(10)?, compute_range_checksum(&page)) {
+                // The set is then not whole, and downloads this page again.
+                self.connection.execute("DELETE FROM set_pages WHERE page_id = ?", [page.id])?;
+                continue;
+            }
+            if !has_checksum(row.get_ref(11)?, compute_document_checksum(&page)) {
+                page.set_document(0, 0);
+            }
             shown_pages.extend(row.get::<_, bool>(7)?.then(|| page.clone()));
             working_pages.extend(row.get::<_, bool>(8)?.then_some(page));
         }
@@ -185,7 +207,7 @@ impl ConfirmedStore {
             Some(plan_id.0),
         )?;
         let id = find_id("SELECT id FROM sets WHERE key = ? AND ? IS NULL", None)?;
-        batch.execute("INSERT INTO sets VALUES (?, ?, ?, NULL) ON CONFLICT DO UPDATE SET plan_id = ?3, working_digest = NULL", (id, key, plan_id.0))?;
+        batch.execute("INSERT INTO sets (id, key, plan_id) VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET plan_id = ?3, working_digest = NULL", (id, key, plan_id.0))?;
         let id = id.unwrap_or(batch.last_insert_rowid());
         [id, -id].into_iter().try_for_each(|id| self.reset_working_pages(id, false))?;
         self.execute_in_batch(
@@ -195,6 +217,12 @@ impl ConfirmedStore {
         )?;
         self.has_unused_space = true;
         Ok(source_set_id.is_some())
+    }
+
+    /// The claims among `parameters` are those for which the set's working pages are downloaded.
+    pub fn save_set_parameters(&mut self, id: SetId, parameters: &[Value]) -> Result<(), Error> {
+        let sql = "UPDATE sets SET parameters = ?2 WHERE id = ?1 AND parameters IS NOT ?2";
+        self.execute_in_batch(sql, (id, encode_row(parameters))).map(drop)
     }
 
     /// Adds a working page, and gives it its id.
@@ -212,8 +240,13 @@ impl ConfirmedStore {
             page.checksum.cast_signed(),
             page.index_id.load(Ordering::Relaxed).cast_signed(),
             page.document_id.load(Ordering::Relaxed),
+            compute_range_checksum(&page),
+            compute_document_checksum(&page),
         );
-        self.execute_in_batch("INSERT INTO pages VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)", values)?;
+        self.execute_in_batch(
+            "INSERT INTO pages VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            values,
+        )?;
         page.id = self.connection.last_insert_rowid();
         match data {
             PageData::Compressed(entries) => self
@@ -383,6 +416,14 @@ impl ConfirmedStore {
         }
         Ok(!ids.is_empty())
     }
+}
+
+fn compute_range_checksum(page: &Page) -> i64 {
+    hash_values(&(&page.first_key, &page.last_key, page.digest.0, page.row_count))
+}
+
+fn compute_document_checksum(page: &Page) -> i64 {
+    hash_values(&(page.index_id.load(Ordering::Relaxed), page.document_id.load(Ordering::Relaxed)))
 }
 
 /// A borrowed entry is a part of `items`.

@@ -3,7 +3,7 @@
 //! A reconnect rewrites the same scattered pages many times, so a long WAL saves most of these
 //! copies. A download writes each page once, and a long WAL would only make a write wait longer.
 
-use super::ConfirmedStore;
+use super::{ConfirmedStore, Queue};
 use crate::Error;
 
 const PAGE_SIZE: u64 = 4096;
@@ -15,7 +15,27 @@ pub(super) fn set_wal_size(connection: &rusqlite::Connection, size: u64) -> Resu
     Ok(connection.pragma_update(None, "journal_size_limit", size)?)
 }
 
+/// Copies the WAL into its file, and frees its space. Returns whether it had a committed page.
+pub(super) fn truncate_wal(connection: &rusqlite::Connection) -> Result<bool, Error> {
+    let frame_count: i64 =
+        connection.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |row| row.get(1))?;
+    connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
+    Ok(frame_count > 0)
+}
+
+impl Queue {
+    /// See [`truncate_wal`].
+    pub fn truncate_log(&self) -> Result<bool, Error> {
+        truncate_wal(&self.connection)
+    }
+}
+
 impl ConfirmedStore {
+    /// See [`truncate_wal`].
+    pub fn shrink_log(&self) -> Result<bool, Error> {
+        truncate_wal(&self.connection)
+    }
+
     /// A store without a reserve may be short of resources, so its WAL and its cache stay small.
     pub fn adapt_wal_size(&self, reserved_size: u64) -> Result<(), Error> {
         let size = reserved_size.saturating_mul(2).clamp(SHORT_WAL_SIZE, LONG_WAL_SIZE);

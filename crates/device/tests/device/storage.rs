@@ -1,5 +1,6 @@
 //! Retention, damage and a full disk.
 
+use crate::backend::{Backend, Source};
 use crate::script::*;
 
 fn get_confirmed_path(script: &Script) -> String {
@@ -225,5 +226,67 @@ fn only_a_store_with_a_reserve_keeps_rewritten_pages_in_a_long_wal() {
         assert_eq!(script.get_rows("stock"), [(1, 399)]);
         let wal_size = std::fs::metadata(get_confirmed_path(&script) + "-wal").unwrap().len();
         assert_eq!(wal_size >> 20, if has_reserve { 2 } else { 1 }, "{wal_size} bytes");
+    }
+}
+
+#[test]
+fn a_wall_clock_that_is_wrong_for_a_while_ends_no_retention_period() {
+    for offset_ms in [-1, 1].map(|sign| sign * 365 * DAY.as_millis() as i64) {
+        let mut script = Script::start(&[("stock", &[(1, 5)])]);
+        script.config.is_online = false;
+        for step_ms in [[offset_ms, -offset_ms]; 2].concat() {
+            script.now.unix_ms = script.now.unix_ms.strict_add_signed(step_ms);
+            script.reopen(&[]);
+            script.advance_time(SECOND * 700);
+        }
+        script.subscribe("stock");
+        assert_eq!(script.get_rows("stock"), [(1, 5)], "{offset_ms}");
+    }
+}
+
+#[test]
+fn a_damaged_watermark_applies_no_write_twice() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.take_part(1);
+    script.receive_checkpoint(&[1], vec![script.create_replacement("stock", &[(1, 4)])], &[]);
+    run_confirmed_sql(&mut script, "UPDATE checkpoints SET watermark = 0");
+    script.reopen(&["stock"]);
+    assert_eq!(script.get_result("stock").status, QueryStatus::Loading);
+}
+
+#[test]
+fn a_damaged_description_of_a_page_or_an_index_hides_no_row() {
+    let add_query = |queries: &str| {
+        format!("{queries}-- name: found\nSELECT id FROM depot_jobs WHERE priority = 2;")
+    };
+    for sql in [
+        "UPDATE pages SET document_id = document_id + 1 - 2 * (document_id % 2)",
+        "UPDATE segments SET bit_count = bit_count - 1",
+        "UPDATE pages SET first_key = last_key",
+        "UPDATE pages SET digest = CAST(substr(digest, 1, 15) || 'x' AS BLOB)",
+    ] {
+        let mut backend = Backend::start(Source::DerivedFromSet, 250, &[]);
+        backend.update_job(20, &[("priority", muster_plan::Value::Int(2))]);
+        backend.upgrade_offline(add_query, &["found", "depot_jobs"]);
+        backend.connect();
+        backend.send_checkpoint();
+        run_confirmed_sql(&mut backend.script, sql);
+        backend.restart_offline(&["found", "depot_jobs"]);
+        for is_connected in [false, true] {
+            if is_connected {
+                backend.connect();
+                backend.send_checkpoint();
+            } else if backend.script.get_result("found").status == QueryStatus::Loading {
+                continue;
+            }
+            assert_eq!(backend.get_rows("found"), "20", "{sql}");
+            let key = vec![json!("00000000-0000-0000-0000-000000000014")];
+            let request =
+                Request::GetRow { name: "depot_jobs".into(), arguments: JsonObject::new(), key };
+            let Ok(Response::Rows(page)) = backend.script.request(request) else {
+                panic!("no page")
+            };
+            assert_eq!(page.rows.len(), 1, "{sql}");
+        }
     }
 }

@@ -155,13 +155,16 @@ impl DerivedResult {
 
     /// An error that PostgreSQL would raise in place of the last result.
     pub fn get_error(&self) -> Option<&EvaluationError> {
-        let rows = &self.last.as_ref()?.result.rows;
-        let is_shown = |key: &Key| {
-            let row = self.entries[key].row.as_ref();
-            row.is_some_and(|row| rows.find_row(row.get_sort_key()).is_some())
-        };
         let mut errors = self.errors.iter();
-        errors.find(|(key, own)| own.affects_other_rows || is_shown(key)).map(|(_, own)| &own.error)
+        errors
+            .find(|(key, own)| own.affects_other_rows || self.is_shown(key))
+            .map(|(_, own)| &own.error)
+    }
+
+    /// Whether the last result has the row of the entry `key`. False for a count.
+    fn is_shown(&self, key: &Key) -> bool {
+        let row = self.entries[key].row.as_ref().zip(self.last.as_ref());
+        row.is_some_and(|(row, last)| last.result.rows.find_row(row.get_sort_key()).is_some())
     }
 
     /// The keys to decide again, each with its row of `parent` if it has one.
@@ -310,7 +313,8 @@ impl DerivedResult {
             let advanced_from =
                 self.last.as_ref().filter(|_| has_advanced).map(|last| &last.result.rows);
             let selection = window.select_rows(&rows, advanced_from, false);
-            self.is_history_changed |= selection.is_overflow_changed;
+            self.is_history_changed |=
+                selection.is_overflow_changed || !self.retained_keys.is_empty();
             result.has_more_rows = selection.rows.len() < self.rows.len();
             result.is_awaiting_confirmation |= selection.is_uncertain;
             result.rows = selection.rows;
@@ -335,7 +339,9 @@ impl DerivedResult {
     fn encode_rows<'a>(&self, overlay: &Overlay, keys: impl Iterator<Item = &'a Key>) -> Vec<u8> {
         let encode_row = |key: &Key| {
             let Entry { root, was_member, .. } = &self.entries[key];
-            Some((key.to_vec(), (get_last_write_id(&overlay.log, root.as_ref()?), *was_member)))
+            // A row that the LIMIT cuts would be taken for a shown one, and then stay beyond it.
+            let root = root.as_ref().filter(|_| self.window.is_none() || self.is_shown(key));
+            Some((key.to_vec(), (get_last_write_id(&overlay.log, root?), *was_member)))
         };
         let overflow = self.window.iter().flat_map(Window::iter_overflow);
         let rows = StoredRows {

@@ -1,0 +1,71 @@
+//! Removes from the queue's file the rows that its writes have read.
+
+use muster_overlay::MutationImages;
+
+use super::Queue;
+use super::wal::truncate_wal;
+use crate::{Error, MutationId};
+
+/// One transaction's part of the log stays far below the reserve.
+const TRANSACTION_SIZE_MAX: usize = 128 << 10;
+
+impl Queue {
+    /// Removes the rows that the mutations up to `through_id` read, and every deleted byte from the
+    /// free pages and the log of the file. Returns false if the disk has no room to rewrite the file,
+    /// whose used pages may then still have deleted bytes in their gaps.
+    pub fn wipe_images(&mut self, through_id: MutationId) -> Result<bool, Error> {
+        self.connection.pragma_update(None, "secure_delete", true)?;
+        let result = self.delete_images(through_id).and_then(|()| {
+            match self
+                .connection
+                .execute_batch("VACUUM")
+                .map_err(Error::from)
+                .and_then(|()| truncate_wal(&self.connection))
+            {
+                Err(Error::StoreFull) => self.overwrite_free_pages().map(|()| false),
+                result => result.map(|_| true),
+            }
+        });
+        self.connection.pragma_update(None, "secure_delete", "FAST")?;
+        result
+    }
+
+    fn delete_images(&mut self, through_id: MutationId) -> Result<(), Error> {
+        self.connection.execute("DELETE FROM shown_writes WHERE shown_id <= ?", [through_id])?;
+        let sql =
+            "SELECT id, base_id, length(parameters) + length(images) FROM mutations WHERE id <= ?";
+        let rows: Vec<(MutationId, MutationId, usize)> = self
+            .connection
+            .prepare(sql)?
+            .query_map([through_id], |row| row.try_into())?
+            .collect::<Result<_, _>>()?;
+        let mut rows = rows.into_iter().peekable();
+        while rows.peek().is_some() {
+            truncate_wal(&self.connection)?;
+            let (transaction, mut size) = (self.connection.transaction()?, 0);
+            while let Some((id, base_id, row_size)) = rows.next_if(|_| size < TRANSACTION_SIZE_MAX)
+            {
+                let sql = "UPDATE mutations SET images = ?1 WHERE id = ?2 AND images <> ?1";
+                let images = MutationImages::create_empty(base_id).to_bytes();
+                size += row_size * transaction.prepare_cached(sql)?.execute((images, id))?;
+            }
+            transaction.commit()?;
+        }
+        Ok(())
+    }
+
+    /// Allocates every free page to a table of zeros, and frees it again.
+    fn overwrite_free_pages(&mut self) -> Result<(), Error> {
+        let connection = &self.connection;
+        let execute = |sql| truncate_wal(connection).and_then(|_| Ok(connection.execute(sql, [])?));
+        execute("CREATE TABLE IF NOT EXISTS zeros (bytes BLOB)")?;
+        while execute(
+            "INSERT INTO zeros SELECT zeroblob(min(freelist_count, 32) * page_size)
+             FROM pragma_freelist_count, pragma_page_size WHERE freelist_count > 0",
+        )? > 0
+        {}
+        while execute("DELETE FROM zeros WHERE rowid = (SELECT min(rowid) FROM zeros)")? > 0 {}
+        execute("DROP TABLE zeros")?;
+        truncate_wal(connection).map(drop)
+    }
+}
