@@ -236,7 +236,12 @@ impl Queue {
         if self.size_max < transaction.prepare_cached(sql)?.query_row([], |row| row.get(0))? {
             return Ok(false);
         }
-        transaction.commit().inspect_err(|_| self.overwrite_failed_commit())?;
+        transaction.commit().map_err(Error::from).inspect_err(|error| {
+            // On a full disk the transaction is not whole, and the page would look like progress.
+            if *error != Error::StoreFull {
+                self.overwrite_failed_commit()
+            }
+        })?;
         self.plans.insert(plan.id, plan.clone());
         Ok(true)
     }
