@@ -2,7 +2,7 @@
 
 use super::{Device, MAINTENANCE_INTERVAL};
 use crate::queries::Queries;
-use crate::store::Access;
+use crate::store::{Access, Queue};
 use crate::token::{get_subject_claim, read_claims};
 use crate::{Error, JsonObject};
 
@@ -13,7 +13,11 @@ impl Access {
     }
 
     /// The access with the claims of `token`, or `None` if they are not new.
-    pub(super) fn accept_token(&self, token: &str) -> Result<Option<Self>, Error> {
+    pub(super) fn accept_token(
+        &self,
+        queue: &mut Queue,
+        token: &str,
+    ) -> Result<Option<Self>, Error> {
         let claims = read_claims(token, &self.claims)?;
         queue.recent_tokens.add_token(&claims, token);
         if claims == self.claims && !self.is_signed_out {
@@ -38,7 +42,7 @@ impl Device {
 
     pub(super) fn set_token(&mut self, token: String) -> Result<(), Error> {
         let was_signed_out = self.access.is_signed_out;
-        let new_access = self.access.accept_token(&token)?;
+        let new_access = self.access.accept_token(&mut self.writes.queue, &token)?;
         let has_new_claims = new_access.is_some();
         if let Some(access) = new_access {
             // The erasure may have failed for lack of space.

@@ -92,9 +92,10 @@ impl Device {
         let mut dialer = Dialer::new(config.urls)?;
         let mut random = Random::new(&config.seed);
         let new_device_id = DeviceId(random.generate_bytes());
-        let (queue, state) =
+        let (mut queue, state) =
             Queue::open(&config.store_path, config.storage.queue_size_max, new_device_id)?;
-        let new_access = config.token.as_ref().map(|token| state.access.accept_token(token));
+        let new_access =
+            config.token.as_ref().map(|token| state.access.accept_token(&mut queue, token));
         let new_access = new_access.transpose()?.flatten();
         let has_unsaved_access = new_access.is_some();
         let access = new_access.unwrap_or_else(|| state.access.clone());
