@@ -14,6 +14,9 @@ from operator_support import CLOCK_MARK_DELAY_S, list_rejection_codes, run_muste
 def upgrade_database(cluster):
     old = cluster.database
     has_checksums = cluster.run_sql("SHOW data_checksums") == "on"
+    # pg_upgrade refuses a slot that has not consumed all the WAL.
+    cluster.wait_for_value("SELECT count(*) FROM pg_replication_slots WHERE active", 0)
+    cluster.run_sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
     old.stop()
     new = Postgres(cluster.stack, cluster.directory / "upgraded", os.environ["MUSTER_NEWEST_POSTGRES_BIN"], old.port)
     new.initialize("--data-checksums" if has_checksums else "--no-data-checksums")

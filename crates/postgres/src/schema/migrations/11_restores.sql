@@ -134,7 +134,7 @@ BEGIN
     END IF;
     EXECUTE format('ALTER SEQUENCE %s RESTART %s', id, first_key);
     RETURN issued_key;
-EXCEPTION WHEN SQLSTATE 'MU000' OR insufficient_privilege OR lock_not_available OR data_exception THEN
+EXCEPTION WHEN SQLSTATE 'MU000' OR insufficient_privilege OR data_exception THEN
     RETURN NULL;
 END $$;
 
