@@ -1,6 +1,6 @@
-"""In a list with `LIMIT :count`, a row with a pending edit leaves when another writer pushes it
-beyond the limit, and returns when that is undone, all before the verdict. The result without the row is complete
-and does not await confirmation. A row lock keeps the edit pending.
+"""In a list with `LIMIT :count`, a row with a pending edit stays when another writer pushes it beyond the limit.
+
+A row lock keeps the edit pending.
 
 Control: the same list with `LIMIT 5` keeps the row.
 """
@@ -33,4 +33,4 @@ def check(cluster, has_trigger):
                     f"the edited row's title in successive results (None: absent) was {titles}; is_awaiting_confirmation was {flags}")
 
 
-run_reproducer(check, known_failure="the edited row's title in successive results (None: absent) was")
+run_reproducer(check)

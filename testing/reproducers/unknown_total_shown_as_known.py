@@ -1,7 +1,5 @@
-"""A row that a pending write brings into a composed query has sum NULL and count 0 as known values.
-
-The device does not have the row's children, so the totals are unknown. They are listed neither in unknown_columns nor
-in predicted_columns, and is_complete is true.
+"""A row that a pending write brings into a composed query has unknown or predicted totals, because the device does not
+have its children.
 
 Control: the device is online, so the server confirms the write.
 """
@@ -39,4 +37,4 @@ def check(cluster, has_trigger):
                             f"pending_rows is {result['pending_rows']} and is_complete is {result['is_complete']}")
 
 
-run_reproducer(check, known_failure="unknown or predicted; pending_rows is")
+run_reproducer(check)

@@ -41,7 +41,7 @@ mod row_state;
 mod tables;
 
 pub use checkpoint::PreparedCheckpoint;
-pub use composition::Composition;
+pub use composition::{Composition, PartInput};
 pub use derived::{DerivedQuery, DerivedResult};
 #[cfg(feature = "test-faults")]
 pub use faults::Faults;

@@ -11,7 +11,7 @@ use muster_plan::{DefinitionId, MutationPlan, QueryPlan, Value, decode_row};
 use crate::capture::Capture;
 use crate::checkpoint::{decode_puts, diff_entries};
 use crate::compiled::CompiledQuery;
-use crate::display::Environment;
+use crate::display::{Display, Environment};
 use crate::faults::Faults;
 use crate::late_targets::list_arriving_rows;
 use crate::local_rows::LocalRows;
@@ -22,7 +22,7 @@ use crate::registered_query::RegisteredQuery;
 use crate::tables::{Key, Tables, encode_key};
 use crate::{
     Membership, Mutation, MutationId, MutationImages, OverlayError, OverlayOptions, Progress,
-    QueryId, QueryResult, RowLookup,
+    QueryId, QueryResult, RowList, RowLookup,
 };
 
 /// The memberships and the mutation log of one device.
@@ -184,6 +184,12 @@ impl Overlay {
     /// Returns `None` if the query has no membership.
     pub fn get_progress(&self, id: QueryId) -> Option<Progress> {
         self.get_members(id).map(|members| members.progress)
+    }
+
+    /// The members of query `id` that its last result removes or replaces for a write.
+    pub fn list_replaced_members(&self, id: QueryId) -> RowList {
+        let display = self.queries.get(&id).and_then(|query| query.display.as_ref());
+        display.map(Display::list_replaced_members).unwrap_or_default()
     }
 
     /// Returns the confirmed encoded entry with this key, for example to apply a patch to it.

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use muster_overlay::PartInput;
+
 use super::Queries;
 use crate::definition::{Definition, is_part_compatible};
 use crate::query::{Composed, Query};
@@ -104,14 +106,21 @@ impl Queries {
         };
         let part_rows = Vec::from_iter(input_ids.iter().map(|&id| self.get_membership_rows(id)));
         let parts = || input_ids.iter().map(|id| &self.by_id[id]);
+        let ordinals = parts().filter_map(|part| Some(part.confirmed.as_ref()?.checkpoint.ordinal));
         if part_rows.len() == composed.part_rows.len()
+            && ordinals.eq(composed.composition.iter_ordinals())
             && part_rows.iter().zip(&composed.part_rows).all(|(new, old)| new.is_same(old))
         {
             return;
         }
-        let inputs = parts()
-            .zip(&part_rows)
-            .map(|(part, rows)| Some((&*part.get_shown_binding()?.plan, rows.0.as_deref()?)));
+        let inputs = parts().zip(&input_ids).zip(&part_rows).map(|((part, &id), rows)| {
+            Some(PartInput {
+                plan: &part.get_shown_binding()?.plan,
+                result: rows.0.as_deref()?,
+                replaced_members: self.overlay.list_replaced_members(id),
+                ordinal: part.confirmed.as_ref()?.checkpoint.ordinal,
+            })
+        });
         let inputs: Option<Vec<_>> = inputs.collect();
         let previous = composed.rows.0.as_ref();
         match inputs.map(|inputs| {

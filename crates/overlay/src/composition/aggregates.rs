@@ -103,7 +103,7 @@ impl Accumulator {
         parameters: &[Value],
     ) -> Result<()> {
         let (input, is_uncertain) = read_input(aggregate, tuple, parameters)?;
-        counts.uncertain.count_change(is_uncertain, is_added);
+        counts.uncertain.count_change(is_uncertain || tuple.may_lack_siblings, is_added);
         let Some(mut input) = input else { return Ok(()) };
         match aggregate.function {
             AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::Average => {

@@ -47,9 +47,16 @@ impl InputState {
             }
             BlockInput::LeftJoin { matched, parents, key, parent_columns } => {
                 let sides = self.sides.get_or_insert_default();
-                let matched = sides[0].read_changes(matched, update)?;
-                let parents = sides[1].read_changes(parents, update)?;
+                let mut matched = sides[0].read_changes(matched, update)?;
+                let mut parents = sides[1].read_changes(parents, update)?;
+                let former = [matched.take_former_tuples(), parents.take_former_tuples()];
                 output = self.join.join_parents(matched, parents, key, parent_columns)?;
+                for (side, changes) in (2..).zip(former) {
+                    for (mut tuple, is_added) in changes.into_tuples() {
+                        tuple.key.push(side);
+                        output.push_tuple(tuple, is_added);
+                    }
+                }
             }
         }
         Ok(output)
@@ -71,6 +78,11 @@ pub(super) struct BlockState {
 impl BlockState {
     pub fn has_more_rows(&self) -> bool {
         self.pages.has_more_rows || self.input.branches.iter().any(Self::has_more_rows)
+    }
+
+    /// Call it on a query's own block before each update. See [`Pages::has_advanced`].
+    pub fn hold_written_rows(&mut self, has_advanced: bool) {
+        self.pages.has_advanced = has_advanced;
     }
 
     /// Returns the changes to the result of a query, or of a subquery in FROM.
@@ -125,7 +137,9 @@ impl BlockState {
     fn read_input(&mut self, block: &Block, update: &mut Update) -> Result<Changes> {
         let mut changes =
             self.input.read_changes(&block.input, update)?.convert_tuples(|tuple, _| {
-                Ok(Some(Tuple { outer_key: tuple.encode_columns(&block.outer_key), ..tuple }))
+                let is_read = !tuple.is_former || block.grouping.is_some();
+                Ok(is_read
+                    .then(|| Tuple { outer_key: tuple.encode_columns(&block.outer_key), ..tuple }))
             })?;
         self.subqueries.resize_with(block.subqueries.len(), Default::default);
         for ((state, join), subquery) in self.subqueries.iter_mut().zip(&block.subqueries) {
@@ -155,7 +169,8 @@ impl BlockState {
         let Some(condition) = condition else { return Ok(changes) };
         changes.convert_tuples(|mut tuple, is_added| {
             let cell = tuple.evaluate(condition, parameters)?;
-            self.uncertain_decisions.count_change(cell.is_uncertain(), is_added);
+            self.uncertain_decisions
+                .count_change(cell.is_uncertain() && !tuple.is_former, is_added);
             tuple.is_uncertain |= cell.is_uncertain();
             Ok((cell.is_uncertain() || cell.value == Value::Bool(true)).then_some(tuple))
         })
@@ -169,7 +184,7 @@ impl BlockState {
     ) -> Result<Changes> {
         changes.convert_tuples(|mut tuple, is_added| {
             tuple.is_uncertain |= tuple.is_pending && tuple.encode_key(keys, parameters)?.1;
-            self.uncertain_decisions.count_change(tuple.is_uncertain, is_added);
+            self.uncertain_decisions.count_change(tuple.is_uncertain && !tuple.is_former, is_added);
             Ok(Some(tuple))
         })
     }

@@ -35,6 +35,13 @@ impl Changes {
         }
     }
 
+    /// Removes and returns the changes of former members.
+    pub fn take_former_tuples(&mut self) -> Self {
+        let take_tuples =
+            |tuples: &mut Vec<Tuple>| tuples.extract_if(.., |own| own.is_former).collect();
+        Self { removed: take_tuples(&mut self.removed), added: take_tuples(&mut self.added) }
+    }
+
     /// `convert` must give equal tuples equal results, whether they are added or not.
     pub fn convert_tuples(
         self,

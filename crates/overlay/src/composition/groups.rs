@@ -47,8 +47,11 @@ impl Groups {
         for (tuple, is_added) in input.into_tuples() {
             let key = tuple.encode_key(&grouping.keys, parameters)?.0;
             let group = change_group(&mut self.unchanged, &mut self.changed, &key);
-            group.references.count_change(true, is_added);
             group.pending_members.count_change(tuple.is_pending, is_added);
+            if tuple.is_former {
+                continue;
+            }
+            group.references.count_change(true, is_added);
             group.counts.resize(aggregates.len(), InputCounts::default());
             for (index, accumulator) in self.accumulators.iter_mut().enumerate() {
                 let group = (&key[..], &mut group.counts[index]);
@@ -71,6 +74,7 @@ impl Groups {
             let old = group.row.take();
             if !group.references.is_positive() {
                 output.removed.extend(old);
+                self.unchanged.extend(group.pending_members.is_positive().then_some((key, group)));
                 continue;
             }
             group.row = Some(self.create_row(grouping, &key, &group)?);
@@ -84,7 +88,7 @@ impl Groups {
         let first = self.members.find_first(key).cloned();
         let first = first.unwrap_or_else(|| Tuple { outer_key: key.to_vec(), ..Tuple::default() });
         let is_pending = group.pending_members.is_positive();
-        let mut row = Tuple { key: key.to_vec(), is_pending, ..first };
+        let mut row = Tuple { key: key.to_vec(), is_pending, may_lack_siblings: false, ..first };
         row.values.resize(grouping.input_column_count, Value::Null);
         for (index, aggregate) in grouping.aggregates.iter().enumerate() {
             let combined = self.accumulators[index].combine_inputs(aggregate, key);

@@ -68,7 +68,7 @@ impl Join {
             let is_pending = results.iter().flatten().any(|own| own.is_pending);
             row.is_pending |= is_pending;
             for expr in &block.columns {
-                row.push_cell(match results {
+                let mut cell = match results {
                     [None, _] => Value::Null.into(),
                     [Some(result), None] => result.evaluate(expr, parameters)?,
                     _ if is_pending => Value::Unknown.into(),
@@ -77,7 +77,13 @@ impl Join {
                             "more than one row returned by a subquery used as an expression";
                         return Err(EvaluationError::InvalidArgument(message));
                     }
-                });
+                };
+                if row.may_lack_partners {
+                    cell.value =
+                        if cell.value == Value::Null { Value::Unknown } else { cell.value };
+                    cell.is_predicted = cell.value != Value::Unknown;
+                }
+                row.push_cell(cell);
             }
             Ok(row)
         })
@@ -96,7 +102,7 @@ impl Join {
         let parents = parents.convert_tuples(|parent, _| {
             Ok(Some(Tuple { outer_key: parent.encode_columns(key_columns), ..parent }))
         })?;
-        let unmatched = self.list_unmatched_parents(&keys);
+        let unmatched = self.list_unmatched_parents(&keys, parent_columns);
         let mut output =
             self.apply_changes((matched, key_columns), parents, |mut row, [parent, _]| {
                 row.key.push(1);
@@ -108,16 +114,34 @@ impl Join {
                     row.values[column] = parent.values[column].clone();
                 }
                 row.is_pending |= parent.is_pending;
+                row.may_lack_siblings |= parent.may_lack_partners;
                 Ok(row)
             })?;
         output.removed.extend(unmatched);
-        output.added.extend(self.list_unmatched_parents(&keys));
+        output.added.extend(self.list_unmatched_parents(&keys, parent_columns));
         Ok(output)
     }
 
-    fn list_unmatched_parents(&self, keys: &HashSet<Vec<u8>>) -> Vec<Tuple> {
+    fn list_unmatched_parents(
+        &self,
+        keys: &HashSet<Vec<u8>>,
+        parent_columns: &[usize],
+    ) -> Vec<Tuple> {
         let keys = keys.iter().filter(|key| self.rows.find_first(key).is_none());
         let parents = keys.flat_map(|key| self.partners.iter_values(key));
-        parents.map(|own| Tuple { key: [&own.key[..], &[0]].concat(), ..own.clone() }).collect()
+        let create_row = |parent: &Tuple| {
+            let mut row = Tuple { key: [&parent.key[..], &[0]].concat(), ..parent.clone() };
+            row.may_lack_siblings |= row.may_lack_partners;
+            for (column, value) in row.values.iter_mut().enumerate() {
+                if parent.may_lack_partners
+                    && *value == Value::Null
+                    && !parent_columns.contains(&column)
+                {
+                    *value = Value::Unknown;
+                }
+            }
+            row
+        };
+        parents.map(create_row).collect()
     }
 }

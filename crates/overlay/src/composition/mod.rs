@@ -12,6 +12,7 @@ mod windows;
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use muster_plan::{
     Collation, ComposedQuery, EvaluationError, Part, QueryPlan, SortKey, Type, Value,
 };
@@ -23,11 +24,29 @@ use crate::{QueryResult, Row, RowList};
 
 type Result<T> = std::result::Result<T, EvaluationError>;
 
+/// What a composed query reads of one part.
+pub struct PartInput<'a> {
+    pub plan: &'a QueryPlan,
+    pub result: &'a QueryResult,
+    /// See [`crate::Overlay::list_replaced_members`].
+    pub replaced_members: RowList,
+    /// That of the part's membership.
+    pub ordinal: u64,
+}
+
+#[derive(Default)]
+struct PartState {
+    rows: RowList,
+    replaced_members: RowList,
+    is_other_awaiting: bool,
+    ordinal: u64,
+}
+
 /// The state of one composed query with fixed parameters.
 #[derive(Default)]
 pub struct Composition {
     /// By part: the rows that `block` reflects. Empty before the first update.
-    part_rows: Vec<RowList>,
+    parts: Vec<PartState>,
     /// By part: the sort keys from which the ranks in `block` were computed.
     rank_keys: Vec<Vec<SortKey>>,
     block: BlockState,
@@ -35,26 +54,28 @@ pub struct Composition {
 }
 
 impl Composition {
-    /// `parts` has the plan and the result of each part. Returns `None` if one of them is from a
+    /// Returns `None` if one of `parts` is from a
     /// catalog in which the part had other columns. The result shares its unchanged rows with `previous`.
     pub fn update_result(
         &mut self,
         query: &ComposedQuery,
         parameters: &[Value],
-        parts: &[(&QueryPlan, &QueryResult)],
+        parts: &[PartInput],
         previous: Option<&Arc<QueryResult>>,
     ) -> Option<Result<Arc<QueryResult>>> {
         let rank_keys =
-            query.parts.iter().zip(parts).map(|(part, (plan, _))| find_rank_keys(part, plan));
+            query.parts.iter().zip(parts).map(|(part, input)| find_rank_keys(part, input.plan));
         let rank_keys: Vec<_> = rank_keys.collect::<Option<_>>()?;
         if rank_keys != self.rank_keys {
             *self = Self { rank_keys, ..Self::default() };
         }
-        let is_first = self.part_rows.is_empty();
-        self.part_rows.resize_with(parts.len(), RowList::default);
-        let changes = parts.iter().enumerate().map(|(index, (_, result))| {
-            self.replace_part_rows(index, query.parts[index].columns.len(), &result.rows)
-        });
+        let is_first = self.parts.is_empty();
+        self.parts.resize_with(parts.len(), PartState::default);
+        let has_advanced =
+            parts.iter().zip(&self.parts).any(|(new, old)| new.ordinal != old.ordinal);
+        self.block.hold_written_rows(has_advanced);
+        let changes = (0..parts.len())
+            .map(|index| self.replace_part(index, query.parts[index].columns.len(), parts));
         let mut update =
             Update { parts: changes.collect(), parameters, is_first, is_uncertain: false };
         let changes = match self.block.update_result(&query.block, &mut update) {
@@ -69,8 +90,7 @@ impl Composition {
             self.rows.remove_row(create_row(tuple).get_sort_key());
         }
         changes.added.into_iter().for_each(|tuple| self.rows.insert_row(create_row(tuple).into()));
-        let has_flag =
-            |flag: fn(&QueryResult) -> bool| parts.iter().any(|(_, result)| flag(result));
+        let has_flag = |flag: fn(&QueryResult) -> bool| parts.iter().any(|part| flag(part.result));
         let result = QueryResult {
             rows: std::mem::take(&mut self.rows),
             is_complete: !has_flag(|result| !result.is_complete),
@@ -83,14 +103,51 @@ impl Composition {
         Some(Ok(result))
     }
 
-    fn replace_part_rows(&mut self, index: usize, column_count: usize, rows: &RowList) -> Changes {
-        let old_rows = std::mem::replace(&mut self.part_rows[index], rows.clone());
-        let read_row =
-            |(_, row): (_, &Arc<Row>)| Tuple::from_row(row, column_count, &self.rank_keys[index]);
+    /// The [`PartInput::ordinal`] of each part at the last update.
+    pub fn iter_ordinals(&self) -> impl Iterator<Item = u64> {
+        self.parts.iter().map(|part| part.ordinal)
+    }
+
+    fn replace_part(&mut self, index: usize, column_count: usize, parts: &[PartInput]) -> Changes {
+        let PartInput { result, replaced_members, ordinal, .. } = &parts[index];
+        let mut others = parts.iter().enumerate().filter(|(own, _)| *own != index);
+        let new = PartState {
+            rows: result.rows.clone(),
+            replaced_members: replaced_members.clone(),
+            is_other_awaiting: others.any(|(_, part)| part.result.is_awaiting_confirmation),
+            ordinal: *ordinal,
+        };
+        let old = std::mem::replace(&mut self.parts[index], new);
+        let new = &self.parts[index];
+        let read_row = |row: &Row, state: &PartState| Tuple {
+            may_lack_partners: state.is_other_awaiting && row.has_pending_writes(),
+            ..Tuple::from_row(row, column_count, &self.rank_keys[index])
+        };
         let mut changes = Changes::default();
-        for difference in RowList::iter_differences(&old_rows, rows) {
-            changes.removed.extend(difference.old.map(read_row));
-            changes.added.extend(difference.new.map(read_row));
+        for difference in RowList::iter_differences(&old.rows, &new.rows) {
+            changes.removed.extend(difference.old.map(|(_, row)| read_row(row, &old)));
+            changes.added.extend(difference.new.map(|(_, row)| read_row(row, new)));
+        }
+        if old.is_other_awaiting != new.is_other_awaiting {
+            let changed_keys = HashSet::from_iter(changes.added.iter().map(|own| own.key.clone()));
+            let is_unchanged =
+                |row: &&Arc<Row>| row.has_pending_writes() && !changed_keys.contains(row.get_key());
+            for row in new.rows.iter().filter(is_unchanged) {
+                changes.replace_tuple(Some(read_row(row, &old)), Some(&read_row(row, new)));
+            }
+        }
+        let read_member = |(_, row): (_, &Arc<Row>)| {
+            let tuple = read_row(row, new);
+            Tuple {
+                key: [&tuple.key[..], b"former"].concat(),
+                is_pending: true,
+                is_former: true,
+                ..tuple
+            }
+        };
+        for difference in RowList::iter_differences(&old.replaced_members, &new.replaced_members) {
+            changes.removed.extend(difference.old.map(read_member));
+            changes.added.extend(difference.new.map(read_member));
         }
         changes
     }

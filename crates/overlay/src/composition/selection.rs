@@ -48,11 +48,15 @@ pub(super) struct Pages {
     uncertain_keys: HashSet<Vec<u8>>,
     /// Valid only for an uncorrelated block.
     pub has_more_rows: bool,
+    /// The next changes are a checkpoint's, so a pending row that they push out of the range stays.
+    pub has_advanced: bool,
+    /// The keys of the tuples that have stayed.
+    held_keys: HashSet<Vec<u8>>,
 }
 
 impl Pages {
     pub fn is_uncertain(&self) -> bool {
-        !self.uncertain_keys.is_empty()
+        !self.uncertain_keys.is_empty() || !self.held_keys.is_empty()
     }
 
     /// `is_scalar` says that the result must not exceed `range`.
@@ -63,6 +67,7 @@ impl Pages {
         input: Changes,
     ) -> Changes {
         let keys = HashSet::from_iter(input.iter_tuples().map(|tuple| tuple.outer_key.clone()));
+        let shown_rows = self.list_holdable_rows(&input);
         // A prediction neither removes a written row from a first page nor pushes another row out.
         let adds_uncertain_rows = range.start == 0 && !range.is_empty() && !is_scalar;
         for (tuple, is_added) in input.into_tuples() {
@@ -84,6 +89,10 @@ impl Pages {
                 rows.iter_mut().skip(room).for_each(|row| row.is_pending = true);
                 rows.extend(self.uncertain_input.iter_values(&key).cloned());
             }
+            let is_out = |held: &&Tuple| rows.iter().all(|row| row.key != held.key);
+            let held_rows = Vec::from_iter(shown_rows.iter().filter(is_out).cloned());
+            self.held_keys = held_rows.iter().map(|row| row.key.clone()).collect();
+            rows.extend(held_rows);
             let is_cut = range.start > 0 || self.has_more_rows || rows.len() > range.len();
             match is_cut && self.uncertain_input.find_first(&key).is_some() {
                 true => self.uncertain_keys.insert(key.clone()),
@@ -92,6 +101,22 @@ impl Pages {
             self.replace_page(key, rows, &mut output);
         }
         output
+    }
+
+    /// The pending rows of an uncorrelated block's page that stay whatever their positions after `input`.
+    fn list_holdable_rows(&self, input: &Changes) -> Vec<Tuple> {
+        if !self.has_advanced && self.held_keys.is_empty() {
+            return Vec::new();
+        }
+        let mut changed_rows = HashMap::from_iter(input.removed.iter().map(|own| (&own.key, None)));
+        changed_rows.extend(input.added.iter().map(|own| (&own.key, Some(own))));
+        let rows = self.output.values().flatten().filter_map(|old| {
+            let row = changed_rows.get(&old.key).copied().unwrap_or(Some(old))?;
+            let is_still_held = self.held_keys.contains(&old.key) && row.sort_key == old.sort_key;
+            (old.is_pending && row.is_pending && (self.has_advanced || is_still_held))
+                .then(|| row.clone())
+        });
+        rows.collect()
     }
 
     fn select_page(&mut self, key: &[u8], range: &Range<usize>) -> Vec<Tuple> {

@@ -22,6 +22,12 @@ pub(super) struct Tuple {
     pub is_pending: bool,
     /// A predicted or unknown value has decided its presence or its position.
     pub is_uncertain: bool,
+    /// It is pending, and another part awaits confirmation, so it may have partners that the device lacks.
+    pub may_lack_partners: bool,
+    /// It is joined to such a tuple, so its group may lack members.
+    pub may_lack_siblings: bool,
+    /// It is a member that a write removes or replaces. It only marks its group as pending.
+    pub is_former: bool,
 }
 
 #[derive(Clone, PartialEq)]

@@ -146,6 +146,14 @@ impl Display {
         self.entries.get(key).is_some_and(|entry| entry.is_undecided)
     }
 
+    pub fn list_replaced_members(&self) -> RowList {
+        let entries =
+            self.entries.values().filter(|own| own.row.iter().all(|row| row.has_pending_writes()));
+        let mut members = Vec::from_iter(entries.filter_map(|entry| entry.member.clone()));
+        members.sort_unstable_by(|left, right| left.get_sort_key().cmp(right.get_sort_key()));
+        members.into_iter().collect()
+    }
+
     /// The members that the last result removes, moves back or doubts for a write after `watermark`.
     pub fn count_removals(&self, log: &Log, watermark: MutationId) -> usize {
         let is_removed = |entry: &&PendingEntry| {
