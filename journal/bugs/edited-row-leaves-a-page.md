@@ -7,7 +7,6 @@
 **Cause.** Such a query is composed. Its part has a larger limit, and the composition cut the page without the rule of a list's window.
 
 **Fix.** A pending row that a checkpoint moves out of a query's own page stays while it is pending, until a write moves it. The result awaits confirmation.
+The keys of those rows are stored with the retained rows, so a restart keeps them.
 
-**Open.** The composition stores nothing, so a restart drops such a row. `page_keeps_written_row_after_restart.py` is expected to fail.
-
-**Cost.** None was measured. **Test.** `composed_drops_written_row.py`.
+**Cost.** None was measured. **Tests.** `composed_drops_written_row.py` and `page_keeps_written_row_after_restart.py`.

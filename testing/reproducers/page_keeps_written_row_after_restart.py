@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""In a list with `LIMIT :count`, an edited row that another writer has pushed beyond the limit is gone after a restart.
+"""In a list with `LIMIT :count`, an edited row that another writer has pushed beyond the limit stays after a restart.
 
 A row lock keeps the edit pending.
 
@@ -25,4 +25,4 @@ def check(cluster, has_trigger):
     require_promise(5 in device.get_ids("first_page"), f"the edited row is missing from {device.get_ids('first_page')}")
 
 
-run_reproducer(check, known_failure="the edited row is missing from")
+run_reproducer(check)

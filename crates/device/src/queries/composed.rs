@@ -74,7 +74,7 @@ impl Queries {
         let composed = self.by_id.iter().filter(|(_, query)| query.composed.is_some());
         for id in composed.map(|(&id, _)| id).collect::<Vec<_>>() {
             let mut composed = self.get_query(id).composed.take();
-            composed.iter_mut().for_each(|own| self.update_composed(own));
+            composed.iter_mut().for_each(|own| self.update_composed(id, own));
             self.get_query(id).composed = composed;
         }
     }
@@ -99,7 +99,7 @@ impl Queries {
         ids.iter().all(|id| get_position(id) == get_position(&ids[0])).then_some(ids)
     }
 
-    fn update_composed(&mut self, composed: &mut Composed) {
+    fn update_composed(&mut self, id: QueryId, composed: &mut Composed) {
         let Some(input_ids) = self.find_composed_inputs(composed) else {
             (composed.rows, composed.error, composed.part_rows) = Default::default();
             return;
@@ -112,6 +112,12 @@ impl Queries {
             && part_rows.iter().zip(&composed.part_rows).all(|(new, old)| new.is_same(old))
         {
             return;
+        }
+        let (key, record_id) = (&self.by_id[&id].key, parts().find_map(Query::get_record_id));
+        if composed.part_rows.is_empty() {
+            // Without them the result is still the parts' rows plus the pending writes.
+            let (held_keys, _) = self.store.load_retained_rows(key, record_id).unwrap_or_default();
+            composed.composition.stored_keys = held_keys;
         }
         let inputs = parts().zip(&input_ids).zip(&part_rows).map(|((part, &id), rows)| {
             Some(PartInput {
@@ -143,6 +149,12 @@ impl Queries {
             _ => (composed.rows, composed.error) = (Rows(None), None),
         }
         composed.part_rows = part_rows;
+        let held_keys = composed.composition.encode_held_keys();
+        if let Some(record_id) = record_id.filter(|_| held_keys != composed.composition.stored_keys)
+            && self.store.save_retained_rows(key, record_id, &held_keys, 0).is_ok()
+        {
+            composed.composition.stored_keys = held_keys;
+        }
     }
 
     pub(super) fn find_oldest_part(&self, composed: &Composed) -> Option<&Query> {

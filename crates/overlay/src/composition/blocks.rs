@@ -70,7 +70,7 @@ pub(super) struct BlockState {
     groups: Groups,
     windows: Vec<Partitions>,
     distinct: Distinct,
-    pages: Pages,
+    pub pages: Pages,
     /// Conditions and keys that have a predicted or unknown value.
     uncertain_decisions: Counter,
 }
@@ -78,11 +78,6 @@ pub(super) struct BlockState {
 impl BlockState {
     pub fn has_more_rows(&self) -> bool {
         self.pages.has_more_rows || self.input.branches.iter().any(Self::has_more_rows)
-    }
-
-    /// Call it on a query's own block before each update. See [`Pages::has_advanced`].
-    pub fn hold_written_rows(&mut self, has_advanced: bool) {
-        self.pages.has_advanced = has_advanced;
     }
 
     /// Returns the changes to the result of a query, or of a subquery in FROM.

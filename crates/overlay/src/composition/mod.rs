@@ -49,6 +49,8 @@ pub struct Composition {
     parts: Vec<PartState>,
     /// By part: the sort keys from which the ranks in `block` were computed.
     rank_keys: Vec<Vec<SortKey>>,
+    /// What the store has of [`Self::encode_held_keys`]. The first update starts with those rows.
+    pub stored_keys: Vec<u8>,
     block: BlockState,
     rows: RowList,
 }
@@ -67,13 +69,21 @@ impl Composition {
             query.parts.iter().zip(parts).map(|(part, input)| find_rank_keys(part, input.plan));
         let rank_keys: Vec<_> = rank_keys.collect::<Option<_>>()?;
         if rank_keys != self.rank_keys {
-            *self = Self { rank_keys, ..Self::default() };
+            *self = Self {
+                rank_keys,
+                stored_keys: std::mem::take(&mut self.stored_keys),
+                ..Self::default()
+            };
         }
         let is_first = self.parts.is_empty();
         self.parts.resize_with(parts.len(), PartState::default);
         let has_advanced =
             parts.iter().zip(&self.parts).any(|(new, old)| new.ordinal != old.ordinal);
-        self.block.hold_written_rows(has_advanced);
+        self.block.pages.has_advanced = has_advanced;
+        if is_first {
+            let keys: Vec<Vec<u8>> = postcard::from_bytes(&self.stored_keys).unwrap_or_default();
+            self.block.pages.held_keys = keys.into_iter().collect();
+        }
         let changes = (0..parts.len())
             .map(|index| self.replace_part(index, query.parts[index].columns.len(), parts));
         let mut update =
@@ -82,7 +92,8 @@ impl Composition {
             Ok(changes) => changes,
             Err(error) => {
                 // Only some of the steps have applied the changes.
-                *self = Self::default();
+                *self =
+                    Self { stored_keys: std::mem::take(&mut self.stored_keys), ..Self::default() };
                 return Some(Err(error));
             }
         };
@@ -106,6 +117,15 @@ impl Composition {
     /// The [`PartInput::ordinal`] of each part at the last update.
     pub fn iter_ordinals(&self) -> impl Iterator<Item = u64> {
         self.parts.iter().map(|part| part.ordinal)
+    }
+
+    /// The keys of the pending rows that stay beyond the query's LIMIT. It is empty without any.
+    pub fn encode_held_keys(&self) -> Vec<u8> {
+        let keys = Vec::from_iter(&self.block.pages.held_keys);
+        if keys.is_empty() {
+            return Vec::new();
+        }
+        postcard::to_extend(&keys, Vec::new()).expect("serializing to a Vec cannot fail")
     }
 
     fn replace_part(&mut self, index: usize, column_count: usize, parts: &[PartInput]) -> Changes {

@@ -1,5 +1,6 @@
 //! DISTINCT, OFFSET and LIMIT, over tuples that have their sort keys.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
@@ -49,9 +50,10 @@ pub(super) struct Pages {
     /// Valid only for an uncorrelated block.
     pub has_more_rows: bool,
     /// The next changes are a checkpoint's, so a pending row that they push out of the range stays.
+    /// It is set only for the block of the query itself.
     pub has_advanced: bool,
     /// The keys of the tuples that have stayed.
-    held_keys: HashSet<Vec<u8>>,
+    pub held_keys: BTreeSet<Vec<u8>>,
 }
 
 impl Pages {
@@ -68,6 +70,7 @@ impl Pages {
     ) -> Changes {
         let keys = HashSet::from_iter(input.iter_tuples().map(|tuple| tuple.outer_key.clone()));
         let shown_rows = self.list_holdable_rows(&input);
+        self.held_keys.retain(|key| shown_rows.iter().any(|row| row.key == *key));
         // A prediction neither removes a written row from a first page nor pushes another row out.
         let adds_uncertain_rows = range.start == 0 && !range.is_empty() && !is_scalar;
         for (tuple, is_added) in input.into_tuples() {
@@ -107,6 +110,10 @@ impl Pages {
     fn list_holdable_rows(&self, input: &Changes) -> Vec<Tuple> {
         if !self.has_advanced && self.held_keys.is_empty() {
             return Vec::new();
+        }
+        if self.output.is_empty() {
+            let is_held = |row: &&Tuple| row.is_pending && self.held_keys.contains(&row.key);
+            return input.added.iter().filter(is_held).cloned().collect();
         }
         let mut changed_rows = HashMap::from_iter(input.removed.iter().map(|own| (&own.key, None)));
         changed_rows.extend(input.added.iter().map(|own| (&own.key, Some(own))));
