@@ -1,4 +1,4 @@
-"""Discarding one write rejects later writes that do not need it, as `dependency_rejected`.
+"""Discarding one write must not reject later writes that do not need it.
 
 One later write passes through another branch of OR, and the guards of the others read other rows.
 Control: the first write is rejected by a constraint, and is not discarded.
@@ -38,4 +38,4 @@ def check(cluster, has_trigger):
     require_promise(not unexpected, f"{len(unexpected)} of 5 independent writes were rejected: {unexpected}")
 
 
-run_reproducer(check, known_failure="of 5 independent writes were rejected")
+run_reproducer(check)

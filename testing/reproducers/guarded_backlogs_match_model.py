@@ -41,6 +41,7 @@ SPELLINGS = [UPDATE + " AND " + guard for guard in [
     "nullif(revision, :revision) IS NULL",
     "NOT (revision - :revision <> 0)",
     "(:revision::int IS NULL OR revision = :revision)",
+    "next_revision = :revision::int + 1",
     "CASE revision WHEN :revision THEN true ELSE false END",
     "(revision, 1) = (:revision::int, 1)",
     "(SELECT count(*) FILTER (WHERE own.revision = :revision::int) FROM {t} AS own WHERE own.id = {t}.id) <> 0",
@@ -66,7 +67,8 @@ class Case:
         self.description = f"{self.table} ({code_type}, {condition}, shown: {self.is_shown}): {spelling}"
         self.schema = f"""
             CREATE TABLE {{t}} (id int PRIMARY KEY, owner_id int NOT NULL, code {code_type} NOT NULL, revision int NOT NULL,
-                body text NOT NULL CHECK (body <> ''), is_deleted boolean NOT NULL DEFAULT false);
+                body text NOT NULL CHECK (body <> ''), is_deleted boolean NOT NULL DEFAULT false,
+                next_revision int GENERATED ALWAYS AS (revision + 1) STORED);
             {index_sql};
             INSERT INTO {{t}} SELECT n, 1, 'code' || n, 1, 'original' FROM generate_series(1, {ROW_COUNT}) n;""".format(t=self.table)
         owner = "{t}.owner_id = :auth_owner_id AND "

@@ -130,6 +130,10 @@ impl<'a> Compiler<'a> {
             if !predictions.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, predictions)).to_string().as_bytes()));
             }
+            let names = Vec::from_iter(plan.statements.iter().flat_map(|own| &own.generated_columns));
+            if !names.is_empty() {
+                ids.push(hash_bytes(json!((plan.id, names)).to_string().as_bytes()));
+            }
         }
         let secured_tables = self.secured_tables;
         ids.extend(secured_tables.iter().map(|own| hash_bytes(json!(own).to_string().as_bytes())));
@@ -323,10 +327,13 @@ impl<'a> Compiler<'a> {
         definition.annotations.add_defaults(&self.default_annotations);
         let mut mutation = compile_mutation(self.schema, &definition, &mut self.references)?;
         check_parameter_types(self.schema, &definition, &mutation.plan)?;
-        // Predictions affect only what a device shows, so the id does not depend on them.
+        // Predictions and generated columns do not change what the SQL does, so the id omits them.
         compute_id(&mutation.plan, source.line)?;
         let mut identity = mutation.plan.clone();
-        identity.statements.iter_mut().for_each(|statement| statement.predictions.clear());
+        for statement in &mut identity.statements {
+            statement.predictions.clear();
+            statement.generated_columns.clear();
+        }
         mutation.plan.id = compute_id(&identity, source.line)?;
         self.add_statements(MUTATIONS_FILE, &definition, &mutation.plan.parameters, "");
         self.mutations.push(mutation);

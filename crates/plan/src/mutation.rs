@@ -37,6 +37,9 @@ pub struct Statement {
     /// The parameter after the mutation's last is the device's clock. The id does not cover them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub predictions: Vec<(usize, Expr)>,
+    /// The generated columns that read an updated one. The id does not cover them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub generated_columns: Vec<Name>,
     /// `None` for exactly one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub row_count: Option<RowCount>,

@@ -1,10 +1,15 @@
 //! The frames of each direction, in every protocol version that a node serves.
 
 use crate::frame::{BASE_VERSION, FrameError, PROTOCOL_VERSION, decode_frame, encode_frame};
-use crate::{ClientMessage, ServerMessage, SetRequest, version_1};
+use crate::{ClientMessage, PushedMutation, ServerMessage, SetRequest, version_1};
 
 pub fn encode_client_frame(messages: &[ClientMessage]) -> Vec<u8> {
-    let is_new = messages.iter().any(|own| matches!(own, ClientMessage::RecordedClaims(_)));
+    let is_new = messages.iter().any(|own| match own {
+        ClientMessage::Push(push) => {
+            push.mutations.iter().any(|own| matches!(own, PushedMutation::DiscardCall { .. }))
+        }
+        _ => matches!(own, ClientMessage::RecordedClaims(_)),
+    });
     encode_frame(
         if is_new { PROTOCOL_VERSION } else { BASE_VERSION },
         messages,

@@ -147,6 +147,9 @@ pub enum PushedMutation {
     Tombstone,
     /// Rejects the mutation as `discarded`, unless it is already decided.
     Discard,
+    /// A discard whose rejection records the call, so that only the writes that rest on it are
+    /// rejected too. A large argument is NULL. Since version 3.
+    DiscardCall { definition: DefinitionId, parameters: Bytes },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

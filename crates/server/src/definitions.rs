@@ -187,11 +187,20 @@ impl Definitions {
     pub fn bind_mutation(&self, mutation: &PushedMutation) -> Result<Mutation, WireError> {
         let reject =
             |code: &str, reason| Ok(Mutation::Reject { code: code.to_owned(), reason, call: None });
+        let discard = |call| Mutation::Reject {
+            code: "discarded".to_owned(),
+            reason: "the write was discarded on the device".to_owned(),
+            call,
+        };
         let (definition, encoded) = match mutation {
             PushedMutation::Run { definition, parameters } => (definition, parameters),
             PushedMutation::Tombstone => return Ok(Mutation::Tombstone),
-            PushedMutation::Discard => {
-                return reject("discarded", "the write was discarded on the device".into());
+            PushedMutation::Discard => return Ok(discard(None)),
+            PushedMutation::DiscardCall { definition, parameters } => {
+                let plan = self.mutations.get(definition).filter(|_| parameters.len() <= MUTATION_SIZE_MAX);
+                return Ok(discard(plan.and_then(|plan| {
+                    Some((plan.clone(), decode_parameters(&plan.parameters, parameters).ok()?))
+                })));
             }
         };
         let Some(plan) = self.mutations.get(definition) else {

@@ -281,7 +281,7 @@ impl Dispatcher {
         self.blocked_tables.record_fetch(get_table(&batch, registry), registry.now);
         let scanned_sets = program.large_sets.filter(|_| program.is_direct());
         let row_count_max = scanned_sets.map(|limits| limits.row_count);
-        let row_limit = row_count_max.unwrap_or(self.options.view_row_count_max) + 1;
+        let row_limit = row_count_max.unwrap_or(program.get_row_count_max(&self.options)) + 1;
         let anchors = slices.iter().filter(|_| key.is_anchor);
         let encoder = SliceEncoder {
             program: program.clone(),

@@ -317,7 +317,7 @@ impl Maintainer {
         }
         self.registry.scheduler.record_result(batch.key.route, &result);
         let snapshot = Arc::new(result.snapshot);
-        let row_count_max = self.options.view_row_count_max;
+        let row_count_max = program.get_row_count_max(&self.options);
         for (slice, (row_count, rows)) in batch.slices.iter().zip(result.slices) {
             self.registry.update_view(slice.view, |view, events| {
                 if program.large_sets.is_some_and(|limits| row_count > limits.row_count)

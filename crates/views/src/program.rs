@@ -13,6 +13,7 @@ use muster_plan::{
 };
 use muster_stream::{encode_set_entry, hash_unselected_values};
 
+use crate::options::EngineOptions;
 use crate::LargeSetOptions;
 use crate::delegation::{DelegatedParts, Delegation};
 use crate::error::ViewError;
@@ -59,6 +60,11 @@ pub(crate) struct SourceAccess {
 }
 
 impl Program {
+    /// A device's verdicts have no such limit, because no user could narrow that query.
+    pub fn get_row_count_max(&self, options: &EngineOptions) -> usize {
+        if self.is_verdict { i32::MAX as usize } else { options.view_row_count_max }
+    }
+
     pub fn new(
         plan: Arc<QueryPlan>,
         first_route: usize,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use muster_plan::{Action, ColumnRef, Expr, RowCount, RowLookup, Statement, Table, Type};
+use muster_plan::{Action, ColumnRef, Expr, Name, RowCount, RowLookup, Statement, Table, Type};
 
 use super::target_rows::{TargetRows, classify_target_rows};
 use super::{BoundStatement, TARGET, create_unknown};
@@ -12,6 +12,7 @@ use crate::expr_tree::{
     TableBuilder, collect_columns, contains_unknown, get_column_equality, reads_rows,
     rewrite_leaves,
 };
+use crate::syntax::{self, NodeKind, parse_expression};
 
 impl BoundStatement<'_> {
     /// The row count of statement `index` of `definition`, which declares none.
@@ -78,6 +79,7 @@ impl BoundStatement<'_> {
             rows: Vec::new(),
             assignments: Vec::new(),
             predictions: Vec::new(),
+            generated_columns: Vec::new(),
             row_count,
             filter: None,
             conflict: None,
@@ -135,6 +137,24 @@ impl BoundStatement<'_> {
             .filter_map(|(index, expr)| Some((*index, self.plan_prediction(expr, &rows[0].table)?)))
             .collect();
         Statement { rows, assignments, predictions, filter, ..statement }
+    }
+
+    /// The value of [`Statement::generated_columns`] for `statement`, which this is the bound form of.
+    pub fn list_generated_columns(&self, statement: &syntax::Statement) -> Vec<Name> {
+        let assignments = match statement {
+            syntax::Statement::Update { assignments, .. } => assignments,
+            syntax::Statement::Insert { conflict: Some(clause), .. } => &clause.assignments,
+            _ => return Vec::new(),
+        };
+        let may_be_updated = |kind: &NodeKind| match kind {
+            NodeKind::Column(name) => assignments.iter().any(|(own, _)| name.last() == Some(own)),
+            _ => matches!(kind, NodeKind::Unsupported(_)) && !assignments.is_empty(),
+        };
+        let columns = self.binder.relations[TARGET].table.columns.iter().filter(|column| {
+            let mut nodes = column.generation.iter().map(|own| parse_expression(own));
+            nodes.any(|node| node.is_none_or(|own| own.contains(may_be_updated)))
+        });
+        columns.map(|own| own.name.clone()).collect()
     }
 
     /// The value of [`Statement::filter`]. A condition on another row is unknown.

@@ -160,7 +160,7 @@ impl Dependencies {
         let selector = Arc::new(call.select_target_rows(table));
         // A statement that need not find a row can be accepted without having replaced the value.
         let needs_row = statement.row_count != Some(RowCount::Any);
-        for name in &call.outline.updated_columns {
+        for name in call.outline.updated_columns.iter().chain(&statement.generated_columns) {
             if !updated_columns.contains(name) {
                 updated_columns.push(name.clone());
             }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use muster_plan::{DefinitionId, Value, encode_row};
 use muster_protocol::{
     Checkpoint, ClientMessage, Dependency, Push, PushReply, PushSummary, PushedMutation, Receipt,
     RecordedClaims, Replay, StreamCursor, StreamState,
@@ -17,6 +18,9 @@ use crate::{Error, MutationId};
 const PUSH_MUTATION_COUNT_MAX: u64 = 500;
 /// A push ends with the mutation that takes its arguments or its dependencies past this many bytes.
 const PUSH_SIZE_MAX: usize = 256 << 10;
+
+/// A discard omits larger arguments, which exceed the size of an index key.
+const DISCARDED_VALUE_SIZE_MAX: usize = 4 << 10;
 
 /// A push above this size can outlast a connection.
 const LARGE_PUSH_SIZE: usize = 2 << 10;
@@ -118,7 +122,7 @@ impl WriteLog {
     }
 
     /// The push that starts at `first_id` and ends by `end_id`, with its size in bytes.
-    fn load_push(&self, first_id: MutationId, end_id: MutationId) -> Result<(Push, usize), Error> {
+    fn load_push(&mut self, first_id: MutationId, end_id: MutationId) -> Result<(Push, usize), Error> {
         let Verdicts { decided_id, verified_id, lost_after_us, .. } = self.verdicts;
         let mut is_replay = first_id <= decided_id;
         let last_id = (self.streams.get_stream_end(first_id))
@@ -132,11 +136,18 @@ impl WriteLog {
             mutations.truncate(discard_count);
             (is_replay, size) = (false, 0);
         }
-        let mut dependencies = Vec::new();
+        let (mut dependencies, mut added_size) = (Vec::new(), 0);
         for (id, index) in (first_id..).zip(0..mutations.len() as u32) {
-            if size_of_val(&dependencies[..]) >= PUSH_SIZE_MAX {
+            if added_size + size_of_val(&dependencies[..]) >= PUSH_SIZE_MAX {
                 mutations.truncate(index as usize);
                 break;
+            }
+            let pushed = &mut mutations[index as usize];
+            if *pushed == PushedMutation::Discard
+                && let Some((definition, parameters)) = self.load_discarded_call(id)
+            {
+                added_size += parameters.len();
+                *pushed = PushedMutation::DiscardCall { definition, parameters: parameters.into() };
             }
             let cursors = self
                 .dependencies
@@ -145,7 +156,7 @@ impl WriteLog {
             dependencies.extend(cursors.map(|cursor| Dependency { index, cursor }));
         }
         let ids = first_id..first_id + mutations.len() as u64;
-        size += size_of_val(&dependencies[..]);
+        size += added_size + size_of_val(&dependencies[..]);
         let receipts =
             is_replay.then(|| self.queue.load_receipts(first_id, ids.end - 1)).transpose()?;
         let StreamCursor { stream_id, sequence } = self.streams.get_cursor(first_id);
@@ -159,6 +170,14 @@ impl WriteLog {
             replay: receipts.map(|receipts| Replay { lost_after_us, receipts }),
         };
         Ok((push, size))
+    }
+
+    /// The definition and the encoded parameters. A write that cannot be read is discarded without them.
+    fn load_discarded_call(&mut self, id: MutationId) -> Option<(DefinitionId, Vec<u8>)> {
+        let mut mutation = self.queue.load_mutations(id..=id).ok()?.pop()?.mutation;
+        let values = mutation.parameters.iter_mut();
+        values.filter(|own| own.estimate_size() > DISCARDED_VALUE_SIZE_MAX).for_each(|own| *own = Value::Null);
+        Some((mutation.plan.id, encode_row(&mutation.parameters)))
     }
 
     /// Returns whether the rest of `push` need not be sent, because its reply is already known.

@@ -56,7 +56,7 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "action": statement.action,
         "assigned": outline.assigned_columns,
         "unlisted_count": outline.omitted_list.map(|(_, count)| count),
-        "written": Vec::from_iter(written),
+        "written": Vec::from_iter(written.chain(&statement.generated_columns)),
         "updated": outline.updated_columns,
         "incremented": outline.incremented_columns,
         "columns": Vec::from_iter(columns().map(|own| &own.name)),
