@@ -94,14 +94,20 @@ impl Rollbacks {
     fn add_rejections(&mut self, log: &Log, rejected_ids: &[MutationId]) {
         let Some(&first_id) = rejected_ids.iter().min() else { return };
         let rejected = rejected_ids.iter().filter_map(|&id| log.get_mutation(id));
+        let mut last_ids = HashMap::<_, MutationId>::default();
         for (id, write) in rejected.flat_map(|own| own.writes.iter().map(|write| (own.id, write))) {
             if write.action != Action::Update && !is_repeated_deletion(log, write, id) {
                 self.rows.entry(write.row.clone()).or_default().insert(None);
             }
             for &(column, _) in &write.assignments {
-                if !is_overwritten(log, &write.row, column, id) {
-                    self.add_column(&write.row, column);
-                }
+                let last_id = last_ids.entry((&write.row, column)).or_default();
+                *last_id = id.max(*last_id);
+            }
+        }
+        // A write that overwrites the last rejected value overwrites the earlier ones too.
+        for ((row, column), last_id) in last_ids {
+            if !is_overwritten(log, row, column, last_id) {
+                self.add_column(row, column);
             }
         }
         let rebase = log.get_range(0).rebase;

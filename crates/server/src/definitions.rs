@@ -197,7 +197,10 @@ impl Definitions {
             PushedMutation::Tombstone => return Ok(Mutation::Tombstone),
             PushedMutation::Discard => return Ok(discard(None)),
             PushedMutation::DiscardCall { definition, parameters } => {
-                let plan = self.mutations.get(definition).filter(|_| parameters.len() <= MUTATION_SIZE_MAX);
+                let plan = self
+                    .mutations
+                    .get(definition)
+                    .filter(|_| parameters.len() <= MUTATION_SIZE_MAX);
                 return Ok(discard(plan.and_then(|plan| {
                     Some((plan.clone(), decode_parameters(&plan.parameters, parameters).ok()?))
                 })));

@@ -101,7 +101,10 @@ impl PushQueue {
         check_push(&push)?;
         let mutation_count = push.mutations.len();
         let get_size = |mutation: &PushedMutation| match mutation {
-            PushedMutation::Run { parameters, .. } | PushedMutation::DiscardCall { parameters, .. } => MUTATION_OVERHEAD_SIZE + parameters.len(),
+            PushedMutation::Run { parameters, .. }
+            | PushedMutation::DiscardCall { parameters, .. } => {
+                MUTATION_OVERHEAD_SIZE + parameters.len()
+            }
             PushedMutation::Tombstone | PushedMutation::Discard => MUTATION_OVERHEAD_SIZE,
         };
         let receipts = push.replay.iter().flat_map(|replay| &replay.receipts);

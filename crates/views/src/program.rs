@@ -13,10 +13,10 @@ use muster_plan::{
 };
 use muster_stream::{encode_set_entry, hash_unselected_values};
 
-use crate::options::EngineOptions;
 use crate::LargeSetOptions;
 use crate::delegation::{DelegatedParts, Delegation};
 use crate::error::ViewError;
+use crate::options::EngineOptions;
 use crate::row::KeyedRow;
 use crate::row_pool::RowPool;
 use crate::work::ProgressCallback;

@@ -111,7 +111,9 @@ impl World {
             cursor.sequence += 1;
             let mut dependencies = push.dependencies.iter().filter(|own| own.index == index);
             let outcome = match mutation {
-                PushedMutation::Discard | PushedMutation::DiscardCall { .. } => Err(("discarded", Verdict::Tombstone)),
+                PushedMutation::Discard | PushedMutation::DiscardCall { .. } => {
+                    Err(("discarded", Verdict::Tombstone))
+                }
                 PushedMutation::Tombstone => Err(("lost", Verdict::Tombstone)),
                 _ if dependencies.any(|own| is_rejected(&tables, device_id, own.cursor)) => {
                     Err(("dependency_rejected", Verdict::Rejected))

@@ -122,7 +122,11 @@ impl WriteLog {
     }
 
     /// The push that starts at `first_id` and ends by `end_id`, with its size in bytes.
-    fn load_push(&mut self, first_id: MutationId, end_id: MutationId) -> Result<(Push, usize), Error> {
+    fn load_push(
+        &mut self,
+        first_id: MutationId,
+        end_id: MutationId,
+    ) -> Result<(Push, usize), Error> {
         let Verdicts { decided_id, verified_id, lost_after_us, .. } = self.verdicts;
         let mut is_replay = first_id <= decided_id;
         let last_id = (self.streams.get_stream_end(first_id))
@@ -176,7 +180,9 @@ impl WriteLog {
     fn load_discarded_call(&mut self, id: MutationId) -> Option<(DefinitionId, Vec<u8>)> {
         let mut mutation = self.queue.load_mutations(id..=id).ok()?.pop()?.mutation;
         let values = mutation.parameters.iter_mut();
-        values.filter(|own| own.estimate_size() > DISCARDED_VALUE_SIZE_MAX).for_each(|own| *own = Value::Null);
+        values
+            .filter(|own| own.estimate_size() > DISCARDED_VALUE_SIZE_MAX)
+            .for_each(|own| *own = Value::Null);
         Some((mutation.plan.id, encode_row(&mutation.parameters)))
     }
 

@@ -74,7 +74,9 @@ impl History {
         {
             *reached = sequence;
             match mutation {
-                PushedMutation::Tombstone | PushedMutation::Discard | PushedMutation::DiscardCall { .. } => {}
+                PushedMutation::Tombstone
+                | PushedMutation::Discard
+                | PushedMutation::DiscardCall { .. } => {}
                 _ if is_rejected => drop(database.rejected.insert((stream_id, sequence))),
                 _ => database.applied.push((stream_id, sequence)),
             }

@@ -161,8 +161,11 @@ fn a_replay_discards_rejected_writes_survives_a_restart_and_holds_the_lists() {
     script.reopen(&["stock"]);
     let pushes = filter_pushes(script.connect());
     assert!(pushes[0].replay.is_some());
-    let is_discard: Vec<_> =
-        pushes[0].mutations.iter().map(|mutation| matches!(mutation, PushedMutation::DiscardCall { .. })).collect();
+    let is_discard: Vec<_> = pushes[0]
+        .mutations
+        .iter()
+        .map(|mutation| matches!(mutation, PushedMutation::DiscardCall { .. }))
+        .collect();
     assert_eq!(
         (is_discard, script.hello.as_ref().unwrap().streams[0].decided_sequence),
         (vec![false, true, false], 0)
