@@ -259,3 +259,28 @@ async fn replay_needs_only_the_printed_privileges_and_orders_deletes_and_inserts
     assert_eq!(fixture.run_sql(VERDICTS_SQL), "1:no_row 2:superseded 3:superseded");
     assert_eq!(fixture.run_sql("SELECT id, quantity FROM items ORDER BY id"), "2|7\n3|7");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_list_of_rejected_dependencies_stands_for_every_row() {
+    let schema = format!("{SCHEMA} INSERT INTO items (id, owner, quantity) VALUES (1000, 1, 5)");
+    let mutations = "
+-- name: revise
+-- access: public
+UPDATE items SET quantity = quantity + 1 WHERE id = :id;
+-- name: reassign
+-- access: public
+UPDATE items SET owner = owner + 1 WHERE quantity = :quantity;";
+    let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
+    let node = fixture.start_node().await;
+    let revise = |id| create_mutation(&fixture.catalog, "revise", &[("id", id)]);
+    let mut request = create_push(1, 1, (1..=128).map(revise).collect());
+    for dependency_count in [127, 128] {
+        let cursors = (1..=dependency_count).map(|sequence| create_cursor(1, sequence));
+        request.conditions.entry(request.mutations.len()).or_default().dependencies =
+            cursors.collect();
+        request.mutations.push(create_mutation(&fixture.catalog, "reassign", &[("quantity", 5)]));
+    }
+    assert_eq!(node.database.push(request).await, PushOutcome::Committed(create_cursor(1, 130)));
+    let verdicts = fixture.run_sql(&format!("{VERDICTS_SQL} WHERE sequence > 128"));
+    assert_eq!(verdicts, "130:dependency_rejected");
+}
