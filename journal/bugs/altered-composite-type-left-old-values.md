@@ -9,6 +9,9 @@ Found by the independent tests of the database and of operations, by a model.
 **Fix.** Such a value reaches a device only through a delegated call. The version of a table with calls now also covers
 the application's composite types, enums, domains, collations, operators and casts.
 
+A collation that is created again changes the version of every table, because sorting by it needs no call. That
+alone changed nothing: a prepared statement kept the old collation, so those with an application's collation are not cached.
+
 **Cost.** A change to any of those makes nodes fetch the views of every table with a delegated call again.
 
-**Tests.** `altered_composite_type_leaves_wrong_result.py`.
+**Tests.** `altered_composite_type_leaves_wrong_result.py`; `recreated_collation_reorders_list.py`.

@@ -11,6 +11,8 @@ zero while one such row existed.
 operands of an expression that can fail, and the device evaluates it. If the device lacks one of the functions, the
 parts evaluate it under the conditions that read only the row.
 
+A correlated subquery gets the conditions that read only the row in its own `WHERE`.
+
 **Deployed plans.** They fail as before, which is never a wrong result, until the application is deployed again.
 
 **Cost.** Such queries get other plans, and their devices get the operands, which `-- inputs:` already had to allow. A

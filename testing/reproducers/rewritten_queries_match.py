@@ -66,6 +66,13 @@ STATEMENTS += [f"SELECT id, {value} AS z FROM p" for value in (
 STATEMENTS += [f"SELECT id FROM p WHERE {condition}" for condition in (
     "gen5 = interval '3721 days 02:30:01'", "gen4 = 'a'", "ci IS NOT DISTINCT FROM 'a'", "ci IS DISTINCT FROM 'b'", "is_other_letter(ci)")]
 STATEMENTS += ["SELECT k, 6 / k AS z, count(*) FROM p GROUP BY k HAVING k <> 0", "SELECT id, 6 / k AS z FROM p WHERE (SELECT max(id) FROM g) * k > 0"]
+STATEMENTS += [
+    "!SELECT id, row_number() OVER () AS z, lag(id) OVER () AS y, count(*) OVER () FROM (SELECT id FROM p ORDER BY i DESC, id) s",
+    "SELECT id, z = ci AS y FROM (SELECT id, ci, 'a' AS z FROM p) s",
+    "SELECT p.id, upper(coalesce(c.u, 'é')) AS z FROM p LEFT JOIN c ON c.p_id = p.id AND c.k = 1",
+    "SELECT id, CASE WHEN k = 0 THEN 0 ELSE (SELECT sum(c.i / p.k) FROM c WHERE c.p_id = p.id) END AS z FROM p",
+    "SELECT id, CASE WHEN k <> 0 THEN (SELECT g.id / p.k FROM g WHERE g.id = p.g_id) END AS z FROM p",
+]
 
 
 def check(cluster, has_trigger):

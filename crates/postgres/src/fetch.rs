@@ -22,7 +22,7 @@ use crate::error::Error;
 use crate::fair_pool::{FairPool, Turn};
 use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Pool, Primary};
 use crate::schema::{RECORD_SQL, TableFacts, check_generated_columns, check_policies};
-use crate::sql::{has_sql_expression, join};
+use crate::sql::{has_sql_expression, has_user_collation, join};
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
 /// A fetch gives its connection back instead of waiting for a locked table. With `row_security`
@@ -342,7 +342,7 @@ async fn read_slices(
     turn: &Turn,
 ) -> Result<FetchResult, Error> {
     let table = &request.plan.sources[request.source].table;
-    let statement = match has_sql_expression(&request.plan) {
+    let statement = match has_sql_expression(&request.plan) || has_user_collation(&request.plan) {
         true => session.prepare_uncached(sql).await?,
         false => session.prepare(sql).await?,
     };

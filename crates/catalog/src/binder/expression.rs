@@ -95,9 +95,10 @@ impl Binder<'_> {
                 ..Typed::create_untyped(Expr::Parameter(*index), line)
             }),
             NodeKind::Null => create_literal(Value::Null),
-            NodeKind::TypedNull(own) => {
-                Ok(Typed::new(Expr::Literal(Value::Null, own.clone()), own.clone(), line))
-            }
+            NodeKind::TypedNull(own, collation) => Ok(Typed {
+                collation: Derivation::from_name(collation.as_ref()),
+                ..Typed::new(Expr::Literal(Value::Null, own.clone()), own.clone(), line)
+            }),
             NodeKind::String(text) => create_literal(Value::Text(text.as_str().into())),
             NodeKind::Number(digits) => bind_number(digits, line),
             NodeKind::Cast(operand, type_name) => self.bind_cast(operand, type_name, line),

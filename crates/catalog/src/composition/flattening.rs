@@ -105,7 +105,10 @@ impl FlatFrom {
                 .list_nodes_mut()
                 .into_iter()
                 .for_each(|node| order_collections(node, &self.order_by));
-        } else if select.order_by.is_empty() && !select.is_distinct {
+            return;
+        }
+        select.list_nodes_mut().into_iter().for_each(|node| order_windows(node, &self.order_by));
+        if select.order_by.is_empty() && !select.is_distinct {
             select.order_by = self.order_by;
         }
     }
@@ -242,5 +245,20 @@ fn order_collections(node: &mut Node, order_by: &[OrderItem]) {
             own.order_by = order_by.to_vec();
         }
         _ => node.get_parts_mut().0.into_iter().for_each(|own| order_collections(own, order_by)),
+    }
+}
+
+/// Gives `order_by` to each window function of `node` that takes the rows in their input order.
+fn order_windows(node: &mut Node, order_by: &[OrderItem]) {
+    let NodeKind::Window(window) = &mut node.kind else {
+        return node.get_parts_mut().0.into_iter().for_each(|own| order_windows(own, order_by));
+    };
+    // For the others all rows are peers, which an order would change.
+    let reads_order = match &window.function {
+        NodeKind::Call(name, _) => matches!(name.as_str(), "row_number" | "lag" | "lead"),
+        _ => !window.includes_peers,
+    };
+    if reads_order && window.partition_by.is_empty() && window.order_by.is_empty() {
+        window.order_by = order_by.to_vec();
     }
 }

@@ -3,7 +3,9 @@
 //! A part evaluates each input for every row, so `price / quantity` must not be an input of its own
 //! if a CASE, an OR or a HAVING that the device evaluates protects it.
 
-use crate::syntax::{Node, NodeKind};
+use muster_plan::CompareOperator;
+
+use crate::syntax::{Node, NodeKind, Select};
 
 /// What becomes of an input that can fail and that a condition may skip.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,17 +63,19 @@ pub(super) fn list_skip_conditions(node: &Node) -> Vec<Vec<Node>> {
             list_preceding(operands.iter().map(is_null).map(negate).collect())
         }
         NodeKind::Case { operand, branches, otherwise } => {
-            let compare = |operator, left: &Node, right: &Node| {
-                create_node(NodeKind::Compare(operator, left.clone().into(), right.clone().into()))
-            };
             let (mut lists, mut preceding) = (Vec::new(), Vec::new());
             for (value, _) in branches {
-                use muster_plan::CompareOperator::{Equal, IsDistinctFrom};
-                let condition =
-                    operand.as_ref().map_or(value.clone(), |own| compare(Equal, own, value));
-                let is_not_true =
-                    compare(IsDistinctFrom, &condition, &create_node(NodeKind::Bool(true)));
-                lists.extend([preceding.clone(), [&preceding[..], &[is_not_true]].concat()]);
+                let condition = operand.as_ref().map_or(value.clone(), |own| {
+                    create_node(NodeKind::Compare(
+                        CompareOperator::Equal,
+                        own.clone(),
+                        value.clone().into(),
+                    ))
+                });
+                lists.extend([
+                    preceding.clone(),
+                    [&preceding[..], &[create_not_true(&condition)]].concat(),
+                ]);
                 preceding.push(condition);
             }
             lists.extend(operand.iter().map(|_| Vec::new()));
@@ -90,4 +94,26 @@ pub(super) fn add_guards(value: &Node, skip_conditions: impl Iterator<Item = Nod
         return value.clone();
     }
     create_node(NodeKind::Case { operand: None, branches, otherwise: Some(value.clone().into()) })
+}
+
+/// `select` without any input row if one of `skip_conditions` is true.
+pub(super) fn guard_subquery<'a>(
+    select: &Select,
+    skip_conditions: impl Iterator<Item = &'a Node>,
+) -> Select {
+    let conjuncts = select.condition.iter().cloned().chain(skip_conditions.map(create_not_true));
+    Select { condition: Node::conjoin(conjuncts), ..select.clone() }
+}
+
+fn create_not_true(condition: &Node) -> Node {
+    let line = condition.line;
+    let value = Node { kind: NodeKind::Bool(true), line };
+    Node {
+        kind: NodeKind::Compare(
+            CompareOperator::IsDistinctFrom,
+            condition.clone().into(),
+            value.into(),
+        ),
+        line,
+    }
 }

@@ -158,8 +158,10 @@ impl<'a> Joins<'a> {
             let column = tables.iter().find_map(|item| {
                 Some(&self.get_table(item).columns[self.find_column(node, item)?])
             });
-            if let Some(value_type) = column.and_then(|column| column.get_query_type()) {
-                node.kind = NodeKind::TypedNull(value_type.clone());
+            if let Some(column) = column
+                && let Some(value_type) = column.get_query_type()
+            {
+                node.kind = NodeKind::TypedNull(value_type.clone(), column.collation.clone());
             }
         });
     }

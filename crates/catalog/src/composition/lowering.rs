@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::guards::{GuardMode, add_guards, can_fail, list_skip_conditions};
+use super::guards::{GuardMode, add_guards, can_fail, guard_subquery, list_skip_conditions};
 use super::joins::{Joins, OuterRows, reads_tables, take_device_condition};
 use crate::diagnostic::{Problem, Result};
 use crate::schema::Schema;
@@ -232,7 +232,11 @@ impl Lowerer<'_> {
                 ));
             }
             NodeKind::ScalarSubquery(select) if self.has_rows => {
-                self.add_subquery_column(select, is_selected)
+                let is_guarded = needs_guard
+                    && self.block.guard_mode == GuardMode::Device
+                    && reads_tables(node, &self.block.joins.from);
+                let guards = self.skip_conditions.iter().filter(|own| is_guarded && is_input(own));
+                self.add_subquery_column(&guard_subquery(select, guards), is_selected)
             }
             kind if self.has_rows
                 && is_input(node)

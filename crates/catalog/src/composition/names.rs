@@ -6,7 +6,8 @@ use crate::binder::{Relation, create_missing_column_problem};
 use crate::diagnostic::{Problem, Result};
 use crate::schema::Schema;
 use crate::syntax::{
-    FromItem, FromSubquery, JoinConstraint, Node, NodeKind, Select, SelectItem, infer_name,
+    FromItem, FromSubquery, JoinConstraint, Node, NodeKind, Select, SelectItem, TypeName,
+    infer_name,
 };
 
 /// Each use of a subquery's column copies its expression, so nested subqueries multiply the size.
@@ -139,6 +140,21 @@ impl Qualifier<'_> {
             branch.list_nodes_mut().into_iter().try_for_each(|node| self.check_is_scalar(node))?;
         }
         self.levels.extend(hidden_level);
+        // Outside a UNION, a selected string is a text, whatever the enclosing query compares it with.
+        if let [branch] = subquery.branches.as_mut_slice() {
+            for item in &mut branch.items {
+                if let SelectItem::Expression { node, .. } = item
+                    && matches!(node.kind, NodeKind::String(_))
+                {
+                    let text = TypeName {
+                        name: vec!["text".into()],
+                        modifiers: Vec::new(),
+                        is_array: false,
+                    };
+                    node.kind = NodeKind::Cast(node.clone().into(), text);
+                }
+            }
+        }
         let items = &subquery.branches[0].items;
         if let Some(other) = subquery.branches.iter().find(|own| own.items.len() != items.len()) {
             let message = "the branches of UNION have different numbers of columns";

@@ -35,8 +35,8 @@ pub(crate) enum NodeKind {
     Column(Vec<String>),
     Parameter(usize),
     Null,
-    /// It stands for a column of a LEFT JOIN without a partner.
-    TypedNull(muster_plan::Type),
+    /// It stands for a column of a LEFT JOIN without a partner, with that column's collation.
+    TypedNull(muster_plan::Type, Option<muster_plan::QualifiedName>),
     Bool(bool),
     Number(String),
     String(String),

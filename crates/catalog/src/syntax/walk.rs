@@ -39,7 +39,7 @@ impl NodeKind {
                 let arguments = own.function.get_parts_mut().0.into_iter();
                 arguments.chain(&mut own.partition_by).chain(order).collect()
             }
-            TypedNull(_) | Column(_) | Parameter(_) | Null | Bool(_) | Number(_) | String(_)
+            TypedNull(..) | Column(_) | Parameter(_) | Null | Bool(_) | Number(_) | String(_)
             | Default | Unsupported(_) => Vec::new(),
         };
         (operands, None)

@@ -49,7 +49,8 @@ impl Deployments {
             catalogs = load_catalogs(client).await?;
         }
         if !is_current || self.adaptations.borrow().version != version {
-            let adaptations = Adaptations::load(client, &catalogs, version).await?;
+            let mut adaptations = Adaptations::load(client, &catalogs, version).await?;
+            adaptations.add_earlier_ids(&self.adaptations.borrow());
             self.adaptations.send_replace(adaptations.into());
         }
         // Second, so that the fetches of a new catalog's queries find their requirements.
@@ -72,6 +73,8 @@ pub struct Adaptations {
     catalogs: HashMap<DefinitionId, Arc<Catalog>>,
     /// The id of the deployed query and the plan, by the id of the adapted query.
     queries: HashMap<DefinitionId, (DefinitionId, Arc<QueryPlan>)>,
+    /// The id of the deployed query, by the id of an adapted query that this has replaced.
+    earlier_ids: HashMap<DefinitionId, DefinitionId>,
     /// By the id of a deployed query.
     collations: HashMap<DefinitionId, Vec<CollationRequirement>>,
     /// By the id of a deployed query: those of every catalog that is not retired.
@@ -146,6 +149,14 @@ impl Adaptations {
         Ok(Self { tables, enum_types, ..adaptations })
     }
 
+    /// Keeps the requirements of the queries of `previous`, whose views can still be fetched.
+    fn add_earlier_ids(&mut self, previous: &Self) {
+        self.earlier_ids.clone_from(&previous.earlier_ids);
+        self.earlier_ids
+            .extend(previous.queries.iter().map(|(id, (deployed, _))| (*id, *deployed)));
+        self.miscompiled_ids.extend(&previous.miscompiled_ids);
+    }
+
     /// The version and the facts of table `name` when this was loaded.
     pub(crate) fn get_table(&self, name: &QualifiedName) -> Option<&(String, TableFacts)> {
         self.tables.get(name)
@@ -163,7 +174,8 @@ impl Adaptations {
 
     /// The id under which an adapted query was deployed. Any other id is returned as it is.
     pub fn get_deployed_id(&self, id: DefinitionId) -> DefinitionId {
-        self.queries.get(&id).map_or(id, |(deployed_id, _)| *deployed_id)
+        let deployed_id = self.queries.get(&id).map(|(deployed_id, _)| deployed_id);
+        *deployed_id.or(self.earlier_ids.get(&id)).unwrap_or(&id)
     }
 
     /// What `plan` declares about the row-level security of its source `index`, if anything.

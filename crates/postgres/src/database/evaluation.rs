@@ -18,6 +18,7 @@ use crate::error::Error;
 use crate::fair_pool::{FairPool, Turn};
 use crate::fetch::{Binary, finish_statement, flatten_result};
 use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Pool, Primary};
+use crate::sql::is_user_collation;
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
 /// An evaluation at this rate is not slow.
@@ -69,9 +70,11 @@ async fn run_statement(
         rows.iter().map(|row| row[index].to_postgres_text(value_type)).collect::<Vec<_>>()
     });
     let arrays: Vec<_> = arrays.collect();
-    let statement = match **operation {
-        Operation::Evaluate { .. } => session.prepare_uncached(&operation.to_sql()).await?,
-        Operation::Rank(_) => session.prepare(&operation.to_sql()).await?,
+    let statement = match &**operation {
+        Operation::Rank(own) if !is_user_collation(own) => {
+            session.prepare(&operation.to_sql()).await?
+        }
+        _ => session.prepare_uncached(&operation.to_sql()).await?,
     };
     let mut stream = std::pin::pin!(session.get_client().query_raw(&statement, arrays).await?);
     let mut results = vec![Value::Null; rows.len()];

@@ -39,7 +39,6 @@ functions AS (
                 SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid IN (pg_type.oid, typarray)
                 AND classid = 'pg_class'::regclass AND objsubid > 0)))
         UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typtype = 'd'
-        UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_enum
@@ -59,6 +58,8 @@ SELECT t.schema_name, t.table_name, storage.member_ids, all_facts AS facts,
     encode(sha256(convert_to(concat_ws(';', all_facts, storage.version, columns.version, triggers.history,
         privileges.version,
         CASE WHEN has_calls THEN (SELECT version FROM functions) END,
+        -- A query can name a collation that no column has.
+        (SELECT sum(xmin::text::bigint) FROM pg_collation WHERE oid >= 16384),
         CASE WHEN NOT triggers.are_enabled THEN concat_ws(';', storage.history, columns.history,
             keys.history, publication.history,
             (SELECT xmin FROM pg_namespace WHERE oid = root.relnamespace)) END), 'UTF8')),
