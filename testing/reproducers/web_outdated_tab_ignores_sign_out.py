@@ -3,9 +3,7 @@
 Control: both tabs have the same catalog.
 """
 
-import time
-
-from clients_support import Browser
+from clients_support import Browser, poll_until
 from harness import TICKET_QUERIES, require_promise, run_reproducer
 
 
@@ -18,7 +16,7 @@ def check(cluster, has_trigger):
         cluster.deploy_application({**TICKET_QUERIES, "ticket_ids": "SELECT id FROM tickets WHERE owner_id = :auth_owner_id"})
     browser.open_client("next_tickets", catalog=cluster.export_catalog().read_text()).call_function("client.signOut")
     background_tab.set_frozen(False)
-    time.sleep(3)
+    poll_until(lambda: background_tab.get_result("next_tickets")["status"] == "hidden", 30)
     result = background_tab.get_result("next_tickets")
     require_promise(result["status"] == "hidden" and not result["rows"],
                     f"after the sign-out, the other tab's list is {result['status']} with {len(result['rows'])} rows: {result.get('error')}")

@@ -22,6 +22,8 @@ export interface ResultChange {
   readonly queryId: number;
   readonly state: QueryState;
   readonly columns: readonly EncodedColumn[];
+  /** All previous rows are deleted. */
+  readonly isReplacement?: true;
   readonly removed: readonly number[];
   readonly inserted: readonly (readonly [index: number, row: EncodedRow])[];
 }

@@ -22,6 +22,7 @@ export const HIDDEN_RESULT: QueryResult<never> = { ...LOADING_RESULT, status: 'h
 const rowSources = new WeakMap<Row<object>, readonly [columnsJson: string, EncodedRow]>();
 
 export function applyChange(previous: Rows, change: ResultChange): QueryResult<object> {
+  if (change.isReplacement) return replaceRows(previous, change);
   if (change.removed.length + change.inserted.length === 0) {
     return { ...change.state, rows: previous };
   }

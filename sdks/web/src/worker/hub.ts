@@ -32,7 +32,7 @@ const RESTORE_TIMEOUT_MS = 30_000;
 /** The lines of `WasmDevice.takeOutputs`. */
 type Line =
   | ({ event?: undefined } & Response)
-  | { event: 'notification'; changes: ResultChange[] }
+  | { event: 'notification'; change: ResultChange }
   | { event: 'replay'; mutation_count: number }
   | { event: 'rejection_withdrawn'; mutation_id: number }
   | { event: 'connection' | 'download' | 'blocked' }
@@ -258,11 +258,12 @@ export class Hub {
   }
 
   private takeOutputs(): void {
-    for (const line of JSON.parse(this.device.takeOutputs()) as Line[]) {
+    for (const text of this.device.takeOutputs()) {
+      const line = JSON.parse(text) as Line;
       if (line.event === undefined) {
         this.finishRequest(line);
-      } else if (line.event === 'notification' && line.changes.length > 0) {
-        this.outputs.push({ changes: line.changes });
+      } else if (line.event === 'notification') {
+        this.outputs.push({ changes: [line.change] });
       } else if (line.event === 'replay') {
         this.updateStatus(line.mutation_count);
       } else if (line.event === 'rejection_withdrawn') {

@@ -18,7 +18,7 @@ use serde_json::{Value as Json, json};
 use wasm_bindgen::prelude::*;
 
 use crate::file_system::FileSystem;
-use crate::results::{format_change, format_rows};
+use crate::results::{ResultFormatter, format_rows};
 
 #[wasm_bindgen(typescript_custom_section)]
 const SOCKET_INTERFACE: &str = "export interface Socket {
@@ -56,6 +56,7 @@ pub struct WasmDevice {
     device: Device,
     file_system: FileSystem,
     adapter: JsonAdapter,
+    formatter: ResultFormatter,
     refusals: Vec<Json>,
 }
 
@@ -73,7 +74,8 @@ impl WasmDevice {
             let error = json!({"code": error.get_code(), "message": error.to_string()});
             js_sys::JSON::parse(&error.to_string()).unwrap_or_else(|exception| exception)
         })?;
-        Ok(Self { device, file_system, adapter: JsonAdapter::default(), refusals: Vec::new() })
+        let (adapter, formatter, refusals) = Default::default();
+        Ok(Self { device, file_system, adapter, formatter, refusals })
     }
 
     #[wasm_bindgen(js_name = handleRequest)]
@@ -121,19 +123,24 @@ impl WasmDevice {
         }
     }
 
-    /// A JSON array of the adapter's lines, except that results have the forms of `results.rs`.
+    /// The adapter's lines, except that each result is a line of its own, in a form of `results.rs`.
     #[wasm_bindgen(js_name = takeOutputs)]
-    pub fn take_outputs(&mut self) -> String {
+    pub fn take_outputs(&mut self) -> Vec<String> {
         self.file_system.write_buffers();
-        let mut lines = std::mem::take(&mut self.refusals);
+        let mut lines = Vec::from_iter(self.refusals.drain(..).map(|line| line.to_string()));
         while let Some(output) = self.device.poll_output() {
             match &output {
                 Output::Event(Event::Notification(changes)) => {
-                    let changes: Vec<_> = changes.iter().filter_map(format_change).collect();
-                    lines.push(json!({"event": "notification", "changes": changes}));
+                    for change in changes.iter().filter_map(|own| self.formatter.format_change(own))
+                    {
+                        let mut line = json!({"event": "notification"});
+                        line["change"] = change;
+                        lines.push(line.to_string());
+                    }
                 }
                 Output::Response(Ok(Response::Subscribed { result, .. })) => {
-                    lines.push(self.format_response(format_rows(result, &result.rows)));
+                    let result = self.formatter.format_result(result);
+                    lines.push(self.format_response(Some(result)));
                 }
                 Output::Response(Ok(Response::Rows(page))) => {
                     lines.push(self.format_response(format_rows(&page.result, &page.rows)));
@@ -142,12 +149,12 @@ impl WasmDevice {
                 _ => {
                     lines.extend(self.adapter.format_output(&output).into_iter().map(|mut line| {
                         results::protect_numbers(&mut line, false);
-                        line
+                        line.to_string()
                     }))
                 }
             }
         }
-        Json::from(lines).to_string()
+        lines
     }
 
     /// JSON, or `undefined` if the store cannot be read.
@@ -179,10 +186,16 @@ impl WasmDevice {
         self.device.free_disk_space()
     }
 
-    fn format_response(&mut self, result: Json) -> Json {
-        let mut line = self.adapter.format_output(&Output::Response(Ok(Response::Done))).remove(0);
-        line["result"] = result;
-        line
+    /// `result` is `None` if its rows are too large.
+    fn format_response(&mut self, result: Option<Json>) -> String {
+        let response = result.as_ref().map(|_| Response::Done).ok_or_else(|| {
+            Error::LimitExceeded("the rows have more than 256 MB as JSON; use a lower limit".into())
+        });
+        let mut line = self.adapter.format_output(&Output::Response(response)).remove(0);
+        if let Some(result) = result {
+            line["result"] = result;
+        }
+        line.to_string()
     }
 }
 

@@ -1,37 +1,96 @@
 //! Results as JSON that `JSON.parse` reads without loss. `src/messages.ts` declares these forms.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use muster_device::{Diff, QueryResult, QueryStatus, ResultChange, Row};
+use muster_device::{Diff, QueryId, QueryResult, QueryStatus, ResultChange, Row};
 use muster_plan::{Name, Type, Value};
 use serde_json::{Value as Json, json};
 
-/// Some or all rows of `result`, as a change from no rows.
-pub fn format_rows(result: &QueryResult, rows: &[Arc<Row>]) -> Json {
-    format_diff(result, rows, Diff { added: (0..rows.len()).collect(), ..Diff::default() })
+/// A JavaScript string has at most 512 MB, and the rows of one change travel in one.
+const CHANGE_SIZE_MAX: usize = 256 << 20;
+/// As for a large set with too many rows.
+const PREFIX_ROW_COUNT: usize = 100;
+
+/// Formats results, of which the tabs get only the first rows if all would be too large.
+#[derive(Default)]
+pub struct ResultFormatter {
+    /// The queries whose tabs may lack rows, with the row count at which they were too large.
+    cut_row_counts: HashMap<QueryId, usize>,
 }
 
-/// Returns `None` for the first result of a query, which its response has already delivered.
-pub fn format_change(change: &ResultChange) -> Option<Json> {
-    let ResultChange { result, previous } = change;
-    previous.as_ref().map(|_| format_diff(result, &result.rows, change.compute_diff()))
+impl ResultFormatter {
+    /// `result` as a change that replaces all rows.
+    pub fn format_result(&mut self, result: &QueryResult) -> Json {
+        let (id, rows) = (result.query_id, &*result.rows);
+        if self.cut_row_counts.get(&id).is_none_or(|&count| rows.len() < count) {
+            if let Some(change) = format_rows(result, rows) {
+                return change;
+            }
+            self.cut_row_counts.insert(id, rows.len());
+        }
+        let mut change = ((0..=PREFIX_ROW_COUNT.ilog2() + 1)
+            .map(|shift| PREFIX_ROW_COUNT >> shift))
+        .find_map(|count| format_rows(result, &rows[..count.min(rows.len())]))
+        .expect("the last count is 0");
+        change["state"]["isComplete"] = false.into();
+        change
+    }
+
+    /// Returns `None` for the first result of a query, which its response has already delivered.
+    pub fn format_change(&mut self, change: &ResultChange) -> Option<Json> {
+        let ResultChange { result, previous } = change;
+        previous.as_ref()?;
+        let diff = (!self.cut_row_counts.contains_key(&result.query_id))
+            .then(|| format_diff(result, &result.rows, change.compute_diff()));
+        Some(diff.flatten().unwrap_or_else(|| self.format_result(result)))
+    }
 }
 
-fn format_diff(result: &QueryResult, rows: &[Arc<Row>], diff: Diff) -> Json {
+/// Some or all rows of `result`, as a change that replaces all rows. `None` if they are too large.
+pub fn format_rows(result: &QueryResult, rows: &[Arc<Row>]) -> Option<Json> {
+    let diff = Diff { added: (0..rows.len()).collect(), ..Diff::default() };
+    let mut change = format_diff(result, rows, diff)?;
+    change["isReplacement"] = true.into();
+    Some(change)
+}
+
+fn format_diff(result: &QueryResult, rows: &[Arc<Row>], diff: Diff) -> Option<Json> {
     let Diff { mut removed, mut added, changed } = diff;
     removed.extend(changed.iter().map(|(previous_index, _)| previous_index));
     added.extend(changed.iter().map(|(_, index)| index));
     added.sort_unstable();
-    let format_insertion =
-        |index: usize| Json::from(vec![index.into(), format_row(&result.columns, &rows[index])]);
+    let mut size = 0;
+    let format_insertion = |index: usize| {
+        let row = format_row(&result.columns, &rows[index]);
+        size += get_size_bound(&row);
+        (size <= CHANGE_SIZE_MAX).then(|| Json::from(vec![index.into(), row]))
+    };
     let mut change = json!({
         "queryId": result.query_id,
         "state": format_state(result),
         "columns": format_columns(&result.columns),
         "removed": removed,
     });
-    change["inserted"] = added.into_iter().map(format_insertion).collect();
-    change
+    change["inserted"] = added.into_iter().map(format_insertion).collect::<Option<_>>()?;
+    Some(change)
+}
+
+/// At least the length of `json` as text.
+fn get_size_bound(json: &Json) -> usize {
+    let get_text_size = |text: &str| {
+        let is_escaped = |byte: &u8| matches!(byte, 0..0x20 | b'"' | b'\\');
+        text.len() + 5 * text.bytes().filter(is_escaped).count() + 4
+    };
+    match json {
+        Json::String(text) => get_text_size(text),
+        Json::Array(elements) => 3 + elements.iter().map(get_size_bound).sum::<usize>(),
+        Json::Object(members) => {
+            let sizes = members.iter().map(|(key, own)| get_text_size(key) + get_size_bound(own));
+            3 + sizes.sum::<usize>()
+        }
+        _ => 25,
+    }
 }
 
 fn format_state(result: &QueryResult) -> Json {
