@@ -15,7 +15,8 @@ A trial for every change would triple the work of each backlog for issuers that 
 cannot infer the claims from the connections alone, because a device also writes between a new token and its next connection.
 
 **Limits.** Code is matched as text, so a claim whose name is computed, or a function that only an operator or a cast calls, is
-missed. SQL that stores the whole token gets the pushing one. Devices of protocol 1 and 2 send no earlier claims.
+missed. SQL that stores the whole token gets the pushing one. Devices of protocol 1 and 2 send no earlier claims, so the
+bug stays open for them: the script `default_reads_newer_claims_of_old_device` is expected to fail.
 
 **Cost.** Protocol version 3, which only a frame with the new message has, and a table in the device's queue file.
 

@@ -20,7 +20,13 @@ exclusive would cost Django's schemas all batching, so the existing check after 
 **Limits.** After a reset, PostgreSQL reports a custom setting as `''` and not as missing, as on any pooled connection.
 A node of 5416902 does not reset its sessions.
 
-**Cost.** One commit per exclusive write.
+**Cost.** One commit per exclusive write. 40 devices with 500 pending updates each settled in 8.3 s with a trigger, which
+is 2,400 writes per second, and in 0.4 s without. 5416902 took 0.5 s and 0.3 s. That is one run each, on one node with fsync
+and no standby, with a test build against a release build, on 32 cores at a load of 56 to 75.
+
+`storm_faults.toml` with 200 devices and 500,000 rows passed. At full size it missed its deadline with 354 of 500 devices
+settled, in a test build at a load of up to 316, so that run shows nothing. It did point at the throttle, which let
+one transaction run at a time, and so one exclusive write. The throttle now counts mutations.
 
 **Tests.** `push_differential.rs`, and the scripts `local_setting_reaches_other_device`, `batch_shares_local_settings`,
 `temporary_table_shared`, `batch_shares_now`, `backlog_shares_transaction_time` and `deferred_by_function`.

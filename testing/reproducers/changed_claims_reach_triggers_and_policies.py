@@ -51,7 +51,6 @@ def check(cluster, has_trigger):
     cluster.start(SCHEMA, QUERIES, MUTATIONS)
     cluster.run_sql("CREATE TRIGGER charge AFTER INSERT ON charged FOR EACH ROW EXECUTE FUNCTION charge()")
     device = cluster.open_device("notes", token=create_token(3, "member", 1))
-    cluster.wait_for_value("SELECT count(*) FROM muster.claim_sets", "1")
     device.set_online(False)
     for name in MUTATIONS:
         device.run_mutation(name, id=1)

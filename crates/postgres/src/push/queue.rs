@@ -119,6 +119,10 @@ impl Group {
         self.jobs.push(job);
     }
 
+    fn count_long_mutations(&self) -> usize {
+        self.jobs.iter().filter(|_| self.class == Class::Long).map(|job| job.range.len()).sum()
+    }
+
     pub fn get_lane(&self) -> Lane {
         match self.class {
             Class::Isolated => Lane::Retry,
@@ -158,6 +162,8 @@ pub(super) struct Queue {
     exclusive_mutations: ExclusiveMutations,
     /// By class.
     running_counts: [usize; CLASSES.len()],
+    /// The mutations of the long groups that are running.
+    long_mutation_count: usize,
     /// The jobs of long groups that started while throttled.
     pub throttled_job_count: u64,
     arrival_count: u64,
@@ -174,6 +180,7 @@ impl Queue {
             reservation: None,
             exclusive_mutations: ExclusiveMutations::default(),
             running_counts: Default::default(),
+            long_mutation_count: 0,
             throttled_job_count: 0,
             arrival_count: 0,
             mutation_count: 0,
@@ -223,7 +230,7 @@ impl Queue {
 
     /// Whether another group of `class` may start. An eighth of the connections is kept for short
     /// backlogs. While `is_throttled`, long ones still run one group at a time, so that other
-    /// writers cannot starve them.
+    /// writers cannot starve them. Groups of a few mutations, as exclusive ones are, count together as one.
     fn is_below_share(&self, class: Class, is_throttled: bool) -> bool {
         let [short, isolated, slow, long] = self.running_counts;
         let count_max = self.limits.group_count_max;
@@ -233,7 +240,7 @@ impl Queue {
                 Class::Short => true,
                 Class::Isolated => has_room && isolated < Lane::get_retry_count_max(count_max),
                 Class::Slow => has_room && slow < Lane::get_slow_count_max(count_max),
-                Class::Long => has_room && !(is_throttled && long > 0),
+                Class::Long => has_room && !(is_throttled && self.long_mutation_count >= count_max),
             }
     }
 
@@ -257,6 +264,7 @@ impl Queue {
             self.fill_group(&mut group, class, false);
         }
         self.waiters_by_lock.extend(group.lock_keys.iter().map(|&key| (key, Vec::new())));
+        self.long_mutation_count += group.count_long_mutations();
         if class == Class::Long && is_throttled {
             self.throttled_job_count += group.jobs.len() as u64;
         }
@@ -331,6 +339,7 @@ impl Queue {
     /// Records the result of a group's transaction, and answers the jobs that it ends.
     pub fn finish_group(&mut self, group: Group, result: Result<BatchOutcome, Error>) {
         self.running_counts[group.class as usize] -= 1;
+        self.long_mutation_count -= group.count_long_mutations();
         for key in group.lock_keys {
             for device in self.waiters_by_lock.remove(&key).unwrap_or_default() {
                 self.schedule_device(device);
@@ -534,6 +543,14 @@ mod tests {
         commit_group(&mut queue, first);
         assert_eq!(list_jobs(&queue.take_group(true).unwrap()), [(2, 0..40)]);
         assert_eq!(list_jobs(&queue.take_group(false).unwrap()), [(3, 0..40)]);
+    }
+
+    #[test]
+    fn throttle_does_not_reduce_transactions_of_one_mutation_to_one_at_a_time() {
+        let mut queue =
+            Queue::new(GroupLimits { group_count_max: 4, size_max: 1, key_count_max: 192 });
+        (1..=3).for_each(|device| add_push(&mut queue, device, device.into(), 40));
+        assert_eq!(std::iter::from_fn(|| queue.take_group(true)).count(), 3);
     }
 
     #[test]
