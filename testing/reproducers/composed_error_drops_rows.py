@@ -1,5 +1,5 @@
 """When an expression of a composed query fails for one row, the result has the status `error`
-and loses all its rows.
+and keeps its rows.
 
 Control: the same division by zero occurs in an ordinary query, which keeps its rows.
 """
@@ -22,4 +22,4 @@ def check(cluster, has_trigger):
     require_promise(device.get_ids("job_rates") == [1, 2, 3, 4, 5], f"expected the last 5 rows, got {format_result(result)}")
 
 
-run_reproducer(check, known_failure="expected the last 5 rows, got")
+run_reproducer(check)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use muster_overlay::PartInput;
+use muster_overlay::{Composition, PartInput};
 
 use super::Queries;
 use crate::definition::{Definition, is_part_compatible};
@@ -129,18 +129,24 @@ impl Queries {
         });
         let inputs: Option<Vec<_>> = inputs.collect();
         let previous = composed.rows.0.as_ref();
-        match inputs.map(|inputs| {
+        match inputs.as_ref().map(|inputs| {
             composed.composition.update_result(
                 &composed.plan,
                 &composed.parameters,
-                &inputs,
+                inputs,
                 previous,
             )
         }) {
             Some(Some(Ok(result))) => (composed.rows, composed.error) = (Rows(Some(result)), None),
-            // The earlier rows could show a write that is rejected by now.
+            // The earlier rows could show a write that is rejected by now, so they are computed again.
             Some(Some(Err(error))) => {
-                (composed.rows, composed.error) = (Rows(None), Some(error.to_string()))
+                let mut composition = Composition::default();
+                composition.ignores_errors = true;
+                let (plan, parameters) = (&composed.plan, &composed.parameters);
+                let result = inputs.and_then(|own| {
+                    composition.update_result(plan, parameters, &own, previous)?.ok()
+                });
+                (composed.rows, composed.error) = (Rows(result), Some(error.to_string()))
             }
             Some(None) if !parts().any(Query::is_rebinding) => {
                 let message = "a column has changed its type; deploy a catalog for the new schema";

@@ -17,6 +17,7 @@ pub(super) struct Update<'a> {
     pub parameters: &'a [Value],
     /// The states are empty.
     pub is_first: bool,
+    pub ignores_errors: bool,
     /// An output: a predicted or unknown value takes part in deciding which rows there are.
     pub is_uncertain: bool,
 }
@@ -103,6 +104,10 @@ impl BlockState {
         if let Some(grouping) = &block.grouping {
             changes = self.mark_uncertain_keys(&grouping.keys, changes, parameters)?;
             changes = self.groups.apply_changes(grouping, changes, parameters)?;
+            if update.ignores_errors {
+                let mark = |tuple, _| Ok(Some(Tuple { ignores_errors: true, ..tuple }));
+                changes = changes.convert_tuples(mark)?;
+            }
             changes = self.filter_tuples(&grouping.having, changes, parameters)?;
         }
         self.windows.resize_with(block.windows.len(), Partitions::default);
@@ -133,8 +138,11 @@ impl BlockState {
         let mut changes =
             self.input.read_changes(&block.input, update)?.convert_tuples(|tuple, _| {
                 let is_read = !tuple.is_former || block.grouping.is_some();
-                Ok(is_read
-                    .then(|| Tuple { outer_key: tuple.encode_columns(&block.outer_key), ..tuple }))
+                Ok(is_read.then(|| Tuple {
+                    outer_key: tuple.encode_columns(&block.outer_key),
+                    ignores_errors: update.ignores_errors,
+                    ..tuple
+                }))
             })?;
         self.subqueries.resize_with(block.subqueries.len(), Default::default);
         for ((state, join), subquery) in self.subqueries.iter_mut().zip(&block.subqueries) {

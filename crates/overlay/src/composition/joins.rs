@@ -71,7 +71,7 @@ impl Join {
                 let mut cell = match results {
                     [None, _] => Value::Null.into(),
                     [Some(result), None] => result.evaluate(expr, parameters)?,
-                    _ if is_pending => Value::Unknown.into(),
+                    _ if is_pending || row.ignores_errors => Value::Unknown.into(),
                     _ => {
                         let message =
                             "more than one row returned by a subquery used as an expression";

@@ -51,6 +51,8 @@ pub struct Composition {
     rank_keys: Vec<Vec<SortKey>>,
     /// What the store has of [`Self::encode_held_keys`]. The first update starts with those rows.
     pub stored_keys: Vec<u8>,
+    /// A value that fails is unknown, as it is after a pending write. Set it before the first update.
+    pub ignores_errors: bool,
     block: BlockState,
     rows: RowList,
 }
@@ -71,6 +73,7 @@ impl Composition {
         if rank_keys != self.rank_keys {
             *self = Self {
                 rank_keys,
+                ignores_errors: self.ignores_errors,
                 stored_keys: std::mem::take(&mut self.stored_keys),
                 ..Self::default()
             };
@@ -86,8 +89,13 @@ impl Composition {
         }
         let changes = (0..parts.len())
             .map(|index| self.replace_part(index, query.parts[index].columns.len(), parts));
-        let mut update =
-            Update { parts: changes.collect(), parameters, is_first, is_uncertain: false };
+        let mut update = Update {
+            parts: changes.collect(),
+            parameters,
+            is_first,
+            ignores_errors: self.ignores_errors,
+            is_uncertain: false,
+        };
         let changes = match self.block.update_result(&query.block, &mut update) {
             Ok(changes) => changes,
             Err(error) => {
@@ -190,7 +198,11 @@ fn find_rank_keys(part: &Part, plan: &QueryPlan) -> Option<Vec<SortKey>> {
 }
 
 fn create_row(tuple: Tuple) -> Row {
-    let Tuple { mut values, predicted_columns, key, sort_key, is_pending, .. } = tuple;
+    let Tuple { mut values, mut predicted_columns, key, sort_key, is_pending, .. } = tuple;
+    if tuple.ignores_errors && !is_pending {
+        // Such a total lacks an input that has failed.
+        predicted_columns.drain(..).for_each(|index| values[index] = Value::Unknown);
+    }
     let index = values.len();
     values.push(Value::Bytes(sort_key.into()));
     let order = SortKey {

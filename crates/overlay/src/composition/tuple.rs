@@ -22,6 +22,8 @@ pub(super) struct Tuple {
     pub is_pending: bool,
     /// A predicted or unknown value has decided its presence or its position.
     pub is_uncertain: bool,
+    /// See [`super::Composition::ignores_errors`].
+    pub ignores_errors: bool,
     /// It is pending, and another part awaits confirmation, so it may have partners that the device lacks.
     pub may_lack_partners: bool,
     /// It is joined to such a tuple, so its group may lack members.
@@ -107,7 +109,7 @@ impl Tuple {
     /// An error is one that PostgreSQL raises too. With a pending write the value is unknown instead.
     pub fn evaluate(&self, expr: &Expr, parameters: &[Value]) -> Result<Cell, EvaluationError> {
         let scope = RowScope { row: &self.values, parameters };
-        if !self.is_pending {
+        if !self.is_pending && !self.ignores_errors {
             return expr.evaluate(&scope).map(Cell::from);
         }
         let (value, is_predicted) =
