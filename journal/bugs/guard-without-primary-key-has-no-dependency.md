@@ -10,7 +10,8 @@
 **Fix:** Two statements have the same row unless their keys, equalities or images prove otherwise (`row_selectors.rs`). `column_logs.rs` lists at most 64 writers, defers the write until older ones have
 verdicts, and then lists at most 128 rejected ones, which the server takes for every row. Dependencies count towards the size of a push. On the server, a rejected insert stands for each row with one of its unique keys.
 
-Storing the dependencies before the images are erased was dropped: it cannot reach a store that has already signed out. A first version took every row among the images for a match, but they also hold the candidates that failed the filter.
+Storing the dependencies before the images are erased was dropped: it cannot reach a store that has already signed out. A first version took every row among the images for a match, but they also hold the candidates that failed the filter. It also let the last guarded edit stand for earlier ones after
+a write had changed the column that had kept their rows apart.
 
 **Cost:** A rejection can take independent writes with it if they name rows by different keys and the device lacks the rows. A long backlog without primary keys needs a round trip per 512 writes.
 

@@ -24,6 +24,19 @@ pub(super) struct Writer {
     pub selector: Arc<RowSelector>,
     /// It is rejected if an earlier writer of its row is.
     pub is_decisive: bool,
+    /// Its rejection stands for the rows with its unique keys, and not for every row.
+    pub is_insert: bool,
+    /// The number of updated columns when its own dependencies were derived.
+    pub updated_column_count: usize,
+}
+
+impl Writer {
+    /// Whether the rejection of one says as much as that of the other.
+    fn is_equivalent(&self, other: &Self, updated_columns: &[Name]) -> bool {
+        let ignored_columns = if self.is_insert { &[] } else { updated_columns };
+        self.is_insert == other.is_insert
+            && self.selector.is_equivalent(&other.selector, ignored_columns)
+    }
 }
 
 /// Writers of one column, in order.
@@ -62,7 +75,9 @@ impl ColumnLog {
                 }
                 listed_count += 1;
                 earlier_ids.push(writer.id);
+                // A column that was updated since may have kept that writer apart from this row.
                 if writer.is_decisive
+                    && writer.updated_column_count == updated_columns.len()
                     && !rejected_ids.contains(&writer.id)
                     && selector.is_equivalent(&writer.selector, updated_columns)
                 {
@@ -91,7 +106,7 @@ impl ColumnLog {
         let writers = &self.writers;
         let mut indexes = Vec::from_iter(find_indexes(writers, rejected_ids.iter()));
         indexes.dedup_by(|later, earlier| {
-            writers[*later].selector.is_equivalent(&writers[*earlier].selector, updated_columns)
+            writers[*later].is_equivalent(&writers[*earlier], updated_columns)
         });
         let mut dependents = Vec::new();
         for reader in self.readers.iter_mut().filter(|own| own.id > watermark) {
@@ -117,7 +132,7 @@ impl Reader {
             }
             let selector = &writers[index].selector;
             let is_equivalent =
-                |&own: &usize| writers[own].selector.is_equivalent(selector, updated_columns);
+                |&own: &usize| writers[own].is_equivalent(&writers[index], updated_columns);
             if self.selector.may_overlap(selector, updated_columns)
                 && !self.listed_indexes.iter().any(is_equivalent)
             {

@@ -46,6 +46,7 @@ enum WriterKind {
     /// It is also in [`TableWriters::rows`].
     Keyed,
     KeylessUpdate,
+    KeylessUpsert,
     KeylessInsert,
 }
 
@@ -75,7 +76,8 @@ impl Dependencies {
         if !earlier_ids.is_empty() {
             self.by_mutation.insert(*id, earlier_ids);
         }
-        calls.enumerate().for_each(|(index, call)| self.add_writer(&call, index));
+        let counts = Vec::from_iter(self.tables.iter().map(|own| own.updated_columns.len()));
+        calls.enumerate().for_each(|(index, call)| self.add_writer(&call, index, &counts));
     }
 
     /// Adds the writers of the columns that the guard of `call` compares to `earlier_ids`.
@@ -109,7 +111,7 @@ impl Dependencies {
             for ((_, kind), log) in logs.iter_mut().filter(|((name, _), _)| is_compared(name)) {
                 let may_have_row = match kind {
                     WriterKind::Keyed => selector.key.is_none(),
-                    WriterKind::KeylessUpdate => true,
+                    WriterKind::KeylessUpdate | WriterKind::KeylessUpsert => true,
                     WriterKind::KeylessInsert => {
                         selector.key.is_none() || selector.is_key_predicted
                     }
@@ -126,8 +128,9 @@ impl Dependencies {
         self.awaited_ids.extend(awaited_id.map(|own| (id, own)));
     }
 
-    /// `index` is that of the statement of `call`.
-    fn add_writer(&mut self, call: &Call, index: usize) {
+    /// `index` is that of the statement of `call`. `updated_counts` has the number of updated columns of
+    /// each table before its mutation.
+    fn add_writer(&mut self, call: &Call, index: usize, updated_counts: &[usize]) {
         let (id, statement) = (call.mutation.id, call.statement);
         let Some(table) = statement.get_table() else { return };
         let position = self.tables.iter().position(|own| own.table.name == table.name);
@@ -137,14 +140,22 @@ impl Dependencies {
             self.tables.len() - 1
         });
         let TableWriters { updated_columns, rows, logs, .. } = &mut self.tables[position];
+        let is_insert = statement.action == Action::Insert;
+        let updated_column_count = updated_counts.get(position).copied().unwrap_or(0);
         let mut add_to_log =
             |name: &Name, keyless_kind, selector: &Arc<RowSelector>, is_decisive| {
                 let kind = if selector.key.is_some() { WriterKind::Keyed } else { keyless_kind };
-                let writer = Writer { id, selector: selector.clone(), is_decisive };
+                let writer = Writer {
+                    id,
+                    selector: selector.clone(),
+                    is_decisive,
+                    is_insert,
+                    updated_column_count,
+                };
                 logs.entry((name.clone(), kind)).or_default().writers.push(writer);
             };
         let is_rejected = self.rejected_ids.contains(&id);
-        if statement.action == Action::Insert {
+        if is_insert {
             let selector = Arc::new(call.select_inserted_row(table));
             for name in statement.iter_inserted_columns() {
                 add_to_log(name, WriterKind::KeylessInsert, &selector, false);
@@ -171,7 +182,9 @@ impl Dependencies {
             let is_decisive = needs_row
                 && comparisons.any(|own| own.is_decisive() && own.operands.iter().any(is_compared));
             let is_single = statement.row_count.is_none();
-            add_to_log(name, WriterKind::KeylessUpdate, &selector, is_decisive && is_single);
+            let kind =
+                if is_insert { WriterKind::KeylessUpsert } else { WriterKind::KeylessUpdate };
+            add_to_log(name, kind, &selector, is_decisive && is_single);
             let Some(key) = &selector.key else { continue };
             let is_unknown = |own: &Expr| matches!(own, Expr::Literal(Value::Unknown, _));
             let mut values = statement.assignments.iter().enumerate();

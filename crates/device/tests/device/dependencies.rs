@@ -70,6 +70,9 @@ ON CONFLICT (id) DO UPDATE SET revision = notes.revision + 1 WHERE notes.revisio
 -- access: public
 -- rows: one
 UPDATE notes SET revision = :n + 1 WHERE job_id = :id AND revision = :n;
+-- name: move
+-- access: public
+UPDATE notes SET job_id = :id WHERE id = :id;
 -- name: take
 -- access: public
 UPDATE notes SET revision = revision - :n WHERE id = :id AND revision >= :n;
@@ -85,7 +88,7 @@ fn make_writes(script: &mut Script, calls: &str) {
     for call in calls.split(", ") {
         let (name, row) = call.split_once(' ').unwrap_or((call, "1"));
         let mut arguments = json!({"id": format!("00000000-0000-0000-0000-00000000000{row}")});
-        if !["create", "touch", "reset", "rename", "rank_job"].contains(&name) {
+        if !["create", "touch", "reset", "rename", "rank_job", "move"].contains(&name) {
             arguments["n"] = json!(1);
         }
         let arguments = arguments.as_object().unwrap().clone();
@@ -104,7 +107,7 @@ fn list_dependencies(pushes: &[Push]) -> Vec<(u64, u64)> {
 
 #[test]
 fn write_depends_on_those_that_assigned_a_column_that_its_guard_compares_with_an_argument() {
-    let cases: [(&str, &[(u64, u64)]); 24] = [
+    let cases: [(&str, &[(u64, u64)]); 25] = [
         ("edit, edit_in_value, edit_in_value 2", &[(2, 1)]),
         ("edit, edit_from_subquery", &[(2, 1)]),
         ("reset 2, approve_either", &[(2, 1)]),
@@ -133,6 +136,8 @@ fn write_depends_on_those_that_assigned_a_column_that_its_guard_compares_with_an
         ("rank_job, rank_job 2, edit_with_join", &[(3, 1), (3, 2)]),
         ("touch, reset 2, approve_by_body", &[(3, 1), (3, 2)]),
         ("edit_by_job, edit_by_job 2, edit_by_job, edit_by_job", &[(3, 1), (4, 3)]),
+        // Once a note has moved, a job no longer tells the rows apart.
+        ("edit_by_job, edit_by_job 2, move 3, edit_by_job", &[(4, 1), (4, 2), (4, 3)]),
         ("edit_by_job, edit, edit_by_job 2", &[(2, 1), (3, 2)]),
     ];
     for (calls, expected) in cases {
