@@ -264,6 +264,7 @@ impl<'a> Decider<'a> {
         let outcome = prover.test_root(key);
         let is_exhaustive = self.rows.members.is_exhaustive;
         match (&entry.row, &entry.member) {
+            _ if prover.has_read_sibling => false,
             (Some(_), member) => {
                 outcome.after == Truth::True
                     && (is_exhaustive || member.is_some() || outcome.before == Truth::NotTrue)

@@ -148,6 +148,7 @@ impl<'a> Prover<'a> {
         if (parent_path.is_none() || link.is_changed)
             && let Some(sibling) = self.find_sibling(source, &link.values)
         {
+            self.has_read_sibling = true;
             let LinkSide { is_changed, is_recent, .. } = link;
             let link = LinkSide { is_changed: false, ..link };
             let mut matches = self.test_candidates(source, link, Some(sibling));

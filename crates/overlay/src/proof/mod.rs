@@ -84,6 +84,8 @@ pub(crate) struct Prover<'a> {
     witnesses: Vec<Option<Outcome>>,
     /// Every row that the proof has read.
     visited_rows: RefCell<Vec<RowId>>,
+    /// The proof has read another member's entry, which can leave without a change of the root.
+    pub has_read_sibling: bool,
     /// The rows whose rollback is being tested.
     rolled_back_rows: Vec<RowId>,
 }
@@ -161,6 +163,7 @@ impl<'a> Prover<'a> {
             bindings: vec![Binding::default(); query.sources.len()],
             witnesses: vec![None; query.sources.len()],
             visited_rows: RefCell::default(),
+            has_read_sibling: false,
             rolled_back_rows: Vec::new(),
         }
     }

@@ -50,6 +50,7 @@ impl<'a> Prover<'a> {
                     && self.snapshot.has_judged_query()
                     && terms.iter().any(|term| self.is_confirmed_by_sibling(term, terms)) =>
             {
+                self.has_read_sibling = true;
                 outcome.or(Outcome::new(Truth::Unknown, Truth::True, false, false))
             }
             _ => outcome,

@@ -3,8 +3,9 @@
 use crate::history::assert_script_passes;
 
 macro_rules! test_scripts {
-    ($($name:ident,)*) => {$(
+    ($($(#[$attribute:meta])* $name:ident,)*) => {$(
         #[test]
+        $(#[$attribute])*
         fn $name() {
             assert_script_passes(include_str!(concat!("scripts/", stringify!($name), ".txt")));
         }
@@ -37,6 +38,7 @@ test_scripts! {
     retained_row_stays_when_the_list_that_linked_its_write_advances,
     rollback_that_relaxes_a_comparison_removes_no_row,
     row_that_moves_into_the_limit_has_its_position_proven_again,
+    row_that_a_sibling_proves_is_decided_again_when_it_leaves,
     row_with_a_hashed_witness_leaves_when_other_lists_disprove_it,
     row_with_an_unproven_position_brings_no_spare_row_in,
     selected_sum_reveals_its_operand,
@@ -47,4 +49,14 @@ test_scripts! {
     values_that_another_list_allows_prove_a_comparison,
     write_outside_the_predicate_admits_no_row_at_a_restart,
     write_that_only_a_left_join_reads_admits_no_row_at_a_restart,
+}
+
+// These show open bugs: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
+test_scripts! {
+    #[should_panic(expected = "rule: Restart")]
+    restart_keeps_a_row_behind_a_rejection,
+    #[should_panic(expected = "rule: Flicker")]
+    row_stays_when_a_copy_is_rejected_and_a_witness_remains,
+    #[should_panic(expected = "rule: VanishedWrite")]
+    written_row_stays_when_its_witness_is_confirmed_elsewhere,
 }
