@@ -15,6 +15,8 @@ of a form that the device cannot predict, or if it rejects a write that a later 
 My first rule made every rejection wait for any later write to the same table. A keyed write to another row cannot bring a row back into a
 plain list, and an existing test showed the needless delay.
 
+The fleet's test of the fault `skip-hold` relied on a checkpoint that preceded its verdicts by chance. It now delays them with a lock.
+
 **Cost.** While a write waits for longer, removals and rejections of such queries are shown up to 2 s later. A device that never stops writing can
 reach the 2 s, and the checkpoint that arrives just then does not wait. The confirmations of large sets do not wait.
 

@@ -141,9 +141,17 @@ fn write_takes_a_row_out_by_the_values_of_a_trailing_large_set() {
 #[test]
 #[should_panic(expected = "the statement is not shown")]
 fn statement_on_many_rows_changes_a_large_set() {
-    let mutations = [("rename_sites", "UPDATE sites SET name = 'Quay' WHERE region_id = :auth_region_id")];
-    let mut wicklow = Wicklow::with_definitions(&[("region_sites", "SELECT id, name, region_id FROM sites")], &mutations);
+    let mutations =
+        [("rename_sites", "UPDATE sites SET name = 'Quay' WHERE region_id = :auth_region_id")];
+    let mut wicklow = Wicklow::with_definitions(
+        &[("region_sites", "SELECT id, name, region_id FROM sites")],
+        &mutations,
+    );
     wicklow.synchronize();
     wicklow.mutate("rename_sites", json!({}));
-    assert_eq!(wicklow.get_column("region_sites", "name"), json!(["Quay", "Quay"]), "the statement is not shown");
+    assert_eq!(
+        wicklow.get_column("region_sites", "name"),
+        json!(["Quay", "Quay"]),
+        "the statement is not shown"
+    );
 }

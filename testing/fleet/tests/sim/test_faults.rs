@@ -43,9 +43,13 @@ fn skipping_deduplication_violates_p1() {
     assert_caught(run_workload("faults/lost_replies", options), "P1", "the transaction that ends");
 }
 
+/// A checkpoint waits briefly for verdicts, so the lock delays those until the devices have stored it.
 #[test]
 fn skipping_the_hold_violates_p3() {
-    assert_caught(run_tickets("--test-fault=skip-hold"), "P3", "a checkpoint removed");
+    let options = "--test-fault=skip-hold --set=server.views='warm' --set=outage.arrival='uniform' \
+                   --set=outage.reconnect_window_s=8 \
+                   --set=faults=[{at_s=0,action='lock',target='table',table='tickets',duration_s=20}]";
+    assert_caught(run_tickets(options), "P3", "a checkpoint removed");
 }
 
 #[test]
