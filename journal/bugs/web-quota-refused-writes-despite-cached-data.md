@@ -15,6 +15,10 @@ the repeated request.
 **Failed attempt.** Allocating the receipts alone passed the small writes, but only 8 writes of 50 kB fitted, and
 nothing was evicted. With the three workers, 99 did.
 
+**Not explained.** While the workers left the closing of their files to the browser, one `mutate` of the script got no
+answer within 60 s. With explicit closing, 38 runs had none. They saved 10 to 23 writes of 200 kB, so the browser
+sometimes grants less than was freed.
+
 **Rejected.** A reserve of several files that are closed to free them. Reopening is asynchronous, and the device refills
 the reserve within the same call.
 

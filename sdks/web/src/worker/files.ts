@@ -10,6 +10,7 @@ export interface AccessHandle {
   write(buffer: Uint8Array, options: { at: number }): number;
   getSize(): number;
   truncate(size: number): void;
+  close(): void;
 }
 
 interface WorkerFileHandle extends FileSystemFileHandle {

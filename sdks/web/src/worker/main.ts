@@ -3,7 +3,7 @@
 import type { WorkerOptions, WorkerReport } from '../messages.js';
 import { acquireFiles } from './files.js';
 import { Hub } from './hub.js';
-import { QuotaRecovery, replaceWorker } from './quota.js';
+import { QuotaRecovery } from './quota.js';
 import { Receipts, RECEIPTS_FILE_NAME } from './receipts.js';
 import initialize, { FileSystem, WasmDevice } from '../../wasm/dist/muster_wasm.js';
 
@@ -40,19 +40,19 @@ async function openStore(name: string) {
     const seed = crypto.getRandomValues(new Uint8Array(32));
     return new WasmDevice(fileSystem, JSON.stringify({ urls, token, isOnline }), catalog, seed);
   };
-  const recovery = new QuotaRecovery(databaseFiles.at(-1)!, options);
+  const recovery = new QuotaRecovery([receiptsFile!, ...databaseFiles], options);
   try {
     if (options.recoveryStep === 'evict') {
       const device = openDevice(undefined, false);
       device.freeDiskSpace();
       // It writes the buffers.
       device.takeOutputs();
-      return replaceWorker('retry');
+      return recovery.replaceWorker('retry');
     }
     const device = openDevice(isTakeover ? undefined : settings.token, settings.isOnline ?? true);
     new Hub(device, new Receipts(receiptsFile!, device.getStoreId()), recovery, options);
   } catch (error) {
-    if (options.recoveryStep === 'evict') return replaceWorker('retry');
+    if (options.recoveryStep === 'evict') return recovery.replaceWorker('retry');
     if (!recovery.canRecover(error)) throw error;
     recovery.start();
   }

@@ -7,7 +7,7 @@
  * 3. The last has the space of that data, and the tabs send it their unanswered requests.
  */
 
-import type { WorkerOptions, WorkerReport } from '../messages.js';
+import type { RecoveryStep, WorkerOptions } from '../messages.js';
 import type { AccessHandle } from './files.js';
 
 /** After an attempt that did not help, the next one waits this long, or for a saved write. */
@@ -17,7 +17,8 @@ export class QuotaRecovery {
   private allowedAtMs: number;
 
   constructor(
-    private readonly reserveFile: AccessHandle,
+    /** The reserve is last. */
+    private readonly files: readonly AccessHandle[],
     options: WorkerOptions,
   ) {
     this.allowedAtMs = options.recoveryStep ? performance.now() + RETRY_DELAY_MS : 0;
@@ -34,12 +35,14 @@ export class QuotaRecovery {
 
   /** Step 1. The device must not run afterwards. */
   start(): void {
-    this.reserveFile.truncate(0);
-    replaceWorker('evict');
+    this.files.at(-1)?.truncate(0);
+    this.replaceWorker('evict');
   }
-}
 
-export function replaceWorker(report: WorkerReport): void {
-  postMessage(report);
-  close();
+  /** A terminated worker's files keep their quota for a while after their locks are released. */
+  replaceWorker(step: RecoveryStep): void {
+    for (const file of this.files) file.close();
+    postMessage(step);
+    close();
+  }
 }
