@@ -89,7 +89,7 @@ The fleet's checker uses it for `examples/deliveries`, and the application tests
 | `string_agg(name ORDER BY name)` had a pending row in an estimated position, unmarked | Such a value is predicted |
 | A row with an unknown total pushed a shown row out of a top 10 | It does not count towards the limit, and the rows that it may displace are marked |
 | A `DELETE` or an upsert by a unique key missed a pending row with a serial key, so "like, unlike" stayed liked offline | Such rows are found |
-| `ON CONFLICT DO NOTHING` expected a conflict on the serial key, so every value was a guess and the row joined nothing (seeds 11 and 17 of `django`, the only failures in 52 histories of 80 steps) | A generated key is no conflict target. Seed 17 still fails: `open-faults.md` |
+| `ON CONFLICT DO NOTHING` expected a conflict on the serial key, so every value was a guess and the row joined nothing (seeds 11 and 17 of `django`, the only failures in 52 histories of 80 steps) | A generated key is no conflict target. Seed 17 still failed. |
 
 At 2d59ce6, seeds 101 to 112 ran on all eight tests with 80 steps. 80 histories passed and one failed; the other 15 gave no verdict within the sweep's time limit. `workloads/deliveries.toml` passed 36 of 36 runs.
 

@@ -4,6 +4,7 @@ mod app;
 mod command;
 mod demo;
 mod install;
+mod known_issues;
 mod mobile;
 mod promises;
 mod reproducers;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use clap::builder::PossibleValuesParser;
 
-use crate::{mobile, promises, reproducers, rust, upgrade, web};
+use crate::{known_issues, mobile, promises, reproducers, rust, upgrade, web};
 
 /// Install what the tests need, then run every check.
 #[derive(clap::Args)]
@@ -32,6 +32,7 @@ const STAGES: [Stage; 3] = [
         &[Step { name: "build", run: rust::build_tests }],
         &[
             Step { name: "format", run: rust::check_format },
+            Step { name: "known-issues", run: known_issues::check_readme },
             Step { name: "clippy", run: rust::run_clippy },
             Step { name: "features", run: rust::check_product_features },
         ],
