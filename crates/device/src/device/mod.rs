@@ -115,6 +115,7 @@ impl Device {
             }
             None => (stored, CatalogState::start_waiting(now)),
         };
+        catalog.iter().try_for_each(|catalog| queue.repair_plans(catalog))?;
         let push_epoch = confirmed.load_last_epoch().unwrap_or_default();
         let mut writes = WriteLog::new(queue, &state, push_epoch, random.fork())?;
         let link = Link::new(dialer, config.token, config.is_online, random.fork());

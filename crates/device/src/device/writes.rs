@@ -46,6 +46,9 @@ impl Device {
         let StreamCursor { stream_id, sequence } =
             self.repeat_while_full(append, Queries::free_disk_space)?.ok_or(Error::StoreFull)?;
         self.update_queries(|queries, _| queries.show_write(mutation, &images));
+        // The write is saved even if it must stay in the WAL.
+        let truncate_log = |device: &mut Self| device.writes.queue.truncate_log();
+        let _ = self.repeat_while_full(truncate_log, Queries::free_disk_space);
         self.emit_event(Event::WriteSaved(SavedWrite {
             mutation_id,
             stream_id,

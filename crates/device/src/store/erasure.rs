@@ -3,6 +3,7 @@
 use muster_overlay::MutationImages;
 
 use super::Queue;
+use super::damage::hash_bytes;
 use super::wal::truncate_wal;
 use crate::{Error, MutationId};
 
@@ -45,9 +46,14 @@ impl Queue {
             let (transaction, mut size) = (self.connection.transaction()?, 0);
             while let Some((id, base_id, row_size)) = rows.next_if(|_| size < TRANSACTION_SIZE_MAX)
             {
-                let sql = "UPDATE mutations SET images = ?1 WHERE id = ?2 AND images <> ?1";
+                let sql = "UPDATE mutations SET images = ?1, images_checksum = ?3 WHERE id = ?2 AND images <> ?1";
                 let images = MutationImages::create_empty(base_id).to_bytes();
-                size += row_size * transaction.prepare_cached(sql)?.execute((images, id))?;
+                size += row_size
+                    * transaction.prepare_cached(sql)?.execute((
+                        &images,
+                        id,
+                        hash_bytes(&images),
+                    ))?;
             }
             transaction.commit()?;
         }

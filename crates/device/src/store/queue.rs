@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use muster_overlay::{Mutation, MutationImages};
-use muster_plan::{DefinitionId, MutationPlan, decode_row};
+use muster_plan::{DefinitionId, MutationPlan, Value, decode_row};
 use muster_protocol::{DatabaseId, DeviceId, PushedMutation, StreamCursor, StreamId};
 use rusqlite::{Connection, OptionalExtension};
 
+use super::damage::{hash_bytes, read_verified_bytes, verify_copies};
 use super::earlier_claims::RecentTokens;
 use super::{Format, Verdicts, decode_json, encode_json, open_connection, prepare_file};
 use crate::{Error, JsonObject, MutationId};
@@ -61,6 +62,7 @@ const FORMAT: Format = Format {
         super::shown_writes::MIGRATION,
         super::verdicts::MIGRATION,
         super::earlier_claims::MIGRATION,
+        super::damage::MIGRATION,
     ],
 };
 
@@ -104,6 +106,8 @@ pub(crate) struct StoredMutation {
     pub mutation: Mutation,
     pub images: MutationImages,
     pub is_rejected: bool,
+    /// The stored parameters do not have their checksum, so `mutation` has only unknown ones.
+    pub is_damaged: bool,
     /// No verdict up to this mutation has changed since the images were taken.
     pub base_id: MutationId,
 }
@@ -117,6 +121,8 @@ impl Queue {
     ) -> Result<(Self, QueueState), Error> {
         let mut connection = open_connection(path)?;
         prepare_file(&mut connection, &FORMAT)?;
+        super::wal::truncate_wal_at_limit(&mut connection)?;
+        verify_copies(&connection)?;
         connection.execute(
             "INSERT INTO device (id, claims, decided_id, verified_id)
              SELECT ?, '{}', 0, 0 WHERE NOT EXISTS (SELECT 1 FROM device)",
@@ -157,15 +163,12 @@ impl Queue {
             last_id,
             ordinal,
         };
-        Ok((
-            Self {
-                connection,
-                plans: HashMap::default(),
-                recent_tokens: RecentTokens::default(),
-                size_max,
-            },
-            state,
-        ))
+        let (plans, recent_tokens) = Default::default();
+        let mut queue = Self { connection, plans, recent_tokens, size_max };
+        // The store must open on a full disk too, and the next opening repeats both.
+        let _ = queue.add_missing_checksums();
+        queue.flush_log();
+        Ok((queue, state))
     }
 
     pub fn save_access(&mut self, access: &Access) -> Result<(), Error> {
@@ -174,6 +177,7 @@ impl Queue {
             "UPDATE device SET claims = ?, is_verified = ?, is_signed_out = ?, erased_through_id = ?",
             (encode_json(claims), is_verified, is_signed_out, erased_through_id),
         )?;
+        self.flush_log();
         Ok(())
     }
 
@@ -190,15 +194,16 @@ impl Queue {
         Ok(())
     }
 
+    /// Returns `None` also for a damaged one.
     pub fn load_catalog(&self) -> Result<Option<Vec<u8>>, Error> {
-        Ok(self
-            .connection
-            .query_row("SELECT json FROM catalog", [], |row| row.get(0))
-            .optional()?)
+        let read_json = |row: &rusqlite::Row| Ok(read_verified_bytes(row, 0).map(Vec::from));
+        let json = self.connection.query_row("SELECT json, checksum FROM catalog", [], read_json);
+        Ok(json.optional()?.flatten())
     }
 
     pub fn save_catalog(&mut self, json: &[u8]) -> Result<(), Error> {
-        self.connection.execute("REPLACE INTO catalog VALUES (1, ?)", [json])?;
+        self.connection
+            .execute("REPLACE INTO catalog VALUES (1, ?, ?)", (json, hash_bytes(json)))?;
         Ok(())
     }
 
@@ -218,18 +223,23 @@ impl Queue {
         }
         // A stored plan with the same id may lack the predictions.
         if !self.plans.get(&plan.id).is_some_and(|stored| Arc::ptr_eq(stored, plan)) {
-            let sql = "INSERT INTO plans VALUES (?, ?) ON CONFLICT DO UPDATE SET json = ?2 WHERE json <> ?2";
-            transaction.execute(sql, (plan.id.0, encode_json(plan)))?;
+            let sql = "INSERT INTO plans VALUES (?, ?, ?)
+                       ON CONFLICT DO UPDATE SET json = ?2, checksum = ?3 WHERE (json, checksum) IS NOT (?2, ?3)";
+            let json = encode_json(plan);
+            transaction.execute(sql, (plan.id.0, &json, hash_bytes(&json)))?;
         }
+        let encoded_images = images.to_bytes();
         transaction
-            .prepare_cached("INSERT INTO mutations VALUES (?, 0, ?, ?, ?, ?, ?, 0)")?
+            .prepare_cached("INSERT INTO mutations VALUES (?, 0, ?, ?, ?, ?, ?, 0, ?, ?)")?
             .execute((
                 id,
                 plan.id.0,
                 images.get_decided_id(),
                 ordinal,
                 parameters,
-                images.to_bytes(),
+                &encoded_images,
+                hash_bytes(parameters),
+                hash_bytes(&encoded_images),
             ))?;
         let sql = "SELECT (page_count - freelist_count) * page_size
                    FROM pragma_page_count, pragma_freelist_count, pragma_page_size";
@@ -260,66 +270,54 @@ impl Queue {
         ids: RangeInclusive<MutationId>,
     ) -> Result<Vec<StoredMutation>, Error> {
         let mut statement = self.connection.prepare_cached(
-            "SELECT id, plan_id, parameters, images, is_rejected, base_id FROM mutations
-             WHERE id BETWEEN ? AND ? ORDER BY id",
+            "SELECT id, plan_id, parameters, parameters_checksum, images, images_checksum, is_rejected, base_id
+             FROM mutations WHERE id BETWEEN ? AND ? ORDER BY id",
         )?;
-        let mut mutations = Vec::new();
-        for row in statement.query_map(ids.into_inner(), |row| row.try_into())? {
-            let (id, plan_id, parameters, images, is_rejected, base_id): (
-                _,
-                _,
-                Vec<u8>,
-                Vec<u8>,
-                _,
-                _,
-            ) = row?;
+        let mutations = statement.query_and_then(ids.into_inner(), |row| {
+            let (id, plan_id, is_rejected, base_id) =
+                (row.get(0)?, row.get(1)?, row.get(6)?, row.get(7)?);
             let plan = match self.plans.entry(DefinitionId(plan_id)) {
                 Entry::Occupied(entry) => entry.get().clone(),
-                Entry::Vacant(entry) => {
-                    let sql = "SELECT json FROM plans WHERE id = ?";
-                    let json: String =
-                        self.connection.query_row(sql, [plan_id], |row| row.get(0))?;
-                    entry.insert(decode_json(&json)?).clone()
-                }
+                Entry::Vacant(entry) => entry.insert(load_plan(&self.connection, plan_id)?).clone(),
             };
-            let parameters = decode_row(&parameters).map_err(Error::from_corruption)?;
-            let images = MutationImages::from_bytes(&images).map_err(Error::from_corruption)?;
-            mutations.push(StoredMutation {
-                mutation: Mutation { id, plan, parameters },
-                images,
-                is_rejected,
-                base_id,
-            });
-        }
-        Ok(mutations)
+            let parameters = read_verified_bytes(row, 2).and_then(|own| decode_row(own).ok());
+            let is_damaged = parameters.is_none();
+            let parameters =
+                parameters.unwrap_or_else(|| vec![Value::Unknown; plan.parameters.len()]);
+            // A write needs no images, as after an erasure.
+            let images = (read_verified_bytes(row, 4).filter(|_| !is_damaged))
+                .and_then(|own| MutationImages::from_bytes(own).ok())
+                .unwrap_or_else(|| MutationImages::create_empty(base_id));
+            let mutation = Mutation { id, plan, parameters };
+            Ok(StoredMutation { mutation, images, is_rejected, is_damaged, base_id })
+        })?;
+        mutations.collect()
     }
 
     /// A non-empty prefix of `ids` as the wire carries it, and its size, which stops growing at
-    /// `size_max`. A mutation that was rejected goes as a discard, and one that has expired as a tombstone.
+    /// `size_max`. A rejected or damaged mutation goes as a discard, and an expired one as a tombstone.
     pub fn load_push(
         &self,
         ids: RangeInclusive<MutationId>,
         size_max: usize,
     ) -> Result<(Vec<PushedMutation>, usize), Error> {
         let mut statement = self.connection.prepare_cached(
-            "SELECT coalesce(is_rejected, 0) OR ?1 IN discards, plan_id, parameters
+            "SELECT coalesce(is_rejected, 0) OR ?1 IN discards, plan_id, parameters, parameters_checksum
              FROM (SELECT 1) LEFT JOIN mutations ON id = ?1",
         )?;
         let (mut mutations, mut size) = (Vec::new(), 0);
         for id in ids {
-            let row: (bool, Option<_>, Option<Vec<u8>>) =
-                statement.query_row([id], |row| row.try_into())?;
-            mutations.push(match row {
-                (true, ..) => PushedMutation::Discard,
-                (false, Some(plan_id), Some(parameters)) => {
-                    size += parameters.len();
-                    PushedMutation::Run {
-                        definition: DefinitionId(plan_id),
-                        parameters: parameters.into(),
+            mutations.push(statement.query_row([id], |row| {
+                Ok(match (row.get(0)?, row.get(1)?, read_verified_bytes(row, 2)) {
+                    (false, Some(plan_id), Some(parameters)) => {
+                        size += parameters.len();
+                        let parameters = parameters.to_vec().into();
+                        PushedMutation::Run { definition: DefinitionId(plan_id), parameters }
                     }
-                }
-                _ => PushedMutation::Tombstone,
-            });
+                    (false, None, _) => PushedMutation::Tombstone,
+                    _ => PushedMutation::Discard,
+                })
+            })?);
             if size >= size_max {
                 break;
             }
@@ -378,4 +376,12 @@ impl Queue {
         }
         Ok(transaction.commit()?)
     }
+}
+
+fn load_plan(connection: &Connection, id: [u8; 8]) -> Result<Arc<MutationPlan>, Error> {
+    connection.query_row_and_then("SELECT json, checksum FROM plans WHERE id = ?", [id], |row| {
+        let json = read_verified_bytes(row, 0)
+            .ok_or_else(|| Error::from_corruption("a write's plan does not match its checksum"))?;
+        serde_json::from_slice(json).map_err(Error::from_corruption)
+    })
 }

@@ -148,6 +148,7 @@ impl Queue {
 
     pub fn save_discard(&mut self, id: MutationId) -> Result<(), Error> {
         self.connection.execute("INSERT OR IGNORE INTO discards VALUES (?)", [id])?;
+        self.flush_log();
         Ok(())
     }
 
@@ -209,9 +210,10 @@ impl Queue {
     }
 
     pub fn delete_rejection(&mut self, id: MutationId) -> Result<(), Error> {
-        match self.connection.execute("DELETE FROM rejections WHERE mutation_id = ?", [id])? {
-            0 => Err(Error::UnknownRejection(id)),
-            _ => Ok(()),
+        if self.connection.execute("DELETE FROM rejections WHERE mutation_id = ?", [id])? == 0 {
+            return Err(Error::UnknownRejection(id));
         }
+        self.flush_log();
+        Ok(())
     }
 }

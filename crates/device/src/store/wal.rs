@@ -1,7 +1,13 @@
-//! When SQLite copies the confirmed data's WAL into its file (journal/device-cpu.md).
+//! When SQLite copies a WAL into its file.
 //!
-//! A reconnect rewrites the same scattered pages many times, so a long WAL saves most of these
-//! copies. A download writes each page once, and a long WAL would only make a write wait longer.
+//! A reconnect rewrites the same pages of the confirmed data many times, so a long WAL saves most of
+//! these copies. A download writes each page once, and a long WAL would only make a write wait longer
+//! (journal/device-cpu.md).
+//!
+//! SQLite's recovery takes a damaged frame for the end of the WAL, and drops the later transactions
+//! without an error. So the queue leaves nothing in its WAL that a node cannot send again.
+
+use rusqlite::wal::CheckpointMode;
 
 use super::{ConfirmedStore, Queue};
 use crate::Error;
@@ -23,7 +29,24 @@ pub(super) fn truncate_wal(connection: &rusqlite::Connection) -> Result<bool, Er
     Ok(frame_count > 0)
 }
 
+/// Replaces the automatic checkpoint, which leaves the copied frames in the WAL. After damage to one
+/// of them, a recovery would put the earlier ones over the newer pages of the file.
+pub(super) fn truncate_wal_at_limit(connection: &mut rusqlite::Connection) -> Result<(), Error> {
+    Ok(connection.wal_hook(Some(|wal: &mut rusqlite::hooks::Wal, page_count| {
+        if page_count as u64 >= SHORT_WAL_SIZE / PAGE_SIZE {
+            // The transaction has committed, and the next one repeats this.
+            let _ = wal.checkpoint_v2(CheckpointMode::TRUNCATE);
+        }
+        Ok(())
+    }))?)
+}
+
 impl Queue {
+    /// Moves the committed transactions into the file. If that fails, they are durable in the WAL.
+    pub(super) fn flush_log(&self) {
+        let _ = self.truncate_log();
+    }
+
     /// See [`truncate_wal`].
     pub fn truncate_log(&self) -> Result<bool, Error> {
         truncate_wal(&self.connection)

@@ -109,7 +109,7 @@ impl Call<'_> {
     pub fn select_inserted_row(&self, table: &Table) -> RowSelector {
         let key = self.statement.evaluate_key(&self.mutation.parameters);
         let mut selector =
-            RowSelector { key: key.as_deref().map(encode_key), ..Default::default() };
+            RowSelector { key: key.as_deref().and_then(encode_known_key), ..Default::default() };
         for (column, expr) in &self.statement.assignments {
             if let Some(value) = self.evaluate_constant(expr) {
                 selector.add_value(&table.columns[*column].name, &value, true);
@@ -169,7 +169,7 @@ impl Call<'_> {
     }
 
     fn set_key(&self, selector: &mut RowSelector, table: &Table, key: &[Value]) {
-        selector.key = Some(encode_key(key));
+        selector.key = encode_known_key(key);
         let key_values = table.key.iter().map(|&own| &table.columns[own].name).zip(key);
         for (column, value) in key_values.chain(self.iter_values(table, key)) {
             selector.add_value(column, value, true);
@@ -275,6 +275,11 @@ impl Call<'_> {
             })
         })
     }
+}
+
+/// The parameters of a damaged mutation are unknown.
+fn encode_known_key(key: &[Value]) -> Option<RowKey> {
+    (!key.contains(&Value::Unknown)).then(|| encode_key(key))
 }
 
 fn encode_key(key: &[Value]) -> RowKey {

@@ -178,7 +178,8 @@ impl WriteLog {
 
     /// The definition and the encoded parameters. A write that cannot be read is discarded without them.
     fn load_discarded_call(&mut self, id: MutationId) -> Option<(DefinitionId, Vec<u8>)> {
-        let mut mutation = self.queue.load_mutations(id..=id).ok()?.pop()?.mutation;
+        let mut mutation =
+            self.queue.load_mutations(id..=id).ok()?.pop_if(|own| !own.is_damaged)?.mutation;
         let values = mutation.parameters.iter_mut();
         values
             .filter(|own| own.estimate_size() > DISCARDED_VALUE_SIZE_MAX)

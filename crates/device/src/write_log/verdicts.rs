@@ -26,9 +26,15 @@ impl WriteLog {
         let mut lost = Vec::new();
         for (&id, rejection) in rejections {
             match self.queue.load_mutations(id..=id)?.pop() {
-                Some(StoredMutation { mutation, is_rejected: false, .. }) => {
+                Some(StoredMutation { mutation, is_rejected: false, is_damaged, .. }) => {
                     let call = (mutation.plan.name.clone(), format_arguments(&mutation));
-                    records.reports.push(create_report(id, call, rejection));
+                    let mut report = create_report(id, call, rejection);
+                    if is_damaged && report.code == "discarded" {
+                        report.code = "damaged".into();
+                        report.reason =
+                            "the write's arguments were damaged in the device's store".into();
+                    }
+                    records.reports.push(report);
                 }
                 None if id > self.verdicts.verified_id && is_loss(rejection) => {
                     lost.push((id, rejection))

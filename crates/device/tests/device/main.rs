@@ -3,6 +3,7 @@
 mod backend;
 mod checkpoints;
 mod connections;
+mod damaged_queues;
 mod dependencies;
 mod histories;
 mod requests;

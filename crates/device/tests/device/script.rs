@@ -108,11 +108,16 @@ impl Script {
     }
 
     pub fn reopen(&mut self, queries: &[&str]) {
+        self.try_reopen().unwrap();
+        queries.iter().for_each(|name| self.subscribe(name));
+    }
+
+    pub fn try_reopen(&mut self) -> Result<(), Error> {
         self.close();
         self.config.seed = blake3::hash(&self.config.seed).into();
-        self.device = Some(Device::open(self.config.clone(), self.now).unwrap());
+        self.device = Some(Device::open(self.config.clone(), self.now)?);
         self.run(|_, _| {});
-        queries.iter().for_each(|name| self.subscribe(name));
+        Ok(())
     }
 
     /// Gives the device one input, and collects its actions and outputs.

@@ -132,7 +132,7 @@ fn confirmed_data_that_cannot_be_used_is_reset_with_its_digests() {
 #[test]
 fn a_write_that_does_not_fit_fails_clearly_and_is_not_shown() {
     let mut script = Script::start(&[("stock", &[(1, 9000)])]);
-    script.config.storage.queue_size_max = 64 << 10;
+    script.config.storage.queue_size_max = 96 << 10;
     script.reopen(&["stock"]);
     let error = (0..9000).find_map(|_| script.request(create_take_part(1)).err());
     assert_eq!(error, Some(Error::StoreFull));
@@ -149,10 +149,11 @@ fn a_write_that_does_not_fit_fails_clearly_and_is_not_shown() {
 #[test]
 fn a_full_queue_still_stores_its_verdicts() {
     let mut script = Script::start(&[("stock", &[(1, 9000)])]);
-    script.config.storage.queue_size_max = 64 << 10;
+    script.config.storage.queue_size_max = 96 << 10;
     script.reopen(&["stock"]);
     while script.request(create_take_part(1)).is_ok() {}
     let saved_count = script.get_status().pending_write_count;
+    assert!(saved_count > 0);
     script.connect();
     let mut checkpoint = script.create_checkpoint(&[saved_count]);
     checkpoint.rejections = (1..=saved_count).map(|own| script.create_rejection(0, own)).collect();

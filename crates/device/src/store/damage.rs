@@ -1,0 +1,79 @@
+//! Finds damage in the queue's file, whose pages SQLite stores without checksums.
+
+use muster_plan::Catalog;
+use rusqlite::Connection;
+use rusqlite::types::ValueRef;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Queue, encode_json, has_checksum};
+use crate::Error;
+
+/// The indexes are second copies of their columns, which [`verify_copies`] compares with the first.
+pub(super) const MIGRATION: &str = "
+    ALTER TABLE mutations ADD parameters_checksum INTEGER;
+    ALTER TABLE mutations ADD images_checksum INTEGER;
+    ALTER TABLE plans ADD checksum INTEGER;
+    ALTER TABLE catalog ADD checksum INTEGER;
+    CREATE INDEX device_copy ON device (id, decided_id, verified_id, decided_at_us, lost_after_us);
+    CREATE INDEX streams_copy ON streams (first_mutation_id, id);
+    CREATE INDEX mutations_copy ON mutations (id, plan_id, is_rejected, base_id, ordinal);
+    CREATE INDEX discards_copy ON discards (mutation_id);
+    CREATE INDEX rejected_dependencies_copy ON rejected_dependencies (rejected_id);
+    CREATE INDEX earlier_claims_copy ON earlier_claims (claims);
+    CREATE INDEX rejections_copy ON rejections (mutation_id)";
+
+/// Fails if a row is missing, or if the identity, the definition or the verdict of a write is
+/// damaged. No push would be safe then.
+pub(super) fn verify_copies(connection: &Connection) -> Result<(), Error> {
+    let sql = "SELECT min(integrity_check) FROM sqlite_schema, pragma_integrity_check(tbl_name)
+               WHERE name = tbl_name || '_copy' AND integrity_check <> 'ok'";
+    let problem: Option<String> = connection.query_row(sql, [], |row| row.get(0))?;
+    problem.map_or(Ok(()), |problem| Err(Error::from_corruption(problem)))
+}
+
+pub(super) fn hash_bytes(bytes: impl AsRef<[u8]>) -> i64 {
+    xxh3_64(bytes.as_ref()).cast_signed()
+}
+
+/// Column `index` of `row`, or `None` if the next column is not its checksum.
+pub(super) fn read_verified_bytes<'a>(row: &'a rusqlite::Row, index: usize) -> Option<&'a [u8]> {
+    let (ValueRef::Blob(bytes) | ValueRef::Text(bytes)) = row.get_ref(index).ok()? else {
+        return None;
+    };
+    has_checksum(row.get_ref(index + 1).ok()?, hash_bytes(bytes)).then_some(bytes)
+}
+
+impl Queue {
+    /// Gives checksums to the pending writes of an earlier release.
+    pub(super) fn add_missing_checksums(&mut self) -> Result<(), Error> {
+        let transaction = self.connection.transaction()?;
+        let hash_row = |row: &rusqlite::Row| {
+            let (parameters, images, id): (Vec<u8>, Vec<u8>, i64) = row.try_into()?;
+            Ok([hash_bytes(parameters), hash_bytes(images), id])
+        };
+        let sql = "SELECT parameters, images, id FROM mutations
+                   WHERE id > (SELECT verified_id FROM device) AND parameters_checksum IS NULL";
+        let rows: Vec<_> =
+            transaction.prepare(sql)?.query_map([], hash_row)?.collect::<Result<_, _>>()?;
+        for values in rows {
+            let sql =
+                "UPDATE mutations SET parameters_checksum = ?, images_checksum = ? WHERE id = ?";
+            transaction.prepare_cached(sql)?.execute(values)?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    /// Replaces each damaged plan that `catalog` has too.
+    pub fn repair_plans(&self, catalog: &Catalog) -> Result<(), Error> {
+        let mut statement = self.connection.prepare("SELECT id, json, checksum FROM plans")?;
+        let plans: Vec<([u8; 8], bool)> = statement
+            .query_map([], |row| Ok((row.get(0)?, read_verified_bytes(row, 1).is_none())))?
+            .collect::<Result<_, _>>()?;
+        for plan in catalog.mutations.iter().filter(|plan| plans.contains(&(plan.id.0, true))) {
+            let (sql, json) =
+                ("UPDATE plans SET json = ?, checksum = ? WHERE id = ?", encode_json(plan));
+            self.connection.execute(sql, (&json, hash_bytes(&json), plan.id.0))?;
+        }
+        Ok(())
+    }
+}

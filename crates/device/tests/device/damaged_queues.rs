@@ -1,0 +1,78 @@
+//! Flipped bits in the file that has the pending writes.
+
+use crate::script::*;
+
+const PAGE_SIZE: usize = 4096;
+
+fn list_pushed_writes(script: &mut Script) -> Vec<(StreamId, u64, PushedMutation)> {
+    let list_writes = |push: Push| {
+        let writes = (push.first_sequence..).zip(push.mutations);
+        writes.map(move |(sequence, mutation)| (push.stream_id, sequence, mutation))
+    };
+    filter_pushes(script.connect()).into_iter().flat_map(list_writes).collect()
+}
+
+#[test]
+fn no_flipped_bit_of_a_table_changes_or_drops_a_pending_write() {
+    let mut script = Script::start(&[("stock", &[(1, 5), (2, 5)])]);
+    script.take_part(1);
+    script.reopen(&["stock"]);
+    script.take_part(2);
+    script.reopen(&[]);
+    let expected = list_pushed_writes(&mut script);
+    let device_id = script.hello.as_ref().unwrap().device_id;
+    script.close();
+    let path = script.config.store_path.clone();
+    let bytes = std::fs::read(&path).unwrap();
+    let mut discard_count = 0;
+    for table in ["device", "streams", "mutations"] {
+        std::fs::write(&path, &bytes).unwrap();
+        let sql = "SELECT rootpage - 1 FROM sqlite_schema WHERE name = ?";
+        let page: usize = rusqlite::Connection::open(&path)
+            .and_then(|connection| connection.query_row(sql, [table], |row| row.get(0)))
+            .unwrap();
+        let start = page * PAGE_SIZE;
+        let content_offset = u16::from_be_bytes([bytes[start + 5], bytes[start + 6]]).into();
+        for offset in (0..12).chain(content_offset..PAGE_SIZE) {
+            let mut damaged = bytes.clone();
+            damaged[start + offset] ^= 2;
+            std::fs::write(&path, damaged).unwrap();
+            if let Err(error) = script.try_reopen() {
+                assert!(
+                    matches!(error, Error::StoreCorrupt(_) | Error::SubjectMismatch { .. }),
+                    "{table} {offset}: {error}"
+                );
+                continue;
+            }
+            script.subscribe("stock");
+            let mut actual = list_pushed_writes(&mut script);
+            for (own, original) in actual.iter_mut().zip(&expected) {
+                if own.2 == PushedMutation::Discard {
+                    (own.2, discard_count) = (original.2.clone(), discard_count + 1);
+                }
+            }
+            assert_eq!(actual, expected, "{table} {offset}");
+            assert_eq!(script.hello.as_ref().unwrap().device_id, device_id);
+            script.close();
+        }
+    }
+    assert!(discard_count > 0);
+}
+
+#[test]
+fn a_write_with_a_damaged_plan_or_damaged_images_is_shown_and_pushed() {
+    for sql in [
+        "UPDATE plans SET json = replace(json, 'quantity_on_hand', 'quantity_on_hanb')",
+        "UPDATE mutations SET images = substr(images, 2)",
+    ] {
+        let mut script = Script::start(&[("stock", &[(1, 5)])]);
+        script.take_part(1);
+        script.reopen(&[]);
+        let expected = list_pushed_writes(&mut script);
+        script.close();
+        rusqlite::Connection::open(&script.config.store_path).unwrap().execute_batch(sql).unwrap();
+        script.reopen(&["stock"]);
+        assert_eq!(script.get_rows("stock"), [(1, 4)], "{sql}");
+        assert_eq!(list_pushed_writes(&mut script), expected, "{sql}");
+    }
+}
