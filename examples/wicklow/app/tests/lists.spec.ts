@@ -39,7 +39,11 @@ test('a closed job and a reassigned one list their records', async ({ tablet, of
 
 test('a list is whole, or says that it is not', async ({ tablet, office }) => {
   const { cluster } = office;
-  await cluster.runSql(`UPDATE jobs SET technician_id = 17 WHERE technician_id IN (28, 29, 30)`);
+  await cluster.runSql(
+    `CREATE TEMPORARY TABLE moved_jobs AS
+     SELECT id, technician_id FROM jobs WHERE technician_id IN (28, 29, 30);
+     UPDATE jobs SET technician_id = 17 WHERE id IN (SELECT id FROM moved_jobs)`,
+  );
   const page = await signIn(tablet, office, 17);
   const jobs = await cluster.runSql(
     `SELECT '#' || job_number AS number FROM jobs
@@ -59,6 +63,12 @@ test('a list is whole, or says that it is not', async ({ tablet, office }) => {
 
   await page.getByRole('link', { name: 'Assets' }).click();
   await expect(page.getByText('There are more than these 30')).toBeVisible();
+
+  // Later tests of this worker sign in as those technicians.
+  await cluster.runSql(
+    `UPDATE jobs SET technician_id = moved_jobs.technician_id FROM moved_jobs
+     WHERE jobs.id = moved_jobs.id`,
+  );
 });
 
 test('searches find a job number, a padded code and a retired asset', async ({
