@@ -10,7 +10,8 @@ Found by the independent tests of the database and of operations, by a model.
 the application's composite types, enums, domains, collations, operators and casts.
 
 A collation that is created again changes the version of every table, because sorting by it needs no call. That
-alone changed nothing: a prepared statement kept the old collation, so those with an application's collation are not cached.
+alone changed nothing: a prepared statement kept the old collation, so those with an application's collation are not cached. The
+first version hashed the `xmin` of each collation, so an update without effect also fetched every view again.
 
 **Cost.** A change to any of those makes nodes fetch the views of every table with a delegated call again.
 

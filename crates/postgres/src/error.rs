@@ -62,6 +62,11 @@ impl Error {
         }
     }
 
+    /// Whether `muster.check_column_version` has refused a push.
+    pub(crate) fn is_outdated_session(&self) -> bool {
+        self.get_code().is_some_and(|state| state.code() == "MU103")
+    }
+
     /// Whether the server or the link failed, so that the same call can succeed later.
     pub fn is_transient(&self) -> bool {
         match self {

@@ -72,6 +72,7 @@ pub(crate) struct DatabaseSession {
     pub is_reusable: bool,
     statements: HashMap<String, Statement>,
     has_application_path: bool,
+    has_column_version: bool,
     /// Restores the role and the settings with which the session began.
     reset_sql: String,
 }
@@ -103,6 +104,7 @@ impl DatabaseSession {
             is_reusable: true,
             statements: HashMap::default(),
             has_application_path: false,
+            has_column_version: false,
         })
     }
 
@@ -127,6 +129,19 @@ impl DatabaseSession {
     pub async fn reset_state(&self) -> Result<(), Error> {
         let sql = format!("{}; CLOSE ALL; SELECT muster.release_session_state()", self.reset_sql);
         Ok(self.get_client().batch_execute(&sql).await?)
+    }
+
+    /// Sets `muster.column_version` once, for `muster.check_column_version`.
+    pub async fn record_column_version(&mut self) -> Result<(), Error> {
+        if !self.has_column_version {
+            let sql =
+                "SELECT set_config('muster.column_version', muster.read_column_version(), false)";
+            let row = self.get_client().query_typed_one(sql, &[]).await?;
+            self.reset_sql +=
+                &format!("; SET muster.column_version = {}", quote_literal(row.get(0)));
+            self.has_column_version = true;
+        }
+        Ok(())
     }
 
     /// A larger row ends the connection before it is read, which [`Self::explain_error`] reports.

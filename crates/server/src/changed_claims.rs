@@ -133,7 +133,7 @@ fn decide_write(
             names.filter(|own| !ISSUANCE_CLAIMS.contains(&own.as_str()) && readers.may_read(own)),
         );
         for &name in read_names.iter().filter(|&&own| claims.get(own) != current.get(own)) {
-            if readers.may_write_elsewhere(name) {
+            if readers.may_write_elsewhere(name, [claims.get(name), current.get(name)]) {
                 return Err(format!("the claim {name} has changed since the write was made"));
             }
             match claims.get(name) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_plan::DefinitionId;
+use serde_json::Value as Json;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 use tokio_postgres::types::Type;
@@ -26,25 +27,60 @@ impl ClaimReaders {
         names_claim(&self.all_code, claim)
     }
 
-    /// Whether the claim may reach rows that are not those of the mutation's own statements.
-    pub fn may_write_elsewhere(&self, claim: &str) -> bool {
-        names_claim(&self.writing_code, claim)
+    /// Whether the change of `claim` between `values` may reach rows that are not those of the
+    /// mutation's own statements.
+    pub fn may_write_elsewhere(&self, claim: &str, values: [Option<&Json>; 2]) -> bool {
+        let list_members = |value: Option<&Json>, name: &str| {
+            let members = value?.as_object()?.iter().filter(|(key, _)| key.to_lowercase() == name);
+            Some(Vec::from_iter(members.map(|(key, own)| (key.clone(), own.clone()))))
+        };
+        list_mentions(&self.writing_code, claim).into_iter().any(|rest| {
+            find_member_name(rest).is_none_or(|name| {
+                let [old, new] = values.map(|value| list_members(value, name));
+                old.is_none() || old != new
+            })
+        })
     }
 }
 
-/// A claim is named in a literal, a path or a setting, or as a field of a record that is filled from JSON.
+fn is_name_part(character: char) -> bool {
+    character.is_alphanumeric() || character == '_'
+}
+
 fn names_claim(code: &str, claim: &str) -> bool {
-    let is_name_part = |own: char| own.is_alphanumeric() || own == '_';
+    !list_mentions(code, claim).is_empty()
+}
+
+/// Returns the rest of `code` after each mention of `claim`: in a literal, a path or a setting, or
+/// as a field of a record that is filled from JSON.
+fn list_mentions<'a>(code: &'a str, claim: &str) -> Vec<&'a str> {
+    /// A key that is removed or created, and a column of a trigger's row.
+    const OTHER_PREFIXES: [&str; 4] = ["- '", "build_object('", "new.\"", "old.\""];
     let (claim, has_record) = (
         claim.to_lowercase(),
         ["to_record", "populate_record", "json_table"].iter().any(|own| code.contains(own)),
     );
-    code.match_indices(&claim).any(|(index, _)| {
-        let before = &code[..index];
-        !code[index + claim.len()..].starts_with(is_name_part)
-            && (["'", "\"", "{", "$.", "claim."].iter().any(|own| before.ends_with(own))
+    let parts =
+        code.match_indices(&claim).map(|(index, _)| (&code[..index], &code[index + claim.len()..]));
+    let mentions = parts.filter(|(before, rest)| {
+        let has_prefix = |prefixes: &[&str]| prefixes.iter().any(|own| before.ends_with(own));
+        !rest.starts_with(is_name_part)
+            && (has_prefix(&["'", "\"", "{", "$.", "claim."]) && !has_prefix(&OTHER_PREFIXES)
                 || has_record && !before.ends_with(is_name_part))
-    })
+    });
+    mentions.map(|(_, rest)| rest).collect()
+}
+
+/// The member that `rest` selects from the claim before it, with an operator or in a path.
+fn find_member_name(rest: &str) -> Option<&str> {
+    let operand = || {
+        let rest = rest.strip_prefix('\'')?.trim_start_matches("::text");
+        let rest = rest.trim_start_matches(')').trim_start().strip_prefix("->")?;
+        rest.trim_start_matches('>').trim_start().strip_prefix('\'')
+    };
+    let rest = rest.strip_prefix([',', '.']).or_else(operand)?;
+    let (name, end) = rest.split_at(rest.find(|own| !is_name_part(own))?);
+    (!name.is_empty() && end.starts_with(['\'', '}'])).then_some(name)
 }
 
 #[derive(Default)]
@@ -86,8 +122,29 @@ mod tests {
         ] {
             assert!(names_claim(code, "Depot"), "{code}");
         }
-        for code in ["new.depot", "c ->> 'depot_id'", "insert into t (depot)"] {
+        for code in
+            ["new.depot", "c ->> 'depot_id'", "insert into t (depot)", "to_jsonb(new) - 'depot'"]
+        {
             assert!(!names_claim(code, "depot"), "{code}");
+        }
+    }
+
+    #[test]
+    fn changed_member_matters_unless_every_mention_selects_another() {
+        let values = [1, 2].map(|group| serde_json::json!({"Tenant": 1, "groups": [group]}));
+        for (code, expected) in [
+            ("c -> 'data' ->> 'tenant'", false),
+            ("((c -> 'data'::text) ->> 'tenant'::text), c #>> '{data,tenant}'", false),
+            ("c -> 'data' -> 'groups'", true),
+            ("c -> 'data' ->> 'tenant', c -> 'data'", true),
+            ("c -> 'data' ->> name", true),
+        ] {
+            let readers = ClaimReaders { all_code: code.into(), writing_code: code.into() };
+            assert_eq!(
+                readers.may_write_elsewhere("data", values.each_ref().map(Some)),
+                expected,
+                "{code}"
+            );
         }
     }
 }

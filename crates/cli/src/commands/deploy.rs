@@ -39,8 +39,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let sql = muster_postgres::create_deployment_sql(&client, &catalog, &decisions).await?;
         std::io::stdout().write_all(sql.as_bytes())?;
     } else {
-        muster_postgres::migrate_with_subscribers(&mut client, &arguments.prepared_publications)
-            .await?;
+        muster_postgres::migrate_with_subscribers(
+            &mut client,
+            &arguments.prepared_publications,
+            Some(&catalog),
+        )
+        .await?;
         muster_postgres::deploy_with_decisions(&mut client, &catalog, &decisions).await?;
         println!("deployed {}", describe_catalog(&catalog));
     }

@@ -155,6 +155,7 @@ BEGIN
             RAISE 'a mutation needs a transaction of its own, and the node will repeat the push'
             USING ERRCODE = 'MU102', DETAIL = array_to_string(exclusive_ids, ' ');
         END IF;
+        PERFORM muster.check_column_version(state ->> 'column_version');
         -- A mutation that shares its transaction reads no claims but those of its parameters.
         PERFORM set_config('search_path', state ->> 'search_path', true), muster.set_claims(claims[push_indexes[1]], false);
         statuses := statuses || 'exclusive'::text;
@@ -285,6 +286,9 @@ BEGIN
                         rejection_detail = PG_EXCEPTION_DETAIL, error_context = PG_EXCEPTION_CONTEXT,
                         error_schema = SCHEMA_NAME, error_table = TABLE_NAME,
                         error_column = COLUMN_NAME, error_constraint = CONSTRAINT_NAME;
+                    -- The state is read again only if a table of the mutation itself has changed.
+                    PERFORM muster.check_column_version(muster.read_column_version())
+                    WHERE exclusive_ids IS NOT NULL AND left(SQLSTATE, 2) IN ('0A', '22', '42', 'XX');
                     rejection_code := muster.classify_error(
                         mutation_ids[mutation_index], SQLSTATE, SQLERRM, error_context, error_schema,
                         error_table, error_column, error_constraint,
@@ -318,7 +322,9 @@ BEGIN
 
     -- A statement may have waited for DDL that the first check could not see yet.
     FOR index IN 1 .. cardinality(checked_ids) LOOP
-        IF muster.get_cached_state(checked_ids[index]) - 'name_version' <> states[index] - 'name_version' THEN
+        IF muster.get_cached_state(checked_ids[index]) - 'name_version' - 'column_version'
+            <> states[index] - 'name_version' - 'column_version'
+        THEN
             RAISE serialization_failure USING MESSAGE = 'the schema changed during the push';
         END IF;
     END LOOP;

@@ -59,6 +59,7 @@ BEGIN
             WHEN own ? 'number' THEN muster.format_argument(own, arguments[(own ->> 'number')::integer])
             WHEN own ? 'is_column_list' THEN coalesce(column_list, '')
             WHEN own ? 'assumed_comparison' THEN (assumptions -> 'true_comparisons' ? (own ->> 'assumed_comparison'))::text
+            WHEN own -> 'open_comparison' = 'null' AND assumptions -> 'keeps_equalities' = 'true' THEN 'false'
             ELSE coalesce(muster.format_written_test(own, arguments, assumptions -> 'rejected_statements'), 'false')
         END, '' ORDER BY position), '') || (part ->> 'suffix')
         FROM jsonb_array_elements(part -> 'uses') WITH ORDINALITY AS u (own, position));
@@ -89,7 +90,7 @@ CREATE OR REPLACE FUNCTION muster.run_mutation_dynamically(
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     mutation record;
-    muster_role text;
+    muster_role text := current_setting('role');
     statement jsonb;
     row_count bigint;
     written_rows jsonb;
@@ -102,7 +103,7 @@ BEGIN
     INTO mutation FROM muster.mutations, jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number),
         LATERAL (SELECT CASE WHEN assumptions IS NULL THEN own ELSE own -> 'trial' END) AS p (part)
     WHERE id = mutation_id GROUP BY id;
-    muster_role := muster.assume_role(nullif(mutation.statements -> 0 -> 'role', 'null'));
+    PERFORM muster.assume_role(nullif(mutation.statements -> 0 -> 'role', 'null'));
     FOR position IN 1 .. cardinality(mutation.texts) LOOP
         statement := mutation.statements -> (position - 1);
         written_rows := CASE statement ->> 'action'
@@ -131,7 +132,7 @@ BEGIN
             EXIT;
         END IF;
     END LOOP;
-    IF muster_role IS NOT NULL THEN
+    IF current_setting('role') <> muster_role OR mutation.statements -> 0 -> 'role' <> 'null' THEN
         IF failed_number IS NULL THEN
             SET CONSTRAINTS ALL IMMEDIATE;
         END IF;

@@ -36,6 +36,17 @@ CREATE OR REPLACE FUNCTION muster.describe_object(class_id oid, object_id oid) R
 RETURN (SELECT jsonb_build_object('kind', type, 'schema', schema, 'name', split_part(identity, '(', 1), 'identity', identity)
         FROM pg_identify_object(class_id, object_id, 0));
 
+-- The numbers of the columns of `table_id` for which `tree` needs a privilege, with 0 for the whole
+-- row. An upsert depends on all columns, whether it names them or not.
+CREATE OR REPLACE FUNCTION muster.list_used_columns(tree text, table_id oid) RETURNS integer[] LANGUAGE sql IMMUTABLE
+RETURN (
+    -- A set of columns begins with the system columns.
+    SELECT array_agg(number::integer - 7)
+    FROM string_to_table(tree, ':relid ') AS part,
+        regexp_match(part, ':selectedCols \(b([^)]*)\) :insertedCols \(b([^)]*)\) :updatedCols \(b([^)]*)\)') AS sets,
+        string_to_table(trim(array_to_string(sets, '')), ' ') AS number
+    WHERE starts_with(part, table_id || ' '));
+
 -- The binding that statement `number` has now. PostgreSQL resolves it as the body of a function,
 -- whose creation is rolled back. `types` has the type of each use of a parameter.
 CREATE OR REPLACE FUNCTION muster.resolve_statement(mutation_id bigint, number integer, types regtype[]) RETURNS jsonb
@@ -59,7 +70,9 @@ BEGIN
         RETURN jsonb_build_object(
             'tables', '[]'::jsonb, 'columns', '{}'::jsonb, 'has_application_calls', true,
             'fingerprint', muster.hash_candidates(names, '[]'), 'objects', ARRAY(
-                SELECT muster.describe_object(p.tableoid, p.oid) || jsonb_build_object('argument_count', pronargs)
+                SELECT muster.describe_object(p.tableoid, p.oid) || jsonb_build_object(
+                    'argument_count', pronargs, 'is_exact', proargtypes::text = array_to_string(types::oid[], ' ')
+                        AND names ->> 'probe' ~ '^[^(]+\(([\s,]*\(NULL::%\d+\$s\))*\s*\)$')
                 FROM pg_proc AS p JOIN pg_namespace AS n ON n.oid = pronamespace
                 WHERE names -> 'calls' ? proname AND p.oid >= 16384 AND (nspname = ANY (schemas) OR names -> 'words' ? nspname)));
     END IF;
@@ -72,17 +85,21 @@ BEGIN
         PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
         SELECT oid, prosqlbody INTO probe_id, tree FROM pg_proc WHERE oid = probe_name::regproc;
         WITH uses AS (SELECT * FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = probe_id),
+        tables AS (SELECT DISTINCT c.oid, relname FROM uses JOIN pg_class AS c ON (refclassid, refobjid) = (c.tableoid, c.oid)),
         columns AS (
-            SELECT format('%I.%I', relname, attname) AS name, attname, attnum, relname, atttypid::regtype::text AS type_name
-            FROM uses JOIN pg_class AS c ON (refclassid, refobjid) = (c.tableoid, c.oid)
-            JOIN pg_attribute ON (attrelid, attnum) = (c.oid, refobjsubid))
+            SELECT format('%s.%I', CASE WHEN (SELECT count(*) FROM tables WHERE relname = c.relname) > 1
+                                        THEN c.oid::regclass::text ELSE quote_ident(relname) END, attname) AS name,
+                   attname, attnum, relname, atttypid::regtype::text AS type_name
+            FROM uses JOIN tables AS c ON (refclassid, refobjid) = ('pg_class'::regclass, c.oid)
+            JOIN pg_attribute ON (attrelid, attnum) = (c.oid, refobjsubid)
+            WHERE muster.list_used_columns(tree, c.oid) && ARRAY[0, attnum] IS NOT FALSE)
         SELECT jsonb_build_object(
             'tables', ARRAY(
                 SELECT DISTINCT muster.describe_object(refclassid, refobjid) - 'kind' || jsonb_build_object('id', refobjid, 'name', relname)
                 FROM uses JOIN pg_class AS c ON (refclassid, refobjid) = (c.tableoid, c.oid)),
             'columns', (SELECT coalesce(jsonb_object_agg(name, type_name), '{}') FROM columns
                         WHERE names -> 'words' ?| ARRAY[attname::text, 'natural']),
-            'positions', ARRAY(SELECT name FROM columns WHERE names -> 'has_wildcard' = 'true' ORDER BY relname, attnum),
+            'positions', ARRAY(SELECT name FROM columns WHERE names -> 'has_wildcard' = 'true' ORDER BY relname, attnum, name),
             'objects', ARRAY(
                 SELECT DISTINCT muster.describe_object(refclassid, refobjid) FROM uses
                 WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass) AND refobjid >= 16384),
@@ -166,6 +183,7 @@ BEGIN
                   AND muster.is_native(p))))
               AND NOT EXISTS (SELECT FROM old WHERE old.own -> 'name' = new.own -> 'name' AND (NOT is_present OR has_new_types))
               -- The objects of a CALL are all its candidates, and one with other arguments is no rival.
+              AND NOT (own @> '{"is_exact": false}' AND EXISTS (SELECT FROM old WHERE old.own @> '{"is_exact": true}' AND old.own IN (TABLE new)))
               AND NOT (own ? 'argument_count' AND NOT EXISTS (
                   SELECT FROM old WHERE NOT is_present OR old.own -> 'argument_count' = new.own -> 'argument_count'))
         ) AS changes (rank, code, message, is_gone) ORDER BY rank, message LIMIT 1);

@@ -1,41 +1,46 @@
 -- Finds the application's SQL through which a mutation can read `request.jwt.claims`. The body of a
 -- function is only text, so this follows every word that is the name of a function or a table.
 
+CREATE OR REPLACE FUNCTION muster.list_words(code text) RETURNS SETOF name LANGUAGE sql IMMUTABLE BEGIN ATOMIC
+    SELECT lower(match[1])::name FROM regexp_matches(code, '[\w$]+', 'g') AS match
+    UNION SELECT match[1]::name FROM regexp_matches(code, '"(?=([^"]+)")', 'g') AS match;
+END;
+
 -- The text of `code`, and of all functions, triggers, defaults, constraints, rules and policies that it can reach.
+-- `object_name` is the name of the function or table through which it does.
 CREATE OR REPLACE FUNCTION muster.list_reachable_code(code text[], includes_policies boolean)
-RETURNS TABLE (source text, can_write boolean) LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+RETURNS TABLE (source text, can_write boolean, object_name name) LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     known_words name[] := '{}';
     words name[];
     found_code record;
 BEGIN
-    RETURN QUERY SELECT own, false FROM unnest(code) AS own;
+    RETURN QUERY SELECT own, false, NULL::name FROM unnest(code) AS own;
     WHILE cardinality(code) > 0 LOOP
-        words := ARRAY(
-            SELECT word::name FROM unnest(code) AS own, LATERAL (
-                SELECT lower(match[1]) FROM regexp_matches(own, '[\w$]+', 'g') AS match
-                UNION ALL SELECT match[1] FROM regexp_matches(own, '"(?=([^"]+)")', 'g') AS match) AS matches (word)
-            EXCEPT SELECT unnest(known_words));
+        words := ARRAY(SELECT muster.list_words(own) FROM unnest(code) AS own EXCEPT SELECT unnest(known_words));
         known_words := known_words || words;
         code := '{}';
         FOR found_code IN
-            WITH tables AS (SELECT oid FROM pg_class WHERE relname = ANY (words) AND oid >= 16384 AND relnamespace <> 'muster'::regnamespace)
-            SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) AS source, provolatile = 'v' AS is_volatile
+            SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) AS source, provolatile = 'v' AS is_volatile, proname AS name
             FROM pg_proc AS own WHERE proname = ANY (words) AND NOT muster.is_native(own) AND pronamespace <> 'muster'::regnamespace
-            UNION ALL SELECT pg_get_triggerdef(oid), false FROM pg_trigger WHERE tgrelid IN (TABLE tables) AND NOT tgisinternal
-            UNION ALL SELECT pg_get_expr(adbin, adrelid), false FROM pg_attrdef WHERE adrelid IN (TABLE tables)
-            UNION ALL SELECT pg_get_constraintdef(oid), false FROM pg_constraint WHERE conrelid IN (TABLE tables) AND contype = 'c'
-            UNION ALL SELECT pg_get_ruledef(oid), ev_type <> '1' FROM pg_rewrite WHERE ev_class IN (TABLE tables)
-            UNION ALL SELECT concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)), false
-            FROM pg_policy WHERE polrelid IN (TABLE tables) AND includes_policies
-            UNION ALL SELECT concat_ws(' ', typdefault, (SELECT string_agg(pg_get_constraintdef(oid), ' ') FROM pg_constraint WHERE contypid = t.oid)), false
-            FROM pg_attribute JOIN pg_type AS t ON t.oid = atttypid WHERE attrelid IN (TABLE tables) AND typtype = 'd'
-            UNION ALL SELECT inhrelid::regclass::text, false FROM pg_inherits WHERE inhparent IN (TABLE tables)
-            UNION ALL SELECT conrelid::regclass::text, true FROM pg_constraint
-            WHERE confrelid IN (TABLE tables) AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))
+            UNION ALL
+            SELECT parts.*, relname FROM pg_class AS c, LATERAL (
+                SELECT pg_get_triggerdef(oid), false FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal
+                UNION ALL SELECT pg_get_expr(adbin, adrelid), false FROM pg_attrdef WHERE adrelid = c.oid
+                UNION ALL SELECT pg_get_constraintdef(oid), false FROM pg_constraint WHERE conrelid = c.oid AND contype = 'c'
+                UNION ALL SELECT pg_get_ruledef(oid), ev_type <> '1' FROM pg_rewrite WHERE ev_class = c.oid
+                UNION ALL SELECT concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)), false
+                FROM pg_policy WHERE polrelid = c.oid AND includes_policies
+                UNION ALL SELECT concat_ws(' ', typdefault, (SELECT string_agg(pg_get_constraintdef(oid), ' ') FROM pg_constraint WHERE contypid = t.oid)), false
+                FROM pg_attribute JOIN pg_type AS t ON t.oid = atttypid WHERE attrelid = c.oid AND typtype = 'd'
+                UNION ALL SELECT inhrelid::regclass::text, false FROM pg_inherits WHERE inhparent = c.oid
+                UNION ALL SELECT DISTINCT conrelid::regclass::text, true FROM pg_trigger JOIN pg_constraint AS k ON k.oid = tgconstraint
+                WHERE tgrelid = c.oid AND confrelid = c.oid AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))
+            ) AS parts WHERE relname = ANY (words) AND c.oid >= 16384 AND relnamespace <> 'muster'::regnamespace
         LOOP
             source := found_code.source;
             can_write := found_code.is_volatile;
+            object_name := found_code.name;
             code := code || source;
             RETURN NEXT;
         END LOOP;
@@ -49,23 +54,27 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     statements jsonb := (SELECT m.statements FROM muster.mutations AS m WHERE id = mutation_id);
     own_code text[] := ARRAY(SELECT own ->> 'sql' FROM jsonb_array_elements(statements) AS own);
-    candidates text[];
+    has_role boolean := statements #> '{0,role}' <> 'null';
+    -- A keyword before a quote ends a literal, as in TG_OP = 'INSERT'. A setting can reach another function.
+    write_pattern CONSTANT text := '\m((insert|merge)\M(?!'')[^;]*\minto|delete\M(?!'')[^;]*\mfrom|'
+        'update\M(?!'')[^;]*\mset|truncate(?!'')|execute|set_config|set\s+(\w+\s+)?[\w"]+\.\w+)\M';
     writers text[];
 BEGIN
-    SELECT string_agg(source, E'\n'), array_agg(source) FILTER (WHERE can_write) INTO all_code, candidates
-    FROM muster.list_reachable_code(own_code, statements #> '{0,role}' <> 'null');
+    -- A function can also pass a claim to another that writes, and so can a statement or a trigger's definition.
+    WITH RECURSIVE code AS (SELECT * FROM muster.list_reachable_code(own_code, has_role) WITH ORDINALITY),
+    uses AS MATERIALIZED (SELECT ordinality, object_name, muster.list_words(source) AS word FROM code),
+    callers AS (
+        SELECT ordinality, object_name FROM code WHERE can_write AND source ~* write_pattern
+        UNION SELECT uses.ordinality, uses.object_name FROM callers JOIN uses ON word = callers.object_name)
+    SELECT string_agg(source, E'\n'), array_agg(DISTINCT source) FILTER (WHERE can_write AND ordinality IN (SELECT ordinality FROM callers))
+    INTO all_code, writers FROM code;
     IF all_code IS NULL OR all_code !~* 'request\.jwt' THEN
         SELECT '', '' INTO all_code, writing_code;
         RETURN;
     END IF;
-    -- A function can also pass a claim to another that writes, and so can a statement or a trigger's definition.
-    writers := ARRAY(
-        SELECT own FROM unnest(candidates) AS own WHERE EXISTS (
-            SELECT FROM muster.list_reachable_code(ARRAY[own], false)
-            WHERE (can_write OR source = own) AND source ~* '\m(insert|update|delete|merge|execute)\M'));
     IF cardinality(writers) > 0 THEN
         writers := writers || ARRAY(SELECT own ->> 'sql' FROM jsonb_array_elements(statements) AS own WHERE own ->> 'action' = 'Call')
             || ARRAY(SELECT match[1] FROM regexp_matches(all_code, '^CREATE .*TRIGGER .* EXECUTE FUNCTION [^(]*(\(.+\))$', 'gn') AS match);
     END IF;
-    SELECT coalesce(string_agg(source, E'\n'), '') INTO writing_code FROM muster.list_reachable_code(writers, false);
+    SELECT coalesce(string_agg(source, E'\n'), '') INTO writing_code FROM muster.list_reachable_code(writers, has_role);
 END $$;

@@ -77,11 +77,12 @@ END $$;
 
 -- The assumptions of each trial. A comparison such as `<` is *open*: another value can give it either
 -- result, so each combination has a trial. Beyond the first four, open comparisons share results.
+-- Each is also tried with unchanged equalities, since a false one would hide it under NOT EXISTS.
 CREATE OR REPLACE FUNCTION muster.list_assumptions(mutation_id bigint, arguments text[], rejections jsonb)
 RETURNS SETOF jsonb LANGUAGE plpgsql STABLE STRICT AS $$
 BEGIN
     RETURN QUERY
-    SELECT jsonb_build_object('rejected_statements', rejected_statements, 'true_comparisons', ARRAY(
+    SELECT jsonb_build_object('rejected_statements', rejected_statements, 'keeps_equalities', keeps_equalities, 'true_comparisons', ARRAY(
         SELECT open_id FROM unnest(open_ids) WITH ORDINALITY AS o (open_id, number)
         WHERE combination >> ((number - 1) % 4)::integer & 1 = 1))
     FROM muster.list_rejected_statements(rejections) AS rejected_statements, LATERAL (SELECT ARRAY(
@@ -89,6 +90,8 @@ BEGIN
              FROM muster.mutations, jsonb_path_query(statements, '$[*].trial.uses[*] ? (@.open_comparison != null)') AS column_use
              WHERE id = mutation_id AND muster.format_written_test(column_use, arguments, rejected_statements) IS NOT NULL
          ) OFFSET 0) AS own (open_ids),
-         generate_series(0, (1 << least(cardinality(open_ids), 4)) - 1) AS combination;
+         generate_series(0, (1 << least(cardinality(open_ids), 4)) - 1) AS combination,
+         (VALUES (false), (true)) AS modes (keeps_equalities)
+    WHERE NOT keeps_equalities OR open_ids <> '{}';
 END $$;
 

@@ -5,7 +5,9 @@
 CREATE OR REPLACE FUNCTION muster.record_schema() RETURNS bytea LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     content jsonb := jsonb_build_object(
-        'labels', ARRAY(SELECT DISTINCT enumlabel::text FROM pg_enum ORDER BY 1),
+        'labels', (SELECT coalesce(jsonb_object_agg(typname, labels), '{}') FROM (
+            SELECT typname, jsonb_agg(DISTINCT enumlabel) AS labels FROM pg_enum JOIN pg_type AS t ON t.oid = enumtypid
+            GROUP BY typname) AS enums),
         'required', (SELECT coalesce(jsonb_object_agg(relname, names), '{}') FROM (
             SELECT relname, jsonb_agg(DISTINCT attname) AS names FROM pg_class AS c JOIN pg_attribute ON attrelid = c.oid
             WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND NOT relispartition AND attnum > 0 AND attnotnull
@@ -105,14 +107,13 @@ EXCEPTION WHEN OTHERS THEN
     RETURN CASE WHEN SQLSTATE = state THEN SQLERRM END;
 END $$;
 
--- The label that `message` reports as missing from an enum, if it is such a message.
-CREATE OR REPLACE FUNCTION muster.find_missing_label(message text) RETURNS text LANGUAGE plpgsql AS $$
+-- The enum and the label that `message` reports as missing from it, if it is such a message.
+CREATE OR REPLACE FUNCTION muster.find_missing_label(message text, OUT enum_name text, OUT label text) LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN (
-        SELECT substr(message, length(parts[1]) + 1, greatest(length(message) - length(parts[1] || parts[2]), 0))
-        FROM pg_type, LATERAL (SELECT CASE WHEN typtype = 'e' AND strpos(message, typname) > 0
-            THEN string_to_array(muster.provoke_input_error('muster_label', oid, '22P02'), 'muster_label') END) AS template (parts)
-        WHERE starts_with(message, parts[1]) AND right(message, length(parts[2])) = parts[2] LIMIT 1);
+    SELECT typname, substr(message, length(parts[1]) + 1, greatest(length(message) - length(parts[1] || parts[2]), 0))
+    INTO enum_name, label FROM pg_type, LATERAL (SELECT CASE WHEN typtype = 'e' AND strpos(message, typname) > 0
+        THEN string_to_array(muster.provoke_input_error('muster_label', oid, '22P02'), 'muster_label') END) AS template (parts)
+    WHERE starts_with(message, parts[1]) AND right(message, length(parts[2])) = parts[2];
 END $$;
 
 -- Whether a type of an extension gives this error for an argument, or for a string in one.

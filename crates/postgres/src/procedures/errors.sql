@@ -23,7 +23,8 @@ DECLARE
     numbers smallint[];
     is_validated boolean := true;
     violated record;
-    code text;
+    -- If a trigger or a function wrote the row: the statement of PL/pgSQL that `context` quotes, or else its source.
+    code text := muster.find_failed_source(context);
 BEGIN
     SELECT c.oid, relkind, relnamespace INTO failed
     FROM pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace
@@ -32,8 +33,12 @@ BEGIN
     IF state = '23514' AND failed_constraint = '' AND failed.relkind = 'p' THEN
         RETURN false;
     END IF;
+    IF code IS NOT NULL THEN
+        code := coalesce(substring(lower(regexp_replace(context, '\n[^\n]*PL/pgSQL.*', ''))
+                                   FROM '^[^\n"\u00ab\u00bb]*["\u00ab\u00bb]\s?((?:insert|update|merge|with)\M.*)'), code);
+    END IF;
     SELECT own INTO statement FROM jsonb_array_elements(statements) AS own
-    WHERE own ->> 'action' <> 'Delete'
+    WHERE code IS NULL AND own ->> 'action' <> 'Delete'
       AND to_regclass(own ->> 'table') IN (SELECT failed.oid UNION SELECT pg_partition_ancestors(failed.oid))
     ORDER BY own -> 'assigned' ? failed_column DESC LIMIT 1;
     IF state = '23505' THEN
@@ -41,11 +46,10 @@ BEGIN
         WHERE indrelid = failed.oid AND relname = failed_constraint::name AND indexprs IS NULL;
     END IF;
     IF statement IS NULL AND state = '23502' THEN
-        -- A trigger or a function wrote the row. `context` quotes a statement of PL/pgSQL.
-        code := coalesce(substring(lower(context) FROM '^[^\n"\u00ab\u00bb]*["\u00ab\u00bb]\s?((?:insert|update|merge|with)\M.*)'),
-                         muster.find_failed_source(context));
         RETURN muster.has_word(code, failed_column)
-            OR code ~* '\minsert\s+into\s+[\w."]+\s+(values|select)\M' AND schema_record -> 'required' -> (
+            -- An insert without a column list.
+            OR code ~* '\minsert\s+into\s+[\w."]+(\s+as\s+[\w"]+)?[\s(]+(values|select|overriding|with|table)\M'
+            AND schema_record -> 'required' -> (
                 SELECT relname::text FROM pg_class WHERE oid = coalesce(pg_partition_root(failed.oid), failed.oid)) ? failed_column;
     ELSIF statement IS NULL OR state = '23505' AND statement ->> 'action' = 'Update' THEN
         -- A new value of a sequence repeats another only if the sequence is behind its table.
@@ -57,28 +61,37 @@ BEGIN
         THEN
             RETURN false;
         ELSIF statement IS NULL THEN
-            RETURN true;
+            -- The row may be older than a constraint that is not validated.
+            RETURN code IS NULL OR code !~ '^update\M' OR NOT EXISTS (
+                SELECT FROM pg_constraint WHERE conrelid = failed.oid AND conname = failed_constraint::name AND NOT convalidated
+                AND NOT EXISTS (SELECT FROM pg_attribute
+                                WHERE attrelid = conrelid AND attnum = ANY (conkey) AND muster.has_word(code, attname)));
         END IF;
     ELSIF state NOT IN ('23502', '23505') THEN
         SELECT conkey, convalidated INTO numbers, is_validated FROM pg_constraint
         WHERE conrelid = failed.oid AND conname = failed_constraint::name;
     END IF;
     SELECT array_agg(attname::text) AS names, bool_or(attgenerated <> '') AS is_generated,
-           bool_or(attidentity <> '' OR pg_get_expr(adbin, adrelid) LIKE 'nextval(%') AS is_serial
+           array_agg(attname::text) FILTER (WHERE attidentity <> '' OR EXISTS (
+               SELECT FROM muster.list_reachable_code(ARRAY[pg_get_expr(adbin, adrelid)], false)
+               WHERE adbin IS NOT NULL AND source ~* '\mnextval\M')) AS serial_names
     INTO violated
     FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
     WHERE attrelid = failed.oid AND (attnum = ANY (numbers) OR attname = failed_column::name);
     RETURN CASE
         WHEN violated.names IS NULL OR violated.is_generated THEN true
+        -- A sequence that is behind its table repeats values.
+        WHEN state = '23505' AND statement ->> 'action' = 'Insert' AND violated.serial_names IS NOT NULL AND NOT EXISTS (
+            SELECT FROM jsonb_array_elements(statements) AS own WHERE own -> 'table' = statement -> 'table'
+            AND (own -> 'assigned' ?| violated.serial_names OR own -> 'updated' ?| violated.names))
+            THEN false
         WHEN EXISTS (SELECT FROM jsonb_array_elements(statements) AS own
                      WHERE own -> 'table' = statement -> 'table' AND own -> 'assigned' ?| violated.names)
             THEN true
         WHEN statement ->> 'action' = 'Insert'
          AND NOT statement -> (CASE state WHEN '23502' THEN 'required' ELSE 'columns' END) ?& violated.names
             THEN false
-        -- A sequence that is behind its table repeats values.
-        WHEN state = '23505' THEN violated.is_serial IS NOT TRUE
-        WHEN state = '23503' THEN true
+        WHEN state IN ('23503', '23505') THEN true
         -- A BEFORE ROW trigger may have computed the values from the mutation's.
         ELSE is_validated AND EXISTS (
             SELECT FROM pg_trigger WHERE tgrelid = failed.oid AND tgtype & 3 = 3
@@ -134,8 +147,10 @@ DECLARE
     class text := left(state, 2);
     statements jsonb;
     schema_record jsonb;
-    label text := CASE WHEN state = '22P02' THEN muster.find_missing_label(message) END;
+    label text;
+    enum_name text;
 BEGIN
+    SELECT * INTO enum_name, label FROM muster.find_missing_label(message) WHERE state = '22P02';
     SELECT m.statements, content INTO statements, schema_record
     FROM muster.mutations AS m LEFT JOIN muster.schema_records ON hash = schema_hash WHERE id = mutation_id;
     RETURN CASE
@@ -166,7 +181,8 @@ BEGIN
             -- sequence_generator_limit_exceeded
             WHEN state = '2200H' THEN false
             -- The write has supplied a label that did not exist at the deployment either.
-            WHEN label IS NOT NULL THEN NOT schema_record -> 'labels' ? label AND NOT statements #> '{0,names,labels}' ? label
+            WHEN label IS NOT NULL THEN NOT statements #> '{0,names,labels}' ? label
+                AND NOT coalesce(schema_record -> 'labels' -> enum_name, jsonb_path_query_array(schema_record, '$.labels.*[*]')) ? label
                 AND EXISTS (SELECT FROM unnest(arguments) AS argument
                             WHERE strpos(lower(argument), lower(label)) > 0 OR strpos(argument, trim('"' FROM to_json(label)::text)) > 0)
             -- This code also reports exhausted transaction ids, MultiXacts and relation files.

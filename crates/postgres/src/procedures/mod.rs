@@ -17,7 +17,8 @@ use self::description::{
 use crate::error::Error;
 use crate::sql::join;
 
-/// Undoes `muster.assume_role`. The role may not use the `muster` schema, so this is no function of it.
+/// Undoes `muster.assume_role`, or a trigger's `SET ROLE`. The role may not use the `muster` schema, so
+/// this is no function of it.
 const LEAVE_ROLE_SQL: &str =
     "PERFORM set_config('role', muster_role, true), set_config('row_security', 'off', true); ";
 
@@ -38,8 +39,12 @@ pub(crate) fn create_push_sql(catalog: &Catalog) -> String {
 }
 
 /// The SQL that follows a migration, and creates the functions of every deployed catalog again with
-/// the `search_path` of their deployment. The `muster` schema may have any version.
-pub(crate) async fn create_push_upgrade_sql(client: &Client) -> Result<String, Error> {
+/// the `search_path` of their deployment. The `muster` schema may have any version. `next_catalog` is
+/// about to be deployed.
+pub(crate) async fn create_push_upgrade_sql(
+    client: &Client,
+    next_catalog: Option<&Catalog>,
+) -> Result<String, Error> {
     let sql = "SELECT substring(setting FROM '^search_path=(.*)') FROM pg_proc, unnest(proconfig) AS setting
         WHERE pronamespace = to_regnamespace('muster') AND proname = 'apply_pushes'
           AND setting LIKE 'search_path=%'";
@@ -53,7 +58,17 @@ pub(crate) async fn create_push_upgrade_sql(client: &Client) -> Result<String, E
     let mut plans = BTreeMap::from_iter(plans.map(|plan| (plan.id, MutationPlan::clone(plan))));
     let (schema, current_ids) = (load_schema(client).await?, load_current_ids(client).await?);
     for plan in plans.values_mut().filter(|own| !current_ids.contains(&own.id.0[..])) {
+        let deployed = plan.statements.clone();
         require_guarded_rows(&schema, plan);
+        // "-- rows: any" also counts for the earlier versions of its mutation, which nobody can annotate.
+        let Some(next) = next_catalog.and_then(|own| own.find_mutation(&plan.name)) else {
+            continue;
+        };
+        for (statement, deployed) in plan.statements.iter_mut().zip(deployed) {
+            if allows_any_row_count(next, statement) {
+                *statement = deployed;
+            }
+        }
     }
     Ok(format!(
         "SELECT set_config('muster.search_path', current_setting('search_path'), true);\n\
@@ -63,6 +78,20 @@ pub(crate) async fn create_push_upgrade_sql(client: &Client) -> Result<String, E
         quote_literal(row.get(0)),
         create_functions_sql(plans.values(), false)
     ))
+}
+
+/// Whether the counterparts of `earlier` in `plan` may affect any number of rows. They are the
+/// statements with its text, or else those with its action and table.
+fn allows_any_row_count(plan: &MutationPlan, earlier: &Statement) -> bool {
+    let get_target =
+        |own: &Statement| (own.action, own.get_table().map(|table| table.name.clone()));
+    let mut counterparts =
+        Vec::from_iter(plan.statements.iter().filter(|own| own.sql == earlier.sql));
+    if counterparts.is_empty() {
+        counterparts
+            .extend(plan.statements.iter().filter(|own| get_target(own) == get_target(earlier)));
+    }
+    !counterparts.is_empty() && counterparts.iter().all(|own| own.row_count == Some(RowCount::Any))
 }
 
 /// The ids of the definitions that a release after 5416902 has compiled.
@@ -159,14 +188,12 @@ fn move_enum_casts(plan: &MutationPlan) -> MutationPlan {
 /// through the whole executor until the transaction ends.
 fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String {
     let mut body =
-        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_hash bigint; muster_role text;\nBEGIN\n".to_owned();
-    let mut leave_role_sql = "";
+        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_hash bigint; muster_role text := current_setting('role');\nBEGIN\n".to_owned();
     if let Some(role) = &plan.policy_role {
         body += &format!(
             "muster_role := muster.assume_role({});\n",
             quote_literal(&describe_role(role).to_string())
         );
-        leave_role_sql = LEAVE_ROLE_SQL;
     }
     for (statement, number) in plan.statements.iter().zip(1..) {
         let counting_sql = create_counting_sql(statement, &plan.parameters);
@@ -181,16 +208,17 @@ fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String 
         };
         body += &format!(
             "IF muster_row_count {refused_count} THEN \
-                 {leave_role_sql}RETURN muster.report_row_count({}, {number}, muster_row_count); \
+                 {LEAVE_ROLE_SQL}RETURN muster.report_row_count({}, {number}, muster_row_count); \
              END IF;\n",
             quote_literal(&plan.name),
         );
     }
-    if plan.policy_role.is_some() {
-        // Deferred triggers run under the role too.
-        body += "SET CONSTRAINTS ALL IMMEDIATE;\n";
-    }
-    body += &format!("{leave_role_sql}RETURN NULL;\nEND");
+    // Deferred triggers run under the role too.
+    body += &format!(
+        "IF current_setting('role') <> muster_role OR {} THEN SET CONSTRAINTS ALL IMMEDIATE; {LEAVE_ROLE_SQL}END IF;\n\
+         RETURN NULL;\nEND",
+        plan.policy_role.is_some()
+    );
     format!(
         "CREATE OR REPLACE FUNCTION {function_name}({}) RETURNS text LANGUAGE plpgsql AS {}",
         join(&plan.parameters, |parameter| parameter.value_type.strip_modifier().to_sql()),

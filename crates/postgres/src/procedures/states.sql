@@ -4,6 +4,7 @@
 --   is_exclusive   it needs a transaction of its own
 --   is_outdated    it must run dynamically
 --   name_version   the result of muster.read_name_version for `words` and `has_application_calls`
+--   column_version the result of muster.read_column_version, if it is exclusive
 
 -- Changes with the DDL that discards no plan: a new table or function of one of the names, and the
 -- redefinition of a function whose result is a constant of a plan through an inlined one.
@@ -14,6 +15,21 @@ BEGIN
         (SELECT sum(oid::bigint + relnamespace::bigint) FROM pg_class WHERE relname = ANY (words) AND relpersistence <> 't'), ' ',
         (SELECT sum(xmin::text::bigint) FROM pg_proc WHERE proname = ANY (words)), ' ',
         (SELECT sum(xmin::text::bigint) FROM pg_proc WHERE has_application_calls AND oid >= 16384)));
+END $$;
+
+-- Changes with the type of any column.
+CREATE OR REPLACE FUNCTION muster.read_column_version() RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT sum(hashtext(concat_ws(' ', attrelid, attnum, atttypid, atttypmod)))::text
+        FROM pg_attribute JOIN pg_class AS c ON c.oid = attrelid
+        WHERE attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'c') AND NOT relispartition AND relpersistence <> 't');
+
+-- PL/pgSQL keeps the types of `NEW.x` and `%TYPE` for as long as its session lasts, and then fails
+-- or rounds. The node sets muster.column_version before a session's first push.
+CREATE OR REPLACE FUNCTION muster.check_column_version(column_version text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF column_version <> current_setting('muster.column_version', true) THEN
+        RAISE 'a column has changed, and the node will repeat the push in a new session' USING ERRCODE = 'MU103';
+    END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION muster.read_state(mutation_id bigint) RETURNS jsonb
@@ -60,6 +76,7 @@ BEGIN
     RETURN jsonb_strip_nulls(jsonb_build_object(
         'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
         'words', words::text, 'has_application_calls', has_application_calls,
+        'column_version', CASE WHEN is_exclusive THEN muster.read_column_version() END,
         'name_version', muster.read_name_version(words, has_application_calls)));
 END $$;
 

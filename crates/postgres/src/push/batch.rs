@@ -223,6 +223,7 @@ impl Batch {
             return self.apply_without_deduplication(session, &parameters).await;
         }
         let sql = format!("CALL muster.push({PARAMETERS_SQL}, NULL, NULL)");
+        session.record_column_version().await?;
         let statement = session.prepare(&sql).await?;
         // Only a mutation that is alone can be exclusive. The reset is sent with the call, so that a
         // paused node keeps no lock of the session either.
@@ -231,7 +232,9 @@ impl Batch {
             session.get_client().query_one(&statement, &parameters),
             async { if self.mutation_ids.len() == 1 { session.reset_state().await } else { Ok(()) } },
         );
-        session.is_reusable &= reset_result.is_ok();
+        let row = row.map_err(Error::from);
+        session.is_reusable &=
+            reset_result.is_ok() && !row.as_ref().is_err_and(Error::is_outdated_session);
         Ok(self.read_outcomes(&row?))
     }
 

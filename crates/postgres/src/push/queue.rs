@@ -357,7 +357,7 @@ impl Queue {
                     }
                     self.handle_outcome(&mut job, outcomes[index].clone())
                 }
-                Err(_) if must_split => None,
+                Err(error) if must_split || error.is_outdated_session() => None,
                 Err(error) => handle_error(&mut job, error, is_shared, self.limits),
             };
             match outcome {

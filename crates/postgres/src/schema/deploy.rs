@@ -9,7 +9,7 @@ use tokio_postgres::{Client, Row};
 use super::definitions::{Decision, DefinitionStates, create_states_sql};
 use super::{
     BEGIN_SQL, OWNERSHIP_SQL, PUBLICATION_SQL, RECORD_SQL, change_schema, create_migration_sql,
-    migrate, read_version,
+    migrate_with_subscribers, read_version,
 };
 use crate::error::Error;
 use crate::procedures::{create_push_sql, create_push_upgrade_sql};
@@ -27,7 +27,7 @@ pub async fn deploy_with_decisions(
     catalog: &Catalog,
     decisions: &[(DefinitionId, Decision)],
 ) -> Result<(), Error> {
-    migrate(client).await?;
+    migrate_with_subscribers(client, &[], Some(catalog)).await?;
     let tables = list_table_arguments(client, catalog).await?;
     // A table that cannot be replicated fails the deployment before any is changed.
     let registration = format!("{PUBLICATION_SQL}SELECT {};", create_registration_sql(&tables));
@@ -59,7 +59,10 @@ pub async fn create_deployment_sql(
 ) -> Result<String, Error> {
     Ok(format!(
         "BEGIN;\n{BEGIN_SQL}\n{}\n{PUBLICATION_SQL}\n{}\n{}\nCOMMIT;\n",
-        create_migration_sql(read_version(client).await?, &create_push_upgrade_sql(client).await?),
+        create_migration_sql(
+            read_version(client).await?,
+            &create_push_upgrade_sql(client, Some(catalog)).await?
+        ),
         create_publishing_sql(&list_table_arguments(client, catalog).await?),
         create_catalog_sql(catalog, decisions)
     ))

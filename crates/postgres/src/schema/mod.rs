@@ -69,20 +69,21 @@ pub(crate) const INVALIDATION_PREFIX: &str = "muster_invalidation_1";
 /// Creates or upgrades the `muster` schema. Concurrent calls are safe, and a call that finds the
 /// schema up to date needs no privilege beyond reading it.
 pub async fn migrate(client: &mut Client) -> Result<(), Error> {
-    migrate_with_subscribers(client, &[]).await
+    migrate_with_subscribers(client, &[], None).await
 }
 
 /// [`migrate`], given that the subscribers of `prepared_publications` have run the script of
-/// [`create_subscriber_sql`].
+/// [`create_subscriber_sql`]. `next_catalog` is about to be deployed.
 pub async fn migrate_with_subscribers(
     client: &mut Client,
     prepared_publications: &[String],
+    next_catalog: Option<&muster_plan::Catalog>,
 ) -> Result<(), Error> {
     if read_version(client).await? == MIGRATIONS.len() {
         return Ok(());
     }
     check_subscribers(client, prepared_publications).await?;
-    let push_sql = create_push_upgrade_sql(client).await?;
+    let push_sql = create_push_upgrade_sql(client, next_catalog).await?;
     change_schema(client, |version| create_migration_sql(version, &push_sql)).await
 }
 

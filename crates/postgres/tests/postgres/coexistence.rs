@@ -227,7 +227,7 @@ async fn subscriber_of_all_tables_keeps_running() {
 
     subscriber.run_sql(&create_subscriber_sql(&mut client).await.unwrap());
     assert_eq!(server.run_sql("SELECT to_regnamespace('muster')").trim(), "");
-    migrate_with_subscribers(&mut client, &["everything".into()]).await.unwrap();
+    migrate_with_subscribers(&mut client, &["everything".into()], None).await.unwrap();
     deploy_catalog(&mut client, &catalog).await.unwrap();
     let node = Node::start(Options::new(&url)).await;
     let add = create_mutation(&catalog, "add_item", &[("id", 1), ("quantity", 5)]);

@@ -59,7 +59,7 @@ SELECT t.schema_name, t.table_name, storage.member_ids, all_facts AS facts,
         privileges.version,
         CASE WHEN has_calls THEN (SELECT version FROM functions) END,
         -- A query can name a collation that no column has.
-        (SELECT sum(xmin::text::bigint) FROM pg_collation WHERE oid >= 16384),
+        (SELECT sum(hashtext(concat_ws(' ', oid, collname, collnamespace, collversion))) FROM pg_collation WHERE oid >= 16384),
         CASE WHEN NOT triggers.are_enabled THEN concat_ws(';', storage.history, columns.history,
             keys.history, publication.history,
             (SELECT xmin FROM pg_namespace WHERE oid = root.relnamespace)) END), 'UTF8')),

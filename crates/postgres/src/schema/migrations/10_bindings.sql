@@ -38,3 +38,46 @@ BEGIN
                         GRANT SELECT, INSERT, DELETE ON muster.claim_sets TO %1$s', node_role);
     END LOOP;
 END $$;
+
+-- Replica identities ------------------------------------------------------------------------------
+
+-- By qualified name, the REPLICA IDENTITY clause of the table and of each partition before its first deployment.
+ALTER TABLE muster.tables ADD previous_identities jsonb;
+
+CREATE OR REPLACE FUNCTION muster.register_table(new_schema text, new_table text) RETURNS oid[]
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    id regclass := to_regclass(format('%I.%I', new_schema, new_table));
+    state record;
+BEGIN
+    WITH RECURSIVE members (member_id) AS (
+        SELECT id::oid UNION ALL SELECT inhrelid FROM members JOIN pg_inherits ON inhparent = member_id)
+    INSERT INTO muster.tables (schema_name, table_name, previous_identity, previous_identities)
+    SELECT new_schema, new_table, min(identity) FILTER (WHERE oid = id),
+           jsonb_object_agg(format('%s.%I', relnamespace::regnamespace, relname), identity)
+    FROM members JOIN pg_class ON oid = member_id, LATERAL (
+        SELECT CASE relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' ELSE coalesce(
+            (SELECT 'USING INDEX ' || quote_ident(relname)
+             FROM pg_index JOIN pg_class AS i ON i.oid = indexrelid
+             WHERE indrelid = member_id AND indisreplident), 'DEFAULT') END) AS own (identity)
+    ON CONFLICT DO NOTHING;
+    SELECT problem, member_ids INTO state
+    FROM muster.table_states WHERE (schema_name, table_name) = (new_schema, new_table);
+    IF state.problem NOT LIKE '%run muster deploy' THEN
+        RAISE 'table %.% cannot be replicated: %', new_schema, new_table, state.problem;
+    END IF;
+    RETURN CASE WHEN state.problem IS NULL THEN '{}' ELSE state.member_ids END;
+END $$;
+
+-- A partition that was attached later gets the identity of its table.
+CREATE OR REPLACE VIEW muster.identity_restorations AS
+SELECT schema_name, table_name, relowner AS owner_id,
+    format('ALTER TABLE %s REPLICA IDENTITY %s', member_id::regclass, coalesce(
+        CASE identity WHEN 'NOTHING' THEN identity END,
+        (SELECT identity FROM pg_index JOIN pg_class AS i ON i.oid = indexrelid
+         WHERE indrelid = member_id AND identity = 'USING INDEX ' || quote_ident(i.relname)),
+        'DEFAULT')) COLLATE "default" AS statement
+FROM muster.table_members JOIN muster.tables USING (schema_name, table_name)
+JOIN pg_class AS c ON c.oid = member_id,
+coalesce(previous_identities ->> format('%s.%I', relnamespace::regnamespace, relname), previous_identity) AS identity
+WHERE relreplident = 'f' AND identity <> 'FULL' AND schema_name <> 'muster';

@@ -1,0 +1,21 @@
+# A trigger kept the old type of a widened column
+
+Found by the independent test of writes, by a model.
+
+**How it showed.** After `ALTER COLUMN ... TYPE bigint`, every write to a table with a PL/pgSQL trigger waited with
+42804 until the node restarted.
+
+**Cause.** PL/pgSQL keeps the types of `NEW.x` and `%TYPE` for the life of a session, and the pool reused its sessions
+for ever.
+
+**Fix.** A push session records a hash of all column types. An exclusive write compares it when its state is read again,
+and before it reports an error of its data. If the hash differs, the node repeats the push in a new session.
+
+**Rejected.** `DISCARD PLANS` after a wait. It misses `%TYPE`, and an old modifier rounds or rejects without any wait.
+
+**Found on the way.** New sessions made the differential test fail: after a trigger's `SET ROLE`, Muster's own functions
+were found only if their plans were cached. A mutation now always ends in the node's role.
+
+**Cost.** One scan of `pg_attribute` per session, per new state and per such error.
+
+**Tests.** `widened_column_blocks_writes_with_trigger.py`; `push_differential.rs`.
