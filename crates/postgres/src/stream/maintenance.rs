@@ -28,6 +28,9 @@ pub(super) const SESSION_SETTINGS: &str = "SET lock_timeout = '1s'";
 /// 16 on, the slot's owner asks for one while the slot is this far behind. Each costs the walsender
 /// a few fsyncs, so a quiet database gets none (journal/change-stream.md).
 const RESTART_LAG_BYTES_MAX: i64 = 16 << 20;
+/// A standby keeps its copy of a slot only once such records have advanced the slot, and it doubles the
+/// delay between attempts up to 30 s. With standbys, the first rounds of a session each ask for one.
+const STANDBY_SNAPSHOT_ROUND_COUNT: u64 = 60;
 
 const REPAIR_SQL: &str = "
     SELECT CASE WHEN EXISTS (SELECT FROM muster.tables WHERE problem IS NOT NULL)
@@ -42,7 +45,8 @@ const CLOCK_SQL: &str = "
 const STATE_SQL: &str = "
     SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND active),
            muster.get_epoch(),
-           (SELECT pg_current_wal_lsn() - restart_lsn > $2::bigint
+           (SELECT (pg_current_wal_lsn() - restart_lsn > $2::bigint
+                    OR $3 AND EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical'))
                    AND has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE')
             FROM pg_replication_slots WHERE slot_name = $1) IS TRUE,
            (SELECT source IN ('database', 'global') FROM pg_settings WHERE name = 'TimeZone')
@@ -56,8 +60,10 @@ pub(super) async fn run_maintenance(
     context: Arc<Context>,
     mut session: DatabaseSession,
 ) -> Result<Infallible, Error> {
+    let mut round_count = 0;
     loop {
-        let round = run_round(&context, &mut session);
+        round_count += 1;
+        let round = run_round(&context, &mut session, round_count <= STANDBY_SNAPSHOT_ROUND_COUNT);
         match run_with_timeout("stream maintenance", CONTROL_TIMEOUT, round).await {
             // A dump is being loaded. PostgreSQL 18 continues the stream without its publication.
             Err(error) if error.get_code() == Some(&SqlState::CANNOT_CONNECT_NOW) => {
@@ -75,7 +81,11 @@ pub(super) async fn run_maintenance(
     }
 }
 
-async fn run_round(context: &Context, session: &mut DatabaseSession) -> Result<(), Error> {
+async fn run_round(
+    context: &Context,
+    session: &mut DatabaseSession,
+    is_new_session: bool,
+) -> Result<(), Error> {
     let snapshot = take_snapshot(session).await?;
     context.progress.lock().unwrap().handle_snapshot(&snapshot);
 
@@ -83,7 +93,9 @@ async fn run_round(context: &Context, session: &mut DatabaseSession) -> Result<(
     let client = session.get_client();
     let slot = context.get_slot();
     let slot_name = slot.as_ref().map_or("", |slot| &slot.name);
-    let row = client.query_one(&statement, &[&slot_name, &RESTART_LAG_BYTES_MAX]).await?;
+    let row = client
+        .query_one(&statement, &[&slot_name, &RESTART_LAG_BYTES_MAX, &is_new_session])
+        .await?;
     // The reader handles the end of a relay, and drops the node's own slot when it joins one.
     if !row.get::<_, bool>(0)
         && context.get_slot().is_some_and(|now| now.is_own && now.name == slot_name)
