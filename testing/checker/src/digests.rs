@@ -46,16 +46,19 @@ pub(crate) async fn check_digests(
         }
     }
     let mut verdicts = HashMap::new();
-    for claim in claims {
+    'claims: for claim in claims {
         let [from, to] = claim.states.map(|state| view.get_version(state));
-        if let Entry::Vacant(entry) = verdicts.entry((from, to)) {
-            let mut difference = ResultDigest::default();
-            rewind_digest(shard, connection, &view, from..to, &mut difference).await?;
-            entry.insert(difference == ResultDigest::default());
+        for to in [to].into_iter().chain(claim.list_later_versions()) {
+            if let Entry::Vacant(entry) = verdicts.entry((from, to)) {
+                let mut difference = ResultDigest::default();
+                rewind_digest(shard, connection, &view, from..to, &mut difference).await?;
+                entry.insert(difference == ResultDigest::default());
+            }
+            if verdicts[&(from, to)] {
+                continue 'claims;
+            }
         }
-        if !verdicts[&(from, to)] {
-            claim.report_violation(report);
-        }
+        claim.report_violation(report);
     }
     earlier_results.sort_by_key(|observation| std::cmp::Reverse(observation.result.state));
     for observation in earlier_results {

@@ -60,8 +60,9 @@ pub(super) fn check_stale_time(
     let required_us = confirmed_at_us.saturating_sub(COMMIT_TIME_TOLERANCE_US);
     let problem = "is stale, and lacks a change from before its time of confirmation";
     let claim = create_claim(history, output, result, time_us, required_us, problem);
-    output.claims.extend(claim);
     let latest_us = confirmed_at_us + CURRENT_AGE_MAX_US + COMMIT_TIME_TOLERANCE_US;
+    let last_state = history.get_state_at(latest_us.min(time_us));
+    output.claims.extend(claim.map(|claim| Claim { last_state, ..claim }));
     if result.view.get_version(result.state) > history.get_state_at(latest_us) {
         let message =
             format!("{} is stale, and newer than its time of confirmation says", result.view);
@@ -85,6 +86,7 @@ fn create_claim(
         time_us,
         view: result.view.clone(),
         states,
+        last_state: states[1],
         message: format!("{} at LSN {:#x} {problem}", result.view, result.lsn),
     })
 }

@@ -397,7 +397,15 @@ impl Reader<'_> {
                     observation.describe()
                 );
                 let (rule, view) = (Rule::Convergence, result.view.clone());
-                self.output.claims.push(Claim { rule, device, time_us, view, states, message });
+                self.output.claims.push(Claim {
+                    rule,
+                    device,
+                    time_us,
+                    view,
+                    states,
+                    last_state: states[1],
+                    message,
+                });
             }
         }
         Ok(())

@@ -49,7 +49,7 @@ pub(crate) async fn check_results(
     shard: &Shard,
     replays: Vec<Replay>,
     observations: Vec<Observation>,
-    claims: Vec<Claim>,
+    mut claims: Vec<Claim>,
     report: &mut CheckReport,
 ) -> Result<()> {
     let oracles = try_join_all(replays.into_iter().map(Oracle::new)).await?;
@@ -72,9 +72,20 @@ pub(crate) async fn check_results(
         unexplained.extend(output.unexplained);
         digests.extend(output.digests);
     }
+    claims.retain(|claim| {
+        let [from, to] = list_keys(claim);
+        digests[&from] != digests[&to]
+    });
+    let tasks = claims.iter().flat_map(|claim| {
+        claim.list_later_versions().into_iter().map(|own| Task::Digest(own, claim.view.clone()))
+    });
+    let (oracles, outputs) =
+        run_workers(shard, oracles, tasks.collect(), weigh_task, run_tasks).await?;
+    digests.extend(outputs.into_iter().flat_map(|output| output.digests));
     for claim in claims {
-        let [from, to] = list_keys(&claim);
-        if digests[&from] != digests[&to] {
+        let [from, _] = list_keys(&claim);
+        let has_equal_rows = |version| digests[&from] == digests[&(version, claim.view.id)];
+        if !claim.list_later_versions().into_iter().any(has_equal_rows) {
             claim.report_violation(report);
         }
     }

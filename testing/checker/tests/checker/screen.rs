@@ -277,6 +277,26 @@ async fn current_result_has_every_change_that_is_five_seconds_old() {
     }
 }
 
+/// A node confirms rows that have changed and changed back, without a checkpoint.
+#[tokio::test]
+async fn stale_result_may_equal_a_later_state_than_its_time_requires() {
+    for (query, row_count) in [("my_items", 2), ("my_first_item", 1)] {
+        let cases: [(u64, &[Rule]); 2] = [(5, &[]), (6, &[Rule::Freshness])];
+        for (quantity, expected) in cases {
+            let mut run = Run::start_with_query(query).await;
+            let rows = &[(1, 5), (2, 5)][..row_count];
+            run.show_checkpoint(0, rows);
+            run.run_sql(DECREMENT_SQL);
+            // The checker requires the commits from a second before this time.
+            run.result.confirmed_at_us = Some(get_time_us() + 1_000_000);
+            run.run_sql(&format!("UPDATE items SET quantity = {quantity} WHERE id = 1"));
+            (run.result.status, run.clock_offset_s) = (Status::Stale, 1);
+            run.show_rows(rows);
+            assert_eq!(run.list_broken_rules().await, expected, "{query} {quantity}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn stale_result_gives_its_true_age() {
     let cases: [(i64, &[Rule]); 3] =
