@@ -19,15 +19,15 @@ async fn receive_invalidation(node: &mut Node) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn views_are_rebuilt_when_a_collation_has_another_library_version() {
-    let schema = format!("{SCHEMA} CREATE COLLATION names (provider = icu, locale = 'en')");
-    let mut fixture = Fixture::start_with(&schema, QUERIES, "").await;
+    let mut fixture = Fixture::start_with(SCHEMA, QUERIES, "").await;
     let mut node = fixture.start_node().await;
     let column =
         if fixture.server.get_major_version() >= 17 { "colllocale" } else { "colliculocale" };
     // Swedish has another order and another version, as the same locale can have after an upgrade.
+    // The collation is built in, because a change to any other counts as DDL.
     for (id, locale, expected) in [(1, "en", false), (2, "sv", true)] {
         fixture.run_sql(&format!(
-            "UPDATE pg_collation SET {column} = '{locale}' WHERE collname = 'names'"
+            "UPDATE pg_collation SET {column} = '{locale}' WHERE collname = 'en-x-icu'"
         ));
         fixture.server.restart();
         fixture.run_sql(&format!("INSERT INTO items VALUES ({id})"));

@@ -71,7 +71,12 @@ pub async fn run_node(arguments: NodeArguments, shutdown: impl Future<Output = (
     #[cfg(feature = "test-faults")]
     {
         let has_fault = |fault| arguments.test_faults.contains(&fault);
-        config.faults.send_unready_view_as_empty = has_fault(TestFault::UnreadyViewAsEmpty);
+        // A device with empty lists cannot write a backlog, so with cold views this begins at the restart.
+        let marker_path =
+            arguments.output_directory.join(format!("{}.started", arguments.listen.port()));
+        config.faults.send_unready_view_as_empty = has_fault(TestFault::UnreadyViewAsEmpty)
+            && (workload.server.views != crate::workload::Views::Cold
+                || std::fs::File::create_new(marker_path).is_err());
         config.faults.skip_deduplication = has_fault(TestFault::SkipDeduplication);
     }
 

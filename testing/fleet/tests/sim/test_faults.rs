@@ -23,9 +23,13 @@ fn tickets_pass_without_a_fault() {
     run_tickets("").assert_passed();
 }
 
+/// The bug shows when a push's reply precedes the checkpoint of its last write. With pipelined commits,
+/// only the checkpoint waits for the disks.
 #[test]
 fn retiring_on_acknowledgement_violates_p3() {
-    assert_caught(run_tickets("--test-fault=retire-on-ack"), "P3", "pending writes");
+    let options = "--test-fault=retire-on-ack --set=server.limits.pipelined_commits=true \
+                   --set=dataset.devices=20 --set=dataset.rows=2000";
+    assert_caught(run_tickets(options), "P3", "pending writes");
 }
 
 #[test]
@@ -36,10 +40,23 @@ fn unready_view_sent_as_empty_violates_p2() {
     assert_caught(run_tickets(options), "P2", "it has 0 rows");
 }
 
+/// The node restarts empty, and the lock keeps its views unready while the backlogs arrive.
+#[test]
+fn unready_view_sent_as_empty_violates_p2_under_a_backlog() {
+    let options = "--test-fault=unready-view-as-empty --set=server.views='cold' \
+                   --set=outage.arrival='uniform' --set=outage.reconnect_window_s=8 \
+                   --set=faults=[{at_s=0,action='lock',target='table',table='tickets',duration_s=12}]";
+    let outcome = run_tickets(options);
+    assert_eq!(outcome.get_count("/mutations/in_backlogs"), 4 * 60, "{}", outcome.text);
+    assert_caught(outcome, "P2", "60 pending writes");
+}
+
+/// With this bug a backlog starts again after each lost reply, so the run does not wait for its end.
 #[test]
 fn skipping_deduplication_violates_p1() {
     let options = "--test-fault=skip-deduplication --set=dataset.devices=10 \
-                   --set=dataset.rows=20000 --set=outage.dispatcher_writes=100";
+                   --set=dataset.rows=20000 --set=outage.dispatcher_writes=100 \
+                   --set=check.convergence_timeout_s=60";
     assert_caught(run_workload("faults/lost_replies", options), "P1", "the transaction that ends");
 }
 
