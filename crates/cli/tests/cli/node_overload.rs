@@ -4,12 +4,14 @@ use muster_client::{Client, Event, Options, QueryStatus};
 use muster_plan::Value;
 use muster_protocol::{Attempt, ClientMessage, ErrorCode, Hello, PushReply, ServerMessage};
 use tokio::runtime::Runtime;
+use tokio::task::JoinHandle;
 
 use crate::harness::*;
 
 const JOBS: &str = "my_open_jobs_by_priority";
+const SCHEDULE: &str = "my_schedule_for_day";
 const DEVICE_COUNT: u64 = 130;
-const FIRST_TECHNICIAN_ID: u64 = 100;
+const TECHNICIAN_IDS: std::ops::Range<u64> = 100..100 + DEVICE_COUNT;
 const NOTE_COUNT: u64 = 20;
 const JOB_COUNT: usize = 3;
 /// Each of these has `JOB_COUNT` rows.
@@ -19,6 +21,7 @@ const JOB_QUERIES: [&str; 3] = [JOBS, "my_open_job_details", "my_jobs_with_incom
 async fn run_device(
     mut options: Options,
     technician_id: u64,
+    schedule_count: u64,
     start: std::sync::Arc<tokio::sync::Barrier>,
 ) {
     (options.catalog, options.is_online) = (Some(WICKLOW.clone()), false);
@@ -26,6 +29,12 @@ async fn run_device(
     let mut subscriptions = Vec::new();
     for query in JOB_QUERIES.into_iter().chain(["my_recent_notes"]) {
         subscriptions.push(client.subscribe(query, json!({})).await.unwrap());
+    }
+    let mut schedules = Vec::new();
+    for year in 1000..1000 + schedule_count {
+        let time = format!("{year}-01-01T00:00:00Z");
+        let arguments = json!({"day_start": time, "day_end": time});
+        schedules.push(client.subscribe(SCHEDULE, arguments).await.unwrap());
     }
     for number in 0..NOTE_COUNT {
         let arguments =
@@ -42,7 +51,7 @@ async fn run_device(
             _ => continue,
         };
         for result in changes.into_iter().map(|change| change.result) {
-            if result.status == QueryStatus::Loading {
+            if result.status == QueryStatus::Loading || &*result.name == SCHEDULE {
                 continue;
             }
             let is_job_list = JOB_QUERIES.contains(&&*result.name);
@@ -60,11 +69,8 @@ async fn run_device(
     client.close().await;
 }
 
-#[test]
-fn cold_node_with_blocked_fetches_serves_its_devices_and_shows_no_false_result() {
-    let mut cluster = Cluster::start(0);
-    let technician_ids = FIRST_TECHNICIAN_ID..FIRST_TECHNICIAN_ID + DEVICE_COUNT;
-    let statements = technician_ids.clone().map(|id| {
+fn create_technicians(cluster: &Cluster) {
+    let statements = TECHNICIAN_IDS.map(|id| {
         format!(
             "INSERT INTO technicians (id, depot_id, display_name, hourly_cost) VALUES ({id}, 3, 'T', 1);
              CALL create_jobs({id}0, {id}{}, {id}, 3, 'in_progress');\n",
@@ -72,6 +78,34 @@ fn cold_node_with_blocked_fetches_serves_its_devices_and_shows_no_false_result()
         )
     });
     cluster.run_sql(&statements.collect::<String>());
+}
+
+fn spawn_devices(cluster: &Cluster, runtime: &Runtime, schedule_count: u64) -> Vec<JoinHandle<()>> {
+    let start = std::sync::Arc::new(tokio::sync::Barrier::new(DEVICE_COUNT as usize));
+    Vec::from_iter(TECHNICIAN_IDS.map(|id| {
+        let DeviceOptions { store_path, urls, token, .. } = cluster.get_device_options(id);
+        runtime.spawn(run_device(
+            Options::new(store_path, urls, token),
+            id,
+            schedule_count,
+            start.clone(),
+        ))
+    }))
+}
+
+fn wait_for_devices(cluster: &Cluster, runtime: &Runtime, devices: Vec<JoinHandle<()>>) {
+    let settle = futures_util::future::try_join_all(devices);
+    runtime.block_on(async { tokio::time::timeout(3 * TIMEOUT, settle).await }).unwrap().unwrap();
+    assert_eq!(
+        cluster.run_sql("SELECT count(*) FROM notes"),
+        (DEVICE_COUNT * NOTE_COUNT).to_string()
+    );
+}
+
+#[test]
+fn cold_node_with_blocked_fetches_serves_its_devices_and_shows_no_false_result() {
+    let mut cluster = Cluster::start(0);
+    create_technicians(&cluster);
     cluster.add_node(|config| {
         config.limits.partition_count = Some(1);
         config.limits.fetch_connection_count = 1;
@@ -87,12 +121,7 @@ fn cold_node_with_blocked_fetches_serves_its_devices_and_shows_no_false_result()
     let runtime = Runtime::new().unwrap();
     let locker = runtime.block_on(muster_postgres::connect(&cluster.database_url)).unwrap();
     runtime.block_on(locker.batch_execute("BEGIN; LOCK muster.rejections")).unwrap();
-    let start = std::sync::Arc::new(tokio::sync::Barrier::new(DEVICE_COUNT as usize));
-    let devices: Vec<_> = (technician_ids.map(|id| {
-        let DeviceOptions { store_path, urls, token, .. } = cluster.get_device_options(id);
-        runtime.spawn(run_device(Options::new(store_path, urls, token), id, start.clone()))
-    }))
-    .collect();
+    let devices = spawn_devices(&cluster, &runtime, 0);
     wait_until("every device is connected", || {
         node.read_metric("muster_sessions") > DEVICE_COUNT as f64
     });
@@ -100,14 +129,44 @@ fn cold_node_with_blocked_fetches_serves_its_devices_and_shows_no_false_result()
     cluster.wait_until_settled(&mut connected);
     runtime.block_on(locker.batch_execute("COMMIT")).unwrap();
 
-    let settle = futures_util::future::try_join_all(devices);
-    runtime.block_on(async { tokio::time::timeout(3 * TIMEOUT, settle).await }).unwrap().unwrap();
-    assert_eq!(
-        cluster.run_sql("SELECT count(*) FROM notes"),
-        (DEVICE_COUNT * NOTE_COUNT).to_string()
-    );
+    wait_for_devices(&cluster, &runtime, devices);
     assert_eq!(connected.get_history(JOBS, first_event, read_numbers), [[1, 2]]);
     assert_eq!(node.read_metric(r#"muster_refusals_total{code="Overloaded"}"#), 0.0);
+}
+
+#[test]
+fn cold_node_under_tenfold_load_queues_the_excess_without_work_and_shows_no_false_result() {
+    /// A partition admits 2,048 slices, which is fewer than a tenth of these devices.
+    const SCHEDULE_COUNT: u64 = 200;
+    const ADMITTED_COUNT_MAX: u64 = DEVICE_COUNT / 10;
+    let mut cluster = Cluster::start(0);
+    create_technicians(&cluster);
+    let fetches = cluster.add_node_with_database_proxy(b"lock_timeout = '10ms'", |config| {
+        config.limits.partition_count = Some(1);
+        config.limits.fetch_connection_count = 1;
+        config.limits.push_connection_count = 1;
+        config.public_url = Some(format!("ws://{}", config.listen));
+    });
+    let node = &cluster.nodes[0];
+    let mut connected = cluster.start_device(1, &[JOBS]);
+    let first_event = connected.events.len();
+
+    fetches.set_holding(true);
+    let runtime = Runtime::new().unwrap();
+    let devices = spawn_devices(&cluster, &runtime, SCHEDULE_COUNT);
+    wait_until("the excess devices are queued", || {
+        node.read_metric(r#"muster_queued_jobs{partition="0"}"#)
+            >= (DEVICE_COUNT - ADMITTED_COUNT_MAX) as f64
+    });
+    // The connected device has three views, and an admitted one has six besides its schedules.
+    let view_count = node.read_metric("muster_views") as u64;
+    assert!(view_count <= 3 + ADMITTED_COUNT_MAX * (SCHEDULE_COUNT + 6), "{view_count} views");
+    cluster.run_sql("UPDATE jobs SET technician_id = 2 WHERE id = make_id(3)");
+    cluster.wait_until_settled(&mut connected);
+    fetches.set_holding(false);
+
+    wait_for_devices(&cluster, &runtime, devices);
+    assert_eq!(connected.get_history(JOBS, first_event, read_numbers), [[1, 2]]);
 }
 
 #[test]

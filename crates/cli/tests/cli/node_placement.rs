@@ -70,3 +70,24 @@ fn connected_device_learns_of_an_added_node() {
     });
     assert_eq!(urls, Vec::from_iter(cluster.nodes.iter().map(Node::get_url)));
 }
+
+#[test]
+fn connected_devices_move_to_an_added_node_and_keep_their_lists() {
+    let mut cluster = Cluster::start(0);
+    let configure = |config: &mut muster_server::Config| {
+        config.routing.affinity_claim = Some("technician_id".into())
+    };
+    cluster.add_node(configure);
+    let mut devices = Vec::from_iter((10..34).map(|id| cluster.start_device(id, &[STOCK])));
+    let first_events = Vec::from_iter(devices.iter().map(|device| device.events.len()));
+    cluster.add_node(configure);
+    let url = cluster.nodes[1].get_url();
+    muster_cluster::wait_until("a device has moved", 3 * TIMEOUT, || {
+        Ok(devices.iter_mut().any(|device| device.get_status()["url"] == url))
+    })
+    .unwrap();
+    for (device, start) in devices.iter_mut().zip(first_events) {
+        cluster.wait_until_settled(device);
+        assert!(device.get_history(STOCK, start, read_stock).iter().all(|&stock| stock == 1000));
+    }
+}

@@ -62,11 +62,23 @@ impl Cluster {
 
     /// Adds a node whose change stream, and no other traffic, the returned proxy can hold.
     pub fn add_node_with_stream_proxy(&mut self) -> TcpProxy {
+        self.add_node_with_database_proxy(b"replication\0database", |_| {})
+    }
+
+    /// The returned proxy can hold the node's database connections that have sent `marker`.
+    pub fn add_node_with_database_proxy(
+        &mut self,
+        marker: &'static [u8],
+        configure: impl FnOnce(&mut Config),
+    ) -> TcpProxy {
         let port = self.database.get_port();
-        let proxy = TcpProxy::start(port, b"replication\0database");
+        let proxy = TcpProxy::start(port, marker);
         let url =
             self.database_url.replace(&format!(":{port}/"), &format!(":{}/", proxy.get_port()));
-        self.add_node(|config| config.database_url = url);
+        self.add_node(|config| {
+            config.database_url = url;
+            configure(config);
+        });
         proxy
     }
 }
