@@ -64,15 +64,16 @@ impl RecordedClaimList {
 }
 
 /// Gives each write of `request` whose claims have changed a trial under the recorded ones, or rejects it.
+/// Returns false if it has ended `request` before a write whose tables are locked.
 pub(crate) async fn check_changed_claims(
     node: &Node,
     session: &Session,
     ranges: &[RecordedClaims],
     request: &mut PushRequest,
-) -> Result<(), ServerError> {
+) -> Result<bool, ServerError> {
     if ranges.is_empty() && request.conditions.values().all(|own| own.recorded_parameters.is_none())
     {
-        return Ok(());
+        return Ok(true);
     }
     let (token, mut history) =
         (session.token.load_full(), ClaimHistory::load(node, session).await?);
@@ -94,7 +95,13 @@ pub(crate) async fn check_changed_claims(
         let sequence = request.first_sequence + index as u64;
         let recorded = match ranges.iter().find(|(sequences, _)| sequences.contains(&sequence)) {
             Some((_, claims)) => {
-                Some((claims, node.claim_readers.load_readers(&node.control, plan.id).await?))
+                let Some(readers) = node.claim_readers.load_readers(&node.control, plan.id).await?
+                else {
+                    request.mutations.truncate(index);
+                    request.conditions.retain(|&own, _| own < index);
+                    return Ok(false);
+                };
+                Some((claims, readers))
             }
             None => None,
         };
@@ -114,7 +121,7 @@ pub(crate) async fn check_changed_claims(
             }
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 /// Returns the claims that the SQL of a trial must read if they are not the `current` ones, or why

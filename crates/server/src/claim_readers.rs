@@ -87,23 +87,24 @@ fn find_member_name(rest: &str) -> Option<&str> {
 pub(crate) struct ClaimReaderCache(Mutex<HashMap<DefinitionId, (Instant, Arc<ClaimReaders>)>>);
 
 impl ClaimReaderCache {
+    /// Returns `None` while DDL has locked a table that the mutation can reach.
     pub async fn load_readers(
         &self,
         control: &ControlConnection,
         id: DefinitionId,
-    ) -> Result<Arc<ClaimReaders>, ServerError> {
+    ) -> Result<Option<Arc<ClaimReaders>>, ServerError> {
         let mut cache = self.0.lock().await;
         if let Some((_, readers)) =
             cache.get(&id).filter(|(time, _)| time.elapsed() < CACHE_LIFETIME)
         {
-            return Ok(readers.clone());
+            return Ok(Some(readers.clone()));
         }
         let sql = "SELECT lower(all_code), lower(writing_code) FROM muster.find_claim_readers($1)";
         let rows = control.query(sql, &[(&i64::from_be_bytes(id.0), Type::INT8)]).await?;
-        let readers =
-            Arc::new(ClaimReaders { all_code: rows[0].get(0), writing_code: rows[0].get(1) });
+        let Some(all_code) = rows[0].get(0) else { return Ok(None) };
+        let readers = Arc::new(ClaimReaders { all_code, writing_code: rows[0].get(1) });
         cache.insert(id, (Instant::now(), readers.clone()));
-        Ok(readers)
+        Ok(Some(readers))
     }
 }
 

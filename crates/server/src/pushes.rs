@@ -152,12 +152,22 @@ async fn submit_push<'a>(
     let QueuedPush { push, claim_ranges, own_permit, mut node_permit } = queued;
     let mutation_count = push.mutations.len();
     let mut bound = bind_push(node, session, &push, &mut node_permit);
-    if let Ok((request, _)) = &mut bound
-        && let Err(error) = check_changed_claims(node, session, &claim_ranges, request).await
-    {
-        tracing::warn!(%error, "cannot check the changed claims of a push");
-        bound =
-            Err(create_error(ErrorCode::Unavailable, "the node cannot check the push's claims"));
+    let mut is_locked = false;
+    if let Ok((request, unbound_error)) = &mut bound {
+        match check_changed_claims(node, session, &claim_ranges, request).await {
+            Ok(true) => {}
+            Ok(false) => {
+                is_locked = true;
+                *unbound_error = Some(create_error(ErrorCode::Unavailable, "a table is locked"));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot check the changed claims of a push");
+                bound = Err(create_error(
+                    ErrorCode::Unavailable,
+                    "the node cannot check the push's claims",
+                ));
+            }
+        }
     }
     let submitted = bound.map(|(request, unbound_error)| {
         let unbound_sequence = push.first_sequence + request.mutations.len() as u64;
@@ -172,11 +182,12 @@ async fn submit_push<'a>(
         node.metrics.push_seconds.observe(started_at.elapsed().as_secs_f64());
         let outcome = match (outcome, unbound_error) {
             (PushOutcome::Committed(cursor), Some((sequence, error))) => {
-                if error.code != ErrorCode::UnknownDefinition || cursor.sequence + 1 != sequence {
+                let is_wait = is_locked || error.code == ErrorCode::UnknownDefinition;
+                if !is_wait || cursor.sequence + 1 != sequence {
                     return Err(error);
                 }
-                let (cursor, code) =
-                    (StreamCursor { sequence, ..cursor }, "unknown_definition".to_owned());
+                let code = if is_locked { "55P03" } else { "unknown_definition" };
+                let (cursor, code) = (StreamCursor { sequence, ..cursor }, code.to_owned());
                 let detail = error.message.clone();
                 PushOutcome::Waiting { wait: Wait { cursor, code, reason: error.message }, detail }
             }

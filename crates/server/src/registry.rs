@@ -162,7 +162,10 @@ impl<'a> Registry<'a> {
             || states_version != self.states_version
             || !catalogs.iter().map(get_id).eq(self.catalogs.iter().map(get_id))
         {
-            let states = DefinitionStates::load(&database.connect().await?).await?;
+            let client = database.connect().await?;
+            // Before the first deployment of this version, the load reads the schema.
+            client.batch_execute("SET lock_timeout = '1s'").await?;
+            let states = DefinitionStates::load_recorded(&client).await?;
             for (&id, reason) in &states.suspensions {
                 let id = format_definition_id(id);
                 tracing::error!(id, reason, "a definition is suspended; run muster deploy");

@@ -49,8 +49,9 @@ END $$;
 
 -- `all_code` is what the mutation can run, and `writing_code` the part that can write other rows than
 -- those of its statements, which no trial compares. Both are empty if it cannot read the claims.
+-- Printing a default needs a lock on its table, and the caller's connection also reads the revocations.
 CREATE OR REPLACE FUNCTION muster.find_claim_readers(mutation_id bigint, OUT all_code text, OUT writing_code text)
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET lock_timeout = '10ms' AS $$
 DECLARE
     statements jsonb := (SELECT m.statements FROM muster.mutations AS m WHERE id = mutation_id);
     own_code text[] := ARRAY(SELECT own ->> 'sql' FROM jsonb_array_elements(statements) AS own);
@@ -77,4 +78,6 @@ BEGIN
             || ARRAY(SELECT match[1] FROM regexp_matches(all_code, '^CREATE .*TRIGGER .* EXECUTE FUNCTION [^(]*(\(.+\))$', 'gn') AS match);
     END IF;
     SELECT coalesce(string_agg(source, E'\n'), '') INTO writing_code FROM muster.list_reachable_code(writers, has_role);
+EXCEPTION WHEN lock_not_available THEN
+    all_code := NULL;
 END $$;

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_catalog::{ExposedColumns, Predicate, find_unsafe_definitions, load_schema};
-use muster_plan::{Catalog, DefinitionId, MutationPlan, Name, QualifiedName};
+use muster_plan::{Catalog, DefinitionId, MutationPlan, Name, QualifiedName, quote_literal};
 use tokio_postgres::Client;
 
 use crate::error::Error;
@@ -27,6 +27,8 @@ pub struct DefinitionStates {
     pub decisions: BTreeMap<DefinitionId, Decision>,
     /// With the reason. A query fails and a write waits, until a deployment approves or retires it.
     pub suspensions: BTreeMap<DefinitionId, String>,
+    /// Those that this load has checked without their annotations.
+    rechecked_ids: BTreeSet<DefinitionId>,
     /// Oldest first.
     catalogs: Vec<Catalog>,
 }
@@ -48,6 +50,15 @@ pub struct OutdatedDefinition {
 impl DefinitionStates {
     /// Also reads a `muster` schema that is missing or not migrated yet.
     pub async fn load(client: &Client) -> Result<Self, Error> {
+        Self::read_states(client, false).await
+    }
+
+    /// Takes the suspensions from the last deployment. A check would wait for a lock on any table.
+    pub async fn load_recorded(client: &Client) -> Result<Self, Error> {
+        Self::read_states(client, true).await
+    }
+
+    async fn read_states(client: &Client, uses_records: bool) -> Result<Self, Error> {
         let read_table = async |table: &str, sql: &str| {
             let exists = client.query_one("SELECT to_regclass($1) IS NOT NULL", &[&table]).await?;
             if exists.get(0) { client.query(sql, &[]).await } else { Ok(Vec::new()) }
@@ -63,7 +74,8 @@ impl DefinitionStates {
         }
         let (mut checked_ids, mut settled_ids) = (BTreeSet::new(), BTreeSet::new());
         let sql =
-            "SELECT id, is_checked, decision = 'retire', (to_jsonb(own) ->> 'check_version')::int
+            "SELECT id, is_checked, decision = 'retire', (to_jsonb(own) ->> 'check_version')::int,
+                (to_jsonb(own) ->> 'recheck_version')::int, to_jsonb(own) ->> 'suspension'
             FROM muster.definitions AS own";
         for row in read_table("muster.definitions", sql).await? {
             let Ok(id) = row.get::<_, &[u8]>(0).try_into().map(DefinitionId) else { continue };
@@ -74,6 +86,10 @@ impl DefinitionStates {
             checked_ids.extend(row.get::<_, bool>(1).then_some(id));
             let is_current = row.get::<_, Option<i32>>(3) == Some(CHECK_VERSION);
             settled_ids.extend((is_current || is_retired == Some(true)).then_some(id));
+            let is_recorded = uses_records && row.get::<_, Option<i32>>(4) == Some(CHECK_VERSION);
+            if is_recorded && settled_ids.insert(id) {
+                states.suspensions.extend(row.get::<_, Option<String>>(5).map(|own| (id, own)));
+            }
         }
         let is_unchecked =
             |catalog: &&Catalog| list_ids(catalog).any(|id| !settled_ids.contains(&id));
@@ -83,9 +99,25 @@ impl DefinitionStates {
             let found = unchecked
                 .iter()
                 .flat_map(|catalog| find_unsafe_definitions(&schema, catalog, &checked_ids));
-            states.suspensions = found.filter(|(id, _)| !settled_ids.contains(id)).collect();
+            states.suspensions.extend(found.filter(|(id, _)| !settled_ids.contains(id)));
+            let ids = unchecked.iter().flat_map(|catalog| list_ids(catalog));
+            states.rechecked_ids = ids.filter(|id| !settled_ids.contains(id)).collect();
         }
         Ok(states)
+    }
+
+    /// Records the results of this load's checks for [`Self::load_recorded`].
+    pub(super) fn create_recheck_sql(&self) -> String {
+        let format_upsert = |id: &DefinitionId| {
+            format!(
+                "INSERT INTO muster.definitions (id, is_checked, recheck_version, suspension)\n\
+                 VALUES (decode('{:016x}', 'hex'), false, {CHECK_VERSION}, {}) ON CONFLICT (id) DO UPDATE\n\
+                 SET recheck_version = excluded.recheck_version, suspension = excluded.suspension;\n",
+                u64::from_be_bytes(id.0),
+                self.suspensions.get(id).map_or("NULL".into(), |own| quote_literal(own))
+            )
+        };
+        self.rechecked_ids.iter().map(format_upsert).collect()
     }
 
     pub fn is_retired(&self, id: DefinitionId) -> bool {

@@ -36,7 +36,8 @@ pub async fn deploy_with_decisions(
     for table in tables.chunks(1) {
         change_schema(client, |_| create_publishing_sql(table)).await?;
     }
-    change_schema(client, |_| create_catalog_sql(catalog, decisions)).await?;
+    let states = DefinitionStates::load(client).await?;
+    change_schema(client, |_| create_catalog_sql(catalog, &states, decisions)).await?;
     let sql = "SELECT WHERE to_regproc('muster.handle_truncation') IS NOT NULL";
     if client.query_opt(sql, &[]).await?.is_some() {
         tracing::warn!("nodes of version 0.1.0 are running; replace them, and then deploy again");
@@ -64,7 +65,7 @@ pub async fn create_deployment_sql(
             &create_push_upgrade_sql(client, Some(catalog)).await?
         ),
         create_publishing_sql(&list_table_arguments(client, catalog).await?),
-        create_catalog_sql(catalog, decisions)
+        create_catalog_sql(catalog, &DefinitionStates::load(client).await?, decisions)
     ))
 }
 
@@ -102,7 +103,11 @@ fn create_publishing_sql(tables: &[String]) -> String {
     format!("SELECT muster.wait_for_table_users({});\n{calls}", create_registration_sql(tables))
 }
 
-fn create_catalog_sql(catalog: &Catalog, decisions: &[(DefinitionId, Decision)]) -> String {
+fn create_catalog_sql(
+    catalog: &Catalog,
+    states: &DefinitionStates,
+    decisions: &[(DefinitionId, Decision)],
+) -> String {
     format!(
         "{}\n{}{}INSERT INTO muster.catalogs (id, deployment, deployed_at, content)\n\
          SELECT decode('{:016x}', 'hex'), coalesce(max(deployment), 0) + 1, now(), {}\n\
@@ -113,7 +118,7 @@ fn create_catalog_sql(catalog: &Catalog, decisions: &[(DefinitionId, Decision)])
          SELECT muster.advance_clock() WHERE EXISTS (SELECT FROM muster.clock WHERE instant = '-infinity');\n\n{OWNERSHIP_SQL}\n{RECORD_SQL}",
         create_push_sql(catalog),
         create_calls_sql(catalog),
-        create_states_sql(catalog, decisions),
+        states.create_recheck_sql() + &create_states_sql(catalog, decisions),
         u64::from_be_bytes(catalog.id.0),
         quote_literal(&String::from_utf8_lossy(&catalog.to_json()))
     )

@@ -1,6 +1,8 @@
 -- The version of the access check that the definition has passed. Nodes check a definition
 -- themselves unless it is theirs.
 ALTER TABLE muster.definitions ADD COLUMN check_version integer;
+-- The version with which the last deployment has checked an older definition, and why that failed, if it did.
+ALTER TABLE muster.definitions ADD recheck_version integer, ADD suspension text;
 
 ALTER TABLE muster.catalogs ADD policy_roles jsonb NOT NULL DEFAULT '[]';
 
