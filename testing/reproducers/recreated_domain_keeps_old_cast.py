@@ -1,4 +1,4 @@
-"""A cast to a domain that no column has keeps the old base type after that domain is dropped and created again.
+"""Regression test: a cast to a domain that no column has keeps the old base type after that domain is dropped and created again.
 
 Control: the domain stays.
 """
@@ -22,4 +22,4 @@ def check(cluster, has_trigger):
     require_no_wrong_current_result(device)
 
 
-run_reproducer(check, known_failure="prices is current")
+run_reproducer(check)

@@ -38,6 +38,7 @@ pub use explain::explain_catalog;
 pub use generate::{Language, NameCollision, generate_code};
 pub use guard_order::{order_guards, order_guards_without_repeated_calls};
 pub use predicate::{ExposedColumns, Predicate};
+pub use probes::find_retyped_call;
 pub use role_access::find_role_problem;
 pub use schema::*;
 pub use schema_loader::load_schema;

@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use muster_plan::{EnumType, OtherType, QualifiedName, Type, quote_literal};
+use muster_plan::{
+    EnumType, Expr, Name, OtherType, QualifiedName, QueryPlan, TemplatePart, Type, quote_literal,
+};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{Kind, Type as PostgresType};
 use tokio_postgres::{Client, Error};
@@ -180,6 +182,32 @@ async fn probe_expression(client: &Client, sql: &str) -> Result<Answer, Error> {
     };
     let argument_types = statement.params().iter().map(convert_argument).collect();
     Ok(Ok(Resolution { sql, argument_types, result_type: convert_type(result_type) }))
+}
+
+/// Returns the name of a delegated call of `plan` whose result type is no longer the compiled one, as
+/// after its function was dropped and created again. A cast to the old type would round its values.
+pub async fn find_retyped_call(client: &Client, plan: &QueryPlan) -> Result<Option<Name>, Error> {
+    let mut calls = BTreeMap::new();
+    for root in plan.iter_expressions() {
+        root.visit(&mut |expr| {
+            let Expr::Sql(call) = expr else { return };
+            let parts = call.template.iter().map(|part| match part {
+                TemplatePart::Text(text) => text.clone(),
+                TemplatePart::Argument(index) => {
+                    format!("(CAST(NULL AS {}))", call.argument_types[*index].to_sql())
+                }
+            });
+            calls.insert(String::from_iter(parts), call.clone());
+        });
+    }
+    // Only a name that is not built in is qualified.
+    for (sql, call) in calls.into_iter().filter(|(sql, _)| sql.contains('.')) {
+        let statement = client.prepare(&format!("SELECT {sql}")).await?;
+        if convert_type(statement.columns()[0].type_()).to_sql() != call.result_type.to_sql() {
+            return Ok(Some(call.name.clone()));
+        }
+    }
+    Ok(None)
 }
 
 fn get_name(value_type: &PostgresType) -> QualifiedName {

@@ -234,6 +234,16 @@ impl Schema {
         self.find_object(&self.types, |named_type| &named_type.name, name)
     }
 
+    /// Whether `name` is a domain that rounds or cuts its values, and that no column has.
+    pub(crate) fn is_unused_domain(&self, name: &[String]) -> bool {
+        self.find_type(name).is_some_and(|domain| {
+            let mut columns = self.tables.iter().flat_map(|table| &table.columns);
+            domain.value_type != domain.value_type.strip_modifier()
+                && domain.collation.is_none()
+                && columns.all(|own| !own.type_name.contains(&*domain.name.name))
+        })
+    }
+
     pub(crate) fn find_collation(&self, name: &[String]) -> Option<&CollationSchema> {
         self.find_object(&self.collations, |collation| &collation.name, name)
     }

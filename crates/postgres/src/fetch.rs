@@ -21,7 +21,7 @@ use crate::connection::Connector;
 use crate::error::Error;
 use crate::fair_pool::{FairPool, Turn};
 use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Pool, Primary};
-use crate::schema::{RECORD_SQL, TableFacts, check_generated_columns, check_policies};
+use crate::schema::{RECORD_SQL, TableFacts, check_calls, check_generated_columns, check_policies};
 use crate::sql::{has_sql_expression, has_user_collation, join};
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -360,6 +360,7 @@ async fn read_slices(
         slices[row.get::<_, i64>(0) as usize - 1].push(values);
         check_result_size(request, turn, row_count, byte_count)?;
     }
+    check_calls(session.get_client(), &request.plan).await?;
     session.reset_search_path().await?;
     // It comes last, so that it sees every change that the snapshot sees.
     check_generated_columns(session.get_client(), &request.plan, request.source).await?;

@@ -73,6 +73,8 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         let derivation = Derivation::combine(&arguments);
         let mut numbered_indexes = Vec::new();
+        let mut types = arguments.iter().filter_map(|own| own.value_type.as_ref());
+        let has_char = types.any(|own| matches!(own.get_scalar_type(), Type::Char(_)));
         let mut format_operand = |(index, argument): (usize, &Typed)| {
             if let (None, Expr::Literal(value, value_type)) = (&argument.value_type, &argument.expr)
             {
@@ -83,8 +85,14 @@ impl Binder<'_> {
             numbered_indexes.push(index);
             let placeholder = format!("${}", numbered_indexes.len());
             let Some(value_type) = &argument.value_type else { return placeholder };
-            let operand =
-                format!("CAST({placeholder} AS {})", value_type.strip_modifier().to_sql());
+            let mut type_sql = value_type.strip_modifier().to_sql();
+            if has_char
+                && (argument.is_varchar
+                    || matches!(value_type.get_scalar_type(), Type::Text(Some(_))))
+            {
+                type_sql = type_sql.replace("text", "varchar");
+            }
+            let operand = format!("CAST({placeholder} AS {type_sql})");
             match (&argument.collation, &derivation) {
                 (Derivation::Default, _) | (_, Derivation::Indeterminate) => operand,
                 _ => format!("({operand} COLLATE {})", derivation.get_name().to_sql()),

@@ -367,7 +367,10 @@ impl Binder<'_> {
             }
             _ => self.bind(operand)?,
         };
-        if target.is_err() && self.can_delegate() {
+        // No table's version changes if a domain without columns is dropped and created again.
+        let has_unused_domain =
+            operand.expr.has_column() && self.schema.is_unused_domain(&type_name.name);
+        if (target.is_err() || has_unused_domain) && self.can_delegate() {
             return self.delegate_cast(operand, &type_name.to_sql());
         }
         let (target, domain_collation) = target?;
@@ -397,7 +400,9 @@ impl Binder<'_> {
             },
             false => self.coerce_or_defer(operand, &target)?,
         };
-        Ok(Typed { collation, ..Typed::new(expr, target, line) })
+        let is_varchar =
+            type_name.name.last().is_some_and(|own| own == "varchar" || own == "character varying");
+        Ok(Typed { collation, is_varchar, ..Typed::new(expr, target, line) })
     }
 
     fn bind_case(

@@ -51,6 +51,8 @@ pub(crate) struct Typed {
     pub expr: Expr,
     pub value_type: Option<Type>,
     pub collation: Derivation,
+    /// `value_type` does not tell `varchar` from `text`, but beside a `char(n)` they resolve differently.
+    pub is_varchar: bool,
     pub line: usize,
 }
 
@@ -100,11 +102,17 @@ pub(crate) struct Binder<'a> {
 
 impl Typed {
     pub fn new(expr: Expr, value_type: Type, line: usize) -> Self {
-        Self { expr, value_type: Some(value_type), collation: Derivation::Default, line }
+        Self {
+            expr,
+            value_type: Some(value_type),
+            collation: Derivation::Default,
+            is_varchar: false,
+            line,
+        }
     }
 
     fn create_untyped(expr: Expr, line: usize) -> Self {
-        Self { expr, value_type: None, collation: Derivation::Default, line }
+        Self { expr, value_type: None, collation: Derivation::Default, is_varchar: false, line }
     }
 
     pub fn create_unknown(line: usize) -> Self {
@@ -353,7 +361,8 @@ impl<'a> Binder<'a> {
             return Err(Problem::unsupported(line, message, "write its expression instead"));
         }
         let collation = Derivation::from_name(schema.collation.as_ref());
-        Ok(Typed { collation, ..Typed::new(Expr::Column(column), value_type, line) })
+        let is_varchar = schema.type_name.starts_with("character varying");
+        Ok(Typed { collation, is_varchar, ..Typed::new(Expr::Column(column), value_type, line) })
     }
 }
 

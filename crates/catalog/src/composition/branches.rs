@@ -36,7 +36,13 @@ impl<'a> Composer<'_, 'a> {
                     column.value_type.clone().filter(|_| has_type),
                     Derivation::from_name(column.collation.as_ref()),
                 );
-                values[index].push(Typed { expr, value_type, collation, line: node.line });
+                values[index].push(Typed {
+                    expr,
+                    value_type,
+                    collation,
+                    is_varchar: false,
+                    line: node.line,
+                });
             }
             branches.push(bound);
         }

@@ -16,7 +16,7 @@ pub(crate) use facts::{TableFacts, TypeDescription};
 pub(crate) use generated_columns::check_generated_columns;
 use muster_plan::quote_identifier;
 use muster_protocol::DatabaseId;
-pub(crate) use requirements::{check_policies, check_source};
+pub(crate) use requirements::{check_calls, check_policies, check_source};
 pub use subscribers::{check_subscribers, create_subscriber_sql};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, GenericClient, Transaction};

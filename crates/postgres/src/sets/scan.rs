@@ -16,7 +16,7 @@ use super::{BOUNDS_COLUMNS, SetDatabase, parse_bounds};
 use crate::error::{Error, run_with_timeout};
 use crate::fetch::{RowDecoder, check_table, classify_result, create_filter_sql};
 use crate::pool::{APPLICATION_PATH_SQL, CONTROL_TIMEOUT, DatabaseSession, Primary};
-use crate::schema::{check_generated_columns, check_policies};
+use crate::schema::{check_calls, check_generated_columns, check_policies};
 use crate::sql::{has_sql_expression, join};
 
 const TIMEOUT: Duration = Duration::from_secs(3600);
@@ -111,6 +111,7 @@ impl SetDatabase {
         check_policies(client, &query.plan, 0, &adaptations).await?;
         if has_sql_expression(&query.plan) {
             client.batch_execute(APPLICATION_PATH_SQL).await?;
+            check_calls(client, &query.plan).await?;
         }
         let (bounds, table_version) = (parse_bounds(&row, session.epoch)?, row.get(4));
         Ok(SetScan { session, primary, query: query.clone(), bounds, table_version })
