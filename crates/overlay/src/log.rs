@@ -278,6 +278,11 @@ impl Log {
         &ids[ids.partition_point(|&id| id <= watermark)..]
     }
 
+    /// Whether a mutation writes `row` or has an image of it.
+    pub fn has_row(&self, row: &RowId) -> bool {
+        self.histories.contains_key(row)
+    }
+
     pub fn is_written(&self, row: &RowId, range: &LogRange) -> bool {
         let ids = self.get_write_ids(row, range.watermark);
         ids.iter().any(|id| !range.rebase.rolled_back_ids.contains(id))

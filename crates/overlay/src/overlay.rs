@@ -108,7 +108,7 @@ impl Overlay {
         self.unix_ms = Some(unix_ms);
     }
 
-    /// Declares that the membership of `id` has only the entries of the root rows that the log writes.
+    /// Declares that the membership of `id` has only the entries of the root rows that the log has.
     pub fn set_partial(&mut self, id: QueryId) {
         self.queries.get_mut(&id).into_iter().for_each(RegisteredQuery::set_partial);
     }
@@ -119,6 +119,8 @@ impl Overlay {
         let &Members { is_exhaustive, progress, .. } =
             registered.members.as_ref().ok_or(OverlayError::NoMembership(id))?;
         let changes = decode_puts(&registered.query, entries)?;
+        // The caller has shown these rows from its store.
+        registered.display.iter_mut().for_each(|display| display.assume_members_shown(&changes));
         registered.advance(&self.log, changes, is_exhaustive, progress);
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! What a caller needs to keep a partial membership: the entries of the root rows that the log writes.
+//! What a caller needs to keep a partial membership: the entries of the root rows that the log has.
 
 use std::sync::Arc;
 
@@ -8,19 +8,27 @@ use crate::affected_roots::AffectedRoots;
 use crate::compiled::CompiledQuery;
 use crate::members::Members;
 use crate::query_rows::QueryRows;
-use crate::tables::{encode_key, is_unknown};
+use crate::tables::{RowId, encode_key, is_unknown};
 use crate::{MutationId, Overlay, OverlayError, Progress, QueryId};
 
 impl Overlay {
-    /// The entry keys of the rows of `table` that the logged mutations up to `last_id` write. A key
-    /// may repeat.
+    /// The entry keys of the rows of `table` that the logged mutations up to `last_id` write or have
+    /// an image of. A key may repeat.
     pub fn list_written_keys(&self, table: &QualifiedName, last_id: MutationId) -> Vec<Vec<u8>> {
         let mutations = self.log.iter_after(0).take_while(|mutation| mutation.id <= last_id);
-        (mutations.flat_map(|mutation| &mutation.writes))
-            .filter(|write| self.tables.get_table_name(write.row.table) == table)
-            .filter(|write| !write.key_values.iter().any(is_unknown))
-            .map(|write| encode_row(&write.key_values))
-            .collect()
+        let is_in_table = |row: &RowId| self.tables.get_table_name(row.table) == table;
+        let mut keys = Vec::new();
+        for mutation in mutations {
+            let writes = mutation.writes.iter().filter(|write| is_in_table(&write.row));
+            let rows = mutation.images.keys().filter(|row| is_in_table(row));
+            keys.extend(
+                (writes.map(|write| write.key_values.clone()))
+                    .chain(rows.filter_map(|row| decode_row(&row.key).ok()))
+                    .filter(|values| !values.iter().any(is_unknown))
+                    .map(|values| encode_row(&values)),
+            );
+        }
+        keys
     }
 
     /// The entry keys of the root rows of `plan` to which the logged mutations link a written row.

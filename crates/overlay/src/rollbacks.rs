@@ -123,8 +123,18 @@ impl Rollbacks {
             let image = self.former_images.entry(row.clone()).or_default();
             writes.filter(|write| write.row == *row).for_each(|write| write.apply_to_image(image));
         }
-        for (&id, rebased) in rebase.mutations.iter().filter(|(id, _)| **id > first_id) {
+        // A mutation that reads none of these rows differs only through earlier rejections.
+        let rejected = rejected_ids.iter().filter_map(|&id| log.get_mutation(id));
+        let mut affected_rows: HashSet<&RowId> =
+            rejected.flat_map(|own| own.iter_written_rows()).collect();
+        let mut mutations = Vec::from_iter(rebase.mutations.iter().filter(|own| *own.0 > first_id));
+        mutations.sort_unstable_by_key(|own| own.0);
+        for (&id, rebased) in mutations {
             let Some(stored) = log.get_mutation(id) else { continue };
+            if !stored.iter_rows().any(|row| affected_rows.contains(row)) {
+                continue;
+            }
+            affected_rows.extend(stored.iter_written_rows().chain(rebased.iter_written_rows()));
             for (write, stored_write) in rebased.writes.iter().zip(&stored.writes) {
                 let [new, old] = [(rebased, write), (stored, stored_write)].map(|(own, write)| {
                     let mut image = own.images.get(&write.row).cloned().unwrap_or_default();

@@ -79,6 +79,13 @@ impl Display {
         changed_rows
     }
 
+    /// Makes the new members of `changes` count as rows of the last result.
+    pub fn assume_members_shown(&mut self, changes: &MemberChanges) {
+        for (key, row) in changes {
+            self.changes.former_members.entry(key.clone()).or_insert_with(|| row.clone());
+        }
+    }
+
     /// Call before `members` changes, and `record_changed_rows` afterwards.
     pub fn prepare_advance(
         &mut self,

@@ -16,7 +16,7 @@ use super::window::{count_known_sort_keys, is_position_known};
 use crate::entry::EntryPath;
 use crate::evaluator::{Estimate, Evaluator};
 use crate::members::Members;
-use crate::proof::{Outcome, Prover, RecentChanges, Snapshot, Standard, find_newest_truth};
+use crate::proof::{Outcome, Prover, RecentChanges, Snapshot, Standard, find_newest_proven_truth, find_newest_truth};
 use crate::query_rows::QueryRows;
 use crate::tables::{Image, Key, Presence, RowId, is_unknown};
 use crate::{MutationId, Row};
@@ -164,6 +164,12 @@ impl<'a> Decider<'a> {
                 entry.row.as_ref().filter(|_| entry.has_changed_link).unwrap_or(member).clone();
             entry.history =
                 Some(self.create_history(Some(Retention { former_entry, was_member: true })));
+        }
+        // The newer data that resolves a dispute may be gone when the query is opened again.
+        if let Some(row) = entry.row.as_ref().filter(|_| is_disputed && entry.history.is_none()) {
+            let former_entry = member.filter(|_| !entry.has_changed_link).unwrap_or(row).clone();
+            let retention = Retention { former_entry, was_member: member.is_some() };
+            entry.history = Some(self.create_history(Some(retention)));
         }
         self.update_values(key, previous, &mut entry);
         entry.is_undecided |= entry.row.as_ref().is_some_and(|row| self.has_uncertain_group(row));
@@ -430,12 +436,16 @@ impl<'a> Decider<'a> {
         }
     }
 
+    fn watch_proof_rows(&self, key: &Key, entry: &mut PendingEntry) {
+        let mut prover = Prover::new(self.get_current_snapshot(), Standard::Strict);
+        prover.test_root(key);
+        entry.watched_rows.extend(prover.take_visited_rows());
+    }
+
     /// Makes an admitted row count as shown after a restart, and follow the rows of its proof.
     fn store_admission(&self, key: &Key, entry: &mut PendingEntry) {
         if entry.row.is_some() {
-            let mut prover = Prover::new(self.get_current_snapshot(), Standard::Strict);
-            prover.test_root(key);
-            entry.watched_rows.extend(prover.take_visited_rows());
+            self.watch_proof_rows(key, entry);
         }
         let retention =
             entry.row.clone().map(|former_entry| Retention { former_entry, was_member: false });
@@ -456,6 +466,13 @@ impl<'a> Decider<'a> {
             self.rows.members.progress.ordinal.min(inputs.oldest_ordinal.unwrap_or(u64::MAX));
         let standard = if entry.member.is_some() { Standard::Strict } else { Standard::Admission };
         let truth = find_newest_truth(self.snapshots, ordinal, standard, key);
+        // The origin of a copy may by now have another link than the estimate has followed.
+        if inputs.has_copied_value
+            && self.rows.query.sources.len() > 1
+            && self.has_outdated_images(evaluator)
+        {
+            self.watch_proof_rows(key, entry);
+        }
         let earlier_disproof = self
             .find_earlier_disproof(evaluator, previous)
             .filter(|_| entry.row.is_some() && entry.member.is_none() && truth == Truth::Unknown);
@@ -467,7 +484,8 @@ impl<'a> Decider<'a> {
             }
             // At the later position, the member may be linked to another row than the disputed one.
             entry.is_omitted = entry.member.is_some()
-                && inputs.disputed_rows.iter().any(|&(source, _)| source > 0);
+                && (inputs.disputed_rows.iter().any(|&(source, _)| source > 0)
+                    || find_newest_proven_truth(self.snapshots, ordinal, key) != Truth::NotTrue);
             entry.is_undecided |= entry.is_omitted;
             return;
         }

@@ -10,7 +10,7 @@ use super::window::is_position_known;
 use crate::Row;
 use crate::evaluator::Evaluator;
 use crate::members::Members;
-use crate::proof::{Prover, Standard, find_newest_truth};
+use crate::proof::{Prover, Standard, find_newest_proven_truth, find_newest_truth};
 use crate::tables::{Key, RowId};
 
 /// Why a shown row stays.
@@ -52,7 +52,12 @@ impl<'a> Decider<'a> {
             former_entries.reverse();
         }
         let earlier_entry = earlier.filter(|_| is_relinked).map(|own| &own.former_entry);
-        former_entries.into_iter().flatten().chain(earlier_entry).find_map(|former_entry| {
+        // A retained row can have taken a link from a newer copy that no membership has any more.
+        let newer_entry = earlier
+            .filter(|own| !is_relinked && own.former_entry.get_fields() != shown.get_fields())
+            .filter(|_| rollbacks.iter_rows().all(|row| !is_link_rolled_back(row)))
+            .map(|_| shown);
+        former_entries.into_iter().flatten().chain(earlier_entry).chain(newer_entry).find_map(|former_entry| {
             let retention = Retention { former_entry: former_entry.clone(), was_member };
             let reason = self.find_reason(key, shown, previous, &retention, entry)?;
             Some((retention, reason))
@@ -68,12 +73,12 @@ impl<'a> Decider<'a> {
         entry: &mut PendingEntry,
     ) -> Option<Reason> {
         let (rows, members) = (self.rows, self.rows.members);
-        let newer_truth = find_newest_truth(
-            self.retention_snapshots,
-            members.progress.ordinal,
-            Standard::Strict,
-            key,
-        );
+        let (root, ordinal) = (self.get_root_id(key), members.progress.ordinal);
+        // The rejection of a write to a member suggests that its links are outdated too.
+        let newer_truth = match entry.member.is_some() && rows.find_dispute(&root).is_some() {
+            true => find_newest_proven_truth(self.retention_snapshots, ordinal, key),
+            false => find_newest_truth(self.retention_snapshots, ordinal, Standard::Strict, key),
+        };
         let mut prover = Prover::new(self.get_retention_snapshot(), Standard::Retention)
             .with_history(rows.query, &retention.former_entry, previous.recent);
         // A member is no ghost, so an assumption is no reason to remove it.
@@ -85,7 +90,6 @@ impl<'a> Decider<'a> {
         {
             return None;
         }
-        let root = self.get_root_id(key);
         let is_written_after =
             |watermark| rows.log.is_written(&root, &rows.log.get_range(watermark));
         let watermark = members.progress.watermark;
@@ -96,11 +100,17 @@ impl<'a> Decider<'a> {
         let may_match = outcome.after != Truth::NotTrue;
         let mut is_order_changed =
             || rows.query.plan.order.iter().any(|key| prover.evaluate_field(key.index).1);
+        let mut later_rows = Vec::new();
         // The membership that links a write to the root may have advanced beyond this one.
-        let may_gain_later = || {
-            (self.retention_snapshots.iter())
-                .take_while(|own| own.progress.ordinal > members.progress.ordinal)
-                .any(|own| Prover::new(own, Standard::Strict).test_root(key).may_gain)
+        let mut may_gain_later = || {
+            let mut snapshots =
+                self.retention_snapshots.iter().take_while(|own| own.progress.ordinal > ordinal);
+            snapshots.any(|own| {
+                let mut prover = Prover::new(own, Standard::Strict).with_history(rows.query, &retention.former_entry, previous.recent);
+                let may_gain = prover.test_root(key).may_gain;
+                later_rows.extend(prover.take_visited_rows());
+                may_gain
+            })
         };
         let reason = if is_disproved {
             None
@@ -114,6 +124,16 @@ impl<'a> Decider<'a> {
         {
             Some(Reason::Writes)
         } else {
+            let rollbacks = previous.recent.rollbacks;
+            let mut restored = PendingEntry::default();
+            if !members.is_exhaustive && rollbacks.iter_rows().next().is_some() {
+                let row = Evaluator::new(rows, key, None).create_retained_row(shown, rollbacks);
+                restored.row = Some(Arc::new(row));
+                restored.history = Some(self.create_history(Some(retention.clone())));
+                self.update_values(key, previous, &mut restored);
+            }
+            // The position that a rejected write gave the row says nothing about why it has left.
+            let shown = restored.row.as_deref().unwrap_or(shown);
             // A row that leaves from inside the window has itself changed, as a reassigned one has.
             let may_be_pushed_out = !members.is_inside_window(shown.get_sort_key())
                 || !is_position_known(&rows.query.plan, shown);
@@ -121,7 +141,7 @@ impl<'a> Decider<'a> {
             (is_kept && !members.is_exhaustive).then_some(Reason::Window)
         };
         entry.is_disproved = reason.is_some() && !may_match;
-        entry.watched_rows.extend(prover.take_visited_rows());
+        entry.watched_rows.extend(prover.take_visited_rows().into_iter().chain(later_rows));
         reason
     }
 
@@ -171,9 +191,18 @@ impl<'a> Decider<'a> {
                 .with_history(query, &retention.former_entry, previous.recent)
                 .is_independent_of_rollback(key, &rows)
         };
-        !rows.is_empty()
-            && !snapshots.any(is_proof)
-            && Evaluator::new(self.rows, key, None).with_restored_values().estimate_root().after
-                != Truth::True
+        if rows.is_empty() || snapshots.any(is_proof) {
+            return false;
+        }
+        match Evaluator::new(self.rows, key, None).with_restored_values().estimate_root().after {
+            Truth::True => false,
+            // The device's own pending row is no ghost, so it leaves only on some evidence.
+            Truth::Unknown if self.rows.get_state(&self.get_root_id(key)).is_new => {
+                let ordinal = ordinal.saturating_sub(1);
+                find_newest_truth(self.retention_snapshots, ordinal, Standard::Strict, key)
+                    == Truth::NotTrue
+            }
+            _ => true,
+        }
     }
 }

@@ -7,7 +7,7 @@ use muster_plan::{LinkKind, Truth, Value};
 
 use super::outcome::RollbackEffect;
 use super::snapshot::SnapshotRow;
-use super::{Binding, Outcome, Prover};
+use super::{Binding, Outcome, Prover, Standard};
 use crate::completeness::holds_every_match;
 use crate::entry::EntryPath;
 use crate::evaluator::{FIRST_INSERT_COUNT, compare_link};
@@ -107,6 +107,12 @@ impl<'a> Prover<'a> {
             return Value::Unknown;
         }
         let former = self.former_rows.get(&row.id).map(|(image, _)| image.get_value(column));
+        // The log finds a written row by its image, which may be the newer copy.
+        let estimated = row.estimate.get_value(column, Phase::After);
+        let is_contradicted = |own: &Value| !is_unknown(own) && !is_unknown(estimated) && own != estimated;
+        if row.state.is_written && former.is_some_and(is_contradicted) {
+            return Value::Unknown;
+        }
         let mut values = former
             .into_iter()
             .chain([&*row.estimate, &row.state].map(|state| state.get_value(column, Phase::After)));
@@ -288,8 +294,22 @@ impl<'a> Prover<'a> {
         let row = self.get_row(source, key);
         let own = self.get_side(&row, &compiled.link_columns);
         let is_changed = link.is_changed || own.is_changed && !row.state.is_new;
+        let has_foreign_key =
+            self.query.plan.sources[source].link.iter().any(|link| link.has_foreign_key);
+        // A foreign key lets no confirmed row refer to a row whose insert is rejected.
+        let is_unreferenced = has_foreign_key
+            && !link.is_changed
+            && self.recent.is_some_and(|recent| recent.rollbacks.has_insertion(&row.id));
+        let is_assumed = || {
+            let mut columns = compiled.link_columns.iter();
+            !row.state.is_written
+                && columns.any(|&column| is_unknown(&self.prove_datum(&row, column).value))
+        };
         let after = match compare_link(&link.values, &own.values) {
             _ if path.is_some() && !is_changed => Truth::True,
+            // The root has left, so this witness may have moved. It must not hide a pending one.
+            Truth::True if self.standard == Standard::Retention && is_assumed() => Truth::Unknown,
+            Truth::Unknown if is_unreferenced => Truth::NotTrue,
             Truth::Unknown
                 if is_by_key && compiled.link_columns.len() == compiled.table.key.len() =>
             {
@@ -303,7 +323,7 @@ impl<'a> Prover<'a> {
             _ => after,
         };
         let mut outcome = Outcome::new(before, after, is_changed, link.is_recent || own.is_recent);
-        if link.former_values.is_some() || own.former_values.is_some() {
+        if link.former_values.is_some() || own.former_values.is_some() && !is_unreferenced {
             let former = compare_link(link.get_former_values(), own.get_former_values());
             outcome = outcome.with_rollback(RollbackEffect::new(former));
         }
@@ -312,8 +332,6 @@ impl<'a> Prover<'a> {
         let binding = Binding { row: Some(Rc::clone(&row)), confirmed: path, ..Binding::default() };
         if may_match(outcome) {
             self.bind_row(source, binding.clone());
-            let has_foreign_key =
-                self.query.plan.sources[source].link.iter().any(|link| link.has_foreign_key);
             let filter =
                 self.test_filter(source, &row, has_foreign_key && is_by_key && !link.is_changed);
             outcome = outcome.and(filter);

@@ -143,8 +143,26 @@ pub(crate) fn find_newest_truth<'a>(
     standard: Standard,
     key: &Key,
 ) -> Truth {
+    test_newest_first(snapshots, ordinal, key, |snapshot| Prover::new(snapshot, standard))
+}
+
+/// As [`find_newest_truth`], but no link is assumed to have its last known value.
+pub(crate) fn find_newest_proven_truth<'a>(
+    snapshots: &'a [Snapshot<'a>],
+    ordinal: u64,
+    key: &Key,
+) -> Truth {
+    test_newest_first(snapshots, ordinal, key, Prover::without_assumptions)
+}
+
+fn test_newest_first<'a>(
+    snapshots: &'a [Snapshot<'a>],
+    ordinal: u64,
+    key: &Key,
+    create_prover: impl Fn(&'a Snapshot<'a>) -> Prover<'a>,
+) -> Truth {
     (snapshots.iter().take_while(|snapshot| snapshot.progress.ordinal > ordinal))
-        .map(|snapshot| Prover::new(snapshot, standard).test_root(key).after)
+        .map(|snapshot| create_prover(snapshot).test_root(key).after)
         .find(|&truth| truth != Truth::Unknown)
         .unwrap_or(Truth::Unknown)
 }
@@ -166,6 +184,10 @@ impl<'a> Prover<'a> {
             has_read_sibling: false,
             rolled_back_rows: Vec::new(),
         }
+    }
+
+    pub fn without_assumptions(snapshot: &'a Snapshot<'a>) -> Self {
+        Self { assumes_links: false, ..Self::new(snapshot, Standard::Strict) }
     }
 
     /// `former_entry` is the last entry that the root had in `query`.

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use muster_plan::{LinkKind, Truth, Value};
+use muster_plan::{LinkKind, Truth, Value, encode_row};
 use smallvec::SmallVec;
 
 use crate::Progress;
@@ -37,6 +37,8 @@ pub(super) struct SnapshotRow {
     key: SmallVec<[(usize, Datum); 2]>,
     ordinal: u64,
     uses_images: bool,
+    /// The columns whose values a large set at another position has supplied.
+    assumed_columns: Vec<usize>,
 }
 
 impl<'a> Snapshot<'a> {
@@ -65,8 +67,9 @@ impl<'a> Snapshot<'a> {
         self.memberships
     }
 
-    /// Adds to `image` the values of each set that agrees with it.
-    fn merge_set_entries(&self, id: &RowId, image: &mut Image) {
+    /// Adds to `image` the values of each set that agrees with it, and returns their columns.
+    fn merge_set_entries(&self, id: &RowId, image: &mut Image) -> Vec<usize> {
+        let mut columns = Vec::new();
         for set in self.rows.memberships.iter().filter(|own| own.is_partial) {
             let watermark = set.progress.watermark.min(self.progress.watermark);
             let Some(mut entry) = set.get_image(id).0 else { continue };
@@ -78,8 +81,10 @@ impl<'a> Snapshot<'a> {
             {
                 entry.set_ordinal(self.progress.ordinal);
                 image.merge_older(&entry);
+                columns.extend(entry.iter_known().map(|(column, _)| column));
             }
         }
+        columns
     }
 
     /// One snapshot per position of `memberships`, which are in the order of their positions.
@@ -114,9 +119,9 @@ impl<'a> Snapshot<'a> {
                 None => merged = Some(image),
             }
         }
-        if self.assumes_sets && id.table != self.rows.query.sources[0].table.id {
-            merged.iter_mut().for_each(|image| self.merge_set_entries(&id, image));
-        }
+        let assumed_columns = (merged.as_mut())
+            .filter(|_| self.assumes_sets && id.table != self.rows.query.sources[0].table.id)
+            .map_or_else(Vec::new, |image| self.merge_set_entries(&id, image));
         let (estimate, query) = (self.rows.get_state(&id), self.rows.query);
         let key_columns = query
             .iter_sources(id.table)
@@ -133,6 +138,7 @@ impl<'a> Snapshot<'a> {
             holders,
             ordinal: self.progress.ordinal,
             uses_images: self.uses_images,
+            assumed_columns,
             id: id.clone(),
         });
         self.cached_rows.insert_row(id, row.clone());
@@ -141,12 +147,20 @@ impl<'a> Snapshot<'a> {
 
     /// The memberships that lack `row` as a root, which proves that it fails their root's filter.
     pub(super) fn iter_exclusions(&self, row: &SnapshotRow) -> impl Iterator<Item = &'a Members> {
-        let is_exclusion = |&(index, members): &(usize, &Members)| {
+        // The entry for an image is loaded by its `RowId`, in which a number has lost its scale.
+        let has_image = move || {
+            let key = Vec::from_iter(row.key.iter().map(|(_, datum)| datum.value.clone()));
+            self.rows.log.has_row(&row.id)
+                && row.estimate.presence_before == Presence::Present
+                && encode_row(&key)[..] == row.id.key[..]
+        };
+        let is_exclusion = move |&(index, members): &(usize, &Members)| {
             members.query.sources[0].table.id == row.id.table
                 && members.is_exhaustive
                 && !row.holders.contains(&(index, 0))
                 && (!members.is_partial
                     || !self.rows.log.get_stored_write_ids(&row.id, 0).is_empty()
+                    || has_image()
                     || members.loaded_roots.contains(&row.id.key))
                 && depends_on_root_filter_only(members)
         };
@@ -192,7 +206,7 @@ impl SnapshotRow {
         let is_computed = phase != Phase::Before && self.state.get_write_id(column) > 0;
         let is_proven = datum.ordinal == ANY_ORDINAL
             || datum.ordinal == self.ordinal
-                && !self.is_superseded(column)
+                && (!self.is_superseded(column) || self.assumed_columns.contains(&column))
                 && (self.uses_images || !self.state.is_borrowed(column) && !is_computed);
         if is_proven { datum } else { &UNKNOWN_DATUM }
     }

@@ -48,7 +48,7 @@ pub struct TestDevice {
     pub rejected_ids: BTreeSet<MutationId>,
     pub decided_id: MutationId,
     pub unix_ms: u64,
-    /// The table and the key of each row that a mutation has written.
+    /// The table and the key of each row that a mutation has written or has an image of.
     pub written_rows: BTreeSet<(Name, Vec<u8>)>,
     pruned_id: MutationId,
     pub ordinal: u64,
@@ -223,6 +223,7 @@ impl TestDevice {
     pub fn subscribe(&mut self, id: QueryId, query: TestQuery) {
         query.register(id, &mut self.overlay);
         self.queries.insert(id, query);
+        self.load_image_rows();
     }
 
     /// Removes a query together with its membership.
@@ -263,6 +264,15 @@ impl TestDevice {
         }
     }
 
+    fn load_image_rows(&mut self) {
+        let sets = self.queries.values().filter(|query| query.is_paged);
+        for table in Vec::from_iter(sets.map(|query| query.plan.sources[0].table.name.clone())) {
+            for key in self.overlay.list_written_keys(&table, MutationId::MAX) {
+                self.load_row(table.name.clone(), key);
+            }
+        }
+    }
+
     pub fn mutate(&mut self, plan: Arc<MutationPlan>, parameters: Vec<Value>) -> MutationId {
         let mutation = Mutation { id: self.mutations.len() as u64 + 1, plan, parameters };
         list_targets(&mutation).into_iter().for_each(|(table, key)| self.load_row(table, key));
@@ -270,6 +280,7 @@ impl TestDevice {
         let images = self.overlay.prepare_mutation(&mutation, &StoredRows(&self.queries)).unwrap();
         self.overlay.add_mutation(mutation.clone(), &images, false);
         self.mutations.push((mutation, images.to_bytes()));
+        self.load_image_rows();
         self.save_results();
         self.mutations.len() as u64
     }

@@ -122,11 +122,21 @@ fn moved_member_has_the_newest_copy_of_its_partner() {
 /// Only the large set of the parts has `is_discontinued`, and it trails the list.
 #[test]
 fn write_takes_a_row_out_by_the_values_of_a_trailing_large_set() {
+    assert_write_removes_used_up_part(&["parts_catalogue"]);
+}
+
+#[test]
+fn write_takes_a_row_out_by_the_values_of_a_leading_large_set() {
+    let names = crate::wicklow::CATALOG.queries.iter().map(|plan| &*plan.name);
+    assert_write_removes_used_up_part(&Vec::from_iter(names.filter(|&own| own != "parts_catalogue")));
+}
+
+fn assert_write_removes_used_up_part(lagging_names: &[&str]) {
     let mut wicklow = Wicklow::new();
     wicklow.put_job(1, json!({}));
     wicklow.put_stock(2, "Washer", 1, true);
     wicklow.synchronize();
-    wicklow.synchronize_except(&["parts_catalogue"]);
+    wicklow.synchronize_except(lagging_names);
     wicklow.device.load_row("parts".into(), encode_row(&[Value::Int(2)]));
     let arguments =
         json!({"job_id": format_uuid(1), "usage_id": format_uuid(31), "part_id": 2, "quantity": 1});

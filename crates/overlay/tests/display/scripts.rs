@@ -13,6 +13,7 @@ macro_rules! test_scripts {
 }
 
 test_scripts! {
+    assumed_link_removes_no_member_behind_a_rejection,
     complete_list_excludes_the_unlinked_row_of_a_rejected_write,
     conjuncts_that_contradict_each_other_disprove_a_witness,
     copy_is_decided_again_when_its_origin_is_written,
@@ -20,25 +21,37 @@ test_scripts! {
     copy_of_a_deleted_witness_keeps_its_root,
     copy_shares_the_witnesses_of_its_origin,
     copy_stays_when_a_move_of_its_origin_is_rejected,
+    copy_stays_when_an_increment_of_its_origin_is_rejected,
     copy_with_an_unknown_link_reaches_a_hidden_member,
     increment_of_an_outdated_sort_value_awaits_confirmation,
+    inserted_row_stays_when_a_write_to_its_partner_is_rejected,
     inserted_witness_reaches_a_retained_row,
     list_without_spare_rows_awaits_confirmation,
     lookup_during_a_write_to_a_hashed_table_admits_no_row_later,
+    member_behind_a_rejection_stays_when_its_evidence_is_gone,
     member_with_the_same_partner_proves_a_disjunction,
+    outdated_image_removes_no_row_of_a_large_set,
     position_of_a_copy_is_proven_again_when_its_origin_is_written,
     predicted_witness_keeps_a_row_when_another_is_rejected,
     rejected_increment_of_zero_removes_no_row,
+    rejected_insert_is_no_partner_of_a_confirmed_row,
+    rejected_move_keeps_no_deleted_row_beyond_the_window,
+    rejected_move_of_a_partner_keeps_no_deleted_row_beyond_the_window,
     rejected_write_admits_no_row_to_a_lagging_list,
     rejected_write_to_the_partner_of_a_left_join_removes_no_row,
     rejection_admits_no_row_to_the_result_that_a_reopened_query_continues,
     reopened_query_continues_from_no_result_that_it_never_showed,
+    reopened_query_keeps_a_written_row_behind_two_rejections,
     restart_keeps_a_relinked_member_whose_partner_is_written,
+    restart_keeps_a_row_behind_a_rejection,
     restart_keeps_the_link_of_a_row_that_lost_its_partner,
+    retained_row_keeps_the_link_that_another_list_has_shown,
     retained_row_stays_when_the_list_that_linked_its_write_advances,
     rollback_that_relaxes_a_comparison_removes_no_row,
-    row_that_moves_into_the_limit_has_its_position_proven_again,
+    row_stays_when_a_write_replaces_its_outdated_witness,
+    row_stays_when_a_write_restores_its_moved_witness,
     row_that_a_sibling_proves_is_decided_again_when_it_leaves,
+    row_that_moves_into_the_limit_has_its_position_proven_again,
     row_with_a_hashed_witness_leaves_when_other_lists_disprove_it,
     row_with_an_unproven_position_brings_no_spare_row_in,
     selected_sum_reveals_its_operand,
@@ -48,15 +61,14 @@ test_scripts! {
     twin_of_a_moved_row_can_have_it_reassigned,
     values_that_another_list_allows_prove_a_comparison,
     write_outside_the_predicate_admits_no_row_at_a_restart,
+    write_reaches_a_copy_through_the_new_link_of_its_origin,
     write_that_only_a_left_join_reads_admits_no_row_at_a_restart,
+    written_row_behind_a_rejection_stays_when_its_evidence_is_gone,
+    written_row_stays_when_its_witness_is_confirmed_elsewhere,
 }
 
 // These show open bugs: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
 test_scripts! {
-    #[should_panic(expected = "rule: Restart")]
-    restart_keeps_a_row_behind_a_rejection,
     #[should_panic(expected = "rule: Flicker")]
     row_stays_when_a_copy_is_rejected_and_a_witness_remains,
-    #[should_panic(expected = "rule: VanishedWrite")]
-    written_row_stays_when_its_witness_is_confirmed_elsewhere,
 }
