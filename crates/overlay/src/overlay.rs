@@ -1,7 +1,7 @@
 //! The entry point: queries, mutations and results.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use crate::local_rows::LocalRows;
 use crate::log::Log;
 use crate::members::Members;
 use crate::mutation::{BoundMutation, LoggedMutation};
+use crate::query_rows::QueryRows;
 use crate::registered_query::RegisteredQuery;
 use crate::tables::{Key, Tables, encode_key};
 use crate::{
@@ -192,6 +193,26 @@ impl Overlay {
     pub fn list_replaced_members(&self, id: QueryId) -> RowList {
         let display = self.queries.get(&id).and_then(|query| query.display.as_ref());
         display.map(Display::list_replaced_members).unwrap_or_default()
+    }
+
+    /// The keys of the rows in the last result of query `id` for which the memberships of the other
+    /// `part_ids` need not have the partners: a write has admitted them, or changed one of their links.
+    pub fn list_unlinked_rows(&self, id: QueryId, part_ids: &[QueryId]) -> BTreeSet<Vec<u8>> {
+        let Some(RegisteredQuery { members: Some(members), display: Some(display), .. }) =
+            self.queries.get(&id).filter(|_| part_ids.len() > 1)
+        else {
+            return BTreeSet::new();
+        };
+        let others = part_ids.iter().filter(|own| **own != id).filter_map(|own| self.queries.get(own));
+        let others = others.map(|own| own.query.unhashed.as_ref().unwrap_or(&own.query));
+        let rows = QueryRows::new(members, &self.log, &[]);
+        display.list_unlinked_rows(|row| {
+            others.clone().any(|other| {
+                let mut columns = (other.iter_sources(row.table))
+                    .flat_map(|source| &other.sources[source].relation_columns);
+                columns.any(|&column| rows.get_state(row).is_changed(column))
+            })
+        })
     }
 
     /// Returns the confirmed encoded entry with this key, for example to apply a patch to it.

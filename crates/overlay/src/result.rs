@@ -64,6 +64,12 @@ impl Row {
         Self::new(key, &plan.order, values, count_columns(plan), has_pending_writes)
     }
 
+    /// The `key_suffix` of [`Self::from_fields`], unless it is empty.
+    pub(crate) fn find_key_suffix(&self, plan: &QueryPlan) -> Option<&[u8]> {
+        let length = self.has_pending_writes().then(|| encode_entry_key(plan, self.get_fields()).len())?;
+        self.get_key().get(length..).filter(|suffix| !suffix.is_empty())
+    }
+
     pub(crate) fn new(
         key: Vec<u8>,
         order: &[SortKey],

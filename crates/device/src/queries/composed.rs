@@ -124,6 +124,7 @@ impl Queries {
                 plan: &part.get_shown_binding()?.plan,
                 result: rows.0.as_deref()?,
                 replaced_members: self.overlay.list_replaced_members(id),
+                unlinked_keys: self.overlay.list_unlinked_rows(id, &input_ids),
                 ordinal: part.confirmed.as_ref()?.checkpoint.ordinal,
             })
         });

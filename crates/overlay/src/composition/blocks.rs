@@ -162,7 +162,7 @@ impl BlockState {
         Ok(changes)
     }
 
-    /// Keeps the tuples for which `condition` is true or uncertain.
+    /// Keeps the tuples for which `condition` is true or uncertain. A partner that the device lacks admits none.
     fn filter_tuples(
         &mut self,
         condition: &Option<Expr>,
@@ -175,7 +175,11 @@ impl BlockState {
             self.uncertain_decisions
                 .count_change(cell.is_uncertain() && !tuple.is_former, is_added);
             tuple.is_uncertain |= cell.is_uncertain();
-            Ok((cell.is_uncertain() || cell.value == Value::Bool(true)).then_some(tuple))
+            let is_kept = match cell.is_uncertain() {
+                true => !tuple.may_lack_partners || tuple.test_known_partners(condition, parameters),
+                false => cell.value == Value::Bool(true),
+            };
+            Ok(is_kept.then_some(tuple))
         })
     }
 

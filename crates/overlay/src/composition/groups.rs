@@ -13,6 +13,8 @@ struct Group {
     /// Its members, and without GROUP BY the outer rows that read it.
     references: Counter,
     pending_members: Counter,
+    /// The members with [`Tuple::may_lack_siblings`].
+    partial_members: Counter,
     /// By aggregate.
     counts: Vec<InputCounts>,
     row: Option<Tuple>,
@@ -52,6 +54,7 @@ impl Groups {
                 continue;
             }
             group.references.count_change(true, is_added);
+            group.partial_members.count_change(tuple.may_lack_siblings, is_added);
             group.counts.resize(aggregates.len(), InputCounts::default());
             for (index, accumulator) in self.accumulators.iter_mut().enumerate() {
                 let group = (&key[..], &mut group.counts[index]);
@@ -89,6 +92,7 @@ impl Groups {
         let first = first.unwrap_or_else(|| Tuple { outer_key: key.to_vec(), ..Tuple::default() });
         let is_pending = group.pending_members.is_positive();
         let mut row = Tuple { key: key.to_vec(), is_pending, may_lack_siblings: false, ..first };
+        row.may_lack_partners |= group.partial_members.is_positive();
         row.values.resize(grouping.input_column_count, Value::Null);
         for (index, aggregate) in grouping.aggregates.iter().enumerate() {
             let combined = self.accumulators[index].combine_inputs(aggregate, key);

@@ -106,7 +106,10 @@ impl Join {
         let mut output =
             self.apply_changes((matched, key_columns), parents, |mut row, [parent, _]| {
                 row.key.push(1);
-                let Some(parent) = parent else { return Ok(row) };
+                // A write has admitted this row without its parent, whose other rows are unknown.
+                let Some(parent) = parent else {
+                    return Ok(Tuple { may_lack_siblings: row.is_pending, ..row });
+                };
                 // Ranks from two parts are not comparable.
                 for &column in
                     parent_columns.iter().filter(|&&own| parent.values[own] != Value::Unknown)

@@ -10,6 +10,7 @@ mod selection;
 mod tuple;
 mod windows;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::HashSet;
@@ -30,6 +31,8 @@ pub struct PartInput<'a> {
     pub result: &'a QueryResult,
     /// See [`crate::Overlay::list_replaced_members`].
     pub replaced_members: RowList,
+    /// See [`crate::Overlay::list_unlinked_rows`].
+    pub unlinked_keys: BTreeSet<Vec<u8>>,
     /// That of the part's membership.
     pub ordinal: u64,
 }
@@ -38,7 +41,8 @@ pub struct PartInput<'a> {
 struct PartState {
     rows: RowList,
     replaced_members: RowList,
-    is_other_awaiting: bool,
+    /// The keys of the rows with [`Tuple::may_lack_partners`].
+    unlinked_keys: BTreeSet<Vec<u8>>,
     ordinal: u64,
 }
 
@@ -137,18 +141,19 @@ impl Composition {
     }
 
     fn replace_part(&mut self, index: usize, column_count: usize, parts: &[PartInput]) -> Changes {
-        let PartInput { result, replaced_members, ordinal, .. } = &parts[index];
+        let PartInput { result, replaced_members, unlinked_keys, ordinal, .. } = &parts[index];
         let mut others = parts.iter().enumerate().filter(|(own, _)| *own != index);
+        let is_other_awaiting = others.any(|(_, part)| part.result.is_awaiting_confirmation);
         let new = PartState {
             rows: result.rows.clone(),
             replaced_members: replaced_members.clone(),
-            is_other_awaiting: others.any(|(_, part)| part.result.is_awaiting_confirmation),
+            unlinked_keys: if is_other_awaiting { unlinked_keys.clone() } else { BTreeSet::new() },
             ordinal: *ordinal,
         };
         let old = std::mem::replace(&mut self.parts[index], new);
         let new = &self.parts[index];
         let read_row = |row: &Row, state: &PartState| Tuple {
-            may_lack_partners: state.is_other_awaiting && row.has_pending_writes(),
+            may_lack_partners: row.has_pending_writes() && state.unlinked_keys.contains(row.get_key()),
             ..Tuple::from_row(row, column_count, &self.rank_keys[index])
         };
         let mut changes = Changes::default();
@@ -156,11 +161,12 @@ impl Composition {
             changes.removed.extend(difference.old.map(|(_, row)| read_row(row, &old)));
             changes.added.extend(difference.new.map(|(_, row)| read_row(row, new)));
         }
-        if old.is_other_awaiting != new.is_other_awaiting {
-            let changed_keys = HashSet::from_iter(changes.added.iter().map(|own| own.key.clone()));
-            let is_unchanged =
-                |row: &&Arc<Row>| row.has_pending_writes() && !changed_keys.contains(row.get_key());
-            for row in new.rows.iter().filter(is_unchanged) {
+        if old.unlinked_keys != new.unlinked_keys {
+            let changed_keys = HashSet::from_iter(changes.iter_tuples().map(|own| own.key.clone()));
+            let keys = old.unlinked_keys.symmetric_difference(&new.unlinked_keys);
+            let keys = HashSet::from_iter(keys.filter(|key| !changed_keys.contains(*key)).map(Vec::as_slice));
+            let rows = new.rows.iter().take_while(|_| !keys.is_empty());
+            for row in rows.filter(|row| keys.contains(row.get_key())) {
                 changes.replace_tuple(Some(read_row(row, &old)), Some(&read_row(row, new)));
             }
         }

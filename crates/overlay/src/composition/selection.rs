@@ -47,6 +47,8 @@ pub(super) struct Pages {
     output: HashMap<Vec<u8>, Vec<Tuple>>,
     /// Those whose range leaves rows out, while a row's presence or position is uncertain.
     uncertain_keys: HashSet<Vec<u8>>,
+    /// The rows of the last page that are pending only because an uncertain row may push them out.
+    marked_keys: HashSet<Vec<u8>>,
     /// Valid only for an uncorrelated block.
     pub has_more_rows: bool,
     /// The next changes are a checkpoint's, so a pending row that they push out of the range stays.
@@ -89,7 +91,11 @@ impl Pages {
                 // The writes decide whether the last rows belong to the page, so those are pending too.
                 let room =
                     range.len().saturating_sub(self.uncertain_input.iter_values(&key).count());
-                rows.iter_mut().skip(room).for_each(|row| row.is_pending = true);
+                self.marked_keys.clear();
+                for row in rows.iter_mut().skip(room).filter(|row| !row.is_pending) {
+                    row.is_pending = true;
+                    self.marked_keys.insert(row.key.clone());
+                }
                 rows.extend(self.uncertain_input.iter_values(&key).cloned());
             }
             let is_out = |held: &&Tuple| rows.iter().all(|row| row.key != held.key);
@@ -117,7 +123,8 @@ impl Pages {
         }
         let mut changed_rows = HashMap::from_iter(input.removed.iter().map(|own| (&own.key, None)));
         changed_rows.extend(input.added.iter().map(|own| (&own.key, Some(own))));
-        let rows = self.output.values().flatten().filter_map(|old| {
+        let rows = self.output.values().flatten().filter(|old| !self.marked_keys.contains(&old.key));
+        let rows = rows.filter_map(|old| {
             let row = changed_rows.get(&old.key).copied().unwrap_or(Some(old))?;
             let is_still_held = self.held_keys.contains(&old.key) && row.sort_key == old.sort_key;
             (old.is_pending && row.is_pending && (self.has_advanced || is_still_held))

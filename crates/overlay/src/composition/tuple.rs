@@ -24,7 +24,8 @@ pub(super) struct Tuple {
     pub is_uncertain: bool,
     /// See [`super::Composition::ignores_errors`].
     pub ignores_errors: bool,
-    /// It is pending, and another part awaits confirmation, so it may have partners that the device lacks.
+    /// A write has admitted or relinked it, and another part awaits confirmation, so it may have
+    /// partners that the device lacks.
     pub may_lack_partners: bool,
     /// It is joined to such a tuple, so its group may lack members.
     pub may_lack_siblings: bool,
@@ -115,6 +116,13 @@ impl Tuple {
         let (value, is_predicted) =
             evaluate_field(expr, &scope, &|own| self.predicted_columns.contains(&own.column));
         Ok(Cell { value, is_predicted })
+    }
+
+    /// Whether `condition` is true with the partners that the device has.
+    pub fn test_known_partners(&self, condition: &Expr, parameters: &[Value]) -> bool {
+        let replace_unknown = |value: &Value| if is_unknown(value) { Value::Null } else { value.clone() };
+        let row = Vec::from_iter(self.values.iter().map(replace_unknown));
+        condition.evaluate(&RowScope { row: &row, parameters }) == Ok(Value::Bool(true))
     }
 
     /// Equal for two tuples exactly if their `columns` are not distinct.

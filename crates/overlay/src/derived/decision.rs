@@ -12,7 +12,7 @@ use crate::compiled::{CompiledQuery, Reads};
 use crate::members::{Members, get_root_key};
 use crate::proof::{Prover, Snapshot, Standard};
 use crate::query_rows::QueryRows;
-use crate::tables::{RowId, is_unknown};
+use crate::tables::{Key, RowId, is_unknown};
 use crate::{MutationId, Overlay, QueryId, Row};
 
 pub(super) struct Entry {
@@ -73,7 +73,9 @@ pub(super) struct Decider<'a> {
 }
 
 pub(super) fn get_root_id(parent: &Members, row: &Row) -> RowId {
-    RowId { table: parent.query.sources[0].table.id, key: get_root_key(&parent.query, row) }
+    let key = row.find_key_suffix(&parent.query.plan).map(Key::from_slice);
+    let key = key.unwrap_or_else(|| get_root_key(&parent.query, row));
+    RowId { table: parent.query.sources[0].table.id, key }
 }
 
 impl Decider<'_> {
@@ -133,7 +135,9 @@ impl Decider<'_> {
         if is_shown && (self.query.plan.limit.is_some() || member.is_none()) {
             entry.proof = self.prove_inputs(&root, parent_row, parent_member.is_some());
         }
-        if is_shown && (is_disputed || member.is_none()) {
+        // No entry of a hashed table has the real key of a row that the parent has admitted.
+        let is_unlisted = parent_member.is_none() && self.parent.query.get_hashed_root_table().is_some();
+        if is_shown && (is_disputed || member.is_none()) && !is_unlisted {
             let standard = if member.is_some() { Standard::Strict } else { Standard::Admission };
             is_shown = self.apply_newer_data(&root, standard, is_disputed, previous, &mut entry);
         }

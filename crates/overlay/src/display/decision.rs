@@ -60,6 +60,8 @@ pub(super) struct Decider<'a> {
     pub has_hashed_removal: bool,
     /// The rows that the log alone admits were shown before the query was closed.
     pub is_resumed: bool,
+    /// With `is_resumed`, the last mutation that the query has shown.
+    pub resumed_id: MutationId,
 }
 
 impl<'a> Decider<'a> {
@@ -97,7 +99,7 @@ impl<'a> Decider<'a> {
         // Any other admission, and any refusal, would have left a history in the store.
         let resumed_row = estimated_row.clone().filter(|_| {
             self.is_resumed
-                && !is_disputed
+                && (!is_disputed || member.is_some() && self.was_shown_with_rejected_writes(&evaluator))
                 && !self.has_hashed_removal
                 && entry.history.is_none()
                 && previous.entry.is_none_or(|own| own.history.is_none())
@@ -171,6 +173,10 @@ impl<'a> Decider<'a> {
             let retention = Retention { former_entry, was_member: member.is_some() };
             entry.history = Some(self.create_history(Some(retention)));
         }
+        // A restart takes a member without a history for one that was shown.
+        if is_disputed && member.is_some() && entry.row.is_none() && entry.history.is_none() {
+            entry.history = Some(self.create_history(None));
+        }
         self.update_values(key, previous, &mut entry);
         entry.is_undecided |= entry.row.as_ref().is_some_and(|row| self.has_uncertain_group(row));
         entry.depends_on_evidence &= !self.is_settled(key, &mut evaluator, &entry);
@@ -188,6 +194,29 @@ impl<'a> Decider<'a> {
             || entry.is_undecided
             || entry.depends_on_evidence;
         is_needed.then_some(entry)
+    }
+
+    /// Whether the query was open for the rejected writes to a member's rows, and they left it in the
+    /// result. A crash can follow the commit of their verdicts and precede that of the result.
+    fn was_shown_with_rejected_writes(&self, evaluator: &Evaluator) -> bool {
+        let QueryRows { query, log, range, .. } = self.rows;
+        evaluator.inputs.disputed_rows.iter().all(|(source, row)| {
+            let mut image = self.rows.members.get_image(row).0.unwrap_or_default();
+            let ids = log.get_stored_write_ids(row, range.watermark);
+            let mutations = ids.iter().filter_map(|&id| log.get_mutation(id));
+            let mut is_tested = false;
+            for write in mutations.flat_map(|own| &own.writes).filter(|own| own.row == *row) {
+                write.apply_to_image(&mut image);
+                let is_assigned = |column| write.assignments.iter().any(|own| own.0 == column);
+                if query.sources[*source].relation_columns.iter().copied().any(is_assigned) {
+                    return false;
+                }
+                is_tested |= query.iter_filter_columns(*source).any(is_assigned);
+            }
+            self.rows.find_dispute(row).is_some_and(|id| id <= self.resumed_id)
+                && image.presence == Presence::Present
+                && (!is_tested || query.test_filter(*source, |column| image.get_value(column)) == Truth::True)
+        })
     }
 
     /// Whether the root stands for a confirmed insert whose real row the result may have.

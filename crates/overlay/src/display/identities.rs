@@ -15,7 +15,7 @@ use crate::evaluator::Evaluator;
 use crate::members::{Members, get_root_key};
 use crate::proof::{Prover, Standard};
 use crate::query_rows::QueryRows;
-use crate::tables::{Key, RowId, is_unknown};
+use crate::tables::{Key, RowId, encode_key, is_unknown};
 
 #[derive(Clone, PartialEq)]
 pub(super) enum Identity {
@@ -34,6 +34,8 @@ pub(super) struct Identities {
     real_keys: HashMap<Key, Key>,
     /// For a root that has or had an entry: the row that the last result had for it.
     pub former_rows: HashMap<Key, Arc<Row>>,
+    /// The entries that a checkpoint has deleted, and for whose roots other entries had stood.
+    pub replaced_keys: HashSet<Key>,
 }
 
 impl Identities {
@@ -56,6 +58,7 @@ impl Identities {
         &mut self,
         (members, unhashed): (&Members, &Decider),
         (changed_rows, is_total): (&HashSet<RowId>, bool),
+        former_members: &HashMap<Key, Option<Arc<Row>>>,
         find_shown_row: impl Fn(&Key) -> Option<Arc<Row>>,
     ) -> Vec<Key> {
         let rows = unhashed.rows;
@@ -110,6 +113,15 @@ impl Identities {
             }
             self.by_key.insert(key.clone(), identity);
         }
+        let is_released = |(key, entry_key): &(&Key, &Key)| match self.by_key.get(*key) {
+            Some(Identity::Member(_)) => false,
+            Some(Identity::NonMember) => true,
+            _ => find_shown_row(entry_key).is_none(),
+        };
+        let released = former_keys.iter().filter(is_released).filter_map(|(_, key)| {
+            former_members.get(key).map_or_else(|| members.get_row(key), Option::as_ref)
+        });
+        self.replaced_keys = find_replaced_keys(members, former_members, &former_keys, released);
         changed_keys.extend(keys);
         changed_keys
     }
@@ -171,6 +183,32 @@ impl Identities {
             None => Identity::Unknown,
         }
     }
+}
+
+/// A root that has left the membership accounts for one deleted entry with its values: the one that
+/// stood for it, which is in `released`, or else any other. Returns the keys of those entries.
+fn find_replaced_keys<'a>(
+    members: &Members,
+    former_members: &HashMap<Key, Option<Arc<Row>>>,
+    former_keys: &HashMap<Key, Key>,
+    released: impl Iterator<Item = &'a Arc<Row>>,
+) -> HashSet<Key> {
+    let plan = &members.query.plan;
+    let encode_values = |row: &Row| {
+        let fields = (0..plan.fields.len()).filter(|&field| !plan.is_hash_field(field));
+        encode_key(fields.map(|field| &row.get_fields()[field]))
+    };
+    let mut counts = HashMap::<Key, usize>::default();
+    released.for_each(|row| *counts.entry(encode_values(row)).or_default() += 1);
+    let identified_keys = HashSet::from_iter(former_keys.values());
+    let deleted = former_members.iter().filter(|(key, _)| members.get_row(key).is_none());
+    let mut deleted = Vec::from_iter(deleted.filter_map(|(key, row)| Some((key, row.as_ref()?))));
+    deleted.sort_unstable_by_key(|&(key, _)| (!identified_keys.contains(key), key));
+    deleted.retain(|(_, row)| {
+        let count = counts.get_mut(&encode_values(row)).filter(|count| **count > 0);
+        count.map(|count| *count -= 1).is_some()
+    });
+    deleted.into_iter().map(|(key, _)| key.clone()).collect()
 }
 
 /// Whether the images still link the root `key` to a pending write.

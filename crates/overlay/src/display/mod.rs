@@ -14,6 +14,7 @@ mod values;
 mod window;
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
@@ -62,6 +63,8 @@ struct Changes {
     is_total: bool,
     /// An earlier display has shown the rows that the log admits, except those that it disproved.
     is_resumed: bool,
+    /// The last mutation that the earlier display has shown.
+    resumed_id: MutationId,
     /// A membership that shares a table with the query has changed.
     has_new_evidence: bool,
 }
@@ -138,8 +141,8 @@ impl Display {
     }
 
     /// Declares that an earlier display has shown the log that the next result reflects.
-    pub fn assume_estimates_shown(&mut self) {
-        self.changes.is_resumed = true;
+    pub fn assume_estimates_shown(&mut self, last_id: MutationId) {
+        (self.changes.is_resumed, self.changes.resumed_id) = (true, last_id);
     }
 
     pub fn is_undecided(&self, key: &Key) -> bool {
@@ -152,6 +155,15 @@ impl Display {
         let mut members = Vec::from_iter(entries.filter_map(|entry| entry.member.clone()));
         members.sort_unstable_by(|left, right| left.get_sort_key().cmp(right.get_sort_key()));
         members.into_iter().collect()
+    }
+
+    /// The keys of the pending rows that are no members, or have a written row that `is_relinked`.
+    pub fn list_unlinked_rows(&self, is_relinked: impl Fn(&RowId) -> bool) -> BTreeSet<Vec<u8>> {
+        let is_unlinked = |entry: &&PendingEntry| {
+            entry.member.is_none() || self.has_hashed_write || entry.written_rows.iter().any(&is_relinked)
+        };
+        let rows = self.entries.values().filter(is_unlinked).filter_map(|own| own.row.as_ref());
+        rows.filter(|row| row.has_pending_writes()).map(|row| row.get_key().to_vec()).collect()
     }
 
     /// The members that the last result removes, moves back or doubts for a write after `watermark`.
@@ -218,6 +230,7 @@ impl Display {
                     unhashed: None,
                     split_roots: &changes.split_roots,
                     is_resumed: changes.is_resumed,
+resumed_id: changes.resumed_id,
                 }
             });
         let mut identities = std::mem::take(&mut self.identities);
@@ -231,7 +244,7 @@ impl Display {
             };
             let is_total = changes.is_total || changes.has_new_evidence;
             let keys =
-                identities.update((members, unhashed), (&changes.rows, is_total), find_shown_row);
+                identities.update((members, unhashed), (&changes.rows, is_total), &changes.former_members, find_shown_row);
             changes.roots.extend(keys);
         } else {
             changes.roots.extend(std::mem::take(&mut identities).iter_keys().cloned());
@@ -248,6 +261,7 @@ impl Display {
             retention_snapshots: unhashed_snapshots.as_ref().unwrap_or(&snapshots),
             split_roots: &changes.split_roots,
             is_resumed: changes.is_resumed,
+resumed_id: changes.resumed_id,
         };
         let had_removal = self.unplaced_writes.may_remove_rows();
         self.unplaced_writes.update(

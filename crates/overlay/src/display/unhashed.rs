@@ -34,10 +34,17 @@ impl<'a> Decider<'a> {
             let is_affected = identities.find_identity(key).is_some();
             if member.is_none() && is_affected {
                 let unshown = Previous { row: None, member: None, ..*previous };
-                let admitted =
-                    decider.decide_keyed_root(key, &unshown).filter(|own| own.row.is_some());
-                if admitted.is_some() {
-                    return admitted;
+                match decider.decide_keyed_root(key, &unshown) {
+                    Some(admitted) if admitted.row.is_some() => return Some(admitted),
+                    // Without the stored refusal, a restart would take the row for a shown one.
+                    Some(PendingEntry { history: Some(refusal), .. }) => {
+                        let mut entry = self.decide_keyed_root(key, previous).unwrap_or_default();
+                        if entry.row.is_none() {
+                            entry.history.get_or_insert(refusal);
+                        }
+                        return Some(entry);
+                    }
+                    _ => {}
                 }
             }
             let entry = self.decide_keyed_root(key, previous);
@@ -65,6 +72,7 @@ impl<'a> Decider<'a> {
                 previous.row.and_then(|_| decider.decide_keyed_root(key, previous))
             }
             (None, _) if previous.row.is_some_and(has_real_key) => None,
+            (None, _) if identities.replaced_keys.contains(key) => None,
             (None, _) => self
                 .retain_hashed_root(key, previous)
                 .or_else(|| self.decide_keyed_root(key, previous)),
