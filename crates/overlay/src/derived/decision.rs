@@ -238,16 +238,19 @@ impl Decider<'_> {
                 find_newest_truth(self.parent, composed, ordinal, &root.key, standard)
             })
         };
+        let mut decided_id = self.overlay.get_decided_id();
         let truth = match find_truth(ordinal, standard) {
             // Another membership of the parent's position may have newer values than an image.
             Truth::Unknown if entry.proof == Proof::Missing && !is_disputed => {
+                // That position does not reflect the writes that were accepted since.
+                decided_id = self.parent.range.watermark;
                 find_truth(ordinal.saturating_sub(1), Standard::Strict)
             }
             truth => truth,
         };
         let log = self.parent.log;
         let has_undecided_write =
-            || log.is_written(root, &log.get_range(self.overlay.get_decided_id()));
+            || log.is_written(root, &log.get_range(decided_id));
         let was_disproved = previous.entry.is_some_and(|earlier| {
             earlier.row.is_none() && Arc::ptr_eq(&earlier.parent_row, &entry.parent_row)
         });
