@@ -1,6 +1,7 @@
 //! The display rules, checked against a reference database.
 
 mod admission;
+mod conflicts;
 mod device;
 mod hashed_keys;
 mod history;

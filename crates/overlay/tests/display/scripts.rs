@@ -73,4 +73,6 @@ test_scripts! {
 test_scripts! {
     #[should_panic(expected = "rule: Flicker")]
     row_stays_when_a_copy_is_rejected_and_a_witness_remains,
+    #[should_panic(expected = "rule: Flicker")]
+    member_stays_if_its_partner_is_outdated_in_a_large_set,
 }

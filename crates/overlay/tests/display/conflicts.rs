@@ -1,0 +1,75 @@
+//! Histories in which two promises conflict, so that one is broken. `journal/overlay-conflicts.md` has the proofs.
+
+use serde_json::{Value as Json, json};
+
+use crate::wicklow::{Wicklow, format_uuid};
+
+const OPEN_JOBS: &str =
+    "FROM jobs WHERE technician_id = :auth_technician_id AND status IN ('assigned', 'in_progress')";
+
+/// The device has job 1, and job 2 is nobody's.
+fn create_wicklow(queries: &[(&str, &str)]) -> Wicklow {
+    let mut wicklow = Wicklow::with_definitions(queries, &[]);
+    wicklow.put_job(1, json!({}));
+    wicklow.put_job(2, json!({"technician_id": null, "status": "unassigned"}));
+    wicklow.put_task(11, 1);
+    wicklow.synchronize();
+    wicklow
+}
+
+fn create_job_arguments(id: u32) -> Json {
+    json!({"job_id": format_uuid(id)})
+}
+
+#[test]
+#[should_panic(expected = "the task has left")]
+fn task_stays_when_another_writer_moves_it_to_a_claimed_job() {
+    let sql = format!("SELECT id FROM job_tasks WHERE job_id IN (SELECT id {OPEN_JOBS})");
+    let mut wicklow = create_wicklow(&[("tasks", &sql)]);
+    wicklow.mutate("claim_job", create_job_arguments(2));
+    assert_eq!(wicklow.get_ids("tasks"), json!([11]));
+    wicklow.put_task(11, 2);
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_ids("tasks"), json!([11]), "the task has left");
+}
+
+#[test]
+#[should_panic(expected = "the started job has left")]
+fn started_job_stays_when_a_needless_claim_of_it_is_rejected() {
+    let mut wicklow = create_wicklow(&[("open_jobs", &format!("SELECT id {OPEN_JOBS}")), ("free_jobs", "SELECT id FROM jobs WHERE technician_id IS NULL")]);
+    wicklow.put_job(2, json!({"status": "cancelled"}));
+    wicklow.mutate("claim_job", create_job_arguments(2));
+    wicklow.mutate("start_job", create_job_arguments(2));
+    assert_eq!(wicklow.get_ids("open_jobs"), json!([1, 2]));
+    wicklow.decide_mutation(true);
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_ids("open_jobs"), json!([1, 2]), "the started job has left");
+}
+
+#[test]
+#[should_panic(expected = "the moved job has left")]
+fn row_stays_when_another_writer_moves_it_just_beyond_a_window_that_cannot_grow() {
+    let sql = format!("-- spare rows: 0\nSELECT id, priority {OPEN_JOBS} ORDER BY priority, id LIMIT 2");
+    let mut wicklow = create_wicklow(&[("first_jobs", &sql)]);
+    wicklow.put_job(3, json!({}));
+    wicklow.put_job(4, json!({}));
+    wicklow.synchronize();
+    wicklow.mutate("close_job", create_job_arguments(1));
+    assert_eq!(wicklow.get_ids("first_jobs"), json!([3]));
+    wicklow.put_job(3, json!({"priority": 4}));
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_ids("first_jobs"), json!([4, 3]), "the moved job has left");
+}
+
+#[test]
+#[should_panic(expected = "the count lacks the edited job")]
+fn count_agrees_with_a_list_in_which_a_reassigned_job_was_edited() {
+    let [list, count] = ["id", "count(*) AS total"].map(|own| format!("SELECT {own} {OPEN_JOBS}"));
+    let mut wicklow = create_wicklow(&[("open_jobs", &list), ("job_count", &count)]);
+    wicklow.reassign_job(1, 2);
+    wicklow.synchronize_except(&["open_jobs"]);
+    wicklow.mutate("start_job", create_job_arguments(1));
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_ids("open_jobs"), json!([1]));
+    assert_eq!(wicklow.get_column("job_count", "total"), json!([1]), "the count lacks the edited job");
+}
