@@ -203,7 +203,8 @@ impl Overlay {
         else {
             return BTreeSet::new();
         };
-        let others = part_ids.iter().filter(|own| **own != id).filter_map(|own| self.queries.get(own));
+        let others =
+            part_ids.iter().filter(|own| **own != id).filter_map(|own| self.queries.get(own));
         let others = others.map(|own| own.query.unhashed.as_ref().unwrap_or(&own.query));
         let rows = QueryRows::new(members, &self.log, &[]);
         display.list_unlinked_rows(|row| {

@@ -66,7 +66,8 @@ impl Row {
 
     /// The `key_suffix` of [`Self::from_fields`], unless it is empty.
     pub(crate) fn find_key_suffix(&self, plan: &QueryPlan) -> Option<&[u8]> {
-        let length = self.has_pending_writes().then(|| encode_entry_key(plan, self.get_fields()).len())?;
+        let length =
+            self.has_pending_writes().then(|| encode_entry_key(plan, self.get_fields()).len())?;
         self.get_key().get(length..).filter(|suffix| !suffix.is_empty())
     }
 

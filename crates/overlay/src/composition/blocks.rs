@@ -176,7 +176,9 @@ impl BlockState {
                 .count_change(cell.is_uncertain() && !tuple.is_former, is_added);
             tuple.is_uncertain |= cell.is_uncertain();
             let is_kept = match cell.is_uncertain() {
-                true => !tuple.may_lack_partners || tuple.test_known_partners(condition, parameters),
+                true => {
+                    !tuple.may_lack_partners || tuple.test_known_partners(condition, parameters)
+                }
                 false => cell.value == Value::Bool(true),
             };
             Ok(is_kept.then_some(tuple))

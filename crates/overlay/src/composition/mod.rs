@@ -153,7 +153,8 @@ impl Composition {
         let old = std::mem::replace(&mut self.parts[index], new);
         let new = &self.parts[index];
         let read_row = |row: &Row, state: &PartState| Tuple {
-            may_lack_partners: row.has_pending_writes() && state.unlinked_keys.contains(row.get_key()),
+            may_lack_partners: row.has_pending_writes()
+                && state.unlinked_keys.contains(row.get_key()),
             ..Tuple::from_row(row, column_count, &self.rank_keys[index])
         };
         let mut changes = Changes::default();
@@ -164,7 +165,9 @@ impl Composition {
         if old.unlinked_keys != new.unlinked_keys {
             let changed_keys = HashSet::from_iter(changes.iter_tuples().map(|own| own.key.clone()));
             let keys = old.unlinked_keys.symmetric_difference(&new.unlinked_keys);
-            let keys = HashSet::from_iter(keys.filter(|key| !changed_keys.contains(*key)).map(Vec::as_slice));
+            let keys = HashSet::from_iter(
+                keys.filter(|key| !changed_keys.contains(*key)).map(Vec::as_slice),
+            );
             let rows = new.rows.iter().take_while(|_| !keys.is_empty());
             for row in rows.filter(|row| keys.contains(row.get_key())) {
                 changes.replace_tuple(Some(read_row(row, &old)), Some(&read_row(row, new)));

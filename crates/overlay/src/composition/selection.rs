@@ -123,7 +123,8 @@ impl Pages {
         }
         let mut changed_rows = HashMap::from_iter(input.removed.iter().map(|own| (&own.key, None)));
         changed_rows.extend(input.added.iter().map(|own| (&own.key, Some(own))));
-        let rows = self.output.values().flatten().filter(|old| !self.marked_keys.contains(&old.key));
+        let rows =
+            self.output.values().flatten().filter(|old| !self.marked_keys.contains(&old.key));
         let rows = rows.filter_map(|old| {
             let row = changed_rows.get(&old.key).copied().unwrap_or(Some(old))?;
             let is_still_held = self.held_keys.contains(&old.key) && row.sort_key == old.sort_key;

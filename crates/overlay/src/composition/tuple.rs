@@ -120,7 +120,8 @@ impl Tuple {
 
     /// Whether `condition` is true with the partners that the device has.
     pub fn test_known_partners(&self, condition: &Expr, parameters: &[Value]) -> bool {
-        let replace_unknown = |value: &Value| if is_unknown(value) { Value::Null } else { value.clone() };
+        let replace_unknown =
+            |value: &Value| if is_unknown(value) { Value::Null } else { value.clone() };
         let row = Vec::from_iter(self.values.iter().map(replace_unknown));
         condition.evaluate(&RowScope { row: &row, parameters }) == Ok(Value::Bool(true))
     }

@@ -136,7 +136,8 @@ impl Decider<'_> {
             entry.proof = self.prove_inputs(&root, parent_row, parent_member.is_some());
         }
         // No entry of a hashed table has the real key of a row that the parent has admitted.
-        let is_unlisted = parent_member.is_none() && self.parent.query.get_hashed_root_table().is_some();
+        let is_unlisted =
+            parent_member.is_none() && self.parent.query.get_hashed_root_table().is_some();
         if is_shown && (is_disputed || member.is_none()) && !is_unlisted {
             let standard = if member.is_some() { Standard::Strict } else { Standard::Admission };
             is_shown = self.apply_newer_data(&root, standard, is_disputed, previous, &mut entry);
@@ -249,8 +250,7 @@ impl Decider<'_> {
             truth => truth,
         };
         let log = self.parent.log;
-        let has_undecided_write =
-            || log.is_written(root, &log.get_range(decided_id));
+        let has_undecided_write = || log.is_written(root, &log.get_range(decided_id));
         let was_disproved = previous.entry.is_some_and(|earlier| {
             earlier.row.is_none() && Arc::ptr_eq(&earlier.parent_row, &entry.parent_row)
         });

@@ -16,7 +16,9 @@ use super::window::{count_known_sort_keys, is_position_known};
 use crate::entry::EntryPath;
 use crate::evaluator::{Estimate, Evaluator};
 use crate::members::Members;
-use crate::proof::{Outcome, Prover, RecentChanges, Snapshot, Standard, find_newest_proven_truth, find_newest_truth};
+use crate::proof::{
+    Outcome, Prover, RecentChanges, Snapshot, Standard, find_newest_proven_truth, find_newest_truth,
+};
 use crate::query_rows::QueryRows;
 use crate::tables::{Image, Key, Presence, RowId, is_unknown};
 use crate::{MutationId, Row};
@@ -99,7 +101,8 @@ impl<'a> Decider<'a> {
         // Any other admission, and any refusal, would have left a history in the store.
         let resumed_row = estimated_row.clone().filter(|_| {
             self.is_resumed
-                && (!is_disputed || member.is_some() && self.was_shown_with_rejected_writes(&evaluator))
+                && (!is_disputed
+                    || member.is_some() && self.was_shown_with_rejected_writes(&evaluator))
                 && !self.has_hashed_removal
                 && entry.history.is_none()
                 && previous.entry.is_none_or(|own| own.history.is_none())
@@ -215,7 +218,8 @@ impl<'a> Decider<'a> {
             }
             self.rows.find_dispute(row).is_some_and(|id| id <= self.resumed_id)
                 && image.presence == Presence::Present
-                && (!is_tested || query.test_filter(*source, |column| image.get_value(column)) == Truth::True)
+                && (!is_tested
+                    || query.test_filter(*source, |column| image.get_value(column)) == Truth::True)
         })
     }
 

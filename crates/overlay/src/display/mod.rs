@@ -160,7 +160,9 @@ impl Display {
     /// The keys of the pending rows that are no members, or have a written row that `is_relinked`.
     pub fn list_unlinked_rows(&self, is_relinked: impl Fn(&RowId) -> bool) -> BTreeSet<Vec<u8>> {
         let is_unlinked = |entry: &&PendingEntry| {
-            entry.member.is_none() || self.has_hashed_write || entry.written_rows.iter().any(&is_relinked)
+            entry.member.is_none()
+                || self.has_hashed_write
+                || entry.written_rows.iter().any(&is_relinked)
         };
         let rows = self.entries.values().filter(is_unlinked).filter_map(|own| own.row.as_ref());
         rows.filter(|row| row.has_pending_writes()).map(|row| row.get_key().to_vec()).collect()
@@ -230,7 +232,7 @@ impl Display {
                     unhashed: None,
                     split_roots: &changes.split_roots,
                     is_resumed: changes.is_resumed,
-resumed_id: changes.resumed_id,
+                    resumed_id: changes.resumed_id,
                 }
             });
         let mut identities = std::mem::take(&mut self.identities);
@@ -243,8 +245,12 @@ resumed_id: changes.resumed_id,
                 self.find_shown_row(self.entries.get(key), member).cloned()
             };
             let is_total = changes.is_total || changes.has_new_evidence;
-            let keys =
-                identities.update((members, unhashed), (&changes.rows, is_total), &changes.former_members, find_shown_row);
+            let keys = identities.update(
+                (members, unhashed),
+                (&changes.rows, is_total),
+                &changes.former_members,
+                find_shown_row,
+            );
             changes.roots.extend(keys);
         } else {
             changes.roots.extend(std::mem::take(&mut identities).iter_keys().cloned());
@@ -261,7 +267,7 @@ resumed_id: changes.resumed_id,
             retention_snapshots: unhashed_snapshots.as_ref().unwrap_or(&snapshots),
             split_roots: &changes.split_roots,
             is_resumed: changes.is_resumed,
-resumed_id: changes.resumed_id,
+            resumed_id: changes.resumed_id,
         };
         let had_removal = self.unplaced_writes.may_remove_rows();
         self.unplaced_writes.update(

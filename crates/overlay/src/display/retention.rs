@@ -57,11 +57,13 @@ impl<'a> Decider<'a> {
             .filter(|own| !is_relinked && own.former_entry.get_fields() != shown.get_fields())
             .filter(|_| rollbacks.iter_rows().all(|row| !is_link_rolled_back(row)))
             .map(|_| shown);
-        former_entries.into_iter().flatten().chain(earlier_entry).chain(newer_entry).find_map(|former_entry| {
-            let retention = Retention { former_entry: former_entry.clone(), was_member };
-            let reason = self.find_reason(key, shown, previous, &retention, entry)?;
-            Some((retention, reason))
-        })
+        former_entries.into_iter().flatten().chain(earlier_entry).chain(newer_entry).find_map(
+            |former_entry| {
+                let retention = Retention { former_entry: former_entry.clone(), was_member };
+                let reason = self.find_reason(key, shown, previous, &retention, entry)?;
+                Some((retention, reason))
+            },
+        )
     }
 
     fn find_reason(
@@ -106,7 +108,11 @@ impl<'a> Decider<'a> {
             let mut snapshots =
                 self.retention_snapshots.iter().take_while(|own| own.progress.ordinal > ordinal);
             snapshots.any(|own| {
-                let mut prover = Prover::new(own, Standard::Strict).with_history(rows.query, &retention.former_entry, previous.recent);
+                let mut prover = Prover::new(own, Standard::Strict).with_history(
+                    rows.query,
+                    &retention.former_entry,
+                    previous.recent,
+                );
                 let may_gain = prover.test_root(key).may_gain;
                 later_rows.extend(prover.take_visited_rows());
                 may_gain

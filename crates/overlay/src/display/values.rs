@@ -312,7 +312,9 @@ impl Decider<'_> {
             own.is_confirmed && !own.is_replaced && !own.row.iter().any(is_written)
         };
         if query.plan.key_fields.contains(&field)
-            || sources[0].is_confirmed && reads.columns.iter().all(is_confirmed) && !is_unknown(&estimate.0)
+            || sources[0].is_confirmed
+                && reads.columns.iter().all(is_confirmed)
+                && !is_unknown(&estimate.0)
         {
             return estimate;
         }

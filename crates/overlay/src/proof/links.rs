@@ -109,7 +109,8 @@ impl<'a> Prover<'a> {
         let former = self.former_rows.get(&row.id).map(|(image, _)| image.get_value(column));
         // The log finds a written row by its image, which may be the newer copy.
         let estimated = row.estimate.get_value(column, Phase::After);
-        let is_contradicted = |own: &Value| !is_unknown(own) && !is_unknown(estimated) && own != estimated;
+        let is_contradicted =
+            |own: &Value| !is_unknown(own) && !is_unknown(estimated) && own != estimated;
         if row.state.is_written && former.is_some_and(is_contradicted) {
             return Value::Unknown;
         }

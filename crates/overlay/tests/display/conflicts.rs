@@ -36,7 +36,10 @@ fn task_stays_when_another_writer_moves_it_to_a_claimed_job() {
 #[test]
 #[should_panic(expected = "the started job has left")]
 fn started_job_stays_when_a_needless_claim_of_it_is_rejected() {
-    let mut wicklow = create_wicklow(&[("open_jobs", &format!("SELECT id {OPEN_JOBS}")), ("free_jobs", "SELECT id FROM jobs WHERE technician_id IS NULL")]);
+    let mut wicklow = create_wicklow(&[
+        ("open_jobs", &format!("SELECT id {OPEN_JOBS}")),
+        ("free_jobs", "SELECT id FROM jobs WHERE technician_id IS NULL"),
+    ]);
     wicklow.put_job(2, json!({"status": "cancelled"}));
     wicklow.mutate("claim_job", create_job_arguments(2));
     wicklow.mutate("start_job", create_job_arguments(2));
@@ -49,7 +52,8 @@ fn started_job_stays_when_a_needless_claim_of_it_is_rejected() {
 #[test]
 #[should_panic(expected = "the moved job has left")]
 fn row_stays_when_another_writer_moves_it_just_beyond_a_window_that_cannot_grow() {
-    let sql = format!("-- spare rows: 0\nSELECT id, priority {OPEN_JOBS} ORDER BY priority, id LIMIT 2");
+    let sql =
+        format!("-- spare rows: 0\nSELECT id, priority {OPEN_JOBS} ORDER BY priority, id LIMIT 2");
     let mut wicklow = create_wicklow(&[("first_jobs", &sql)]);
     wicklow.put_job(3, json!({}));
     wicklow.put_job(4, json!({}));
@@ -71,5 +75,9 @@ fn count_agrees_with_a_list_in_which_a_reassigned_job_was_edited() {
     wicklow.mutate("start_job", create_job_arguments(1));
     wicklow.synchronize();
     assert_eq!(wicklow.get_ids("open_jobs"), json!([1]));
-    assert_eq!(wicklow.get_column("job_count", "total"), json!([1]), "the count lacks the edited job");
+    assert_eq!(
+        wicklow.get_column("job_count", "total"),
+        json!([1]),
+        "the count lacks the edited job"
+    );
 }

@@ -128,7 +128,9 @@ fn write_takes_a_row_out_by_the_values_of_a_trailing_large_set() {
 #[test]
 fn write_takes_a_row_out_by_the_values_of_a_leading_large_set() {
     let names = crate::wicklow::CATALOG.queries.iter().map(|plan| &*plan.name);
-    assert_write_removes_used_up_part(&Vec::from_iter(names.filter(|&own| own != "parts_catalogue")));
+    assert_write_removes_used_up_part(&Vec::from_iter(
+        names.filter(|&own| own != "parts_catalogue"),
+    ));
 }
 
 fn assert_write_removes_used_up_part(lagging_names: &[&str]) {
