@@ -9,6 +9,9 @@ and the device.
 stale file readmit a subject. A node that saw the revocation undone refuses the device without telling it to erase
 anything.
 
+**Tried.** The first fix exempted `--no-revocations`. A later independent test showed that the manual leads an operator
+with an empty list to that option, so it now stands for an empty list (`restore_without_revocations_erases_writes.py`).
+
 **Cost.** One more step for the operator in that case.
 
 **Test.** `restore_reinstates_undone_revocation.py`, and `undone_revocation_that_a_restore_brings_back_erases_no_write`.

@@ -22,7 +22,7 @@ def create_base_backup(cluster, name="backup"):
     return backup_directory
 
 
-def restore_base_backup(cluster, backup_directory):
+def restore_base_backup(cluster, backup_directory, is_declared=True):
     """Follows docs/restores.md: stops the nodes, restores, declares the restore and starts the nodes."""
     for node in cluster.nodes:
         node.stop()
@@ -30,7 +30,8 @@ def restore_base_backup(cluster, backup_directory):
     shutil.rmtree(cluster.database.directory)
     run_command("cp", "-a", backup_directory, cluster.database.directory)
     cluster.database.start()
-    run_muster(cluster, "restore", "--no-revocations")
+    if is_declared:
+        run_muster(cluster, "restore", "--no-revocations")
     for node in cluster.nodes:
         node.start()
 
@@ -78,3 +79,19 @@ class ShardSet:
 
     def create_token(self, owner_id, region_id):
         return self.cluster.create_token(owner_id, extra_claims=("--claim", f"region_id={region_id}"))
+
+
+def restore_with_other_writer(cluster, backup_directory, device, sql):
+    """Restores while `device` is offline, runs `sql`, and returns when the device's writes have their verdicts."""
+    device.set_online(False)
+    restore_base_backup(cluster, backup_directory)
+    cluster.run_sql(sql)
+    device.set_online(True)
+    wait_for_database(cluster, device)
+
+
+def wait_for_database(cluster, device):
+    """Waits until the database has decided every write of `device`, and the device has the verdicts."""
+    sql = f"SELECT coalesce(sum(sequence), 0) FROM muster.write_streams WHERE subject = 'user{device.owner_id}'"
+    cluster.wait_for_value(sql, device.get_status()["last_mutation_id"])
+    device.wait_until_settled()

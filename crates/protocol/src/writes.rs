@@ -3,13 +3,28 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{StreamCursor, StreamId};
+use crate::{Position, StreamCursor, StreamId};
 
 /// The mutation at `index` of a push is rejected if the earlier one at `cursor` is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dependency {
     pub index: u32,
     pub cursor: StreamCursor,
+}
+
+impl Dependency {
+    /// Says that the device showed `position` when it made the mutations from `index` on. No stream
+    /// has an id that begins with eight zero bytes, so the nodes of earlier versions ignore it.
+    pub fn from_position(index: u32, position: Position) -> Self {
+        let stream_id = StreamId(u128::from(position.epoch).to_be_bytes());
+        Self { index, cursor: StreamCursor { stream_id, sequence: position.lsn } }
+    }
+
+    /// The argument of [`Self::from_position`], if that has created the dependency.
+    pub fn get_position(&self) -> Option<Position> {
+        let epoch = u64::try_from(u128::from_be_bytes(self.cursor.stream_id.0)).ok()?;
+        Some(Position { epoch, lsn: self.cursor.sequence })
+    }
 }
 
 /// Consecutive mutations that were made under other claims than those of the connection's token.

@@ -16,6 +16,8 @@ use crate::node::Node;
 use crate::session::{Session, lock};
 use crate::transport::Disconnect;
 
+/// A replayed push carries each receipt that it overlaps, and must fit a frame.
+const RECEIPT_EFFECT_COUNT_MAX: usize = 100;
 const ATTEMPT_COUNT_MAX: usize = 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -35,6 +37,18 @@ impl SessionEffects {
         let StreamId(id) = receipt.stream_id;
         lock(&self.loaded).remove(&(id, receipt.first_sequence)).unwrap_or_default()
     }
+}
+
+/// Divides `receipt` into consecutive ones with at most `RECEIPT_EFFECT_COUNT_MAX` of its `effects` each.
+pub(crate) fn split_receipt(mut receipt: Receipt, mut effects: Effects) -> Vec<(Receipt, Effects)> {
+    let mut parts = Vec::new();
+    while let Some(&sequence) = effects.keys().nth(RECEIPT_EFFECT_COUNT_MAX) {
+        let remaining = effects.split_off(&sequence);
+        parts.push((Receipt { last_sequence: sequence - 1, ..receipt.clone() }, effects));
+        (receipt.first_sequence, effects) = (sequence, remaining);
+    }
+    parts.push((receipt, effects));
+    parts
 }
 
 /// Whether the rows that `plan` changes depend on the database, and not only on its arguments.
@@ -101,7 +115,7 @@ async fn read_effects(
         (&firsts as _, Type::INT8_ARRAY),
         (&lasts as _, Type::INT8_ARRAY),
     ];
-    let rows = node.control.query(sql, &parameters).await?;
+    let rows = node.effect_connection.query(sql, &parameters).await?;
     let effects = rows.iter().map(|row| row.get::<_, Json<Effects>>(0).0);
     Ok((rows.len() == receipts.len()).then(|| effects.collect()))
 }

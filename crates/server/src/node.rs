@@ -17,6 +17,7 @@ use crate::auth::{Token, Verifier};
 use crate::claim_readers::ClaimReaderCache;
 use crate::control::{ControlConnection, Durability, retry_until_available};
 use crate::definitions::Definitions;
+use crate::effects::split_receipt;
 use crate::error::{Refusal, create_delayed_error, create_error};
 use crate::frame_store::FrameStore;
 use crate::metrics::Metrics;
@@ -45,6 +46,8 @@ pub(crate) struct Node {
     pub url: String,
     pub database: Database,
     pub control: ControlConnection,
+    /// Each checkpoint of a storm can add a statement, which must not delay the reading of revocations.
+    pub effect_connection: ControlConnection,
     pub claim_readers: ClaimReaderCache,
     pub partitions: Partitions,
     pub directory: Mutex<Directory>,
@@ -59,7 +62,6 @@ pub(crate) struct Node {
     /// The rows of `muster.database_ids`.
     pub database_ids: ArcSwap<Vec<Uuid>>,
     pub receipt_key: ArcSwap<ReceiptKey>,
-    pub has_declared_restore: AtomicBool,
     pub router: Mutex<Router>,
     pub shards: Option<Shards>,
     pub sessions: SessionTable,
@@ -115,6 +117,7 @@ impl Node {
             directory: Directory::new(limits.get_partition_count()).into(),
             sets,
             control: ControlConnection::new(database_url, Durability::Disposable),
+            effect_connection: ControlConnection::new(database_url, Durability::Disposable),
             claim_readers: ClaimReaderCache::default(),
             admission: Admission::new(limits),
             definitions: ArcSwap::default(),
@@ -123,7 +126,6 @@ impl Node {
             revocations_read_at: tokio::time::Instant::now().into(),
             database_ids: ArcSwap::default(),
             receipt_key: ArcSwap::default(),
-            has_declared_restore: false.into(),
             router: Router::new(url.clone()).into(),
             shards: routing.shard_claim.is_some().then(create_shards),
             transfers: Default::default(),
@@ -322,18 +324,15 @@ impl Node {
         }
     }
 
-    pub fn sign_receipts(&self, session: &Session, receipts: &mut [Receipt]) {
-        for receipt in receipts {
+    pub fn sign_receipts(&self, session: &Session, receipts: &mut Vec<Receipt>) {
+        for receipt in std::mem::take(receipts) {
             let (token, definitions) = (session.token.load(), self.definitions.load());
-            let claims = definitions.get_mutation_claims();
-            let effects = session.effects.take_effects(receipt);
-            self.receipt_key.load().sign_receipt(
-                receipt,
-                &token,
-                session.device_id,
-                claims,
-                &effects,
-            );
+            let (claims, key) = (definitions.get_mutation_claims(), self.receipt_key.load());
+            let effects = session.effects.take_effects(&receipt);
+            for (mut part, effects) in split_receipt(receipt, effects) {
+                key.sign_receipt(&mut part, &token, session.device_id, claims, &effects);
+                receipts.push(part);
+            }
         }
     }
 

@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering;
 
 use muster_plan::Value;
 use muster_postgres::{Conditions, DecisionTime, EffectCheck, KnownState, Mutation, PushRequest};
-use muster_protocol::{ErrorCode, Push, PushedMutation, Receipt, StreamCursor, WireError};
+use muster_protocol::{
+    ErrorCode, Position, Push, PushedMutation, Receipt, StreamCursor, WireError,
+};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::claims::apply_claims;
@@ -28,7 +30,10 @@ pub(crate) fn bind_push(
     let mut conditions = BTreeMap::<usize, Conditions>::new();
     let mut unbound_error = None;
     let (mut verified_receipt, mut proven, mut is_foreign) = (None, None, false);
-    let backlog_state = find_backlog_state(node, session, push);
+    let backlog_state = find_backlog_state(session, push);
+    let positions = push.dependencies.iter();
+    let positions =
+        BTreeMap::from_iter(positions.filter_map(|own| Some((own.index, own.get_position()?))));
     for (index, pushed) in push.mutations.iter().enumerate() {
         let bound = match pushed {
             PushedMutation::Tombstone if push.replay.is_some() => Ok(Mutation::Reject {
@@ -77,8 +82,18 @@ pub(crate) fn bind_push(
             _ => None,
         };
         mutations.push(mutation);
-        let known_state =
-            backlog_state.filter(|_| session.is_backlog(cursor.stream_id, cursor.sequence));
+        let known_state = match positions.range(..=index as u32).next_back() {
+            Some((_, &Position { epoch, lsn: 0 })) if epoch != 0 => Some(KnownState::Epoch(epoch)),
+            Some((_, &position)) if position.epoch != 0 => Some(KnownState::Position(position)),
+            _ => backlog_state.filter(|_| session.is_backlog(cursor.stream_id, cursor.sequence)),
+        };
+        let known_state = known_state.filter(|state| match *state {
+            KnownState::Position(Position { epoch, .. }) | KnownState::Epoch(epoch) => {
+                epoch != push.epoch
+                    && !node.shards.as_ref().is_some_and(|shards| shards.is_foreign_epoch(epoch))
+            }
+            KnownState::Time(_) => true,
+        });
         if recorded_parameters.is_some()
             || push.replay.is_some()
             || effect.is_some()
@@ -100,7 +115,10 @@ pub(crate) fn bind_push(
             );
         }
     }
-    for dependency in push.dependencies.iter().filter(|own| (own.index as usize) < mutations.len())
+    for dependency in push
+        .dependencies
+        .iter()
+        .filter(|own| (own.index as usize) < mutations.len() && own.get_position().is_none())
     {
         conditions
             .entry(dependency.index as usize)
@@ -143,8 +161,8 @@ pub(crate) fn bind_push(
     Ok((request, unbound_error))
 }
 
-/// What the device knew when it made the writes with which it connected, if a restore has come since.
-fn find_backlog_state(node: &Node, session: &Session, push: &Push) -> Option<KnownState> {
+/// What the device knew when it made the writes with which it connected, for those without a position.
+fn find_backlog_state(session: &Session, push: &Push) -> Option<KnownState> {
     if let Some(replay) = &push.replay {
         // A device has no time for the writes that version 0.1.0 confirmed.
         if replay.lost_after_us > 0 {
@@ -152,8 +170,7 @@ fn find_backlog_state(node: &Node, session: &Session, push: &Push) -> Option<Kno
         }
         return None;
     }
-    let has_restore = node.has_declared_restore.load(Ordering::Relaxed);
-    let epoch = session.known_epoch.get().filter(|&&own| has_restore && own != push.epoch);
+    let epoch = session.known_epoch.get();
     let time = session.lost_after_us.get().map(|&own| KnownState::Time(own));
     time.or(epoch.map(|&own| KnownState::Epoch(own)))
 }

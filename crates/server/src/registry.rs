@@ -6,7 +6,6 @@ mod revocations;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -107,6 +106,7 @@ impl<'a> Registry<'a> {
                 .is_some_and(|position| epoch.replace(position.epoch) != Some(position.epoch))
             {
                 self.node.control.disconnect();
+                self.node.effect_connection.disconnect();
             }
             if let Err(error) = self.refresh().await {
                 tracing::warn!(%error, "cannot exchange the cluster's state with the database");
@@ -135,13 +135,11 @@ impl<'a> Registry<'a> {
         let sql = format!("SELECT {VERSION_SQL},
             ARRAY(SELECT id FROM muster.catalogs WHERE retired_deployment = deployment ORDER BY id),
             ARRAY(SELECT id FROM muster.database_ids), (SELECT secret FROM muster.hash_secret),
-            (SELECT md5(concat(string_agg(own::text, '' ORDER BY id))) FROM muster.definitions AS own),
-            EXISTS (SELECT FROM muster.restores)");
+            (SELECT md5(concat(string_agg(own::text, '' ORDER BY id))) FROM muster.definitions AS own)");
         let started_at = Instant::now();
         let state = control.query(&sql, &[]).await?.remove(0);
         self.node.database_ids.store(Arc::new(state.get(2)));
         self.node.receipt_key.store(ReceiptKey::new(state.try_get(3)?).into());
-        self.node.has_declared_restore.store(state.get(5), Ordering::Relaxed);
         let revocation_version = state.get(0);
         if revocation_version != self.revocation_version {
             let revocations = self.node.revocations.load_full().reload(control).await?;

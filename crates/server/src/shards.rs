@@ -42,6 +42,7 @@ struct ShardState {
     receipt_key: Option<ReceiptKey>,
     /// The time of its last declaration of a restore.
     restored_at_us: Option<i64>,
+    epochs: Vec<i64>,
 }
 
 #[derive(Deserialize)]
@@ -81,7 +82,8 @@ impl Shard {
     async fn refresh_state(&self) -> Result<(), ServerError> {
         let sql = "SELECT (SELECT coalesce(jsonb_object_agg(shard_key, own), '{}') FROM muster.shard_keys AS own),
             (SELECT id FROM muster.database_ids WHERE is_own), (SELECT secret FROM muster.hash_secret),
-            (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores)";
+            (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores),
+            ARRAY(SELECT epoch FROM muster.clock_marks UNION SELECT epoch FROM muster.epochs)";
         let (rows, urls) =
             tokio::try_join!(self.connection.query(sql, &[]), read_ready_urls(&self.connection))?;
         // A deposed primary still answers, but the nodes have left it.
@@ -97,6 +99,7 @@ impl Shard {
             database_id,
             receipt_key,
             restored_at_us,
+            epochs: rows[0].get(4),
         }));
         Ok(())
     }
@@ -193,6 +196,13 @@ impl Shards {
             (state.receipt_key.iter())
                 .any(|key| key.verify_receipt(receipt, subject, device_id).is_some())
         })
+    }
+
+    /// Whether `epoch` may be another shard's, whose history says nothing about a restore of this one.
+    pub fn is_foreign_epoch(&self, epoch: u64) -> bool {
+        let has_epoch = |shard: &Shard| shard.state.load().epochs.contains(&epoch.cast_signed());
+        let is_unknown = |shard: &Shard| shard.state.load().database_id.is_none();
+        !has_epoch(&self.own) && self.others.iter().any(|own| has_epoch(own) || is_unknown(own))
     }
 
     pub fn has_other_restore_after(&self, time_us: i64) -> bool {

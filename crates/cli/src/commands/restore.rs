@@ -13,7 +13,7 @@ pub struct Arguments {
     /// The latest output of `muster revocations`. Those that the restore has undone are made again.
     #[arg(long, value_name = "FILE", required_unless_present = "no_revocations")]
     revocations: Option<PathBuf>,
-    /// Nobody was revoked after the backup.
+    /// Nobody is revoked. It stands for a file with an empty list.
     #[arg(long, conflicts_with = "revocations")]
     no_revocations: bool,
     #[command(flatten)]
@@ -25,10 +25,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         read_revocations(path)
             .with_context(|| format!("cannot read revocations from {}", path.display()))
     });
-    let revocations = revocations.transpose()?;
+    let revocations = revocations.transpose()?.unwrap_or_default();
     let mut client = arguments.database.connect_deployed().await?;
     muster_postgres::migrate(&mut client).await?;
-    let added_count = muster_server::declare_restore(&mut client, revocations.as_deref()).await?;
+    let added_count = muster_server::declare_restore(&mut client, &revocations).await?;
     println!("declared a restore; revocations made again: {added_count}");
     Ok(())
 }

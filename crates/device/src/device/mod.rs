@@ -118,6 +118,10 @@ impl Device {
         catalog.iter().try_for_each(|catalog| queue.repair_plans(catalog))?;
         let push_epoch = confirmed.load_last_epoch().unwrap_or_default();
         let mut writes = WriteLog::new(queue, &state, push_epoch, random.fork())?;
+        if let Ok(newest) = confirmed.load_newest_checkpoint() {
+            // A full disk must not keep the store from opening.
+            let _ = writes.queue.fill_shown_positions(newest.position);
+        }
         let link = Link::new(dialer, config.token, config.is_online, random.fork());
         let queries = Queries::open(
             (confirmed, ordinal.max(state.ordinal), reserve),

@@ -36,12 +36,12 @@ impl Device {
             .update_queries(|queries, log| queries.prepare_write(log, &mutation))
             .map_err(|error| Error::from_arguments(&name, error))?;
         self.queries.is_starting = false;
-        let ordinal = self.queries.get_ordinal();
+        let shown = (self.queries.get_ordinal(), self.queries.find_shown_position());
         // A store that has a write must know its subject.
         self.flush_access()?;
         self.update_queries(Queries::restore_reserve);
         let append = |device: &mut Self| {
-            device.writes.append_mutation(&mutation, &encoded_parameters, &images, ordinal)
+            device.writes.append_mutation(&mutation, &encoded_parameters, &images, shown)
         };
         let StreamCursor { stream_id, sequence } =
             self.repeat_while_full(append, Queries::free_disk_space)?.ok_or(Error::StoreFull)?;

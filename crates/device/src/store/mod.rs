@@ -14,6 +14,7 @@ mod reserve;
 mod retained;
 mod segments;
 mod sets;
+mod shown_positions;
 mod shown_writes;
 mod verdicts;
 mod wal;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use muster_overlay::{Mutation, MutationImages};
 use muster_plan::{DefinitionId, MutationPlan, Value, decode_row};
-use muster_protocol::{DatabaseId, DeviceId, PushedMutation, StreamCursor, StreamId};
+use muster_protocol::{DatabaseId, DeviceId, Position, PushedMutation, StreamCursor, StreamId};
 use rusqlite::{Connection, OptionalExtension};
 
 use super::damage::{hash_bytes, read_verified_bytes, verify_copies};
@@ -63,6 +63,7 @@ const FORMAT: Format = Format {
         super::verdicts::MIGRATION,
         super::earlier_claims::MIGRATION,
         super::damage::MIGRATION,
+        super::shown_positions::MIGRATION,
     ],
 };
 
@@ -214,7 +215,7 @@ impl Queue {
         parameters: &[u8],
         images: &MutationImages,
         cursor: StreamCursor,
-        ordinal: u64,
+        (ordinal, position): (u64, Position),
     ) -> Result<bool, Error> {
         let Mutation { id, plan, .. } = mutation;
         let transaction = self.connection.transaction()?;
@@ -230,7 +231,7 @@ impl Queue {
         }
         let encoded_images = images.to_bytes();
         transaction
-            .prepare_cached("INSERT INTO mutations VALUES (?, 0, ?, ?, ?, ?, ?, 0, ?, ?)")?
+            .prepare_cached("INSERT INTO mutations VALUES (?, 0, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?)")?
             .execute((
                 id,
                 plan.id.0,
@@ -240,6 +241,8 @@ impl Queue {
                 &encoded_images,
                 hash_bytes(parameters),
                 hash_bytes(&encoded_images),
+                position.epoch.cast_signed(),
+                position.lsn.cast_signed(),
             ))?;
         let sql = "SELECT (page_count - freelist_count) * page_size
                    FROM pragma_page_count, pragma_freelist_count, pragma_page_size";

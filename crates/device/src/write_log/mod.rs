@@ -12,7 +12,7 @@ mod writer_chains;
 
 use dependencies::Dependencies;
 use muster_overlay::{Mutation, MutationImages};
-use muster_protocol::{StreamCursor, StreamId};
+use muster_protocol::{Position, StreamCursor, StreamId};
 use streams::Streams;
 use upload::Upload;
 
@@ -31,6 +31,8 @@ pub(crate) struct WriteLog {
     /// The epoch that pushes name. Invariant: no rejection of an earlier epoch is reported after it
     /// is set, so a push that can still run never has a mutation whose rejection was lost.
     push_epoch: u64,
+    /// Of the last checkpoint outside a replay. A device without a stored query records it with its writes.
+    received_position: Position,
     /// Empty between connections.
     upload: Upload,
     /// The last mutation of each large push without a verdict. A repetition ends there too, whatever
@@ -58,6 +60,7 @@ impl WriteLog {
             streams: Streams::new(state.streams.clone(), state.last_id, stream_id),
             verdicts: state.verdicts,
             push_epoch,
+            received_position: Position::default(),
             upload: Upload::default(),
             large_push_ends: Default::default(),
             random,
@@ -86,10 +89,11 @@ impl WriteLog {
         mutation: &Mutation,
         parameters: &[u8],
         images: &MutationImages,
-        ordinal: u64,
+        (ordinal, position): (u64, Option<Position>),
     ) -> Result<Option<StreamCursor>, Error> {
+        let shown = (ordinal, position.unwrap_or(self.received_position));
         let cursor = self.streams.get_cursor(mutation.id);
-        let is_saved = self.queue.save_mutation(mutation, parameters, images, cursor, ordinal)?;
+        let is_saved = self.queue.save_mutation(mutation, parameters, images, cursor, shown)?;
         Ok(is_saved.then(|| {
             self.streams.append_mutation();
             self.dependencies.add_mutation(mutation, images);

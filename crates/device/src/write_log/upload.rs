@@ -160,6 +160,11 @@ impl WriteLog {
             dependencies.extend(cursors.map(|cursor| Dependency { index, cursor }));
         }
         let ids = first_id..first_id + mutations.len() as u64;
+        let positions = self.queue.load_shown_positions(first_id..=ids.end - 1)?.into_iter();
+        let positions = positions.skip_while(|(_, own)| [0, self.push_epoch].contains(&own.epoch));
+        dependencies.extend(
+            positions.map(|(id, own)| Dependency::from_position((id - first_id) as u32, own)),
+        );
         size += added_size + size_of_val(&dependencies[..]);
         let receipts =
             is_replay.then(|| self.queue.load_receipts(first_id, ids.end - 1)).transpose()?;
@@ -253,6 +258,9 @@ impl WriteLog {
         } else if !checkpoint.rejections.is_empty() {
             // The newer epoch may have lost these rejections, and may be running their mutations.
             return Err(ReceiveError::OtherEpoch);
+        }
+        if watermark >= self.verdicts.decided_id {
+            self.received_position = checkpoint.position;
         }
         upload.window.skip_through(watermark);
         self.large_push_ends.retain(|&id| id > watermark);

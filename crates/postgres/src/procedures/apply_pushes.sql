@@ -53,6 +53,9 @@ DECLARE
     checked_ids bigint[] := '{}';
     states jsonb[] := '{}';
     exclusive_ids bigint[];
+    own_checks jsonb;
+    known_position jsonb;
+    known_at_us bigint;
     node_role text := current_setting('role');
 BEGIN
     IF current_setting('muster.epochs_id', true) <> 'muster.epochs'::regclass::oid::text THEN
@@ -174,6 +177,22 @@ BEGIN
             IF mutation_ids[index] = ANY (outdated_ids) THEN
                 set_lengths[index] := 1;
                 checks[index] := coalesce(checks[index], '{}')::jsonb || '{"is_outdated": true}';
+            END IF;
+            own_checks := checks[index];
+            IF own_checks ? 'known_epoch' AND NOT own_checks ? 'latest_us' THEN
+                IF known_position IS DISTINCT FROM jsonb_build_array(own_checks -> 'known_epoch', own_checks -> 'known_lsn') THEN
+                    known_position := jsonb_build_array(own_checks -> 'known_epoch', own_checks -> 'known_lsn');
+                    known_at_us := muster.find_known_time((known_position ->> 0)::bigint, (known_position ->> 1)::numeric);
+                    -- Sets ignore `known_epoch`, which is most often that before a restart or a failover.
+                    IF known_at_us IS NOT NULL THEN
+                        set_lengths := array_fill(1, ARRAY[mutation_count]);
+                    END IF;
+                END IF;
+                IF known_at_us IS NOT NULL THEN
+                    checks[index] := own_checks || jsonb_build_object('known_at_us', known_at_us);
+                ELSE
+                    checks[index] := nullif(own_checks - '{known_epoch, known_lsn}'::text[], '{}');
+                END IF;
             END IF;
             -- Before any trigger of this transaction changes a row that a later replay writes.
             IF checks[index]::jsonb ? 'latest_us' AND mutation_ids[index] IS NOT NULL THEN

@@ -5,8 +5,8 @@
 --   latest_us           it is a replay, first decided at some time from earliest_us to this one
 --   cursor              its effect is recorded under this subject, stream_id and sequence
 --   effect              it is a replay that must have this effect, or null if none was recorded
---   known_epoch         its device made it in this epoch, which a restore may have ended
---   known_at_us         it was pending behind writes that a restore lost, the last of them of this time
+--   known_epoch         its device had seen this epoch when it made it, up to known_lsn if that is known
+--   known_at_us         a restore has come since, which kept what the device had seen up to this time
 --   keys                the key of each statement's target
 --   rejected_writes     the rejections that it rests on, unless a trial shows that it is independent
 --   assumptions         those of such a trial
@@ -117,18 +117,26 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.run_checked_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
 RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    doubtful_keys jsonb;
+    no_row_reason text;
 BEGIN
     IF checks ? 'latest_us' THEN
-        RETURN muster.run_replay(mutation_id, arguments, argument_offset, checks, device);
+        checks['known_at_us'] := to_jsonb(coalesce(
+            nullif((checks -> 'latest_us')::bigint, 0), muster.get_microseconds(muster.find_backup_time()), 0));
     END IF;
     IF checks ? 'known_at_us' THEN
-        PERFORM muster.check_key_arguments(mutation_id, arguments, argument_offset, checks, (checks -> 'known_at_us')::bigint);
-    ELSIF checks ? 'known_epoch' THEN
-        PERFORM muster.check_pending_keys(mutation_id, arguments, argument_offset, checks);
+        doubtful_keys := muster.check_key_arguments(mutation_id, arguments, argument_offset, checks);
     END IF;
-    IF checks ? 'cursor' THEN
-        RETURN muster.run_recorded_mutation(mutation_id, arguments, argument_offset, checks, device);
+    IF checks ? 'latest_us' THEN
+        no_row_reason := muster.run_replay(mutation_id, arguments, argument_offset, checks, device);
+    ELSIF checks ? 'cursor' THEN
+        no_row_reason := muster.run_recorded_mutation(mutation_id, arguments, argument_offset, checks, device);
+    ELSE
+        no_row_reason := muster.run_after_trials(mutation_id, arguments, argument_offset, checks);
     END IF;
-    RETURN muster.run_after_trials(mutation_id, arguments, argument_offset, checks);
+    IF no_row_reason IS NULL AND doubtful_keys <> '[]' THEN
+        PERFORM muster.check_key_usage(mutation_id, doubtful_keys, checks);
+    END IF;
+    RETURN no_row_reason;
 END $$;
-

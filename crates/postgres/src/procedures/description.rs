@@ -53,6 +53,7 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "needs_lock": statement.changes_existing_rows(),
         "is_required": statement.row_count.is_none(),
         "row_count": statement.row_count,
+        "has_conflict_clause": statement.conflict.is_some(),
         "action": statement.action,
         "assigned": outline.assigned_columns,
         "unlisted_count": outline.omitted_list.map(|(_, count)| count),

@@ -1,43 +1,96 @@
 -- Records what a mutation did if its arguments do not determine that, and holds its replay to it.
 -- An effect is a JSON object with:
---   counts  per table, the number of rows inserted and the number of all rows changed
---   keys    per table and column, the first and the last key that a sequence gave to the inserted rows
---   rows    a hash of the keys of the rows that statements without a key have updated or deleted
+--   counts     per table, the number of rows inserted and the number of all rows changed, unless
+--              each statement changes exactly one
+--   keys       by the index of an insert without a key, the primary keys of its rows
+--   sequences  per sequence that it used, the next value before it ran, and the last that it got
+--   epoch      the epoch of those keys and values
+--   rows       a hash of the keys of the rows that statements without a key have updated or deleted
+-- Recording reads no table of the application, and the search of the catalogs is part of the cached state.
 
--- Whether a statement in a WITH clause can return the `key_columns` of its table.
-CREATE OR REPLACE FUNCTION muster.can_return_keys(table_name text, key_columns name[]) RETURNS boolean
-LANGUAGE plpgsql STABLE AS $$
+-- Whether a statement in a WITH clause can return the `key_columns` of its table. It is evaluated once
+-- per plan, as muster.are_calls_independent is.
+CREATE OR REPLACE FUNCTION muster.can_return_keys(table_id regclass, key_columns name[]) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
     RETURN cardinality(key_columns) = (
-        SELECT count(*) FROM pg_class JOIN pg_attribute ON attrelid = oid
-        WHERE oid = to_regclass(table_name) AND NOT relhasrules AND attname = ANY (key_columns)
-          AND has_column_privilege(oid, attnum, 'SELECT'));
+        SELECT count(*) FROM pg_class AS own JOIN pg_attribute ON attrelid = own.oid
+        WHERE own.oid = table_id AND NOT relhasrules AND attname = ANY (key_columns)
+          AND has_column_privilege(own.oid, attnum, 'SELECT'));
 END $$;
 
--- Per table id, the session's counts. A call may change any table.
-CREATE OR REPLACE FUNCTION muster.read_effect_counters(statements jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION muster.format_relation(id oid) RETURNS text LANGUAGE sql STABLE
+RETURN (pg_identify_object('pg_class'::regclass, id, 0)).identity;
+
+-- What muster.measure_mutation reads for `statements`, or NULL if they have no recorded effect:
+--   counted_ids            the tables whose rows it counts, unless it `counts_every_table`
+--   has_members            one of those can have partitions or children
+--   inserted_ids           the tables in which the mutation can generate keys
+--   sequence_ids           the sequences of those keys
+--   indirect_sequence_ids  those from whose values a key is computed
+--   names                  those of all these relations
+CREATE OR REPLACE FUNCTION muster.describe_effect_scope(statements jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-    root_ids oid[];
-    member_ids oid[];
+    code text;
+    counted_ids oid[];
+    inserted_ids oid[];
+    sequences record;
 BEGIN
     IF statements @> '[{"action": "Call"}]' THEN
-        SELECT array_agg(coalesce(pg_partition_root(oid), oid)), array_agg(oid) INTO root_ids, member_ids FROM pg_class
-        WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace
-          AND pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
-              + pg_stat_get_xact_tuples_deleted(oid) > 0;
+        code := muster.read_reachable_code(statements);
+        counted_ids := muster.list_named_relations(code, '{r, p}');
+        inserted_ids := counted_ids;
     ELSE
-        WITH RECURSIVE members (root_id, member_id) AS (
-            SELECT id, id FROM jsonb_array_elements(statements) AS own, CAST(to_regclass(own ->> 'table') AS oid) AS id
-            WHERE id IS NOT NULL
-            UNION SELECT root_id, inhrelid FROM members JOIN pg_inherits ON inhparent = member_id)
-        SELECT array_agg(root_id), array_agg(member_id) INTO root_ids, member_ids FROM members;
+        SELECT CASE WHEN bool_or(own -> 'row_count' <> 'null' OR own -> 'has_conflict_clause' = 'true') THEN array_agg(DISTINCT id) END,
+               array_agg(DISTINCT id) FILTER (WHERE own ->> 'action' = 'Insert')
+        INTO counted_ids, inserted_ids
+        FROM jsonb_array_elements(statements) AS own, CAST(to_regclass(own ->> 'table') AS oid) AS id WHERE id IS NOT NULL;
+        IF counted_ids IS NULL AND NOT statements @> '[{"key": null}]' THEN
+            RETURN NULL;
+        END IF;
     END IF;
+    SELECT array_agg(DISTINCT sequence_id) AS ids, array_agg(DISTINCT sequence_id) FILTER (WHERE NOT is_direct) AS indirect_ids
+    INTO sequences FROM unnest(inserted_ids) AS id, muster.list_generated_keys(id) WHERE sequence_id IS NOT NULL;
     RETURN (
-        SELECT jsonb_object_agg(root_id, counts) FROM (
-            SELECT root_id, ARRAY[
-                sum(pg_stat_get_xact_tuples_inserted(id)),
-                sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id))]
-            FROM unnest(root_ids, member_ids) AS own (root_id, id) GROUP BY root_id) AS sums (root_id, counts));
+        SELECT jsonb_build_object(
+            'counted_ids', counted_ids::text, 'counts_every_table', muster.has_dynamic_sql(code),
+            'has_members', bool_or(relkind = 'p' OR relhassubclass), 'inserted_ids', inserted_ids::text,
+            'sequence_ids', sequences.ids::text, 'indirect_sequence_ids', sequences.indirect_ids::text,
+            'names', array_agg(relname ORDER BY relname)::text)
+        FROM pg_class WHERE oid = ANY (counted_ids || inserted_ids || sequences.ids));
+END $$;
+
+-- For each table in turn, the number of rows that the session has inserted, and of all that it has changed.
+CREATE OR REPLACE FUNCTION muster.read_effect_counters(table_ids oid[]) RETURNS bigint[] LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    id oid;
+    counters bigint[] := '{}';
+    inserted_count bigint;
+BEGIN
+    FOREACH id IN ARRAY table_ids LOOP
+        inserted_count := pg_stat_get_xact_tuples_inserted(id);
+        counters := array_append(counters, inserted_count);
+        counters := array_append(counters, inserted_count + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id));
+    END LOOP;
+    RETURN counters;
+END $$;
+
+-- For each sequence in turn, the last value of any session and that of this one, or NULL.
+CREATE OR REPLACE FUNCTION muster.read_sequences(sequence_ids oid[]) RETURNS bigint[] LANGUAGE plpgsql STRICT
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    sequence_values bigint[] := array_fill(NULL::bigint, ARRAY[2 * cardinality(sequence_ids)]);
+BEGIN
+    PERFORM muster.check_node_role();
+    FOR index IN 1 .. cardinality(sequence_ids) LOOP
+        BEGIN
+            sequence_values[2 * index - 1] := pg_sequence_last_value(sequence_ids[index]);
+            sequence_values[2 * index] := currval(sequence_ids[index]);
+        EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN
+            NULL;
+        END;
+    END LOOP;
+    RETURN sequence_values;
 END $$;
 
 -- Runs the mutation. Its `effect` is NULL if trials would be counted with it.
@@ -45,9 +98,15 @@ CREATE OR REPLACE FUNCTION muster.measure_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, OUT no_row_reason text, OUT effect jsonb)
 LANGUAGE plpgsql AS $$
 DECLARE
-    own_statements jsonb;
-    old_counters jsonb;
-    own record;
+    scope jsonb := muster.get_cached_state(mutation_id) -> 'effect_scope';
+    root_ids oid[] := scope ->> 'counted_ids';
+    member_ids oid[] := root_ids;
+    sequence_ids oid[] := scope ->> 'sequence_ids';
+    old_counters bigint[];
+    old_values bigint[];
+    present bigint[];
+    name text;
+    unused text;
 BEGIN
     IF checks ?| '{rejected_writes, recorded_arguments}' OR NOT checks ?| '{cursor, effect}'
         OR NOT current_setting('track_counts')::boolean
@@ -55,26 +114,40 @@ BEGIN
         no_row_reason := muster.run_after_trials(mutation_id, arguments, argument_offset, checks);
         RETURN;
     END IF;
-    own_statements := (SELECT statements FROM muster.mutations WHERE id = mutation_id);
-    old_counters := muster.read_effect_counters(own_statements);
-    PERFORM set_config('muster.row_hashes', '', true);
-    no_row_reason := muster.run_after_trials(mutation_id, arguments, argument_offset, checks);
+    IF scope -> 'counts_every_table' = 'true' THEN
+        SELECT array_agg(coalesce(pg_partition_root(oid), oid)), array_agg(oid) INTO root_ids, member_ids FROM pg_class
+        WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace;
+    ELSIF scope -> 'has_members' = 'true' AND root_ids IS NOT NULL THEN
+        WITH RECURSIVE members (root_id, member_id) AS (
+            SELECT id, id FROM unnest(root_ids) AS id
+            UNION SELECT root_id, inhrelid FROM members JOIN pg_inherits ON inhparent = member_id)
+        SELECT array_agg(root_id), array_agg(member_id) INTO root_ids, member_ids FROM members;
+    END IF;
+    old_counters := muster.read_effect_counters(member_ids);
+    old_values := muster.read_sequences(sequence_ids);
+    unused := set_config('muster.row_hashes', '', true) || set_config('muster.inserted_keys', '', true);
+    no_row_reason := muster.run_statements(mutation_id, arguments, argument_offset, checks);
     IF no_row_reason IS NOT NULL THEN
         RETURN;
     END IF;
-    effect := jsonb_build_object('counts', '{}'::jsonb, 'rows', nullif(current_setting('muster.row_hashes'), ''));
-    FOR own IN
-        SELECT key::oid AS id, (pg_identify_object('pg_class'::regclass, key::oid, 0)).identity AS name,
-               (value -> 0)::bigint - coalesce((old_counters -> key -> 0)::bigint, 0) AS inserted_count,
-               (value -> 1)::bigint - coalesce((old_counters -> key -> 1)::bigint, 0) AS row_count
-        FROM jsonb_each(muster.read_effect_counters(own_statements)) WHERE value IS DISTINCT FROM old_counters -> key
-    LOOP
-        effect['counts'][own.name] := to_jsonb(ARRAY[own.inserted_count, own.row_count]);
-        IF own.inserted_count > 0 THEN
-            effect['keys'][own.name] := muster.read_generated_keys(own.id, own.inserted_count);
-        END IF;
+    effect := jsonb_strip_nulls(jsonb_build_object(
+        'counts', CASE WHEN root_ids IS NOT NULL THEN '{}'::jsonb END, 'rows', nullif(current_setting('muster.row_hashes'), ''),
+        'keys', nullif(current_setting('muster.inserted_keys'), '')::jsonb));
+    present := muster.read_effect_counters(member_ids);
+    FOR index IN 1 .. coalesce(cardinality(member_ids), 0) LOOP
+        CONTINUE WHEN present[2 * index] = old_counters[2 * index];
+        name := muster.format_relation(root_ids[index]);
+        effect['counts'][name] := to_jsonb(ARRAY[
+            coalesce((effect -> 'counts' -> name -> 0)::bigint, 0) + present[2 * index - 1] - old_counters[2 * index - 1],
+            coalesce((effect -> 'counts' -> name -> 1)::bigint, 0) + present[2 * index] - old_counters[2 * index]]);
     END LOOP;
-    effect := jsonb_strip_nulls(effect);
+    present := muster.read_sequences(sequence_ids);
+    FOR index IN 1 .. coalesce(cardinality(sequence_ids), 0) LOOP
+        CONTINUE WHEN present[2 * index] IS NULL OR present[2 * index] = old_values[2 * index];
+        effect['sequences'][muster.format_relation(sequence_ids[index])] := (
+            SELECT to_jsonb(ARRAY[coalesce(old_values[2 * index - 1]::numeric + seqincrement, seqstart), present[2 * index]])
+            FROM pg_sequence WHERE seqrelid = sequence_ids[index]);
+    END LOOP;
 END $$;
 
 -- Has the result of muster.run_mutation. A node puts the effect into the mutation's receipt.
@@ -86,8 +159,15 @@ DECLARE
     own_subject text := checks #>> '{cursor,subject}';
 BEGIN
     IF result.effect IS NOT NULL THEN
-        DELETE FROM muster.write_effects
-        WHERE (subject, device_id) = (own_subject, device) AND recorded_at < now() - interval '8 days';
+        IF result.effect ?| '{keys, sequences}' THEN
+            result.effect := result.effect || jsonb_build_object(
+                'epoch', (SELECT max(epoch) FROM muster.epochs WHERE started_at = pg_postmaster_start_time()));
+        END IF;
+        -- One write in 64 expires the device's effects.
+        IF random() * 64 < 1 THEN
+            DELETE FROM muster.write_effects
+            WHERE (subject, device_id) = (own_subject, device) AND recorded_at < now() - interval '8 days';
+        END IF;
         INSERT INTO muster.write_effects
         VALUES (own_subject, device, (checks #>> '{cursor,stream_id}')::uuid, (checks #> '{cursor,sequence}')::bigint, result.effect)
         ON CONFLICT (subject, device_id, stream_id, sequence) DO UPDATE SET effect = excluded.effect;

@@ -1,140 +1,280 @@
--- A restore sets the sequences back, so the key of a lost row can be issued to another one. A replayed
--- insert gets its first key if that is free, and no older write may use a key that is in doubt.
+-- A restore can issue the key of a lost row to another one, so no older write may use a generated key
+-- that is in doubt. `checks` says what the write's device had seen, as checks.sql describes.
 
--- Runs a replay as muster.measure_mutation does. `targets` are the rows that got their first keys.
-CREATE OR REPLACE FUNCTION muster.run_with_first_keys(
-    mutation_id bigint, arguments text[], argument_offset integer, checks jsonb,
-    OUT no_row_reason text, OUT effect jsonb, OUT targets jsonb)
-LANGUAGE plpgsql AS $$
-DECLARE
-    rewound jsonb := to_jsonb(ARRAY(
-        SELECT jsonb_build_object('table', own.key, 'name', c.key, 'keys', c.value, 'issued_key', issued_key)
-        FROM jsonb_each(checks #> '{effect,keys}') AS own, jsonb_each(own.value) AS c,
-             muster.rewind_sequence(to_regclass(own.key), c.key::name, (c.value -> 0)::bigint, (c.value -> 1)::bigint) AS issued_key
-        WHERE issued_key IS NOT NULL));
-    own record;
+-- The rows that meet `condition`. `key_id` identifies a row together with its `value` of `key_column`.
+CREATE OR REPLACE FUNCTION muster.list_key_rows(root regclass, key_column name, condition text)
+RETURNS TABLE (key_id bytea, primary_key jsonb, value text, content jsonb, row_xid xid, table_id oid)
+LANGUAGE plpgsql SET timezone = 'UTC' SET extra_float_digits = 1 SET intervalstyle = 'postgres' AS $$
 BEGIN
-    SELECT * INTO no_row_reason, effect FROM muster.measure_mutation(mutation_id, arguments, argument_offset, checks);
-    targets := '[]';
-    FOR own IN SELECT * FROM jsonb_to_recordset(rewound) AS r ("table" text, name text, keys jsonb, issued_key bigint) LOOP
-        PERFORM muster.resume_sequence(own.table::regclass, own.name::name, own.issued_key);
-        CONTINUE WHEN effect -> 'keys' -> own.table -> own.name IS DISTINCT FROM own.keys;
-        INSERT INTO muster.replayed_keys
-        SELECT sequence_name, key
-        FROM muster.list_generated_keys(own.table::regclass), generate_series((own.keys -> 0)::bigint, (own.keys -> 1)::bigint) AS key
-        WHERE column_name = own.name ON CONFLICT DO NOTHING;
-        CONTINUE WHEN NOT has_table_privilege(own.table, 'SELECT');
-        targets := targets || to_jsonb(ARRAY(
-            SELECT target || jsonb_build_object('old', jsonb_build_object(
-                'row_id', (muster.read_target(target, false)).row_id, 'version', NULL))
-            FROM generate_series((own.keys -> 0)::bigint, (own.keys -> 1)::bigint) AS key,
-                 jsonb_build_object('table', own.table, 'key', jsonb_build_object(own.name, key::text)) AS target));
+    RETURN QUERY EXECUTE format(
+        'SELECT sha256(convert_to(jsonb_build_array($1, $2, t.%1$I::text, %2$s)::text, ''UTF8'')), %2$s, t.%1$I::text,
+                to_jsonb(t.*), xmin, tableoid FROM %3$s AS t WHERE %4$s',
+        key_column, (SELECT format('jsonb_build_object(%s)', string_agg(format('%L, t.%1$I::text', attname), ', '))
+                     FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+                     WHERE conrelid = root AND contype = 'p'), root, condition)
+    USING muster.format_relation(root), key_column;
+END $$;
+
+-- Records that the rows with `columns` that this transaction has inserted have the `key_column` that
+-- older writes mean. Returns their primary keys.
+CREATE OR REPLACE FUNCTION muster.record_key(root regclass, key_column name, columns jsonb, known_at_us bigint, known_epoch bigint)
+RETURNS SETOF jsonb LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+BEGIN
+    PERFORM muster.check_node_role();
+    RETURN QUERY
+    WITH own AS (SELECT * FROM muster.list_key_rows(root, key_column, muster.format_condition(columns))
+                 WHERE CASE WHEN age(row_xid) BETWEEN -1000000 AND 0 THEN muster.is_own_version(row_xid) END),
+    insertion AS (INSERT INTO muster.replayed_keys SELECT key_id, known_at_us, known_epoch FROM own ON CONFLICT DO NOTHING)
+    SELECT primary_key FROM own;
+EXCEPTION WHEN insufficient_privilege THEN
+    NULL;  -- The key stays in doubt.
+END $$;
+
+-- Those of `key_values` that may have been issued since the device saw the database. A value has a
+-- result for each row with it that may be another than the device saw, with the `columns` that find that
+-- row, and one whose `columns` are NULL if no row has it.
+CREATE OR REPLACE FUNCTION muster.list_doubtful_keys(root regclass, key_column name, key_values text[], checks jsonb)
+RETURNS TABLE (key_value text, columns jsonb)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off ROWS 1 AS $$
+DECLARE
+    known_at_us bigint := checks -> 'known_at_us';
+    source record;
+    present record;
+    version_time_us bigint;
+    is_known boolean;
+BEGIN
+    PERFORM muster.check_node_role();
+    SELECT own.*, coalesce(seqincrement > 0, true) AS is_ascending, seqmin, seqcycle, (
+        SELECT last_value FROM muster.sequence_marks
+        WHERE sequence_name = muster.format_relation(sequence_id) AND muster.get_microseconds(marked_at) <= known_at_us
+        ORDER BY marked_at DESC LIMIT 1) AS marked_value
+    INTO source FROM muster.list_generated_keys(root) AS own LEFT JOIN pg_sequence ON seqrelid = sequence_id
+    WHERE column_name = key_column;
+    FOREACH key_value IN ARRAY key_values LOOP
+        BEGIN
+            IF source.is_direct AND source.is_ascending AND NOT source.seqcycle THEN
+                CONTINUE WHEN key_value::numeric <= source.marked_value OR key_value::numeric < source.seqmin;
+            END IF;
+            columns := NULL;
+            FOR present IN SELECT * FROM muster.list_key_rows(root, key_column, format('%I = %L', key_column, key_value)) LOOP
+                columns := present.primary_key || jsonb_build_object(key_column, present.value);
+                -- A writer has chosen a key that the sequence has not reached.
+                IF source.is_direct AND source.is_ascending AND NOT source.seqcycle THEN
+                    CONTINUE WHEN (key_value::numeric <= pg_sequence_last_value(source.sequence_id)) IS NOT TRUE;
+                END IF;
+                -- After two restores, devices can have seen different lost rows with one key.
+                SELECT existed_at_us <= known_at_us AND (epoch = (checks -> 'known_epoch')::bigint) IS NOT FALSE INTO is_known
+                FROM muster.replayed_keys WHERE key_id = present.key_id;
+                CONTINUE WHEN is_known;
+                version_time_us := muster.find_version_time(present.row_xid, present.table_id);
+                IF version_time_us <= known_at_us THEN
+                    -- The write is about to replace the version that proves it.
+                    INSERT INTO muster.replayed_keys VALUES (present.key_id, version_time_us) ON CONFLICT DO NOTHING;
+                    CONTINUE;
+                END IF;
+                IF present.primary_key <> '{}' THEN
+                    CONTINUE WHEN EXISTS (
+                        SELECT FROM muster.read_target(jsonb_build_object('table', root, 'key', present.primary_key), false) AS own
+                        JOIN muster.replayed_rows AS old USING (row_id)
+                        WHERE old.value_hashes -> key_column = own.value_hashes -> key_column AND written_by_us BETWEEN 1 AND known_at_us);
+                END IF;
+                -- A counter has no mark, but the backup may have a row with a later key.
+                IF source.is_integer AND source.is_ascending AND NOT (source.is_direct AND source.marked_value IS NOT NULL) THEN
+                    EXECUTE format(
+                        'SELECT true FROM (SELECT xmin, tableoid FROM %1$s WHERE %2$I > %3$L AND %4$s ORDER BY %2$I LIMIT 100) AS later
+                         WHERE muster.find_version_time(xmin, tableoid) <= $1 LIMIT 1', root, key_column, key_value,
+                        CASE WHEN source.is_direct THEN format('%I <= %s', key_column, coalesce(pg_sequence_last_value(source.sequence_id), 0))
+                        ELSE muster.format_condition((SELECT jsonb_object_agg(name, present.content -> name)
+                                                      FROM unnest(source.scope_columns) AS name)) END)
+                    INTO is_known USING known_at_us;
+                    CONTINUE WHEN is_known;
+                END IF;
+                RETURN NEXT;
+            END LOOP;
+            IF columns IS NULL THEN
+                RETURN NEXT;
+            END IF;
+        EXCEPTION
+        WHEN data_exception THEN
+            NULL;  -- The column cannot hold the value.
+        WHEN insufficient_privilege THEN
+            columns := jsonb_build_object(key_column, key_value);
+            RETURN NEXT;
+        END;
     END LOOP;
 END $$;
 
--- Whether a row has `value` in a generated column, and may not be the row that had it at `known_at_us`.
-CREATE OR REPLACE FUNCTION muster.is_key_in_doubt(table_id regclass, key_column name, value text, known_at_us bigint)
-RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+-- The generated keys for which each argument may stand. It `is_certain` to stand for those of its
+-- column and of the columns that this references, or else for those of the table in its name, as in
+-- `invoice_id`. One that a function or an expression gets may stand for any key within their reach.
+CREATE OR REPLACE FUNCTION muster.list_key_arguments(mutation_id bigint)
+RETURNS TABLE (number integer, table_id oid, key_column name, is_integer boolean, is_array boolean, is_certain boolean, is_inserted boolean)
+LANGUAGE plpgsql STABLE SET jit = off ROWS 4 AS $$
+#variable_conflict use_column
 DECLARE
-    source record;
-    present record;
-    is_older boolean;
+    mutation muster.mutations := (SELECT own FROM muster.mutations AS own WHERE id = mutation_id);
+    reachable_ids oid[];
 BEGIN
-    PERFORM muster.check_node_role();
-    SELECT * INTO source FROM muster.list_generated_keys(table_id) WHERE column_name = key_column;
-    IF source.is_integer AND source.increment > 0 THEN
-        IF value::bigint <= (SELECT last_value FROM muster.sequence_marks
-                             WHERE sequence_name = source.sequence_name AND muster.get_microseconds(marked_at) <= known_at_us
-                             ORDER BY marked_at DESC LIMIT 1)
-            OR EXISTS (SELECT FROM muster.replayed_keys WHERE sequence_name = source.sequence_name AND key = value::bigint)
-        THEN
-            RETURN false;
-        END IF;
+    IF mutation.statements @> '[{"uses": [{"column": null}]}]' THEN
+        reachable_ids := muster.list_reachable_tables(muster.read_reachable_code(mutation.statements));
     END IF;
-    present := muster.read_target(jsonb_build_object('table', table_id, 'key', jsonb_build_object(key_column, value)), false);
-    IF present.version IS NULL OR muster.find_version_time(present.row_xid, present.table_id) <= known_at_us
-        OR EXISTS (SELECT FROM muster.replayed_rows
-                   WHERE row_id = present.row_id AND value_hashes ? key_column AND written_by_us <= known_at_us)
-    THEN
-        RETURN false;
-    END IF;
-    -- A backup of an earlier version has no marks of its sequences, but it may have a row with a later key.
-    IF source.is_integer AND source.increment > 0 THEN
-        EXECUTE format('SELECT true FROM (SELECT xmin, tableoid FROM %1$s WHERE %2$I > $1 ORDER BY %2$I LIMIT 100) AS later
-                        WHERE muster.find_version_time(xmin, tableoid) <= $2 LIMIT 1', table_id, key_column)
-        INTO is_older USING value::bigint, known_at_us;
-    END IF;
-    RETURN is_older IS NULL;
-EXCEPTION
-WHEN data_exception THEN
-    RETURN false;  -- The column cannot hold the value.
-WHEN insufficient_privilege THEN
-    RETURN true;
+    RETURN QUERY
+    WITH RECURSIVE uses AS MATERIALIZED (
+        SELECT (usage -> 'number')::integer AS number, usage, own
+        FROM jsonb_array_elements(mutation.statements) AS own, jsonb_array_elements(own -> 'uses') AS usage WHERE usage ? 'number'),
+    columns (number, table_id, column_number, is_referenced) AS (
+        SELECT number, attrelid, attnum, false FROM uses, jsonb_array_elements_text(usage -> 'tables') AS name, LATERAL (
+            SELECT * FROM pg_attribute WHERE attrelid = to_regclass(name) AND attname = (usage ->> 'column')::name OFFSET 0) AS own_column
+        UNION
+        SELECT number, confrelid, confkey[array_position(conkey, column_number)], true FROM columns, LATERAL (
+            SELECT * FROM pg_constraint WHERE conrelid = table_id AND contype = 'f' AND conparentid = 0
+            AND column_number = ANY (conkey) OFFSET 0) AS link),
+    candidates (number, table_id, names, is_certain) AS MATERIALIZED (
+        SELECT number, table_id, ARRAY(SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (table_id, column_number)), true FROM columns
+        UNION
+        SELECT number, id, ARRAY['id', stem || '_id']::name[], true
+        FROM uses, substring(coalesce(usage ->> 'column', mutation.parameter_names[number]) FROM '^(\w+)_ids?$') AS stem,
+             unnest(muster.list_named_relations(concat_ws(' ', stem, stem || 's', stem || 'es', rtrim(stem, 'y') || 'ies'), '{r, p}')) AS id
+        WHERE pg_table_is_visible(id) AND number NOT IN (SELECT number FROM columns WHERE is_referenced)
+        UNION
+        SELECT number, id, NULL, false FROM uses, (
+            SELECT unnest(reachable_ids)
+            UNION SELECT confrelid FROM pg_constraint WHERE conrelid = ANY (reachable_ids) AND contype = 'f' AND conparentid = 0) AS own (id)
+        WHERE usage ->> 'column' IS NULL AND usage ->> 'type' !~ '^(uuid|time|date|bool|bytea|interval)'),
+    keys AS MATERIALIZED (SELECT * FROM (SELECT DISTINCT table_id FROM candidates) AS own, muster.list_generated_keys(table_id))
+    SELECT number, table_id, column_name, is_integer, bool_or(usage ->> 'dimensions' = '[]'), bool_or(is_certain AND scope_columns = '{}'),
+           bool_or(to_regclass(own ->> 'table') = table_id AND own -> 'inserted' -> column_name::text = to_jsonb(number)) IS TRUE
+    FROM candidates JOIN keys USING (table_id) JOIN uses USING (number)
+    WHERE (column_name = ANY (names)) IS NOT FALSE GROUP BY 1, 2, 3, 4;
 END $$;
 
--- Rejects a mutation whose arguments have a generated key that is in doubt. An argument stands for the
--- keys of its column and of those that it references. One without a column may stand for any column
--- of a table that the mutation changes.
-CREATE OR REPLACE FUNCTION muster.check_key_arguments(
-    mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, known_at_us bigint)
-RETURNS void LANGUAGE plpgsql AS $$
+-- A text that changes when a row with `condition` is updated, deleted, locked or newly referenced, or
+-- when a row in `table_ids` that references it changes. NULL if this transaction may have locked the row already.
+CREATE OR REPLACE FUNCTION muster.read_row_usage(root regclass, condition text, table_ids oid[]) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    table_name regclass;
+    usage text;
+    link record;
 BEGIN
-    WITH RECURSIVE statements AS MATERIALIZED (
-        SELECT own FROM muster.mutations, jsonb_array_elements(statements) AS own WHERE id = mutation_id),
-    uses AS (
-        SELECT (usage -> 'number')::integer AS number, usage FROM statements, jsonb_array_elements(own -> 'uses') AS usage
-        WHERE usage ? 'number'),
-    changed_tables (id) AS (
-        SELECT to_regclass(own ->> 'table')::oid FROM statements
-        UNION SELECT to_regclass(jsonb_object_keys(checks #> '{effect,counts}'))
-        UNION SELECT oid FROM pg_class
-        WHERE checks #> '{effect,counts}' IS NULL AND EXISTS (SELECT FROM statements WHERE own ->> 'action' = 'Call')
-          AND oid >= 16384 AND relkind IN ('r', 'p') AND NOT relispartition AND relpersistence <> 't'
-          AND relnamespace <> 'muster'::regnamespace),
-    columns (number, table_id, column_number) AS (
-        SELECT number, attrelid, attnum FROM uses, jsonb_array_elements_text(usage -> 'tables') AS name, pg_attribute
-        WHERE attrelid = to_regclass(name) AND attname = (usage ->> 'column')::name
-        UNION
-        SELECT number, attrelid, attnum FROM uses AS own, changed_tables JOIN pg_attribute ON attrelid = id
-        WHERE to_regtype(usage ->> 'type') = ANY ('{int2, int4, int8, numeric, json, jsonb}'::regtype[])
-          AND atttypid = ANY ('{int2, int4, int8, numeric}'::regtype[]) AND attnum > 0
-          AND NOT EXISTS (SELECT FROM uses WHERE number = own.number AND usage ->> 'column' IS NOT NULL)
-        UNION
-        SELECT number, confrelid, confkey[array_position(conkey, column_number)]
-        FROM columns JOIN pg_constraint ON conrelid = table_id AND contype = 'f' AND column_number = ANY (conkey)),
-    keys AS MATERIALIZED (
-        SELECT DISTINCT table_id, column_name, value
-        FROM columns JOIN pg_attribute ON (attrelid, attnum) = (table_id, column_number), muster.list_generated_keys(table_id),
-             LATERAL (SELECT arguments[argument_offset + number]) AS a (argument), LATERAL (
-                 SELECT (regexp_matches(argument, '-?\d+', 'g'))[1] WHERE is_integer
-                 UNION ALL SELECT argument WHERE NOT is_integer
-                 UNION ALL SELECT unnest(CASE WHEN NOT is_integer AND EXISTS (
-                     SELECT FROM uses WHERE uses.number = columns.number AND usage ->> 'dimensions' = '[]')
-                     THEN argument::text[] END)) AS v (value)
-        WHERE column_name = attname AND value IS NOT NULL)
-    SELECT table_id INTO table_name FROM keys WHERE muster.is_key_in_doubt(table_id, column_name, value, known_at_us) LIMIT 1;
-    IF table_name IS NOT NULL THEN
-        RAISE 'this write is older than a restore of the database, after which its key in % may belong to another row',
-            table_name USING ERRCODE = 'MU003';
+    EXECUTE format(
+        'SELECT concat(string_agg(concat(tableoid, ctid, xmax), '' '' ORDER BY tableoid, ctid)) FROM %s WHERE %s HAVING bool_or(CASE
+             WHEN xmax = 0 THEN false WHEN age(xmax) BETWEEN -1000000 AND 0 THEN muster.is_own_version(xmax)
+             ELSE mxid_age(xmax) BETWEEN 1 AND 100000 END) IS NOT TRUE', root, condition) INTO usage;
+    FOR link IN
+        SELECT conrelid, string_agg(quote_ident(own.attname), ', ') AS own_names, string_agg(quote_ident(other.attname), ', ') AS other_names
+        FROM pg_constraint AS c, unnest(conkey, confkey) AS pair (own_number, other_number), pg_attribute AS own, pg_attribute AS other
+        WHERE contype = 'f' AND confrelid = root AND conrelid = ANY (table_ids)
+          AND (own.attrelid, own.attnum, other.attrelid, other.attnum) = (conrelid, own_number, confrelid, other_number)
+        GROUP BY c.oid, conrelid ORDER BY c.oid
+    LOOP
+        usage := usage || ',' || muster.read_row_usage(
+            link.conrelid, format('(%s) IN (SELECT %s FROM %s WHERE %s)', link.own_names, link.other_names, root, condition),
+            array_remove(table_ids, link.conrelid));
+    END LOOP;
+    RETURN usage;
+END $$;
+
+CREATE OR REPLACE FUNCTION muster.read_key_usage(mutation_id bigint, root regclass, columns jsonb) RETURNS text
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+BEGIN
+    PERFORM muster.check_node_role();
+    RETURN (SELECT md5(muster.read_row_usage(root, muster.format_condition(columns), muster.list_reachable_tables(muster.read_reachable_code(statements))))
+            FROM muster.mutations WHERE id = mutation_id);
+EXCEPTION WHEN insufficient_privilege THEN
+    RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION muster.reject_doubtful_key(table_id regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE 'this write is older than a restore of the database, after which its key in % may belong to another row',
+        table_id USING ERRCODE = 'MU003';
+END $$;
+
+-- Rejects a mutation with an argument that is certain to be a key in doubt. Returns the other doubtful
+-- keys, for muster.check_key_usage.
+CREATE OR REPLACE FUNCTION muster.check_key_arguments(mutation_id bigint, arguments text[], argument_offset integer, checks jsonb)
+RETURNS jsonb LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+    -- The writes of a transaction share the search of the catalogs.
+    setting_name text := 'muster.key_arguments_' || to_hex(mutation_id);
+    key_arguments jsonb := nullif(current_setting(setting_name, true), '');
+    doubtful record;
+    doubtful_keys jsonb[] := '{}';
+BEGIN
+    IF key_arguments IS NULL THEN
+        key_arguments := set_config(setting_name, to_jsonb(ARRAY(SELECT own FROM muster.list_key_arguments(mutation_id) AS own))::text, true);
     END IF;
+    FOR doubtful IN
+        SELECT table_id, key_column, is_certain, is_inserted, key_value, columns FROM (
+            SELECT table_id, key_column, is_certain, is_inserted, array_agg(DISTINCT value) AS key_values
+            FROM jsonb_to_recordset(key_arguments) AS own (
+                     number integer, table_id oid, key_column name, is_integer boolean, is_array boolean, is_certain boolean, is_inserted boolean),
+                 LATERAL (SELECT arguments[argument_offset + number]) AS a (argument), LATERAL (
+                     SELECT unnest(match) FROM regexp_matches(argument, '(-?(\d+))', 'g') AS match WHERE is_integer AND NOT is_certain
+                     UNION ALL SELECT (regexp_matches(argument, '-?\d+', 'g'))[1] WHERE is_integer AND is_certain
+                     UNION ALL SELECT unnest(CASE WHEN is_array THEN argument::text[] ELSE ARRAY[argument] END) WHERE NOT is_integer
+                     UNION ALL SELECT (regexp_matches(argument, '"([^"]*)"', 'g'))[1] WHERE NOT is_integer AND NOT is_certain) AS v (value)
+            WHERE value IS NOT NULL GROUP BY 1, 2, 3, 4) AS own, muster.list_doubtful_keys(table_id, key_column, key_values, checks)
+    LOOP
+        IF doubtful.is_certain AND doubtful.columns IS NOT NULL THEN
+            PERFORM muster.reject_doubtful_key(doubtful.table_id);
+        END IF;
+        CONTINUE WHEN doubtful.columns IS NULL AND NOT doubtful.is_certain AND NOT doubtful.is_inserted;
+        doubtful_keys := doubtful_keys || (to_jsonb(doubtful) || jsonb_build_object(
+            'usage', muster.read_key_usage(mutation_id, doubtful.table_id, doubtful.columns)));
+    END LOOP;
+    RETURN to_jsonb(doubtful_keys);
+END $$;
+
+-- Runs after the mutation, and rejects it if it has used a row of `doubtful_keys`. A number that only
+-- equals a key, such as a quantity, leaves that row untouched.
+CREATE OR REPLACE FUNCTION muster.check_key_usage(mutation_id bigint, doubtful_keys jsonb, checks jsonb)
+RETURNS void LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    own record;
+BEGIN
+    FOR own IN
+        SELECT * FROM jsonb_to_recordset(doubtful_keys)
+            AS keys (table_id oid, key_column name, is_inserted boolean, key_value text, columns jsonb, usage text)
+        ORDER BY is_inserted DESC
+    LOOP
+        IF own.columns IS NOT NULL THEN
+            -- The check of a foreign key locks the row that it references. The push restores the modes.
+            SET CONSTRAINTS ALL IMMEDIATE;
+            CONTINUE WHEN own.usage = muster.read_key_usage(mutation_id, own.table_id, own.columns);
+        ELSIF own.is_inserted THEN
+            PERFORM muster.record_key(own.table_id, own.key_column, jsonb_build_object(own.key_column, own.key_value), 0, NULL);
+            CONTINUE;
+        ELSE
+            -- Another writer may have got the key while the mutation ran.
+            CONTINUE WHEN NOT EXISTS (
+                SELECT FROM muster.list_doubtful_keys(own.table_id, own.key_column, ARRAY[own.key_value], checks) WHERE columns IS NOT NULL);
+        END IF;
+        PERFORM muster.reject_doubtful_key(own.table_id);
+    END LOOP;
 END $$;
 
 -- The last mark from before the last restore, for a write whose own time is unknown.
 CREATE OR REPLACE FUNCTION muster.find_backup_time() RETURNS timestamptz LANGUAGE sql AS $$
     SELECT max(marked_at) FROM muster.clock_marks
-    WHERE NOT is_start AND marked_at < (SELECT max(declared_at) FROM muster.restores) AND epoch <> muster.get_epoch()
+    WHERE NOT is_start AND (marked_at < (SELECT max(declared_at) FROM muster.restores)) IS NOT FALSE AND epoch <> muster.get_epoch()
 $$;
 
--- muster.check_key_arguments for a mutation that was pending at a restore. Its device had seen only
--- `known_epoch`. The database lacks that if the backup is older, or if it is another shard's.
-CREATE OR REPLACE FUNCTION muster.check_pending_keys(
-    mutation_id bigint, arguments text[], argument_offset integer, checks jsonb)
-RETURNS void LANGUAGE sql AS $$
-    SELECT muster.check_key_arguments(mutation_id, arguments, argument_offset, checks, muster.get_microseconds(known_at))
-    FROM coalesce(
-        (SELECT marked_at FROM muster.clock_marks WHERE epoch = (checks -> 'known_epoch')::bigint AND NOT is_start),
-        (SELECT muster.find_backup_time() WHERE NOT EXISTS (SELECT FROM muster.shard_keys))) AS known_at
-    WHERE known_at < (SELECT max(declared_at) FROM muster.restores)
-$$;
+-- For a write whose device had seen `known_epoch` up to `known_lsn`: a time up to which this database has
+-- the history that the device saw, or NULL if no restore has come since. A restore that is not declared
+-- shows in a loaded dump, or in a later epoch that begins before `known_lsn`.
+CREATE OR REPLACE FUNCTION muster.find_known_time(known_epoch bigint, known_lsn numeric) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+    known_at_us bigint := coalesce(
+        (SELECT muster.get_microseconds(marked_at) FROM muster.clock_marks WHERE epoch = known_epoch AND NOT is_start),
+        muster.get_epoch_time(known_epoch), muster.get_microseconds(muster.find_backup_time()), 0);
+    last_mark record;
+BEGIN
+    SELECT *, xmin INTO last_mark FROM muster.clock_marks
+    WHERE NOT is_start AND muster.get_microseconds(marked_at) <= known_at_us ORDER BY marked_at DESC LIMIT 1;
+    RETURN CASE WHEN last_mark.epochs_id <> 'muster.epochs'::regclass OR NOT last_mark.xmin = last_mark.own_xid
+        OR known_lsn IS NULL AND last_mark.epoch <> known_epoch
+        OR known_lsn > least(muster.get_start_lsn(), (
+            SELECT min(start_lsn) FROM muster.clock_marks WHERE muster.get_microseconds(marked_at) > known_at_us)) - '0/0'
+        OR EXISTS (SELECT FROM muster.restores WHERE muster.get_microseconds(declared_at) > known_at_us)
+    THEN known_at_us END;
+END $$;

@@ -27,6 +27,9 @@ const SEARCH_PATH_SQL: &str =
     "SELECT set_config('search_path', coalesce(string_agg(quote_ident(name), ', '), ''), true)
 FROM unnest(current_schemas(false)) AS name WHERE name !~ '^pg_temp_';\n";
 
+/// Bounds the size of an insert's effect. A row count that stops here still tells one row from several.
+const RECORDED_KEY_COUNT_MAX: usize = 16;
+
 /// The key of `plan` in `muster.mutations`.
 pub(crate) fn get_mutation_id(plan: &MutationPlan) -> i64 {
     i64::from_be_bytes(plan.id.0)
@@ -146,7 +149,9 @@ fn create_functions_sql<'a>(
         + include_str!("argument_types.sql")
         + include_str!("targets.sql")
         + include_str!("effects.sql")
+        + include_str!("key_sources.sql")
         + include_str!("generated_keys.sql")
+        + include_str!("first_keys.sql")
         + include_str!("replays.sql")
         + include_str!("checks.sql")
         + include_str!("sharing.sql")
@@ -188,7 +193,7 @@ fn move_enum_casts(plan: &MutationPlan) -> MutationPlan {
 /// through the whole executor until the transaction ends.
 fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String {
     let mut body =
-        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_hash bigint; muster_role text := current_setting('role');\nBEGIN\n".to_owned();
+        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_hash bigint; muster_keys jsonb; muster_role text := current_setting('role');\nBEGIN\n".to_owned();
     if let Some(role) = &plan.policy_role {
         body += &format!(
             "muster_role := muster.assume_role({});\n",
@@ -197,7 +202,7 @@ fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String 
     }
     for (statement, number) in plan.statements.iter().zip(1..) {
         let counting_sql = create_counting_sql(statement, &plan.parameters);
-        body += &match create_hashing_sql(plan, statement) {
+        body += &match create_hashing_sql(plan, number - 1) {
             Some(branch_sql) => format!("{branch_sql}ELSE\n{counting_sql}END IF;\n"),
             None => counting_sql,
         };
@@ -226,22 +231,40 @@ fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String 
     )
 }
 
-/// The first branch of an IF, for an update or a delete without a key. It also appends a hash of the
-/// changed rows' keys to the setting `muster.row_hashes`. A policy's role may be unable to read those.
-fn create_hashing_sql(plan: &MutationPlan, statement: &Statement) -> Option<String> {
-    let is_keyless =
-        matches!(statement.action, Action::Update | Action::Delete) && !statement.has_key();
-    let table = statement.get_table().filter(|_| is_keyless && plan.policy_role.is_none())?;
-    let alias =
-        quote_identifier(&statement.create_outline(&plan.parameters).relations.first()?.alias);
+/// The first branch of an IF, for a statement without a key. An insert also adds its rows' keys to the
+/// setting `muster.inserted_keys`, and another statement appends their hash to `muster.row_hashes`. A
+/// policy's role may be unable to read those.
+fn create_hashing_sql(plan: &MutationPlan, index: usize) -> Option<String> {
+    let statement = &plan.statements[index];
+    let table =
+        statement.get_table().filter(|_| !statement.has_key() && plan.policy_role.is_none())?;
+    let outline = statement.create_outline(&plan.parameters);
+    if table.key.is_empty() || find_counted_source(statement, &outline).is_some() {
+        return None;
+    }
+    let alias = quote_identifier(&outline.relations.first()?.alias);
     let names = Vec::from_iter(table.key.iter().map(|&index| &table.columns[index].name));
-    (!names.is_empty()).then(|| format!(
-        "IF muster.can_return_keys({}, ARRAY[{}]::name[]) THEN\n\
-         WITH muster_rows AS ({}\nRETURNING {}) \
-         SELECT count(*), bit_xor(hashtextextended(muster_rows.*::text COLLATE \"C\", 0)) \
-         INTO muster_row_count, muster_hash FROM muster_rows;\n\
-         PERFORM set_config('muster.row_hashes', \
-             concat(current_setting('muster.row_hashes', true), to_hex(muster_hash), ' '), true);\n",
+    let recording_sql = match statement.action {
+        Action::Insert => format!(
+            "jsonb_agg(jsonb_build_object({})) INTO muster_row_count, muster_keys \
+             FROM (TABLE muster_rows LIMIT {RECORDED_KEY_COUNT_MAX}) AS muster_rows;\n\
+             PERFORM set_config('muster.inserted_keys', (jsonb_build_object('{index}', muster_keys) || \
+                 coalesce(nullif(current_setting('muster.inserted_keys', true), ''), '{{}}')::jsonb)::text, true)",
+            join(&names, |name| format!(
+                "{}, muster_rows.{}::text",
+                quote_literal(name),
+                quote_identifier(name)
+            )),
+        ),
+        _ => "bit_xor(hashtextextended(muster_rows.*::text COLLATE \"C\", 0)) \
+             INTO muster_row_count, muster_hash FROM muster_rows;\n\
+             PERFORM set_config('muster.row_hashes', \
+                 concat(current_setting('muster.row_hashes', true), to_hex(muster_hash), ' '), true)"
+            .to_owned(),
+    };
+    Some(format!(
+        "IF muster.can_return_keys({}::regclass, ARRAY[{}]::name[]) THEN\n\
+         WITH muster_rows AS ({}\nRETURNING {}) SELECT count(*), {recording_sql};\n",
         quote_literal(&table.name.to_sql()),
         join(&names, |name| quote_literal(name)),
         order_guards(&statement.sql, &plan.parameters),

@@ -241,8 +241,9 @@ DECLARE
     has_all_targets boolean;
     increments jsonb;
 BEGIN
-    PERFORM muster.check_key_arguments(mutation_id, arguments, argument_offset, checks,
-        CASE latest_us WHEN 0 THEN coalesce(muster.get_microseconds(muster.find_backup_time()), 0) ELSE latest_us END);
+    IF checks -> 'effect' ? 'sequences' THEN
+        checks['first_ranges'] := muster.find_first_ranges(mutation_id, arguments, argument_offset, checks);
+    END IF;
     FOR attempt_number IN 1 .. 6 LOOP
         targets := muster.record_targets(targets, latest_us);
         BEGIN

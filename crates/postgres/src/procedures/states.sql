@@ -3,6 +3,7 @@
 --   change         the result of muster.compare_bindings, for which it waits
 --   is_exclusive   it needs a transaction of its own
 --   is_outdated    it must run dynamically
+--   effect_scope   the result of muster.describe_effect_scope
 --   name_version   the result of muster.read_name_version for `words` and `has_application_calls`
 --   column_version the result of muster.read_column_version, if it is exclusive
 
@@ -43,6 +44,7 @@ DECLARE
     is_outdated boolean;
     has_application_calls boolean := false;
     words name[] := '{}';
+    effect_scope jsonb;
 BEGIN
     IF mutation.search_path IS NULL THEN
         RAISE undefined_function USING MESSAGE = 'the mutation is not deployed';
@@ -73,7 +75,12 @@ BEGIN
         words := ARRAY(SELECT unnest(words) UNION SELECT jsonb_array_elements_text(statement #> '{names,calls}')
                        UNION SELECT own ->> 'name' FROM jsonb_array_elements(binding -> 'tables') AS own ORDER BY 1);
     END LOOP;
+    IF change IS NULL THEN
+        effect_scope := muster.describe_effect_scope(mutation.statements);
+        words := ARRAY(SELECT DISTINCT unnest(words || (effect_scope ->> 'names')::name[]) ORDER BY 1);
+    END IF;
     RETURN jsonb_strip_nulls(jsonb_build_object(
+        'effect_scope', effect_scope - 'names',
         'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
         'words', words::text, 'has_application_calls', has_application_calls,
         'column_version', CASE WHEN is_exclusive THEN muster.read_column_version() END,

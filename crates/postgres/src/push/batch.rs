@@ -95,11 +95,15 @@ impl Batch {
                 let pairs = plan.parameters.iter().zip(arguments);
                 pairs.filter(|(parameter, _)| parameter.is_claim).map(|(_, argument)| argument)
             };
+            let is_plain = |index: usize| {
+                let conditions = job.request.conditions.get(&(job.range.start + index - start));
+                self.codes[index].is_none() && conditions.is_none_or(Conditions::can_run_in_set)
+            };
             let set_length = self.set_lengths[set_start] as usize;
             if set_start + set_length == index
                 && set_length < SET_LENGTH_MAX
                 && self.mutation_ids[set_start] == self.mutation_ids[index]
-                && [set_start, index].iter().all(|&index| self.is_plain(index))
+                && [set_start, index].iter().all(|&index| is_plain(index))
                 && list_claims(set_start).eq(list_claims(index))
                 && !list_keys().any(|key| row_keys.contains(&key))
             {
@@ -110,10 +114,6 @@ impl Batch {
             }
             row_keys.extend(list_keys());
         }
-    }
-
-    fn is_plain(&self, index: usize) -> bool {
-        self.codes[index].is_none() && self.checks.get(index).is_none_or(Option::is_none)
     }
 
     /// Adds the mutations of `request` with the indexes in `range`.

@@ -1,7 +1,7 @@
 //! What must hold for a mutation to be applied, beyond its own guard.
 
 use muster_plan::{MutationPlan, RowScope, Statement, Value};
-use muster_protocol::StreamCursor;
+use muster_protocol::{Position, StreamCursor};
 use serde_json::json;
 
 use crate::sql::escape_nul;
@@ -26,6 +26,8 @@ pub struct Conditions {
 /// What a device had seen of the database when it made a mutation.
 #[derive(Clone, Copy, Debug)]
 pub enum KnownState {
+    Position(Position),
+    /// A device of an earlier version reports only the epoch that it had when it connected.
     Epoch(u64),
     /// The time of its last lost write, in Unix microseconds.
     Time(i64),
@@ -47,20 +49,24 @@ pub struct DecisionTime {
 }
 
 impl Conditions {
+    /// `muster.apply_pushes` runs no set if it finds that a restore has ended a known epoch.
+    pub(super) fn can_run_in_set(&self) -> bool {
+        self.recorded_parameters.is_none()
+            && self.first_decision.is_none()
+            && self.effect.is_none()
+            && !matches!(self.known_state, Some(KnownState::Time(_)))
+    }
+
     /// The JSON that `checks.sql` describes, unless the mutation needs no check.
     pub(super) fn encode_checks(
         &self,
         plan: &MutationPlan,
         parameters: &[Value],
     ) -> Option<String> {
-        if self.recorded_parameters.is_none()
-            && self.first_decision.is_none()
-            && self.effect.is_none()
-            && self.known_state.is_none()
-        {
-            return None;
-        }
-        let mut checks = json!({"keys": list_target_keys(plan, parameters)});
+        let mut checks = match self.can_run_in_set() {
+            true => self.known_state.map(|_| json!({}))?,
+            false => json!({"keys": list_target_keys(plan, parameters)}),
+        };
         if let Some(values) = &self.recorded_parameters {
             let texts = plan.parameters.iter().zip(values).map(|(parameter, value)| {
                 value.to_postgres_text(&parameter.value_type).as_deref().map(escape_nul)
@@ -81,7 +87,11 @@ impl Conditions {
             None => {}
         }
         match self.known_state {
-            Some(KnownState::Epoch(epoch)) => checks["known_epoch"] = epoch.into(),
+            Some(KnownState::Position(Position { epoch, lsn })) => {
+                checks["known_epoch"] = epoch.cast_signed().into();
+                checks["known_lsn"] = lsn.into();
+            }
+            Some(KnownState::Epoch(epoch)) => checks["known_epoch"] = epoch.cast_signed().into(),
             Some(KnownState::Time(time_us)) => checks["known_at_us"] = time_us.into(),
             None => {}
         }

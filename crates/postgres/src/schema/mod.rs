@@ -119,6 +119,9 @@ pub(crate) async fn change_schema(
 pub(crate) fn create_migration_sql(version: usize, push_sql: &str) -> String {
     let mut sql = String::new();
     for (number, migration) in (1..).zip(MIGRATIONS).skip(version) {
+        if version > 0 {
+            sql += &create_cleanup_sql(number - 1);
+        }
         sql += &format!("{migration}\nINSERT INTO muster.migrations VALUES ({number});\n\n");
     }
     let [start_sql, versions_sql] =
@@ -132,6 +135,23 @@ pub(crate) fn create_migration_sql(version: usize, push_sql: &str) -> String {
             "{sql}{push_sql}{start_sql}{PUBLICATION_SQL}{OWNERSHIP_SQL}{versions_sql}{RECORD_SQL}"
         )
     }
+}
+
+/// Drops the objects that `MIGRATIONS[index]` introduces. They exist already if `pg_restore --clean`
+/// has loaded a dump from before that migration, and their rows are then those of the lost history.
+fn create_cleanup_sql(index: usize) -> String {
+    let statements = MIGRATIONS[index].lines().filter_map(|line| {
+        let line = line.strip_prefix("CREATE ")?.trim_start_matches("UNLOGGED ");
+        let (kind, rest) = line.split_once(" muster.")?;
+        let name = rest.split([' ', '(']).next()?;
+        let is_new = !MIGRATIONS[..index].iter().any(|own| {
+            own.split(|own: char| !own.is_ascii_alphanumeric() && own != '_' && own != '.')
+                .any(|word| word.strip_prefix("muster.") == Some(name))
+        });
+        (is_new && matches!(kind, "TABLE" | "VIEW" | "FUNCTION" | "PROCEDURE"))
+            .then(|| format!("DROP {kind} IF EXISTS muster.{name} CASCADE;\n"))
+    });
+    statements.collect()
 }
 
 async fn read_version(client: &impl GenericClient) -> Result<usize, Error> {
@@ -183,8 +203,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT INSERT, DELETE ON muster.claim_sets TO {role}"),
         format!("GRANT UPDATE ON muster.clock TO {role}"),
         format!(
-            "GRANT INSERT, UPDATE, DELETE ON muster.write_effects, muster.replayed_keys, \
-             muster.stream_origins TO {role}"
+            "GRANT INSERT, UPDATE, DELETE ON muster.write_effects, muster.stream_origins TO {role}"
         ),
         format!("GRANT INSERT ON muster.rejections TO {role}"),
         format!(

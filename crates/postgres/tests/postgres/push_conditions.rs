@@ -220,9 +220,11 @@ async fn replay_needs_only_the_printed_privileges_and_orders_deletes_and_inserts
     );
     let fixture = Fixture::start_with(SCHEMA, QUERIES, &mutations).await;
     let grants = create_grant_sql(&fixture.connect().await, "node").await.unwrap();
+    let ownership_sql = include_str!("../../src/schema/ownership.sql");
     fixture.run_sql(&format!(
-        "CREATE ROLE node LOGIN PASSWORD 'node'; {grants} ALTER FUNCTION muster.mark_clock OWNER TO node;
-         GRANT ALL ON muster.clock_marks, muster.push_marks, muster.sequence_marks TO node;
+        "CREATE ROLE node LOGIN PASSWORD 'node'; {grants}
+         CREATE ROLE owner; ALTER TABLE items OWNER TO owner; ALTER SCHEMA muster OWNER TO owner;
+         SET muster.is_handling_ddl = on; {ownership_sql}
          INSERT INTO items VALUES (1), (2)"
     ));
     // A restore begins a new epoch, so the backup's mark does not advance.

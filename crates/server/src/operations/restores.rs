@@ -22,19 +22,19 @@ pub async fn list_revocations(client: &Client) -> Result<Vec<Revocation>, Server
 }
 
 /// Adds `revocations` and lets the other devices replay their lost writes, in one transaction.
-/// Returns how many revocations the database lacked. `revocations` is the operator's whole list, if
-/// there is one, and the call fails if the database has others.
+/// Returns how many revocations the database lacked. `revocations` is the operator's whole list,
+/// and the call fails if the database has others.
 pub async fn declare_restore(
     client: &mut Client,
-    revocations: Option<&[Revocation]>,
+    revocations: &[Revocation],
 ) -> Result<u64, ServerError> {
     let (subjects, device_ids): (Vec<_>, Vec<_>) =
-        revocations.into_iter().flatten().map(|own| (&own.subject, own.device_id)).unzip();
+        revocations.iter().map(|own| (&own.subject, own.device_id)).unzip();
     let transaction = client.transaction().await?;
     let sql = "SELECT subject, device_id FROM muster.revocations
         EXCEPT SELECT * FROM unnest($1::text[], $2::uuid[]) ORDER BY 1, 2";
     let unlisted = transaction.query(sql, &[&subjects, &device_ids]).await?;
-    if revocations.is_some() && !unlisted.is_empty() {
+    if !unlisted.is_empty() {
         let unlisted =
             unlisted.iter().map(|row| Revocation { subject: row.get(0), device_id: row.get(1) });
         return Err(ServerError::Operation(format!(

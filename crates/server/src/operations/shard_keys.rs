@@ -8,6 +8,9 @@ use crate::ServerError;
 use crate::shards::{FENCE_PREFIX, GENERATION_SQL, Shards};
 
 const TAKEOVER_CONCURRENCY: usize = 16;
+const NEW_ID_SQL: &str = "UPDATE muster.database_ids SET is_own = false; \
+    INSERT INTO muster.database_ids VALUES (gen_random_uuid(), true); \
+    CALL muster.create_hash_secret()";
 const FENCE_SQL: &str = "SELECT muster.invalidate_table('muster', $1::text || $2::text)";
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -45,6 +48,37 @@ async fn read_keys(clients: &[Client]) -> Result<Vec<ShardKey>, ServerError> {
         }));
     }
     Ok(keys)
+}
+
+/// A shard's id and secret say which shard has decided a write, and so which one has lost it in a restore.
+async fn require_distinct_ids(clients: &[Client]) -> Result<(), ServerError> {
+    let mut known = Vec::<(uuid::Uuid, Vec<u8>)>::new();
+    for (index, client) in clients.iter().enumerate() {
+        let sql = "SELECT id, secret FROM muster.database_ids, muster.hash_secret WHERE is_own";
+        let row = client.query_one(sql, &[]).await?;
+        let own: (uuid::Uuid, Vec<u8>) = (row.get(0), row.get(1));
+        if let Some(other_index) =
+            known.iter().position(|other| other.0 == own.0 || other.1 == own.1)
+        {
+            return Err(ServerError::Operation(format!(
+                "shards {other_index} and {index} have the same id or secret. If one began as a copy of \
+                 the other, stop its nodes and run this on it: {NEW_ID_SQL}"
+            )));
+        }
+        known.push(own);
+    }
+    Ok(())
+}
+
+/// Tells `target` that devices could connect to another shard before their claims were recorded.
+async fn copy_claim_set_gaps(clients: &[Client], target: &Client) -> Result<(), ServerError> {
+    for client in clients {
+        for row in client.query("SELECT ended_at FROM muster.claim_set_gaps", &[]).await? {
+            let sql = "INSERT INTO muster.claim_set_gaps VALUES ($1) ON CONFLICT DO NOTHING";
+            target.execute(sql, &[&row.get::<_, std::time::SystemTime>(0)]).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Makes every shard serve the stores that have synchronized with any of them.
@@ -142,7 +176,9 @@ pub async fn assign_shard_key(
             )));
         }
     }
+    require_distinct_ids(&clients).await?;
     share_database_ids(&clients).await?;
+    copy_claim_set_gaps(&clients, target).await?;
     copy_revocations(&clients, target).await?;
     let sql = "CREATE OR REPLACE TRIGGER check_device_owner
         BEFORE INSERT OR UPDATE ON muster.write_streams
@@ -156,8 +192,9 @@ pub async fn assign_shard_key(
     // The clock keeps the generation above those that a restore of the last shard has lost.
     let sql = "INSERT INTO muster.shard_keys
         VALUES ($1, false, greatest($2::bigint + 1, muster.get_microseconds(now())))
-        ON CONFLICT (shard_key) DO UPDATE SET is_fenced = false, generation = excluded.generation";
-    target.execute(sql, &[&key, &generation_max]).await?;
+        ON CONFLICT (shard_key) DO UPDATE SET is_fenced = false, generation = excluded.generation
+        RETURNING generation";
+    let generation: i64 = target.query_one(sql, &[&key, &generation_max]).await?.get(0);
 
     let shards = Shards::new(&urls[shard_index], urls);
     for (_, source) in clients.iter().enumerate().filter(|(index, _)| *index != shard_index) {
@@ -176,15 +213,38 @@ pub async fn assign_shard_key(
         );
         source.execute(&sql, &[&FENCE_PREFIX, &key]).await?;
     }
-    // The target has the key's rows now, so a restore of another shard no longer loses their writes.
-    // A device that is not owned may have losses that are yet to be reported.
-    let sql = "SELECT id FROM muster.database_ids WHERE is_own";
-    let target_id: uuid::Uuid = target.query_one(sql, &[]).await?.get(0);
-    let sql = "UPDATE muster.stream_origins SET database_id = NULL
-        WHERE shard_key = $1 AND database_id <> $2
-          AND (subject, device_id) IN (SELECT subject, device_id FROM muster.shard_devices WHERE is_owned)";
-    for client in &clients {
-        client.execute(sql, &[&key, &target_id]).await?;
+    for (_, source) in clients.iter().enumerate().filter(|(index, _)| *index != shard_index) {
+        clear_origins(&clients, source, key, generation).await?;
+    }
+    Ok(())
+}
+
+/// The rows of `key` have left `source`, so a restore of that shard no longer loses their writes. A
+/// range that it has lost already was not copied, and is yet to be reported.
+async fn clear_origins(
+    clients: &[Client],
+    source: &Client,
+    key: &str,
+    generation: i64,
+) -> Result<(), ServerError> {
+    for client in clients {
+        let sql = "SELECT to_jsonb(ARRAY(
+            SELECT own FROM muster.stream_origins AS own WHERE shard_key = $1 AND database_id IS NOT NULL))";
+        let origins: serde_json::Value = client.query_one(sql, &[&key]).await?.get(0);
+        let sql = "SELECT to_jsonb(ARRAY(
+            SELECT own FROM jsonb_populate_recordset(NULL::muster.stream_origins, $1) AS own
+            JOIN muster.write_streams USING (subject, device_id, stream_id)
+            WHERE sequence >= last_sequence AND database_id = (SELECT id FROM muster.database_ids WHERE is_own)))";
+        let copied: serde_json::Value = source.query_one(sql, &[&origins]).await?.get(0);
+        // Every shard gets the result, because a restore of `client` would undo its own.
+        let sql = "INSERT INTO muster.stream_origins
+            SELECT subject, device_id, stream_id, first_sequence, last_sequence, NULL, shard_key, $2::bigint
+            FROM jsonb_populate_recordset(NULL::muster.stream_origins, $1)
+            ON CONFLICT (subject, device_id, stream_id, first_sequence, last_sequence) DO UPDATE
+            SET database_id = NULL, generation = excluded.generation";
+        for client in clients {
+            client.execute(sql, &[&copied, &generation]).await?;
+        }
     }
     Ok(())
 }

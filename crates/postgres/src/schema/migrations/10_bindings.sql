@@ -2,8 +2,17 @@
 ALTER TABLE muster.mutations ADD search_path text, ADD bindings jsonb;
 
 -- The push functions are created again after the migrations.
-DROP FUNCTION IF EXISTS muster.has_current_types, muster.are_argument_types_current, muster.describe_error,
-    muster.is_raised, muster.has_caused_violation, muster.has_failing_default;
+DO $$
+DECLARE
+    routine text;
+BEGIN
+    FOR routine IN
+        SELECT oid::regprocedure::text FROM pg_proc WHERE pronamespace = 'muster'::regnamespace AND proname = ANY (
+            '{has_current_types, are_argument_types_current, describe_error, is_raised, has_caused_violation, has_failing_default}')
+    LOOP
+        EXECUTE format('DROP FUNCTION IF EXISTS %s CASCADE', routine);
+    END LOOP;
+END $$;
 
 -- What the schema was like when a mutation was first deployed, to tell its own errors from later changes.
 CREATE TABLE muster.schema_records (hash bytea PRIMARY KEY, content jsonb NOT NULL);

@@ -20,25 +20,6 @@ SET recorded_at_us = coalesce((SELECT muster.get_microseconds(max(declared_at)) 
 
 -- Generated keys -----------------------------------------------------------------------------------
 
--- The columns of unique indexes whose values come from a sequence. A restore sets the sequence back,
--- so it issues the keys of lost rows again.
-CREATE FUNCTION muster.list_generated_keys(table_id oid)
-RETURNS TABLE (column_name name, is_integer boolean, sequence_id oid, sequence_name text, increment bigint)
-LANGUAGE sql STABLE AS $$
-    SELECT attname, atttypid IN (20, 21, 23, 1700), seqrelid,
-           (pg_identify_object('pg_catalog.pg_class'::regclass, seqrelid, 0)).identity, seqincrement
-    FROM (SELECT objid, refobjsubid::smallint FROM pg_catalog.pg_depend
-          WHERE refclassid = 'pg_catalog.pg_class'::regclass AND refobjid = table_id
-            AND classid = refclassid AND deptype = 'i'
-          UNION
-          SELECT refobjid, adnum FROM pg_catalog.pg_attrdef AS own JOIN pg_catalog.pg_depend ON objid = own.oid
-          WHERE adrelid = table_id AND classid = 'pg_catalog.pg_attrdef'::regclass
-            AND refclassid = 'pg_catalog.pg_class'::regclass) AS sources (id, number)
-    JOIN pg_catalog.pg_sequence ON seqrelid = id
-    JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = (table_id, number)
-    WHERE EXISTS (SELECT FROM pg_catalog.pg_index WHERE indrelid = table_id AND indisunique AND number = ANY (indkey))
-$$;
-
 -- The sequence had issued the values up to `last_value` by `marked_at`. The last row of an epoch
 -- that a restore has ended tells the keys of the backup from those that were issued again.
 CREATE TABLE muster.sequence_marks (
@@ -49,11 +30,12 @@ CREATE TABLE muster.sequence_marks (
     PRIMARY KEY (sequence_name, epoch)
 );
 
--- The keys that a replay has given to the same rows as the lost write did.
+-- The rows that are known to have had their generated keys at `existed_at_us`, or, if a replay has
+-- given them their first keys, in the lost part of `epoch`.
 CREATE TABLE muster.replayed_keys (
-    sequence_name text COLLATE "C" NOT NULL,
-    key           bigint NOT NULL,
-    PRIMARY KEY (sequence_name, key)
+    key_id        bytea PRIMARY KEY,
+    existed_at_us bigint NOT NULL,
+    epoch         bigint
 );
 
 -- Reading a sequence takes a lock, so their number is bounded. Without a mark, more keys are in doubt.
@@ -71,7 +53,7 @@ CREATE FUNCTION muster.mark_sequences(current_epoch bigint) RETURNS void LANGUAG
     ON CONFLICT (sequence_name, epoch) DO UPDATE SET last_value = excluded.last_value, marked_at = excluded.marked_at
 $$;
 
--- The next three need the privileges of the tables' owner, and only a node's role may call them.
+-- Guards the functions that have the privileges of the tables' owner.
 CREATE FUNCTION muster.check_node_role() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF NOT has_table_privilege(coalesce(nullif(current_setting('role'), 'none'), session_user), 'muster.rejections', 'INSERT')
@@ -79,73 +61,6 @@ BEGIN
     THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the role of a node may call this function';
     END IF;
-END $$;
-
--- Per column, the first and the last key of the `row_count` rows that this transaction has just
--- inserted, if they are consecutive values of its sequence.
-CREATE FUNCTION muster.read_generated_keys(table_id regclass, row_count bigint) RETURNS jsonb LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
-DECLARE
-    key record;
-    last_key bigint;
-    own_count bigint;
-    keys jsonb;
-BEGIN
-    FOR key IN SELECT * FROM muster.list_generated_keys(table_id) WHERE is_integer AND increment = 1 LOOP
-        PERFORM muster.check_node_role();
-        BEGIN
-            last_key := currval(key.sequence_id);
-            EXECUTE format('SELECT count(*) FROM %s WHERE %I BETWEEN $1 AND $2 AND CASE
-                            WHEN age(xmin) BETWEEN -1000000 AND 0 THEN muster.is_own_version(xmin) END',
-                           table_id, key.column_name)
-            INTO own_count USING last_key - row_count + 1, last_key;
-            IF own_count = row_count THEN
-                keys[key.column_name] := to_jsonb(ARRAY[last_key - row_count + 1, last_key]);
-            END IF;
-        EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege OR data_exception THEN
-            NULL;  -- The keys stay unknown, and a replay generates others.
-        END;
-    END LOOP;
-    RETURN keys;
-END $$;
-
--- Makes the column's sequence issue `first_key` next, unless a row has a key from there to `last_key`.
--- Returns the argument of muster.resume_sequence, or NULL if nothing has changed. Unlike setval,
--- ALTER SEQUENCE is undone by a rollback and keeps others from the sequence until the commit.
-CREATE FUNCTION muster.rewind_sequence(table_id regclass, key_column name, first_key bigint, last_key bigint)
-RETURNS bigint LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
-DECLARE
-    id regclass := (SELECT min(sequence_id) FROM muster.list_generated_keys(table_id)
-                    WHERE column_name = key_column AND is_integer AND increment = 1);
-    issued_key bigint;
-    is_taken boolean;
-BEGIN
-    PERFORM muster.check_node_role();
-    IF id IS NULL THEN
-        RETURN NULL;
-    END IF;
-    EXECUTE format('ALTER SEQUENCE %s INCREMENT 1', id);
-    EXECUTE format('SELECT last_value - (NOT is_called)::integer,
-                           EXISTS (SELECT FROM %s WHERE %I BETWEEN $1 AND $2) FROM %s', table_id, key_column, id)
-    INTO issued_key, is_taken USING first_key, last_key;
-    IF is_taken THEN
-        RAISE USING ERRCODE = 'MU000';
-    END IF;
-    EXECUTE format('ALTER SEQUENCE %s RESTART %s', id, first_key);
-    RETURN issued_key;
-EXCEPTION WHEN SQLSTATE 'MU000' OR insufficient_privilege OR data_exception THEN
-    RETURN NULL;
-END $$;
-
--- Makes the sequence continue after `issued_key`, unless it is further.
-CREATE FUNCTION muster.resume_sequence(table_id regclass, key_column name, issued_key bigint)
-RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    id regclass := (SELECT min(sequence_id) FROM muster.list_generated_keys(table_id) WHERE column_name = key_column);
-BEGIN
-    PERFORM muster.check_node_role();
-    EXECUTE format('SELECT setval($1, greatest(last_value, $2)) FROM %s', id) USING id, issued_key;
 END $$;
 
 -- The end of a backup ------------------------------------------------------------------------------
@@ -170,6 +85,18 @@ CREATE FUNCTION muster.accept_load() RETURNS void LANGUAGE sql AS $$
     FROM pg_control_system() WHERE NOT muster.is_load_accepted();
 $$;
 SELECT muster.accept_load();
+
+-- The WAL of the epochs before the server's start ends by this position.
+CREATE FUNCTION muster.get_start_lsn() RETURNS pg_lsn LANGUAGE sql
+AS 'SELECT coalesce(pg_last_wal_replay_lsn(), (SELECT checkpoint_lsn FROM pg_control_checkpoint()))';
+
+-- `epochs_id` is the OID of muster.epochs, which a loaded dump changes.
+ALTER TABLE muster.clock_marks ADD start_lsn pg_lsn, ADD epochs_id oid;
+
+-- An epoch is 2^52 plus the Unix microseconds of its creation, so a database that has lost one still
+-- knows when it began. Those of earlier versions are random, and lower.
+CREATE FUNCTION muster.get_epoch_time(epoch bigint) RETURNS bigint LANGUAGE sql IMMUTABLE
+RETURN CASE WHEN epoch >> 52 = 1 THEN epoch - (1::bigint << 52) END;
 
 -- A complete load creates the event triggers last, also in parallel. If they are missing or older
 -- than the rows, nothing shows that the load has ended.
@@ -198,8 +125,7 @@ BEGIN
     END IF;
     PERFORM set_config('muster.epochs_id', ids[2]::text, false);
     INSERT INTO muster.epochs (started_at, object_ids, epoch)
-    VALUES (pg_postmaster_start_time(), ids,
-            ('x' || left(md5(gen_random_uuid()::text), 13))::bit(52)::bigint)
+    VALUES (pg_postmaster_start_time(), ids, (1::bigint << 52) + muster.get_microseconds(clock_timestamp()))
     ON CONFLICT DO NOTHING;
     RETURN (SELECT epoch FROM muster.epochs
             WHERE started_at = pg_postmaster_start_time() AND object_ids = ids);
@@ -301,7 +227,8 @@ END $$;
 
 CREATE FUNCTION muster.advance_mark(current_epoch bigint) RETURNS void LANGUAGE sql AS $$
     UPDATE muster.clock_marks
-    SET next_xid = pg_current_xact_id()::text::bigint, marked_at = clock_timestamp(), own_xid = DEFAULT
+    SET next_xid = pg_current_xact_id()::text::bigint, marked_at = clock_timestamp(), own_xid = DEFAULT,
+        start_lsn = coalesce(start_lsn, muster.get_start_lsn()), epochs_id = 'muster.epochs'::regclass
     WHERE epoch = current_epoch AND NOT is_start
 $$;
 
@@ -347,6 +274,7 @@ CREATE TABLE muster.stream_origins (
     last_sequence  bigint NOT NULL,
     database_id    uuid,
     shard_key      text COLLATE "C",
+    generation     bigint,  -- of the assignment that has moved the rows
     PRIMARY KEY (subject, device_id, stream_id, first_sequence, last_sequence)
 );
 
@@ -358,6 +286,7 @@ CREATE FUNCTION muster.export_verdicts(device_subject text, device uuid) RETURNS
         'streams', ARRAY(SELECT s FROM muster.write_streams AS s WHERE (subject, device_id) = (device_subject, device)),
         'rejections', ARRAY(SELECT r FROM muster.rejections AS r WHERE (subject, device_id) = (device_subject, device)),
         'effects', ARRAY(SELECT e FROM muster.write_effects AS e WHERE (subject, device_id) = (device_subject, device)),
+        'claim_sets', ARRAY(SELECT c FROM muster.claim_sets AS c WHERE (subject, device_id) = (device_subject, device)),
         'origins', ARRAY(SELECT o FROM muster.stream_origins AS o WHERE (subject, device_id) = (device_subject, device)))::text
 $$;
 
@@ -365,6 +294,8 @@ CREATE OR REPLACE FUNCTION muster.release_device(
     device_subject text, device uuid, new_ballot bigint, OUT highest_ballot bigint, OUT verdicts text)
 LANGUAGE plpgsql AS $$
 BEGIN
+    -- It fails while a dump is being loaded, whose missing streams would count as lost.
+    PERFORM muster.get_epoch();
     INSERT INTO muster.shard_devices AS d VALUES (device_subject, device, new_ballot)
     ON CONFLICT (subject, device_id) DO UPDATE
     SET ballot = greatest(d.ballot, new_ballot), is_owned = d.is_owned AND d.ballot > new_ballot,
@@ -381,14 +312,17 @@ CREATE FUNCTION muster.import_origins(device_subject text, device uuid, verdicts
     SELECT DISTINCT ON (stream_id, first_sequence, last_sequence) new.*
     FROM unnest(verdicts) AS shard, jsonb_populate_recordset(NULL::muster.stream_origins, shard::jsonb -> 'origins') AS new
     ORDER BY stream_id, first_sequence, last_sequence, database_id NULLS FIRST
-    ON CONFLICT (subject, device_id, stream_id, first_sequence, last_sequence) DO UPDATE SET database_id = NULL
+    ON CONFLICT (subject, device_id, stream_id, first_sequence, last_sequence) DO UPDATE
+    SET database_id = NULL, generation = excluded.generation
     WHERE excluded.database_id IS NULL AND old.database_id IS NOT NULL;
 
-    -- What no range covers was decided by the first shard that reached it.
+    -- What no range covers was decided by the first shard that reached it. That is unknown for a shard
+    -- without the device's key, from which an earlier version has moved the device or its rows.
     INSERT INTO muster.stream_origins
     SELECT device_subject, device, stream_id,
            coalesce(lag(sequence) OVER (PARTITION BY stream_id ORDER BY sequence), covered_sequence) + 1, sequence,
-           CASE WHEN count(DISTINCT coalesce(content ->> 'database_id', '')) = 1 THEN min(content ->> 'database_id')::uuid END,
+           CASE WHEN count(DISTINCT coalesce(content ->> 'database_id', '')) = 1 AND count(content ->> 'shard_key') > 0
+                THEN min(content ->> 'database_id')::uuid END,
            min(content ->> 'shard_key')
     FROM unnest(verdicts::jsonb[]) AS content,
          jsonb_to_recordset(content -> 'streams') AS own (stream_id uuid, sequence bigint),
@@ -402,8 +336,17 @@ CREATE FUNCTION muster.import_origins(device_subject text, device uuid, verdicts
     FROM muster.stream_origins AS o, LATERAL (
         SELECT max(coalesce(own.sequence, 0)) FROM unnest(verdicts::jsonb[]) AS content
         LEFT JOIN jsonb_to_recordset(content -> 'streams') AS own (stream_id uuid, sequence bigint) ON own.stream_id = o.stream_id
-        WHERE content ->> 'database_id' = o.database_id::text) AS p (present_sequence)
+        WHERE (content ->> 'database_id')::uuid = coalesce(o.database_id, (
+            -- The rows have moved, but a restore has made this shard serve the key as it was before that.
+            SELECT id FROM muster.database_ids, muster.shard_keys AS k JOIN muster.shard_devices AS d USING (shard_key)
+            WHERE is_own AND (d.subject, d.device_id, shard_key) = (device_subject, device, o.shard_key)
+              AND k.generation < o.generation))) AS p (present_sequence)
     WHERE (subject, device_id) = (device_subject, device) AND present_sequence < last_sequence
+    ON CONFLICT DO NOTHING;
+
+    INSERT INTO muster.claim_sets
+    SELECT new.* FROM unnest(verdicts) AS shard,
+         jsonb_populate_recordset(NULL::muster.claim_sets, shard::jsonb -> 'claim_sets') AS new
     ON CONFLICT DO NOTHING;
 
     INSERT INTO muster.write_effects
@@ -448,8 +391,9 @@ BEGIN
           AND grantee NOT IN (0, relowner)
     LOOP
         EXECUTE format(
-            'GRANT SELECT ON muster.accepted_load, muster.sequence_marks, muster.push_marks, muster.load_marks TO %1$s;
+            'GRANT SELECT ON muster.accepted_load, muster.sequence_marks, muster.push_marks, muster.load_marks,
+                 muster.replayed_keys TO %1$s;
              GRANT SELECT, INSERT, UPDATE, DELETE
-             ON muster.write_effects, muster.replayed_keys, muster.stream_origins TO %1$s', node_role);
+             ON muster.write_effects, muster.stream_origins TO %1$s', node_role);
     END LOOP;
 END $$;

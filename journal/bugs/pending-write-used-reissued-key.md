@@ -1,0 +1,21 @@
+# A write still changed another customer's row through a reissued key
+
+**Found by** the independent review of the fixes for restores, by a model. It took a second connection, a push before
+`muster restore`, or a key that a function computes.
+
+**Cause.** The node inferred what a device had seen from its `Hello`, which the first checkpoint after the restore
+changes. It checked only after a declaration, and only the columns whose default names a sequence.
+
+**Fix.** The device stores with each write the position that it showed. The database recognizes a restore by itself: a
+later epoch begins before that position, or a dump was loaded. An epoch's number is now its time, so a lost epoch can be
+placed. A key counts as generated if the code that assigns it reads a sequence or a table. A replayed key is valid only
+for writes of the epoch that first issued it, because two restores can lose two rows with one key.
+
+**Tried.** I considered having the node store the epoch of `Hello`, which would cover older devices. It needs a durable
+commit for each device after every failover, and misses the writes made between `Hello` and the checkpoint.
+
+**Cost.** Two columns per stored write. A write to a replayed row is reported, and not applied, if PostgreSQL restarted
+between the insert and the write.
+
+**Test.** `reconnect_skips_check_of_reissued_key.py`, `undeclared_restore_skips_check_of_reissued_key.py` and
+`replay_with_key_from_function_changes_another_row.py`.

@@ -1,0 +1,32 @@
+"""Invoices whose keys a restore issues again."""
+
+from harness import require_promise
+from operator_support import create_base_backup, list_rejection_codes, wait_for_database
+
+SCHEMA = """
+CREATE TABLE invoices (id serial PRIMARY KEY, owner_id int NOT NULL DEFAULT 1, customer text NOT NULL, total int NOT NULL DEFAULT 0);
+CREATE TABLE notes (id int PRIMARY KEY, owner_id int NOT NULL)"""
+QUERIES = {"invoices": "SELECT id, customer FROM invoices WHERE owner_id = :auth_owner_id ORDER BY id"}
+MUTATIONS = {
+    "add_note": "INSERT INTO notes (id, owner_id) VALUES (:id, :auth_owner_id)",
+    "charge_invoice": "UPDATE invoices SET total = total + :amount WHERE id = :id AND owner_id = :auth_owner_id",
+}
+OTHER_INVOICE_SQL = "INSERT INTO invoices (customer) VALUES ('other')"
+
+
+def show_lost_invoice(cluster, open_device=None):
+    """Returns an offline device that shows invoice 1, and a backup without that invoice."""
+    cluster.start(SCHEMA, QUERIES, MUTATIONS)
+    device = (open_device or cluster.open_device)("invoices")
+    backup_directory = create_base_backup(cluster)
+    cluster.run_sql("INSERT INTO invoices (customer) VALUES ('lost')")
+    device.wait_until_settled()
+    device.set_online(False)
+    return device, backup_directory
+
+
+def require_other_total(cluster, device, expected):
+    wait_for_database(cluster, device)
+    total, codes = int(cluster.run_sql("SELECT total FROM invoices WHERE customer = 'other'")), list_rejection_codes(device)
+    require_promise(total == expected, f"the other customer's invoice has a total of {total}, expected {expected}; rejections: {codes}")
+    assert codes == [("charge_invoice", "superseded")], codes

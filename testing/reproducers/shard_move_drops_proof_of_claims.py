@@ -1,0 +1,46 @@
+"""A pending write survives a change of claims that does not change its effect, also after its key has moved.
+
+The device is of the last release, and is offline while its role changes from `member` to `lead`.
+Control: the key does not move.
+"""
+
+import os
+
+from harness import OWN_ROW, TICKET_QUERIES, TICKET_SCHEMA, Device, require_promise, run_reproducer
+from operator_support import ShardSet
+
+MUTATIONS = {"rename_ticket": f"UPDATE tickets SET title = :title {OWN_ROW} AND CAST(:auth_role AS text) IN ('member', 'lead')"}
+
+
+class ReleasedDevice(Device):
+    def get_command(self):
+        return [os.environ["MUSTER_RELEASE"], *super().get_command()[1:]]
+
+
+def check(cluster, has_trigger):
+    def create_token(role):
+        return cluster.create_token(1, extra_claims=("--claim", "region_id=1", "--claim", f"role={role}"))
+
+    shard_set = ShardSet(cluster, TICKET_SCHEMA, TICKET_QUERIES, MUTATIONS)
+    source, target = shard_set.add_shard(), shard_set.add_shard()
+    shard_set.run_command("assign", 1, 0)
+    shard_set.restart_nodes()
+    device = ReleasedDevice(source, 1, create_token("member"))
+    device.start()
+    device.subscribe("all_tickets")
+    device.wait_until_settled()
+    device.set_online(False)
+    device.run_mutation("rename_ticket", id=1, title="renamed")
+    if has_trigger:
+        # The target has the same rows already.
+        shard_set.run_command("fence", 1)
+        shard_set.run_command("assign", 1, 1)
+        device.cluster = target
+    device.send_request("set_token", token=create_token("lead"))
+    device.set_online(True)
+    device.wait_until_settled()
+    reasons = [rejection["reason"] for rejection in device.get_rejections()]
+    require_promise(not reasons, f"a valid write was rejected: {reasons}")
+
+
+run_reproducer(check)

@@ -1,0 +1,20 @@
+"""A write that was pending at a restore does not use a reissued key, even if it arrives before `muster restore`.
+
+Control: the restore is declared first.
+"""
+
+from harness import run_reproducer
+from invoice_support import OTHER_INVOICE_SQL, require_other_total, show_lost_invoice
+from operator_support import restore_base_backup
+
+
+def check(cluster, has_trigger):
+    device, backup_directory = show_lost_invoice(cluster)
+    device.run_mutation("charge_invoice", id=1, amount=500)
+    restore_base_backup(cluster, backup_directory, is_declared=not has_trigger)
+    cluster.run_sql(OTHER_INVOICE_SQL)
+    device.set_online(True)
+    require_other_total(cluster, device, 0)
+
+
+run_reproducer(check)
