@@ -7,6 +7,7 @@ Found by the independent test of the database, by a model.
 
 **Cause.** The triggers counted as enabled, so a table's version left out the history of its catalog rows.
 
-**Fix.** They count as disabled if the setting is off for the server, or for any database or role.
+**Fix.** They count as disabled if the setting is off for the server, or for any database or role. One session's setting is
+invisible, so the version always covers when each partition was attached, and when the table joined the publication.
 
-**Tests.** `event_triggers_setting_off.py`.
+**Tests.** `event_triggers_setting_off.py`; `session_without_event_triggers.py`.

@@ -30,7 +30,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     for name in &arguments.queries {
         let is_deployed = catalogs.iter().any(|catalog| catalog.has_query(name));
         anyhow::ensure!(is_deployed, "no catalog has a query named {name:?}");
-        let parts = catalogs.iter().flat_map(|catalog| catalog.iter_parts(name));
+        // A node has no view of a derived query, but of its parent.
+        let parts = catalogs.iter().flat_map(|catalog| {
+            catalog.iter_parts(name).map(|plan| {
+                catalog.queries.iter().find(|own| Some(own.id) == plan.parent).unwrap_or(plan)
+            })
+        });
         names.extend(parts.map(|plan| plan.name.to_string()).chain([name.clone()]));
     }
     let timeout = Duration::from_secs(arguments.timeout_s.into());

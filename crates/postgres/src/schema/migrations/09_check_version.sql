@@ -58,7 +58,7 @@ collations AS NOT MATERIALIZED (
         FROM pg_database AS d WHERE datname = current_database() OFFSET 0) AS settings (s))
 SELECT t.schema_name, t.table_name, storage.member_ids, all_facts AS facts,
     encode(sha256(convert_to(concat_ws(';', all_facts, storage.version, columns.version, triggers.history,
-        privileges.version,
+        privileges.version, publication.oid,
         CASE WHEN has_calls THEN (SELECT version FROM functions) END,
         -- A query can name a collation that no column has.
         (SELECT sum(hashtext(concat_ws(' ', oid, collname, collnamespace, collversion))) FROM pg_collation WHERE oid >= 16384),
@@ -83,8 +83,8 @@ FROM muster.tables AS t CROSS JOIN triggers
 LEFT JOIN conflicts USING (schema_name, table_name)
 CROSS JOIN LATERAL (
     SELECT min(root_id) AS root_id, array_agg(c.oid ORDER BY c.oid) AS member_ids,
-        string_agg(concat_ws(' ', c.oid, c.relfilenode), ',' ORDER BY c.oid) AS version,
-        string_agg(concat_ws(' ', c.xmin, inheritance.xmin), ',' ORDER BY c.oid) AS history,
+        string_agg(concat_ws(' ', c.oid, c.relfilenode, inheritance.xmin), ',' ORDER BY c.oid) AS version,
+        string_agg(c.xmin::text, ',' ORDER BY c.oid) AS history,
         bool_and(c.relkind IN ('r', 'p') AND c.relpersistence = 'p') AS is_logged,
         bool_or(c.oid <> root_id AND NOT c.relispartition) AS has_inheritance,
         bool_and(c.relreplident = 'f') AS has_full_identity
@@ -154,7 +154,7 @@ CROSS JOIN LATERAL jsonb_build_object(
         ARRAY(SELECT p FROM pg_policy AS p WHERE polrelid = root.oid ORDER BY oid),
         ARRAY(SELECT m FROM pg_auth_members AS m ORDER BY roleid, member, grantor))) END) AS all_facts
 LEFT JOIN LATERAL (
-    SELECT concat_ws(' ', p.xmin, r.oid) AS history
+    SELECT r.oid, p.xmin::text AS history
     FROM pg_publication AS p JOIN pg_publication_rel AS r ON r.prpubid = p.oid
     WHERE p.pubname = 'muster' AND r.prrelid = root.oid AND r.prqual IS NULL AND r.prattrs IS NULL
       AND p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate
