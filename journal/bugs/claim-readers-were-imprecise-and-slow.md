@@ -12,7 +12,10 @@ claim, and an object claim was compared whole. The reachable code was computed a
 **Fix.** Policies and settings count. A writer needs a whole statement, and a member of a claim counts only if the code
 can read it. The code is listed once, and its writers follow from that graph.
 
+**A regression of that fix,** found by its independent test, by a model: a key of `jsonb_build_object` no longer named a
+claim, although `claims @> jsonb_build_object('depot_id', site)` reads it. It counts again in code that tests containment.
+
 **Cost.** None.
 
 **Tests.** `function_under_policy_uses_newer_claims.py`; `setting_passes_changed_claim.py`;
-`promotion_rejects_pending_writes.py`; `changed_claims_in_large_schema_stop_node.py`.
+`promotion_rejects_pending_writes.py`; `changed_claims_in_large_schema_stop_node.py`; `containment_reads_newer_claims.py`.

@@ -16,6 +16,10 @@ and before it reports an error of its data. If the hash differs, the node repeat
 **Found on the way.** New sessions made the differential test fail: after a trigger's `SET ROLE`, Muster's own functions
 were found only if their plans were cached. A mutation now always ends in the node's role.
 
-**Cost.** One scan of `pg_attribute` per session, per new state and per such error.
+**The first fix was incomplete.** Its independent test, by a model, widened a column of the trigger's own table. That
+renewed no state and raised no error, so `%TYPE` stored 1.2345 as 1.2300. If any function has `%TYPE` or `WHEN OTHERS`,
+each exclusive write now compares the hash.
 
-**Tests.** `widened_column_blocks_writes_with_trigger.py`; `push_differential.rs`.
+**Cost.** One scan of `pg_attribute` per session, per new state and per such error, or per exclusive write in such a database.
+
+**Tests.** `widened_column_blocks_writes_with_trigger.py`; `trigger_rounds_to_old_column_type.py`; `push_differential.rs`.

@@ -67,6 +67,12 @@ impl Error {
         self.get_code().is_some_and(|state| state.code() == "MU103")
     }
 
+    /// Whether `muster.refuse_timeout_handlers` has refused a push.
+    pub(crate) fn may_have_caught_lock_timeout(&self) -> bool {
+        matches!(self, Self::Postgres(cause)
+            if cause.as_db_error().and_then(|own| own.column()) == Some("muster_lock_timeout"))
+    }
+
     /// Whether the server or the link failed, so that the same call can succeed later.
     pub fn is_transient(&self) -> bool {
         match self {

@@ -5,6 +5,7 @@
 //! it again: first in parts, and then in [`Lane::Slow`] (journal/isolation.md). One owner never has
 //! all slow permits, and the statements of several owners take turns on the last one.
 
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -210,7 +211,24 @@ impl FairPool {
 
     /// The text of `expression` for the backend's row of [`ACTIVITY_SQL`], if it has one.
     async fn query_backend(&self, expression: &str, process_id: i32) -> Option<String> {
-        let sql = format!("SELECT concat({expression}) {ACTIVITY_SQL}");
+        self.query_monitor(format!("SELECT concat({expression}) {ACTIVITY_SQL}"), process_id).await
+    }
+
+    /// Cancels the backend's statement whenever it has waited `timeout` for a lock.
+    pub async fn cancel_lock_waits(&self, process_id: i32, timeout: Duration) -> Infallible {
+        let sql = format!(
+            "SELECT pg_cancel_backend(pid)::text FROM pg_locks
+             WHERE pid = $1 AND waitstart < clock_timestamp() - interval '{} ms' LIMIT 1",
+            timeout.as_millis()
+        );
+        loop {
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            self.query_monitor(sql.clone(), process_id).await;
+        }
+    }
+
+    /// `sql` has `process_id` as its parameter, and selects at most one text.
+    async fn query_monitor(&self, sql: String, process_id: i32) -> Option<String> {
         let query = async move |session: &mut DatabaseSession| {
             let statement = session.prepare(&sql).await?;
             Ok(session.get_client().query_opt(&statement, &[&process_id]).await?)

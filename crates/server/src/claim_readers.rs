@@ -54,8 +54,11 @@ fn names_claim(code: &str, claim: &str) -> bool {
 /// Returns the rest of `code` after each mention of `claim`: in a literal, a path or a setting, or
 /// as a field of a record that is filled from JSON.
 fn list_mentions<'a>(code: &'a str, claim: &str) -> Vec<&'a str> {
-    /// A key that is removed or created, and a column of a trigger's row.
-    const OTHER_PREFIXES: [&str; 4] = ["- '", "build_object('", "new.\"", "old.\""];
+    /// A key that is created or removed, and a column of a trigger's row.
+    const OTHER_PREFIXES: [&str; 4] = ["build_object('", "- '", "new.\"", "old.\""];
+    // A test of containment reads the keys of a created object.
+    let has_containment = ["@>", "<@", "jsonb_contain"].iter().any(|own| code.contains(own));
+    let other_prefixes = &OTHER_PREFIXES[usize::from(has_containment)..];
     let (claim, has_record) = (
         claim.to_lowercase(),
         ["to_record", "populate_record", "json_table"].iter().any(|own| code.contains(own)),
@@ -65,7 +68,7 @@ fn list_mentions<'a>(code: &'a str, claim: &str) -> Vec<&'a str> {
     let mentions = parts.filter(|(before, rest)| {
         let has_prefix = |prefixes: &[&str]| prefixes.iter().any(|own| before.ends_with(own));
         !rest.starts_with(is_name_part)
-            && (has_prefix(&["'", "\"", "{", "$.", "claim."]) && !has_prefix(&OTHER_PREFIXES)
+            && (has_prefix(&["'", "\"", "{", "$.", "claim."]) && !has_prefix(other_prefixes)
                 || has_record && !before.ends_with(is_name_part))
     });
     mentions.map(|(_, rest)| rest).collect()

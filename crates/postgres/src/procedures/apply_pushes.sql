@@ -57,6 +57,7 @@ DECLARE
     known_position jsonb;
     known_at_us bigint;
     node_role text := current_setting('role');
+    lock_deadline timestamptz := clock_timestamp() + nullif(current_setting('lock_timeout'), '0')::interval;
 BEGIN
     IF current_setting('muster.epochs_id', true) <> 'muster.epochs'::regclass::oid::text THEN
         RAISE cannot_connect_now USING MESSAGE = 'the database was restored from a dump';
@@ -337,6 +338,9 @@ BEGIN
         has_new_rejections := true;
     END LOOP;
 
+    IF exclusive_ids IS NOT NULL AND clock_timestamp() >= lock_deadline THEN
+        PERFORM muster.refuse_timeout_handlers(exclusive_ids[1]);
+    END IF;
     PERFORM muster.mark_push();
 
     -- A statement may have waited for DDL that the first check could not see yet.

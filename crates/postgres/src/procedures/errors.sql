@@ -11,6 +11,32 @@ BEGIN
     RAISE 'statement % of % affected more than 1 row', statement, mutation USING ERRCODE = 'MU001';
 END $$;
 
+-- For a write that has outlasted `lock_timeout`. If its code can catch that error, its outcome may be
+-- the handler's, so the node repeats it without the timeout.
+CREATE OR REPLACE FUNCTION muster.refuse_timeout_handlers(mutation_id bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (
+        SELECT FROM muster.mutations, muster.list_reachable_code(
+            ARRAY(SELECT own ->> 'sql' FROM jsonb_array_elements(statements) AS own), true)
+        WHERE id = mutation_id AND object_name IS NOT NULL
+          AND source ~* '\m(others|lock_not_available|object_not_in_prerequisite_state|55P03|55000|except|catch|eval)\M')
+    THEN
+        RAISE lock_not_available USING MESSAGE = 'a function of the write waits for a lock, or exceeds the time limit',
+            CONSTRAINT = 'muster_wait', COLUMN = 'muster_lock_timeout';
+    END IF;
+END $$;
+
+-- Whether `expression` calls nextval, also through functions.
+CREATE OR REPLACE FUNCTION muster.calls_nextval(expression text) RETURNS boolean LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+    RETURN EXISTS (
+        WITH RECURSIVE code (source) AS (
+            SELECT expression COLLATE "C"
+            UNION SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM code, muster.list_words(source) AS word
+            JOIN pg_proc ON proname = word AND oid >= 16384)
+        SELECT FROM code WHERE source ~* '\mnextval\M');
+END $$;
+
 -- Whether the mutation supplied the values that violate a constraint. If it gave none of them, the
 -- schema has changed under it, or the row violated the constraint before.
 CREATE OR REPLACE FUNCTION muster.has_caused_violation(
@@ -72,9 +98,7 @@ BEGIN
         WHERE conrelid = failed.oid AND conname = failed_constraint::name;
     END IF;
     SELECT array_agg(attname::text) AS names, bool_or(attgenerated <> '') AS is_generated,
-           array_agg(attname::text) FILTER (WHERE attidentity <> '' OR EXISTS (
-               SELECT FROM muster.list_reachable_code(ARRAY[pg_get_expr(adbin, adrelid)], false)
-               WHERE adbin IS NOT NULL AND source ~* '\mnextval\M')) AS serial_names
+           array_agg(attname::text) FILTER (WHERE attidentity <> '' OR muster.calls_nextval(pg_get_expr(adbin, adrelid))) AS serial_names
     INTO violated
     FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
     WHERE attrelid = failed.oid AND (attnum = ANY (numbers) OR attname = failed_column::name);

@@ -6,6 +6,7 @@
 --   effect_scope   the result of muster.describe_effect_scope
 --   name_version   the result of muster.read_name_version for `words` and `has_application_calls`
 --   column_version the result of muster.read_column_version, if it is exclusive
+--   may_hide_types a function may use an old type without an error, through `%TYPE` or a handler
 
 -- Changes with the DDL that discards no plan: a new table or function of one of the names, and the
 -- redefinition of a function whose result is a constant of a plan through an inlined one.
@@ -83,6 +84,8 @@ BEGIN
         'effect_scope', effect_scope - 'names',
         'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
         'words', words::text, 'has_application_calls', has_application_calls,
+        'may_hide_types', is_exclusive AND EXISTS (
+            SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND prosrc ~* '(%\s*type|\mothers)\M'),
         'column_version', CASE WHEN is_exclusive THEN muster.read_column_version() END,
         'name_version', muster.read_name_version(words, has_application_calls)));
 END $$;
@@ -108,6 +111,8 @@ BEGIN
     END IF;
     IF state ? 'change' THEN
         RAISE USING ERRCODE = state #>> '{change,code}', MESSAGE = state #>> '{change,message}';
+    ELSIF state -> 'may_hide_types' = 'true' THEN
+        state['column_version'] := to_jsonb(muster.read_column_version());
     END IF;
     RETURN state;
 EXCEPTION WHEN OTHERS OR query_canceled THEN

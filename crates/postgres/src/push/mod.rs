@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
+use tokio_postgres::error::SqlState;
 
 use self::batch::{Batch, BatchOutcome};
 pub use self::conditions::{Conditions, DecisionTime, EffectCheck, KnownState, list_target_keys};
@@ -30,7 +31,7 @@ use crate::stream::StreamHandle;
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The lock timeout is below PostgreSQL's default `deadlock_timeout`, so that in a deadlock the
 /// push, which is retried, gives way to the application's own transaction.
-const SETTINGS: &str = "SET lock_timeout = '500ms'";
+const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 
 const THROTTLE_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -58,7 +59,10 @@ impl Pusher {
     ) -> Self {
         let connection_count = options.push_connection_count.max(1);
         let commit_mode = if options.has_pipelined_commits { "off" } else { "on" };
-        let settings = format!("{SETTINGS}; SET synchronous_commit = {commit_mode}");
+        let settings = format!(
+            "SET lock_timeout = {}; SET synchronous_commit = {commit_mode}",
+            LOCK_TIMEOUT.as_millis()
+        );
         let shared = Arc::new(Shared {
             options: options.clone(),
             primary: primary.clone(),
@@ -117,12 +121,36 @@ impl Pusher {
     }
 }
 
+/// If a handler may have caught the lock timeout, `batch` runs again and the node cancels its lock waits
+/// instead. `WHEN OTHERS` does not catch a cancellation.
+async fn apply_batch(
+    shared: &Shared,
+    batch: &Batch,
+    session: &mut DatabaseSession,
+) -> Result<BatchOutcome, Error> {
+    let refusal = match batch.apply(session).await {
+        Err(error) if error.may_have_caught_lock_timeout() && session.is_reusable => error,
+        result => return result,
+    };
+    // A cancellation can arrive after its statement has ended.
+    session.is_reusable = false;
+    session.get_client().batch_execute("SET lock_timeout = 0").await?;
+    let cancellation = shared.pool.cancel_lock_waits(session.process_id, LOCK_TIMEOUT);
+    let result = tokio::select! {
+        result = batch.apply(session) => result,
+        never = cancellation => match never {},
+    };
+    result.map_err(|error| {
+        if error.get_code() == Some(&SqlState::QUERY_CANCELED) { refusal } else { error }
+    })
+}
+
 async fn apply_group(shared: &Shared, group: &Group) -> Result<BatchOutcome, Error> {
     let apply = async move |session: &mut DatabaseSession, turn: &Turn| {
         turn.set_time_slice(group.get_time_slice());
         // A session's epoch never changes, so the transaction runs in the one that is checked.
         match group.epoch.is_none_or(|expected| expected == session.epoch) {
-            true => Batch::new(group, &shared.options).apply(session).await,
+            true => apply_batch(shared, &Batch::new(group, &shared.options), session).await,
             false => Ok(BatchOutcome {
                 outcomes: vec![PushOutcome::OtherEpoch(session.epoch); group.jobs.len()],
                 is_exclusive: false,
