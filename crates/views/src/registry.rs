@@ -62,6 +62,8 @@ pub(crate) struct Registry {
     pub hydrated_bytes_max: usize,
     pub subscribed_bytes_max: usize,
     next_reclaim_at: Duration,
+    /// By how much the last new or large view that grew took the views beyond `subscribed_bytes_max`.
+    excess_bytes: usize,
 }
 
 /// A definition, its encoded parameters, and whether the view is a large set.
@@ -132,6 +134,7 @@ impl Registry {
             hydrated_bytes_max: options.memory_bytes_max,
             subscribed_bytes_max: get_subscribed_bytes_max(options.memory_bytes_max),
             next_reclaim_at: Duration::ZERO,
+            excess_bytes: 0,
             requested_sets: BTreeSet::new(),
             flushed_sets: BTreeSet::new(),
             large_sets: options.large_sets,
@@ -484,14 +487,22 @@ impl Registry {
             return;
         }
         let budget = if is_subscribed { self.hydrated_bytes_max } else { self.memory_bytes_max };
+        let is_small_list =
+            is_subscribed && registered.hydration.is_none() && size <= SMALL_VIEW_BYTES_MAX;
         let total_max = match registered.hydration {
             // Large views leave room for the small ones of other devices.
             Some(_) if size > SMALL_VIEW_BYTES_MAX => budget - budget / 32,
-            _ => self.subscribed_bytes_max.saturating_add(size),
+            // A small list that a device is showing outlasts the views that have filled the budget.
+            _ if is_small_list => {
+                self.subscribed_bytes_max.saturating_add(budget / 32 + self.excess_bytes + size)
+            }
+            _ => self.subscribed_bytes_max.saturating_add(size.min(SMALL_VIEW_BYTES_MAX)),
         };
         self.reclaim_memory(total_max);
         if self.memory_bytes > total_max {
             self.fail_view(id, &ViewError::OutOfMemory);
+        } else if !is_small_list {
+            self.excess_bytes = self.memory_bytes.saturating_sub(self.subscribed_bytes_max);
         }
     }
 

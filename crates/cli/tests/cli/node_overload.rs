@@ -195,6 +195,7 @@ fn views_beyond_the_memory_budget_are_refused_and_existing_ones_stay_live() {
     assert!(error.expect("a view is refused").retry_after_ms > 0);
     device.start_job(6);
     cluster.wait_until_settled(&mut device);
+    assert_eq!(cluster.nodes[0].read_metric("muster_sessions"), 2.0, "the large views were freed");
 
     drop(connection);
     device.subscribe("depot_sites_by_name", json!({"name_start": "S"}));
