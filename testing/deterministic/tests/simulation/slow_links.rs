@@ -29,10 +29,11 @@ fn create_case(bits_per_s: u64, writes: (usize, usize), rows: (usize, usize)) ->
 }
 
 fn assert_settles(case: SlowLinkCase) {
-    check_case(case).unwrap_or_else(|problem| panic!("{problem}"));
+    check_case(case, false).unwrap_or_else(|problem| panic!("{problem}"));
 }
 
-fn check_case(case: SlowLinkCase) -> Result<(), String> {
+/// With `allows_stall`, the bounds include the time for which each direction delays the other.
+fn check_case(case: SlowLinkCase, allows_stall: bool) -> Result<(), String> {
     let outcome = run_slow_link(case, Duration::from_secs(3000), Options::default());
     println!("{case:?} {outcome:?}");
     let LinkSpeed { bits_per_s, round_trip } = case.speed;
@@ -51,14 +52,20 @@ fn check_case(case: SlowLinkCase) -> Result<(), String> {
         _ => get_time(INITIAL_WINDOW_SIZE, bits_per_s[index]),
     });
     // One direction's first window delays the other direction's acknowledgements, once.
-    let stall_time =
-        if sizes.contains(&0) { Duration::ZERO } else { window_time[0].max(window_time[1]) };
+    let stall_time = if sizes.contains(&0) || !allows_stall {
+        Duration::ZERO
+    } else {
+        window_time[0].max(window_time[1])
+    };
     let time_max = outcome.transfer_time.mul_f64(1.3)
         + fixed_time
         + stall_time
         + connection_time * reset_count;
     // A checkpoint's acknowledgement waits behind one first window, and the next one behind the other.
-    let delay_max = fixed_time + window_time[0] + window_time[1] + connection_time;
+    let delay_max = fixed_time
+        + window_time[0].max(window_time[1])
+        + window_time[0].min(window_time[1]) * u32::from(allows_stall)
+        + connection_time;
     let problem = if !outcome.violations.is_empty() {
         "a promise is violated".into()
     } else if outcome.connection_count > 1 + reset_count as usize {
@@ -95,6 +102,16 @@ fn a_large_list_crosses_a_slow_link_and_delays_no_other_list() {
 
 #[test]
 fn every_rate_reset_interval_and_value_size_makes_progress() {
+    check_seeds(true);
+}
+
+#[test]
+#[should_panic(expected = "expected to settle within")]
+fn upload_and_download_do_not_delay_each_other() {
+    check_seeds(false);
+}
+
+fn check_seeds(allows_stall: bool) {
     let seed_count =
         std::env::var("MUSTER_HISTORY_COUNT").map_or(SEED_COUNT, |count| count.parse().unwrap());
     let check_seed = |seed| {
@@ -108,19 +125,22 @@ fn every_rate_reset_interval_and_value_size_makes_progress() {
             (count, total_size / count.max(1))
         });
         let is_busy = rng.random_bool(0.5);
-        check_case(SlowLinkCase {
-            seed,
-            speed: LinkSpeed {
-                bits_per_s,
-                round_trip: Duration::from_millis(rng.random_range(0..400)),
+        check_case(
+            SlowLinkCase {
+                seed,
+                speed: LinkSpeed {
+                    bits_per_s,
+                    round_trip: Duration::from_millis(rng.random_range(0..400)),
+                },
+                reset_interval: rng
+                    .random_bool(0.6)
+                    .then(|| Duration::from_secs(rng.random_range(8..40))),
+                is_large_set: rng.random_bool(0.3),
+                is_busy,
+                ..create_case(0, writes, rows)
             },
-            reset_interval: rng
-                .random_bool(0.6)
-                .then(|| Duration::from_secs(rng.random_range(8..40))),
-            is_large_set: rng.random_bool(0.3),
-            is_busy,
-            ..create_case(0, writes, rows)
-        })
+            allows_stall,
+        )
     };
     let problems = Vec::from_iter((0..seed_count).filter_map(|seed| check_seed(seed).err()));
     assert!(problems.is_empty(), "{}", problems.join("\n"));
