@@ -93,7 +93,7 @@ In three pairs of simultaneous runs on PostgreSQL 18 at 11,300/s (busy machine, 
 disk showed nothing (1.5 and 1.4 s), with a quarter of the pushes' time in `WALWrite`. On 15, only a checkpoint or creating a slot writes that record, so it keeps the stall.
 
 A model found these by reading: a subscriber took the tables' descriptions just after subscribing, so it could have decoded a row with a later description; one failed `accept` ended
-the offer; and the token was a bind parameter, which PostgreSQL can log. The first two have no test, because they need a thread to be preempted between two statements, or no free file descriptor.
+the offer; and the token was a bind parameter, which PostgreSQL can log. The first has no test, because it needs a thread to be preempted between two statements. `relay_survives_file_limit.py` tests the second.
 
 ## Abandoned slots
 

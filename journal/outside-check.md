@@ -38,11 +38,11 @@ A trigger keeps the pushes waiting. The first version of that trigger missed wri
 | An argument that `to_tsquery`, `jsonpath`, `date_trunc` or a trigger's `CASE` refused made the write wait for ever | Fixed and checked again |
 | A `NOT EXISTS` list lacked or gained a row beside a pending write, and did not say that it awaits confirmation | Fixed and checked again |
 | A new ticket enters a join through an old image of its project, although the query has confirmed that the project's other tickets left | The result now awaits confirmation. The row still enters, because no data on the device disproves the project |
-| The access check accepts `UPDATE sites ... WHERE id = :id AND tenant_id = :auth_tenant; DELETE FROM jobs WHERE id = :id`. With integer keys, the owner of site 7 deletes any tenant's job 7 | Open |
-| A deployment asks nothing if it tightens and renames a query, or removes or masks a column, and the old catalog goes on serving the old rows | Open |
-| Without an image of the row that links to it, a guard depends on every rejected write of the linked table, so an independent write is rejected and reported | Open |
-| A new column whose default violates its domain rejects a queued insert, which should wait | Open |
-| With a token that lacks a claim, a derived query shows `error` while its parent shows `hidden`. Neither has rows | Open |
+| The access check accepts `UPDATE sites ... WHERE id = :id AND tenant_id = :auth_tenant; DELETE FROM jobs WHERE id = :id`. With integer keys, the owner of site 7 deletes any tenant's job 7 | Fixed: `key_of_one_table_does_not_restrict_an_unrelated_table` |
+| A deployment asks nothing if it tightens and renames a query, or removes or masks a column, and the old catalog goes on serving the old rows | Fixed: `deployment_that_removes_a_definition_or_a_column_must_keep_or_retire_the_old_one` |
+| Without an image of the row that links to it, a guard depends on every rejected write of the linked table, so an independent write is rejected and reported | See `bugs/linked-guard-rejects-independent-write.md` |
+| A new column whose default violates its domain rejects a queued insert, which should wait | Fixed: `default_that_fails_by_itself_makes_an_insert_wait` |
+| With a token that lacks a claim, a derived query shows `error` while its parent shows `hidden`. Neither has rows | Fixed: `a_query_is_hidden_while_an_unverified_token_lacks_its_claim` |
 
 ## Review of the changed tests
 

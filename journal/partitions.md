@@ -91,5 +91,5 @@ devices whose views had been evicted never returned. Both now share the higher l
 ## Not done
 
 - Every node decodes every change, and every partition looks it up. Dropping a change earlier needs undecoded rows in the buffer for fetches; decoding was 7% of the nodes' CPU in `roofline.md`.
-- Scaling from 2 to 8 nodes, and a drain, an added node and a rolling restart at full size, were not measured. Neither was the move of connected devices, which also has no test of its own.
+- Scaling from 2 to 8 nodes, and a drain, an added node and a rolling restart at full size, were not measured. Neither was the move of connected devices, which `node_placement.rs` tests.
 - A moved device's views stay maintained on its old node until memory is short.
