@@ -80,9 +80,10 @@ fn create_technicians(cluster: &Cluster) {
     cluster.run_sql(&statements.collect::<String>());
 }
 
+/// Returns when every device has written its backlog.
 fn spawn_devices(cluster: &Cluster, runtime: &Runtime, schedule_count: u64) -> Vec<JoinHandle<()>> {
-    let start = std::sync::Arc::new(tokio::sync::Barrier::new(DEVICE_COUNT as usize));
-    Vec::from_iter(TECHNICIAN_IDS.map(|id| {
+    let start = std::sync::Arc::new(tokio::sync::Barrier::new(DEVICE_COUNT as usize + 1));
+    let devices = Vec::from_iter(TECHNICIAN_IDS.map(|id| {
         let DeviceOptions { store_path, urls, token, .. } = cluster.get_device_options(id);
         runtime.spawn(run_device(
             Options::new(store_path, urls, token),
@@ -90,7 +91,9 @@ fn spawn_devices(cluster: &Cluster, runtime: &Runtime, schedule_count: u64) -> V
             schedule_count,
             start.clone(),
         ))
-    }))
+    }));
+    runtime.block_on(async { tokio::time::timeout(10 * TIMEOUT, start.wait()).await }).unwrap();
+    devices
 }
 
 fn wait_for_devices(cluster: &Cluster, runtime: &Runtime, devices: Vec<JoinHandle<()>>) {
@@ -250,7 +253,9 @@ fn node_without_its_stream_stops_reporting_current_and_sends_devices_elsewhere()
     stream.set_holding(true);
     device
         .wait_until("the list is stale", |device, _| device.get_result(JOBS)["status"] == "stale");
-    assert_contains(&cluster.nodes[0].request_admin_path("/ready").unwrap(), "503");
+    wait_until("the node is not ready", || {
+        cluster.nodes[0].request_admin_path("/ready").unwrap().contains("503")
+    });
     let hello = create_hello(&cluster.create_token(2, json!({})), Vec::new());
     let error = RawConnection::open(&cluster.nodes[0], hello.clone()).receive_close();
     assert_eq!(error.code, ErrorCode::StreamLost);
