@@ -40,6 +40,8 @@ GUARDS = [
     "EXISTS (SELECT FROM (SELECT count(*) FROM versions{n} WHERE note_id = :id) AS u WHERE count = :seen::int)",
     "EXISTS (SELECT FROM unnest(ARRAY[revision]) AS u (x) WHERE x = :seen::int)",
     "EXISTS (WITH u AS (SELECT :seen::int AS x) SELECT FROM u WHERE x = revision)",
+    "EXISTS (SELECT FROM generate_series(revision, :seen::int))",
+    "NOT EXISTS (SELECT FROM generate_series(1, revision) OFFSET :seen::int)",
 ]
 # Nothing shows which rows these read, so they may also reject the edits of the second note.
 TABLE_WIDE_GUARDS = [

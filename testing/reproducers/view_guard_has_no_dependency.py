@@ -1,4 +1,4 @@
-"""The edit after a rejected one overwrites another writer if its guard reads a view.
+"""Regression test: the edit after a rejected one overwrites another writer if its guard reads a view.
 
 Control: the guard reads the table.
 """
@@ -12,4 +12,4 @@ def check(cluster, has_trigger):
     check_second_edit(cluster, f"-- access: public\n{EDIT_SQL} EXISTS (SELECT FROM {relation} AS n WHERE n.id = :id AND n.revision = :seen)")
 
 
-run_reproducer(check, known_failure="the second edit overwrote the other writer")
+run_reproducer(check)

@@ -130,8 +130,11 @@ impl<'a> Compiler<'a> {
             if !predictions.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, predictions)).to_string().as_bytes()));
             }
-            let names =
-                Vec::from_iter(plan.statements.iter().flat_map(|own| &own.generated_columns));
+            let names = Vec::from_iter(
+                plan.statements
+                    .iter()
+                    .flat_map(|own| own.generated_columns.iter().chain(&own.indirect_relations)),
+            );
             if !names.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, names)).to_string().as_bytes()));
             }
@@ -328,12 +331,13 @@ impl<'a> Compiler<'a> {
         definition.annotations.add_defaults(&self.default_annotations);
         let mut mutation = compile_mutation(self.schema, &definition, &mut self.references)?;
         check_parameter_types(self.schema, &definition, &mutation.plan)?;
-        // Predictions and generated columns do not change what the SQL does, so the id omits them.
+        // The fields that are cleared here do not change what the SQL does, so the id omits them.
         compute_id(&mutation.plan, source.line)?;
         let mut identity = mutation.plan.clone();
         for statement in &mut identity.statements {
             statement.predictions.clear();
             statement.generated_columns.clear();
+            statement.indirect_relations.clear();
         }
         mutation.plan.id = compute_id(&identity, source.line)?;
         self.add_statements(MUTATIONS_FILE, &definition, &mutation.plan.parameters, "");

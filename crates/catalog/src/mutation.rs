@@ -24,7 +24,7 @@ use crate::binder::{
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Problem, Result};
 use crate::expr_tree::{contains_unknown, reads_rows};
-use crate::schema::{ColumnDefault, Schema};
+use crate::schema::{ColumnDefault, Schema, TableKind};
 use crate::source::StatementText;
 use crate::syntax::{self, FromItem, Node, NodeKind, Select, SelectItem, parse_expression};
 
@@ -103,6 +103,12 @@ pub(crate) fn compile_mutation<'a>(
         parameter_types = bound.binder.parameter_types;
     }
     let parameters = definition.create_parameters(&parameter_types)?;
+    for statement in &mut statements {
+        let names =
+            statement.create_outline(&parameters).relations.into_iter().map(|own| own.table_name);
+        statement.indirect_relations =
+            names.filter(|own| is_indirect_relation(schema, own)).collect();
+    }
     let relations: Vec<_> = writes.iter().flat_map(|own| &own.statement.relations).collect();
     definition.check_annotations(&relations)?;
     let free_values = check_mutation_access(&definition.get_access(), &writes, references)?;
@@ -117,6 +123,12 @@ pub(crate) fn compile_mutation<'a>(
     let plan =
         MutationPlan { id: DefinitionId::default(), name, parameters, statements, policy_role };
     Ok(CompiledMutation { plan, free_values })
+}
+
+fn is_indirect_relation(schema: &Schema, name: &str) -> bool {
+    use TableKind::*;
+    let mut tables = schema.tables.iter().filter(|own| *own.name.name == *name);
+    tables.any(|own| matches!(own.kind, View | Partition | InheritanceParent))
 }
 
 /// The indexes of the statements of a stored `plan` that may affect any number of rows only because

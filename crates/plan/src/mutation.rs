@@ -40,6 +40,10 @@ pub struct Statement {
     /// The generated columns that read an updated one. The id does not cover them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub generated_columns: Vec<Name>,
+    /// The views, partitions and parent tables that it reads, whose rows are written under another
+    /// name. The id does not cover them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub indirect_relations: Vec<Name>,
     /// `None` for exactly one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub row_count: Option<RowCount>,

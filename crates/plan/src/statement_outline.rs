@@ -5,11 +5,16 @@
 
 mod comparisons;
 mod conditions;
+mod indirect_operands;
 
 use std::ops::Range;
 
+use self::indirect_operands::DerivedTable;
 use crate::statement_tokens::{Token, split_tokens};
 use crate::{Action, Expr, Function, Name, Parameter, Statement, Type};
+
+/// In place of a column's name, which rows a table has. Inserts and deletes write it.
+pub const ROW_SET: &str = "*";
 
 const JOIN_KEYWORDS: &[&str] =
     &["join", "inner", "left", "right", "full", "outer", "cross", "lateral"];
@@ -49,6 +54,10 @@ pub struct GuardedRelation {
     pub table_sql: String,
     /// The names in conditions on an argument. Those that are columns of the table are compared with it.
     pub compared_columns: Vec<Name>,
+    /// Like `compared_columns`, for comparisons through a derived table or an aggregate.
+    pub indirect_columns: Vec<Name>,
+    /// It is inside a derived table, so the conditions outside that cannot name its rows.
+    pub is_hidden: bool,
     /// The names in conditions that equate two columns, also in alternatives.
     pub joined_columns: Vec<Name>,
     /// `(column, parameter index)` of each condition `column = parameter` that its rows must meet.
@@ -86,6 +95,17 @@ pub struct Operand {
     pub outer_relations: Vec<usize>,
     /// Each subquery of the condition that selects it, from its FROM on, the innermost first.
     pub subquery_ranges: Vec<Range<usize>>,
+    pub rows: OperandRows,
+}
+
+/// The rows of its relations that determine an operand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OperandRows {
+    /// The one for which the condition is evaluated.
+    Current,
+    Any,
+    /// It adds nothing if the relation's equalities and joins give a unique key.
+    AnyUnlessUnique,
 }
 
 /// One occurrence of a parameter.
@@ -141,6 +161,9 @@ impl Statement {
             outline,
             inserted_values: Vec::new(),
             assigned_column: None,
+            derived_tables: Vec::new(),
+            group_operands: Vec::new(),
+            has_unknown_form: false,
         };
         reader.read_statement();
         reader.outline
@@ -157,6 +180,12 @@ struct Reader<'a> {
     inserted_values: Vec<(Name, Range<usize>)>,
     /// The column whose new value is being read.
     assigned_column: Option<Name>,
+    /// Those of the block that is being read, and of the blocks around it.
+    derived_tables: Vec<DerivedTable>,
+    /// What the aggregates read, while HAVING is being read.
+    group_operands: Vec<Operand>,
+    /// The subquery that is being read has a form whose names cannot be attributed to its tables.
+    has_unknown_form: bool,
 }
 
 impl Reader<'_> {

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use muster_overlay::{Mutation, MutationImages};
 use muster_plan::{
-    Action, DefinitionId, Expr, MutationPlan, Name, Operand, RowCount, StatementOutline, Table,
-    Value,
+    Action, DefinitionId, Expr, MutationPlan, Name, Operand, ROW_SET, RowCount, StatementOutline,
+    Table, Value,
 };
 
 use super::column_logs::{ColumnLog, Writer};
@@ -86,11 +86,17 @@ impl Dependencies {
         let tables = Vec::from_iter(self.tables.iter().map(|own| &own.table));
         let mut reads = Vec::new();
         let relations = call.outline.relations.iter().enumerate();
-        for (index, relation) in relations.filter(|(_, own)| !own.compared_columns.is_empty()) {
+        for (index, relation) in
+            relations.filter(|(_, own)| own.compared_columns.len() + own.indirect_columns.len() > 0)
+        {
+            // Only the server knows which values it shows.
+            let is_indirect = call.statement.indirect_relations.contains(&relation.table_name);
             for (table_index, table) in tables.iter().enumerate() {
-                if is_relation_of(relation, &table.name) {
+                if is_indirect {
+                    reads.push((table_index, None, Arc::default()));
+                } else if is_relation_of(relation, &table.name) {
                     let selector = Arc::new(call.select_guard_rows(index, table, &tables));
-                    reads.push((table_index, relation, selector));
+                    reads.push((table_index, Some(relation), selector));
                 }
             }
         }
@@ -99,7 +105,11 @@ impl Dependencies {
             let TableWriters { updated_columns, rows, logs, .. } = &mut self.tables[table_index];
             // The table's own name stands for its whole row.
             let is_compared = |name: &Name| {
-                relation.compared_columns.iter().any(|own| own == name || *own == relation.alias)
+                relation.is_none_or(|relation| {
+                    let mut names =
+                        relation.compared_columns.iter().chain(&relation.indirect_columns);
+                    names.any(|own| own == name || *own == relation.alias && **name != *ROW_SET)
+                })
             };
             if let Some(writers) = selector.key.as_ref().and_then(|key| rows.get(key)) {
                 earlier_ids.extend(writers.iter_ids(is_compared));
@@ -157,13 +167,16 @@ impl Dependencies {
         let is_rejected = self.rejected_ids.contains(&id);
         if is_insert {
             let selector = Arc::new(call.select_inserted_row(table));
-            for name in statement.iter_inserted_columns() {
+            for name in statement.iter_inserted_columns().chain([&ROW_SET.into()]) {
                 add_to_log(name, WriterKind::KeylessInsert, &selector, false);
             }
             let writers = selector.key.clone().map(|key| rows.entry(key).or_default());
             if let Some(writers) = writers.filter(|own| !is_rejected || own.insert.is_none()) {
                 writers.insert = Some((id, call.mutation.plan.clone(), index));
             }
+        } else if statement.action == Action::Delete {
+            let selector = Arc::new(call.select_target_rows(table));
+            add_to_log(&ROW_SET.into(), WriterKind::KeylessUpdate, &selector, false);
         }
         if call.outline.updated_columns.is_empty() {
             return;

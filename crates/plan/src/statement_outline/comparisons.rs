@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::conditions::{Context, Operands};
-use super::{ArgumentComparison, Operand, Reader, StatementOutline, is_amount};
+use super::{ArgumentComparison, Operand, OperandRows, Reader, StatementOutline, is_amount};
 use crate::statement_tokens::Token;
 use crate::{Action, Name, Type};
 
@@ -49,7 +49,10 @@ impl Reader<'_> {
             self.tokens[range.clone()].iter().any(|own| own.is_any(&["<", "<=", ">", ">="]));
         let parameters = self.list_parameters(operands.parameter_positions.clone());
         let parameters = parameters.chain(operands.inserted_parameters.iter().copied());
-        let arguments = Vec::from_iter(parameters.filter(|&own| !self.parameters[own].is_claim));
+        let is_argument = |own: &usize| !self.parameters[*own].is_claim;
+        let mut arguments = Vec::from_iter(parameters.filter(is_argument));
+        let is_direct = !arguments.is_empty();
+        arguments.extend(operands.indirect_parameters.iter().copied().filter(is_argument));
         let has_argument = |Operand { name, .. }: &&Operand| {
             // `best = CASE WHEN best < :score THEN :score ELSE best END` suits any value of the
             // column. In `SET stock = stock - :count WHERE stock >= :count`, the argument is an amount.
@@ -57,10 +60,19 @@ impl Reader<'_> {
             !(is_range && self.assigned_column.as_ref() == Some(name))
                 && arguments.iter().any(|&own| !(is_range && self.is_added_to(name, own)))
         };
-        let compared = Vec::from_iter(operands.names.iter().filter(has_argument).cloned());
-        for Operand { name, relations, outer_relations, .. } in &compared {
+        // In `(SELECT sum(amount) ...) >= :amount`, the argument is an amount too.
+        let is_balance = is_range && range.clone().any(|own| self.is_at(own, &["sum"]));
+        let indirect =
+            operands.indirect_names.iter().chain(&self.group_operands).filter(|_| !is_balance);
+        let compared =
+            Vec::from_iter(operands.names.iter().chain(indirect).filter(has_argument).cloned());
+        for Operand { name, relations, outer_relations, rows, .. } in &compared {
             for &index in relations.iter().chain(outer_relations) {
-                self.outline.relations[index].compared_columns.push(name.clone());
+                let relation = &mut self.outline.relations[index];
+                match is_direct && *rows == OperandRows::Current {
+                    true => relation.compared_columns.push(name.clone()),
+                    false => relation.indirect_columns.push(name.clone()),
+                }
             }
         }
         if compared.iter().all(|own| own.relations.len() + own.outer_relations.len() == 0) {
@@ -69,7 +81,9 @@ impl Reader<'_> {
         let optional_parameter = self.find_optional_parameter(operands).filter(|_| !is_value);
         self.outline.comparisons.push(ArgumentComparison {
             range: self.ranges[range.start].start..self.ranges[range.end - 1].end,
-            result_if_different: self.find_result_if_different(range, optional_parameter.is_some()),
+            result_if_different: self
+                .find_result_if_different(range, optional_parameter.is_some())
+                .filter(|_| is_direct),
             optional_parameter,
             is_required: context.is_required,
             is_value,
@@ -125,7 +139,7 @@ impl Reader<'_> {
     }
 
     /// Whether the token is a name, other than that of a function, a type or a table.
-    fn is_column(&self, position: usize) -> bool {
+    pub(super) fn is_column(&self, position: usize) -> bool {
         self.tokens[position].get_name().is_some()
             && !self.is_at(position, &["any", "all", "as", "array", "null", "true", "false"])
             && !self.is_at(position + 1, &["(", "."])

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use super::comparisons::{COMPARISON_KEYWORDS, OPERATORS};
-use super::{CLAUSE_KEYWORDS, JOIN_KEYWORDS, Operand, Reader};
+use super::{CLAUSE_KEYWORDS, JOIN_KEYWORDS, Operand, OperandRows, Reader};
 use crate::Name;
 use crate::statement_tokens::Token;
 
-const SET_OPERATORS: &[&str] = &["union", "intersect", "except"];
+pub(super) const SET_OPERATORS: &[&str] = &["union", "intersect", "except"];
 
 /// Where a condition stands. The numbers are indexes of relations.
 #[derive(Clone, Copy)]
@@ -32,6 +32,11 @@ pub(super) struct Operands {
     pub parameter_positions: Vec<usize>,
     /// The parameters in the values of the columns of `excluded` that it names.
     pub inserted_parameters: Vec<usize>,
+    /// Those that it reads through derived tables and aggregates.
+    pub indirect_names: Vec<Operand>,
+    pub indirect_parameters: Vec<usize>,
+    /// One of `names` may be a derived table's column, which says nothing about a table's rows.
+    pub has_derived_name: bool,
 }
 
 impl Reader<'_> {
@@ -45,21 +50,16 @@ impl Reader<'_> {
         first_constrained: Option<usize>,
     ) -> Vec<usize> {
         let is_required = first_constrained == Some(0);
-        let first_constrained = first_constrained.unwrap_or(self.outline.relations.len());
+        let first_relation = self.outline.relations.len();
+        let first_constrained = first_constrained.unwrap_or(first_relation);
         let from = self.find_top(range.clone(), &["from", "using", "where"]);
         let tail = self.find_top(from..range.end, &["group", "having", "order", "limit", "for"]);
         let filter = self.find_top(from..tail, &["where"]);
         let (mut conditions, mut join_kind) = (Vec::new(), from);
         for item in self.split_top(from + 1..filter, &[",", "join"]) {
             let count = self.outline.relations.len();
-            let start = item.start + usize::from(self.is_at(item.start, &["lateral"]));
-            if self.is_at(start, &["("]) {
-                let visible = &[&scope, outer].concat();
-                let context = self.create_value_context(&scope, visible);
-                self.read_operands(start..item.end, context, &mut Operands::default());
-            } else {
-                self.read_table(item.clone());
-            }
+            let visible = &[&scope, outer].concat();
+            self.read_from_item(item.clone(), self.create_value_context(&scope, visible));
             scope.extend(count..self.outline.relations.len());
             let constraint = match self.tokens[join_kind] {
                 Token::Word("left") => (count, false),
@@ -85,7 +85,16 @@ impl Reader<'_> {
                 is_required,
                 is_in_value: false,
             };
+            let operand_count = self.group_operands.len();
+            if condition.start > having {
+                self.group_operands.extend(self.list_row_set_operands(
+                    &range,
+                    first_relation,
+                    OperandRows::Any,
+                ));
+            }
             self.read_condition(condition, context);
+            self.group_operands.truncate(operand_count);
         }
         scope
     }
@@ -182,10 +191,13 @@ impl Reader<'_> {
         } else {
             self.read_operands(range.clone(), context, &mut operands);
         }
+        self.read_comparison(&range, context, &operands, false);
+        let first_constrained =
+            if operands.has_derived_name { usize::MAX } else { context.first_constrained };
+        let context = Context { first_constrained, ..context };
         if operands.parameter_positions.is_empty() && operands.inserted_parameters.is_empty() {
             self.read_join(&range, context, &operands.names);
         } else {
-            self.read_comparison(&range, context, &operands, false);
             self.read_equalities(range.clone(), context);
             self.read_plain_comparison(range, operands);
         }
@@ -226,16 +238,19 @@ impl Reader<'_> {
         self.is_at(position, &["select", "with"])
     }
 
-    fn read_operands(&mut self, range: Range<usize>, context: Context, operands: &mut Operands) {
+    pub(super) fn read_operands(
+        &mut self,
+        range: Range<usize>,
+        context: Context,
+        operands: &mut Operands,
+    ) {
         let mut position = range.start;
         while position < range.end {
             if self.is_at(position, &["("]) {
                 let inner = position + 1..self.find_group_end(position);
                 position = inner.end;
                 if self.is_subquery(inner.start) {
-                    for branch in self.split_top(inner, SET_OPERATORS) {
-                        self.read_subquery(branch, context, operands);
-                    }
+                    self.read_branches(inner, context, operands);
                 } else if context.is_in_value {
                     for part in self.split_top(inner, &[","]) {
                         self.read_value(part, context, operands);
@@ -288,27 +303,68 @@ impl Reader<'_> {
             } else if let Some(&index) = context.visible.iter().find(has_alias) {
                 relations = vec![index];
             }
+            if !context
+                .visible
+                .iter()
+                .any(|own| has_alias(&own) && !self.outline.relations[*own].is_hidden)
+            {
+                self.read_derived_name(position, &name, operands);
+            }
             // Any other qualifier is the alias of a subquery, whose tables are in the scope.
             outer_relations.clear();
+        } else {
+            self.read_derived_name(position, &name, operands);
         }
         operands.names.push(Operand {
             name,
             relations,
             outer_relations,
             subquery_ranges: Vec::new(),
+            rows: OperandRows::Current,
         });
+    }
+
+    /// Reads a subquery with all branches of its set operations.
+    fn read_branches(&mut self, range: Range<usize>, context: Context, operands: &mut Operands) {
+        let (first_relation, is_with) =
+            (self.outline.relations.len(), self.is_at(range.start, &["with"]));
+        let outer_has_unknown_form = std::mem::replace(&mut self.has_unknown_form, is_with);
+        for branch in self.split_top(range.clone(), SET_OPERATORS) {
+            // The queries of WITH, or a branch in parentheses.
+            let select = self.find_top(branch.clone(), &["select"]);
+            self.read_operands(
+                self.find_top(branch.start..select, &["("])..select,
+                context,
+                operands,
+            );
+            if select < branch.end {
+                self.read_subquery(select..branch.end, context, operands);
+            }
+        }
+        self.read_row_set(&range, first_relation, context.visible, operands);
+        if std::mem::replace(&mut self.has_unknown_form, outer_has_unknown_form)
+            && context.is_in_value
+        {
+            self.read_comparison(&(range.start - 1..range.end + 1), context, operands, true);
+        }
     }
 
     /// The names in the select list are operands of the comparison around the subquery.
     fn read_subquery(&mut self, range: Range<usize>, context: Context, operands: &mut Operands) {
-        let visible = context.visible;
+        let (visible, derived_count) = (context.visible, self.derived_tables.len());
         let scope = &self.read_block(range.clone(), Vec::new(), visible, None);
         let from = self.find_top(range.clone(), &["from", "where"]);
         let (visible, name_count) = (&[scope, visible].concat(), operands.names.len());
         let context = self.make_optional(Context { scope, visible, ..context });
-        for item in self.split_top(self.find_top(range.clone(), &["select"]) + 1..from, &[","]) {
+        for item in self.list_selected_items(&range) {
+            if self.is_at(item.end - 1, &["*"]) {
+                self.derived_tables[derived_count..]
+                    .iter()
+                    .for_each(|own| own.add_operands(operands));
+            }
             self.read_value(item, context, operands);
         }
+        self.derived_tables.truncate(derived_count);
         for operand in &mut operands.names[name_count..] {
             operand.subquery_ranges.push(self.ranges[from - 1].end..self.ranges[range.end - 1].end);
         }

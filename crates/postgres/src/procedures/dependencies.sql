@@ -33,42 +33,102 @@ END $$;
 -- The `table`, the known columns of a `key`, and the `written` columns of each statement of
 -- `rejections`. A rejection names its mutation, so each version with those parameters counts. Without
 -- one, the object is empty and stands for any value. A device lists at most 128 rejected writers of a
--- column, so that many stand for every row.
+-- column, so that many stand for every row. Inserts and deletes also write `*`, which rows the table has.
 CREATE OR REPLACE FUNCTION muster.list_rejected_statements(rejections jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (
         SELECT jsonb_agg(DISTINCT jsonb_strip_nulls(jsonb_build_object(
-            'table', statement -> 'table', 'written', statement -> 'written', 'key', key, 'is_approximate', is_approximate)))
+            'table', statement -> 'table', 'key', key, 'is_approximate', is_approximate,
+            'written', CASE WHEN is_row_set THEN '["*"]' ELSE statement -> 'written' END)))
         FROM jsonb_array_elements(rejections) AS rejection
         LEFT JOIN muster.mutations ON name = rejection ->> 'mutation' AND rejection -> 'arguments' ?& parameter_names
         LEFT JOIN jsonb_array_elements(statements) AS statement ON true,
         LATERAL (SELECT ARRAY(SELECT rejection -> 'arguments' ->> own_name FROM unnest(parameter_names) AS own_name)) AS a (own),
         LATERAL (
-            SELECT NULL::jsonb, false WHERE jsonb_array_length(rejections) >= 128
+            SELECT NULL::jsonb, false, true WHERE statement ->> 'action' IN ('Insert', 'Delete')
             UNION ALL
-            SELECT muster.create_key(statement, own), false
+            SELECT NULL, false, false WHERE jsonb_array_length(rejections) >= 128
+            UNION ALL
+            SELECT muster.create_key(statement, own), false, false
             WHERE (statement ->> 'action' = 'Insert' AND statement -> 'key' = 'null') IS NOT TRUE
             UNION ALL
-            SELECT muster.list_unique_keys(statement, own), true) AS k (key, is_approximate));
+            SELECT muster.list_unique_keys(statement, own), true, false) AS k (key, is_approximate, is_row_set));
+END $$;
+
+-- The columns of tables that a relation shows as `column_name`. That can be `*` for which rows it has, or NULL for
+-- its whole row. `key_names` has the relation's name for each column of the same row, and is NULL if they are equal.
+CREATE OR REPLACE FUNCTION muster.list_column_origins(relation_id oid, column_name text)
+RETURNS TABLE (table_id oid, origin_name text, key_names jsonb) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    rule record;
+    origins jsonb;
+    origin jsonb;
+BEGIN
+    SELECT oid, ev_action::text AS tree INTO rule FROM pg_rewrite WHERE ev_class = relation_id AND ev_type = '1';
+    IF NOT FOUND THEN
+        RETURN QUERY
+        WITH RECURSIVE members (id) AS (SELECT relation_id UNION SELECT inhrelid FROM members JOIN pg_inherits ON inhparent = id)
+        SELECT id, column_name, NULL::jsonb FROM (TABLE members UNION SELECT pg_partition_ancestors(relation_id)::oid) AS own;
+        RETURN;
+    END IF;
+    -- A subquery's column with the same number and name is ambiguous, unless it has the same origin.
+    SELECT jsonb_object_agg(attname, (
+        SELECT jsonb_build_object('table', min(own[2]), 'number', min(own[3]))
+        FROM regexp_matches(rule.tree, ':resno ' || attnum || ' :resname (\S+) :ressortgroupref \d+ :resorigtbl (\d+) :resorigcol (\d+)', 'g') AS own
+        WHERE own[1] = attname HAVING count(DISTINCT own) = 1 AND min(own[3]) <> '0'))
+    INTO origins FROM pg_attribute WHERE attrelid = relation_id AND attnum > 0;
+    -- Such a view shows a row, or its values, depending on other rows.
+    IF rule.tree ~ ':has(DistinctOn|WindowFuncs) true|:limit(Count|Offset) \{|:groupingSets \(' THEN
+        origins := (SELECT jsonb_object_agg(name, NULL::text) FROM jsonb_object_keys(origins) AS name);
+    END IF;
+    origin := nullif(origins -> column_name, 'null');
+    RETURN QUERY SELECT DISTINCT source.table_id, source.origin_name, (
+        SELECT coalesce(jsonb_object_agg(coalesce(inner_name.key, attname), own.key), '{}')
+        FROM jsonb_each(origins) AS own
+        JOIN pg_attribute ON (attrelid, attnum) = ((own.value ->> 'table')::oid, (own.value ->> 'number')::smallint)
+        LEFT JOIN jsonb_each_text(source.key_names) AS inner_name ON inner_name.value = attname
+        WHERE attrelid = inputs.id AND (source.key_names IS NULL OR inner_name.key IS NOT NULL)
+          -- Two uses of a table can show different rows.
+          AND regexp_count(rule.tree, ':relid ' || inputs.id || ' (:inh \w+ )?:relkind|:cteList \(') = 1)
+    FROM (
+        -- A computed column may depend on all that the view reads.
+        SELECT DISTINCT refobjid, unnest(ARRAY[attname::text, CASE WHEN origin IS NULL THEN '*' END])
+        FROM pg_depend LEFT JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+        WHERE (classid, objid, refclassid) = ('pg_rewrite'::regclass, rule.oid, 'pg_class'::regclass) AND refobjid <> relation_id
+          AND (origins ? column_name OR column_name = '*') IS NOT FALSE
+          AND (origin = jsonb_build_object('table', refobjid::text, 'number', refobjsubid::text)) IS NOT FALSE
+    ) AS inputs (id, name), muster.list_column_origins(id, name) AS source WHERE name IS NOT NULL;
 END $$;
 
 -- The condition that a rejected statement would have written the column of `column_use` in the
--- current row. NULL if that holds for no row.
+-- current row, or with `is_any_row` in any. NULL if that holds for no row.
 CREATE OR REPLACE FUNCTION muster.format_written_test(column_use jsonb, arguments text[], rejected_statements jsonb)
 RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    relation_id oid := to_regclass(column_use ->> 'table');
 BEGIN
+    IF column_use -> 'equated_columns' <> 'null' AND EXISTS (
+        SELECT FROM muster.list_column_origins(relation_id, column_use #>> '{equated_columns,0}') JOIN pg_index ON indrelid = table_id
+        WHERE indisunique AND indpred IS NULL AND indexprs IS NULL AND NOT EXISTS (
+            SELECT FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0 : indnkeyatts - 1])
+            AND (column_use -> 'equated_columns' ? CASE WHEN key_names IS NULL THEN attname ELSE key_names ->> attname END) IS NOT TRUE))
+    THEN
+        RETURN NULL;
+    END IF;
     RETURN (
         SELECT '((' || string_agg(DISTINCT coalesce(
             (SELECT string_agg(format(
                  CASE WHEN statement -> 'is_approximate' = 'true'
                       THEN '(%1$I.%2$I = %3$L OR lower(btrim(%1$I.%2$I::text)) = lower(btrim(%3$L)))'
                       ELSE '%I.%I = %L' END,
-                 column_use ->> 'alias', key, value), ' AND ')
-             FROM jsonb_each_text(statement -> 'key')), 'true'), ' OR ') || ') IS TRUE)'
-        FROM jsonb_array_elements(rejected_statements) AS statement
+                 column_use ->> 'alias', coalesce(key_names ->> key, key), value), ' AND ')
+             FROM jsonb_each_text(statement -> 'key')
+             WHERE column_use -> 'is_any_row' = 'false' AND (key_names ? key) IS NOT FALSE), 'true'), ' OR ') || ') IS TRUE)'
         -- The table's own name stands for its whole row.
-        WHERE (statement -> 'written' ? (column_use ->> 'written_column') OR column_use -> 'written_column' = column_use -> 'alias') IS NOT FALSE
-          AND (to_regclass(statement ->> 'table') = to_regclass(column_use ->> 'table')) IS NOT FALSE
+        FROM muster.list_column_origins(relation_id, nullif(column_use ->> 'written_column', column_use ->> 'alias')),
+             jsonb_array_elements(rejected_statements) AS statement
+        WHERE coalesce(statement -> 'written' ? origin_name, statement -> 'written' <> '["*"]', true)
+          AND (to_regclass(statement ->> 'table') = table_id) IS NOT FALSE
           AND NOT EXISTS (
               SELECT FROM jsonb_array_elements_text(column_use -> 'inner_tables') AS inner_table, pg_attribute
               WHERE attrelid = to_regclass(inner_table) AND attname = (column_use ->> 'written_column')::name)

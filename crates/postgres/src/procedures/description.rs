@@ -7,8 +7,8 @@ use muster_catalog::{
     order_guards_without_repeated_calls,
 };
 use muster_plan::{
-    Action, ArgumentComparison, Expr, MutationPlan, Operand, Parameter, ParameterUse, PolicyRole,
-    Statement, StatementOutline, Type, Value,
+    Action, ArgumentComparison, Expr, MutationPlan, Operand, OperandRows, Parameter, ParameterUse,
+    PolicyRole, Statement, StatementOutline, Type, Value,
 };
 use serde_json::{Value as Json, json};
 
@@ -226,10 +226,18 @@ impl<'a> Template<'a> {
         let comparison = &self.comparisons[index];
         let id = format!("{} {index}", self.statement_index);
         let mut tests = Vec::new();
-        for Operand { name, relations, outer_relations, subquery_ranges } in &comparison.operands {
+        for Operand { name, relations, outer_relations, subquery_ranges, rows } in
+            &comparison.operands
+        {
             for &relation in relations.iter().chain(outer_relations) {
                 let inner = relations.iter().filter(|_| outer_relations.contains(&relation));
+                let guarded = &self.outline.relations[relation];
+                let equated = guarded.approximate_equalities.iter().map(|(own, _)| own);
+                let equated =
+                    Vec::from_iter(equated.chain(guarded.joins.iter().map(|(own, ..)| own)));
                 let test = self.add_use(json!({
+                    "is_any_row": *rows != OperandRows::Current || guarded.is_hidden,
+                    "equated_columns": (*rows == OperandRows::AnyUnlessUnique).then_some(equated),
                     "written_column": name,
                     "table": self.outline.relations[relation].table_sql,
                     "inner_tables": Vec::from_iter(inner.map(|&own| &self.outline.relations[own].table_sql)),

@@ -1,0 +1,28 @@
+# A guard through a view, an aggregate or a derived table had no dependency
+
+Found by the independent test of writes, by a model, in three forms. Each of 21 related forms had it too.
+
+**How it showed.** The edit after a rejected one overwrote another writer.
+
+**Cause.** A dependency needed one condition that named both an argument and a written column. A view has another name
+than its table, `count(*)` names no column, and `unnest(ARRAY[:seen]) AS u (x)` gives the argument another name. A trial
+also looked for the rejected insert's own row under `max(number)`, and that row does not exist.
+
+**Fix.**
+- A derived table's column stands for the columns and arguments that it is computed from (`indirect_operands.rs`).
+- An aggregate, a `LIMIT` and a scalar subquery without a unique key read every column that they name, and the pseudo-column
+  `*`, which inserts and deletes write.
+- A subquery whose names the outline cannot attribute compares each of its arguments with all values of its tables.
+- A plan lists its views and partitions. For those, the device names the writers of all tables, and the server finds the
+  column and the key behind the view in its rule.
+
+**Option that was dropped.** Rejecting such a write after any rejection is simple. But a view is a common way to check
+access, and one rejected edit would then have rejected every later one.
+
+**Limits.** The dependency is the device's, so it needs the new SDK, and for a view a write that was made with a catalog of
+this release. What a function reads by itself is still not seen, as the manual says.
+
+**Cost.** Where nothing identifies the rows, an independent write is rejected and reported. A backlog whose guard reads a
+view is pushed in groups of about 64 writes.
+
+**Tests.** `indirect_guard_dependency.py`; `counted_rows_guard_dependency.py`; `view_guard_has_no_dependency.py`.
