@@ -8,9 +8,16 @@ writes of a rounded `clock_timestamp()` were rejected.
 **Cause.** A column that differs between two equal trials is ignored, and one that is equal in both counts as
 deterministic.
 
-**Fix.** None yet. Rejecting every unstable assigned column would reject each insert with `gen_random_uuid()` after a
-promotion.
+**Fix.** A column that differs between trials rejects the write if a changed claim is among its inputs: its expression,
+its default, or a `BEFORE` trigger that assigns it. A real run that differs from the trials is rolled back and followed by
+another trial. A clock cannot be equal before and after a run and different in it. Code that names `random` gets 32 trials.
 
-**Cost.** None.
+**Option that was dropped.** Rejecting every unstable assigned column would reject each insert with `gen_random_uuid()`
+after a promotion.
 
-**Tests.** Expected to fail: `trial_misses_changed_claim.py`; `rounded_clock_rejects_write_after_claim_change.py`.
+**Limits.** A time or a UUID that a trigger assigns is taken for a stamp, since that trigger often also checks a role.
+
+**Cost.** One more trial for a write that is rejected for its values. An expression that only tests a changed claim and
+also draws a number rejects its write.
+
+**Tests.** `trial_misses_changed_claim.py`; `rounded_clock_rejects_write_after_claim_change.py`.

@@ -1,4 +1,4 @@
-"""After a harmless change of a claim, writes that store a rounded `clock_timestamp()` are rejected at random.
+"""Regression test: after a harmless change of a claim, writes that store a rounded `clock_timestamp()` are rejected at random.
 
 Control: the column keeps microseconds, so the two trials always differ in it.
 """
@@ -22,4 +22,4 @@ def check(cluster, has_trigger):
     require_promise(rejection_count == 0, f"{rejection_count} of 300 valid writes were rejected")
 
 
-run_reproducer(check, known_failure="valid writes were rejected")
+run_reproducer(check)

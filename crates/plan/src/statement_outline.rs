@@ -27,7 +27,8 @@ const CLAUSE_KEYWORDS: &[&str] = &[
 pub struct StatementOutline {
     /// The columns that the SQL names, whatever their types. An insert's defaults are not among them.
     pub assigned_columns: Vec<Name>,
-    /// Those that it assigns in a row that exists.
+    pub assigned_values: Vec<AssignedValue>,
+    /// The columns that it assigns in a row that exists.
     pub updated_columns: Vec<Name>,
     /// `(column, parameter index)` of each inserted parameter, up to a cast, letter case or white space.
     pub inserted_parameters: Vec<(Name, usize)>,
@@ -42,6 +43,14 @@ pub struct StatementOutline {
     pub parameter_uses: Vec<ParameterUse>,
     /// A comparison follows those in its subqueries.
     pub comparisons: Vec<ArgumentComparison>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct AssignedValue {
+    pub column: Name,
+    /// The part of [`Statement::sql`] that can determine it: its expression, or the whole statement if
+    /// that computes with the columns of a row other than the target.
+    pub input_range: Range<usize>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::comparisons::{COMPARISON_KEYWORDS, OPERATORS};
-use super::{CLAUSE_KEYWORDS, JOIN_KEYWORDS, Operand, OperandRows, Reader};
+use super::{AssignedValue, CLAUSE_KEYWORDS, JOIN_KEYWORDS, Operand, OperandRows, Reader};
 use crate::Name;
 use crate::statement_tokens::Token;
 
@@ -113,6 +113,18 @@ impl Reader<'_> {
     ) {
         for (index, value) in values.into_iter().enumerate() {
             self.assigned_column = columns.get(index).cloned();
+            if let Some(column) = self.assigned_column.clone().filter(|_| !value.is_empty()) {
+                let reads_other_row = self.find_text_operand(value.clone()).is_none()
+                    && value.clone().any(|own| {
+                        self.is_at(own, &["excluded"])
+                            || self.is_column(own) && scope.iter().any(|&relation| relation > 0)
+                    });
+                let input_range = match reads_other_row {
+                    true => 0..self.statement.sql.len(),
+                    false => self.ranges[value.start].start..self.ranges[value.end - 1].end,
+                };
+                self.outline.assigned_values.push(AssignedValue { column, input_range });
+            }
             self.read_value(
                 value,
                 self.create_value_context(scope, scope),

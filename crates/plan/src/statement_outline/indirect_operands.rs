@@ -163,10 +163,13 @@ impl Reader<'_> {
             || self.list_selected_items(subquery).iter().any(may_aggregate)
         {
             // A column that is only aggregated is an operand already, of the rows that the subquery finds.
-            let tail_names = self.list_names(self.find_top(subquery.clone(), &["from"])..subquery.end);
+            let tail_names =
+                self.list_names(self.find_top(subquery.clone(), &["from"])..subquery.end);
             let mut names = self.list_row_set_operands(subquery, first_relation, OperandRows::Any);
             names.retain(|Operand { name, .. }| {
-                let is_aggregated = |own: &Operand| own.name == *name && own.relations.iter().any(|&index| index >= first_relation);
+                let is_aggregated = |own: &Operand| {
+                    own.name == *name && own.relations.iter().any(|&index| index >= first_relation)
+                };
                 tail_names.contains(name) || !operands.names.iter().any(is_aggregated)
             });
             operands.indirect_names.extend(names);

@@ -59,6 +59,46 @@ WHEN OTHERS OR assert_failure THEN
     RETURN targets;
 END $$;
 
+-- The names that have different hashes in two results of muster.read_targets.
+CREATE OR REPLACE FUNCTION muster.list_differences(hashes jsonb, other_hashes jsonb) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN ARRAY(SELECT name FROM jsonb_object_keys(hashes || other_hashes) AS name WHERE hashes -> name IS DISTINCT FROM other_hashes -> name);
+END $$;
+
+-- Whether a changed claim can be an input of one of `names`, whose values no trial can compare.
+CREATE OR REPLACE FUNCTION muster.has_changed_input(mutation_id bigint, arguments text[], checks jsonb, names text[])
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    statements jsonb := (SELECT m.statements FROM muster.mutations AS m WHERE id = mutation_id);
+    column_names text[] := ARRAY(SELECT regexp_replace(name, '^(statement )?\d+ ', '') FROM unnest(names) AS name);
+    inputs text[] := ARRAY(SELECT own ->> 'sql' FROM jsonb_path_query(statements, '$[*].inputs[*]') AS own
+                           WHERE own ->> 'column' = ANY (column_names));
+    code text;
+BEGIN
+    IF EXISTS (
+        SELECT FROM jsonb_array_elements_text(checks -> 'recorded_arguments') WITH ORDINALITY AS r (argument, number), unnest(inputs) AS input
+        WHERE argument IS DISTINCT FROM arguments[number] AND input ~ ('\$' || number || '\M'))
+    THEN
+        RETURN true;
+    ELSIF checks ->> 'recorded_claims' IS NULL THEN
+        RETURN false;
+    END IF;
+    SELECT string_agg(source, ' ') INTO code FROM muster.list_reachable_code(inputs || ARRAY(
+        SELECT input FROM jsonb_array_elements(statements) AS own
+        JOIN pg_attribute ON attrelid = to_regclass(own ->> 'table') AND attname = ANY (column_names)
+        JOIN pg_type AS t ON t.oid = atttypid, LATERAL (
+            SELECT typdefault UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)
+            -- A trigger that checks a claim often also stamps the row with a time or a random id.
+            UNION ALL SELECT prosrc FROM pg_trigger JOIN pg_proc AS p ON p.oid = tgfoid
+            WHERE tgrelid = attrelid AND tgtype & 3 = 3 AND typcategory <> 'D' AND typname <> 'uuid' AND EXISTS (
+                SELECT FROM regexp_matches(prosrc, '\mnew\.(?:"[^"]+"|\w+)\s*:?=|\minto(?:\s+strict)?\s+(?:[\w."]+\s*,\s*)*[\w."]+', 'gi') AS assignment
+                WHERE muster.has_word(assignment[1], attname))
+        ) AS i (input) WHERE input IS NOT NULL), false);
+    RETURN code ~* 'request\.jwt' AND EXISTS (
+        SELECT FROM unnest(muster.list_differences((checks ->> 'recorded_claims')::jsonb, current_setting('request.jwt.claims')::jsonb)) AS claim
+        WHERE muster.has_word(code, claim));
+END $$;
+
 -- Has the result of muster.run_mutation. The mutation is rejected unless it has the effect of each
 -- trial: those of its rejected dependencies, and one under its recorded claims.
 CREATE OR REPLACE FUNCTION muster.run_after_trials(
@@ -70,7 +110,14 @@ DECLARE
     outcome jsonb;
     outcomes jsonb[] := '{}';
     no_row_reason text;
+    hashes jsonb;
+    failed_index integer;
+    different_names text[];
+    unstable_names text[];
 BEGIN
+    IF NOT checks ?| '{rejected_writes,recorded_arguments}' THEN
+        RETURN muster.run_statements(mutation_id, arguments, argument_offset, checks);
+    END IF;
     IF checks ? 'rejected_writes' THEN
         SELECT own, jsonb_build_object('keys', ARRAY(
             SELECT muster.create_key(value, own) FROM jsonb_array_elements(statements))) || checks
@@ -88,29 +135,53 @@ BEGIN
     LOOP
         -- A value that differs between two equal runs comes from a sequence, a clock or chance.
         outcome := muster.run_trial(mutation_id, trial.arguments, trial.checks);
-        outcomes := outcomes || jsonb_build_object(
-            'is_dependency', trial.is_dependency, 'first', outcome,
-            'second', CASE WHEN outcome IS NOT NULL THEN muster.run_trial(mutation_id, trial.arguments, trial.checks) END);
+        unstable_names := muster.list_differences(
+            outcome, CASE WHEN outcome IS NOT NULL THEN muster.run_trial(mutation_id, trial.arguments, trial.checks) END);
+        outcomes := outcomes || (to_jsonb(trial) || jsonb_build_object('hashes', outcome, 'unstable_names', unstable_names::text));
         IF outcome IS NULL AND trial.is_dependency THEN
             -- The run below only tells a wait from a rejection, so it need not record its effects.
             checks := checks - 'rejected_writes';
             EXIT;
         END IF;
     END LOOP;
-    no_row_reason := muster.run_statements(mutation_id, arguments, argument_offset, checks);
-    FOREACH outcome IN ARRAY outcomes LOOP
-        CONTINUE WHEN no_row_reason IS NULL AND outcome -> 'first' <> 'null' AND NOT EXISTS (
-            SELECT FROM muster.read_targets(mutation_id, checks -> 'keys') AS hashes,
-                        jsonb_object_keys(hashes || nullif(outcome -> 'first', 'null')) AS name
-            WHERE outcome -> 'first' -> name IS NOT DISTINCT FROM outcome -> 'second' -> name
-              AND outcome -> 'first' -> name IS DISTINCT FROM hashes -> name);
-        IF outcome -> 'is_dependency' = 'true' THEN
-            RAISE 'the write rests on a value of an earlier write that was rejected' USING ERRCODE = 'MU004';
-        END IF;
-        RAISE 'the claims have changed since the write was made, and it would not have the same effect'
-        USING ERRCODE = 'MU002';
+    LOOP
+        BEGIN
+            no_row_reason := muster.run_statements(mutation_id, arguments, argument_offset, checks);
+            hashes := CASE WHEN no_row_reason IS NULL AND outcomes <> '{}' THEN muster.read_targets(mutation_id, checks -> 'keys') END;
+            FOR index IN 1 .. cardinality(outcomes) LOOP
+                failed_index := index;
+                outcome := outcomes[index];
+                unstable_names := outcome ->> 'unstable_names';
+                different_names := muster.list_differences(hashes, nullif(outcome -> 'hashes', 'null'));
+                IF hashes IS NULL OR outcome -> 'hashes' = 'null' OR NOT different_names <@ unstable_names
+                    OR outcome -> 'is_dependency' = 'false' AND unstable_names <> '{}'
+                    AND muster.has_changed_input(mutation_id, arguments[argument_offset + 1:], checks, unstable_names)
+                THEN
+                    RAISE USING ERRCODE = 'MU100';
+                END IF;
+            END LOOP;
+            RETURN no_row_reason;
+        EXCEPTION WHEN SQLSTATE 'MU100' THEN
+            EXIT WHEN different_names <@ unstable_names;
+        END;
+        -- A rounded clock that has advanced since the trials also differs in a later one. A random number
+        -- of a small range needs several.
+        FOR attempt IN 1 .. 32 LOOP
+            unstable_names := unstable_names || muster.list_differences(outcome -> 'hashes', muster.run_trial(
+                mutation_id, ARRAY(SELECT jsonb_array_elements_text(outcome -> 'arguments')), outcome -> 'checks'));
+            EXIT WHEN different_names <@ unstable_names OR attempt = 1 AND NOT EXISTS (
+                SELECT FROM muster.mutations, muster.list_reachable_code(
+                    ARRAY(SELECT own ->> 'sql' FROM jsonb_array_elements(statements) AS own), false)
+                WHERE id = mutation_id AND muster.has_word(source, 'random'));
+        END LOOP;
+        EXIT WHEN NOT different_names <@ unstable_names;
+        outcomes[failed_index] := outcome || jsonb_build_object('unstable_names', unstable_names::text);
     END LOOP;
-    RETURN no_row_reason;
+    IF outcome -> 'is_dependency' = 'true' THEN
+        RAISE 'the write rests on a value of an earlier write that was rejected' USING ERRCODE = 'MU004';
+    END IF;
+    RAISE 'the claims have changed since the write was made, and it would not have the same effect'
+    USING ERRCODE = 'MU002';
 END $$;
 
 -- Has the result of muster.run_mutation.

@@ -64,6 +64,10 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "required": Vec::from_iter(columns().filter(|own| !own.is_nullable).map(|own| &own.name)),
     });
     description["inserted"] = describe_inserted_values(statement, &outline);
+    description["inputs"] =
+        Json::from_iter(outline.assigned_values.iter().map(
+            |own| json!({"column": own.column, "sql": statement.sql[own.input_range.clone()]}),
+        ));
     description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);
     for key in ["uses", "suffix", "source"] {
