@@ -42,6 +42,8 @@ pub struct ShownWrites {
     pub last_id: MutationId,
     /// The last mutation that its stored retained rows reflect: `last_id`, or the one before.
     pub retained_id: MutationId,
+    /// If it was open when the process ended, the last mutation that was decided then. Otherwise 0.
+    pub decided_id: MutationId,
 }
 
 /// A whole membership, read from the store.

@@ -24,7 +24,7 @@ impl Overlay {
     ) -> Option<()> {
         let registered = self.queries.get_mut(&id)?;
         let display = registered.take_display(&self.log)?;
-        registered.display.insert(display).assume_estimates_shown(shown.last_id);
+        registered.display.insert(display).assume_estimates_shown(shown.decided_id);
         let (members, last_id) = (self.get_members(id)?, self.log.get_last_id());
         let shown_id = shown.retained_id.max(members.progress.watermark);
         let is_written = members.query.is_written(&self.log, shown_id);
@@ -38,7 +38,7 @@ impl Overlay {
             self.log.visible_id = Some(next.id);
             display.record_changed_rows(members, &self.log, changed_rows);
             if next.id <= shown.last_id {
-                display.assume_estimates_shown(shown.last_id);
+                display.assume_estimates_shown(shown.decided_id);
             }
         }
         if next.id < last_id && next.id <= shown.last_id {

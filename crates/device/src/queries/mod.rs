@@ -173,7 +173,7 @@ impl Queries {
             effects: VecDeque::new(),
         };
         // The store must open on a full disk too.
-        let _ = log.queue.close_shown_queries(queries.log_start);
+        let _ = log.queue.close_shown_queries(queries.log_start, log.get_verdicts().decided_id);
         queries.define_indexes();
         queries.define_versions();
         queries.load_log(log, log.get_verdicts().decided_id)?;

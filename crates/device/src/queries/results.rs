@@ -76,6 +76,7 @@ impl Queries {
         let shown = log.queue.load_shown_writes(key, log.get_last_id())?.map(|own| ShownWrites {
             last_id: own.last_id.max(retained_id),
             retained_id: own.retained_id.max(retained_id),
+            ..own
         });
         Ok((rows, shown))
     }

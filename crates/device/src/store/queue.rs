@@ -78,6 +78,8 @@ pub(crate) struct Queue {
     /// It bounds only new mutations: a full queue must still store the verdicts that let it shrink.
     size_max: u64,
     pub recent_tokens: RecentTokens,
+    /// By the hash of each query that was open when the store was last used: the last verdict then.
+    pub(super) interrupted_queries: HashMap<i64, MutationId>,
 }
 
 /// Whose store this is, and what remains to be done about a change of the claims.
@@ -165,7 +167,8 @@ impl Queue {
             ordinal,
         };
         let (plans, recent_tokens) = Default::default();
-        let mut queue = Self { connection, plans, recent_tokens, size_max };
+        let interrupted_queries = HashMap::default();
+        let mut queue = Self { connection, plans, recent_tokens, size_max, interrupted_queries };
         // The store must open on a full disk too, and the next opening repeats both.
         let _ = queue.add_missing_checksums();
         queue.flush_log();

@@ -26,9 +26,14 @@ impl Queue {
         last_id: MutationId,
     ) -> Result<Option<ShownWrites>, Error> {
         let sql = "SELECT coalesce(shown_id, ?), was_open FROM shown_writes WHERE key_hash = ?";
+        let decided_id = self.interrupted_queries.get(&hash_key(key)).copied().unwrap_or(0);
         let read_row = |row: &rusqlite::Row| {
             let last_id: MutationId = row.get(0)?;
-            Ok(ShownWrites { last_id, retained_id: last_id.saturating_sub(row.get(1)?) })
+            Ok(ShownWrites {
+                last_id,
+                retained_id: last_id.saturating_sub(row.get(1)?),
+                decided_id,
+            })
         };
         let values = (last_id, hash_key(key));
         Ok(self.connection.prepare_cached(sql)?.query_row(values, read_row).optional()?)
@@ -43,7 +48,15 @@ impl Queue {
     }
 
     /// Closes the queries that were open when the store was last used.
-    pub fn close_shown_queries(&mut self, last_id: MutationId) -> Result<(), Error> {
+    pub fn close_shown_queries(
+        &mut self,
+        last_id: MutationId,
+        decided_id: MutationId,
+    ) -> Result<(), Error> {
+        let sql = "SELECT key_hash FROM shown_writes WHERE shown_id IS NULL";
+        self.interrupted_queries = (self.connection.prepare(sql)?)
+            .query_map([], |row| Ok((row.get(0)?, decided_id)))?
+            .collect::<Result<_, _>>()?;
         let sql = "UPDATE shown_writes SET shown_id = ? WHERE shown_id IS NULL";
         self.execute_without_sync(sql, [last_id])
     }

@@ -62,7 +62,7 @@ pub(super) struct Decider<'a> {
     pub has_hashed_removal: bool,
     /// The rows that the log alone admits were shown before the query was closed.
     pub is_resumed: bool,
-    /// With `is_resumed`, the last mutation that the query has shown.
+    /// With `is_resumed`, the last mutation that was decided while the query was open.
     pub resumed_id: MutationId,
 }
 
@@ -199,7 +199,7 @@ impl<'a> Decider<'a> {
         is_needed.then_some(entry)
     }
 
-    /// Whether the query was open for the rejected writes to a member's rows, and they left it in the
+    /// Whether the query was open at the rejection of the writes to a member's rows, and they left it in the
     /// result. A crash can follow the commit of their verdicts and precede that of the result.
     fn was_shown_with_rejected_writes(&self, evaluator: &Evaluator) -> bool {
         let QueryRows { query, log, range, .. } = self.rows;
@@ -211,7 +211,10 @@ impl<'a> Decider<'a> {
             for write in mutations.flat_map(|own| &own.writes).filter(|own| own.row == *row) {
                 write.apply_to_image(&mut image);
                 let is_assigned = |column| write.assignments.iter().any(|own| own.0 == column);
-                if query.sources[*source].relation_columns.iter().copied().any(is_assigned) {
+                let compiled = &query.sources[*source];
+                let order_columns =
+                    compiled.order_columns.iter().filter(|_| query.plan.limit.is_some());
+                if compiled.relation_columns.iter().chain(order_columns).copied().any(is_assigned) {
                     return false;
                 }
                 is_tested |= query.iter_filter_columns(*source).any(is_assigned);

@@ -63,7 +63,7 @@ struct Changes {
     is_total: bool,
     /// An earlier display has shown the rows that the log admits, except those that it disproved.
     is_resumed: bool,
-    /// The last mutation that the earlier display has shown.
+    /// See [`crate::ShownWrites::decided_id`].
     resumed_id: MutationId,
     /// A membership that shares a table with the query has changed.
     has_new_evidence: bool,
@@ -141,8 +141,8 @@ impl Display {
     }
 
     /// Declares that an earlier display has shown the log that the next result reflects.
-    pub fn assume_estimates_shown(&mut self, last_id: MutationId) {
-        (self.changes.is_resumed, self.changes.resumed_id) = (true, last_id);
+    pub fn assume_estimates_shown(&mut self, decided_id: MutationId) {
+        (self.changes.is_resumed, self.changes.resumed_id) = (true, decided_id);
     }
 
     pub fn is_undecided(&self, key: &Key) -> bool {

@@ -237,7 +237,8 @@ impl TestDevice {
         self.queries.get_mut(&id).unwrap().is_open = is_open;
         self.overlay.close_result(id);
         if let Some(last_id) = self.queries[&id].shown_id.filter(|_| is_open) {
-            self.overlay.resume_result(id, ShownWrites { last_id, retained_id: last_id });
+            self.overlay
+                .resume_result(id, ShownWrites { last_id, retained_id: last_id, decided_id: 0 });
         }
         self.save_results();
     }

@@ -38,6 +38,7 @@ test_scripts! {
     rejected_insert_is_no_partner_of_a_confirmed_row,
     rejected_move_keeps_no_deleted_row_beyond_the_window,
     rejected_move_of_a_partner_keeps_no_deleted_row_beyond_the_window,
+    rejected_move_returns_no_row_to_a_reopened_window,
     rejected_write_admits_no_row_to_a_lagging_list,
     rejected_write_to_the_partner_of_a_left_join_removes_no_row,
     rejection_admits_no_row_to_the_result_that_a_reopened_query_continues,
