@@ -11,11 +11,16 @@ later epoch begins before that position, or a dump was loaded. An epoch's number
 placed. A key counts as generated if the code that assigns it reads a sequence or a table. A replayed key is valid only
 for writes of the epoch that first issued it, because two restores can lose two rows with one key.
 
-**Tried.** I considered having the node store the epoch of `Hello`, which would cover older devices. It needs a durable
-commit for each device after every failover, and misses the writes made between `Hello` and the checkpoint.
+For a device of 5416902, the node stores the epoch of `Hello` in `muster.backlog_epochs` before the first checkpoint.
+
+**Tried.** That device sends no position within its epoch. Until the declaration, a physical restore and a crash that lost
+nothing therefore look the same, and rejecting in both would reject valid writes after each failover
+(`released_device_uses_reissued_key_before_declaration.py`, which is expected to fail).
 
 **Cost.** Two columns per stored write. A write to a replayed row is reported, and not applied, if PostgreSQL restarted
 between the insert and the write.
 
-**Test.** `reconnect_skips_check_of_reissued_key.py`, `undeclared_restore_skips_check_of_reissued_key.py` and
+**Test.** `released_device_uses_reissued_key_after_reconnect.py`,
+`two_restores_that_lose_two_rows_with_one_key_do_not_merge_their_writes`,
+`reconnect_skips_check_of_reissued_key.py`, `undeclared_restore_skips_check_of_reissued_key.py` and
 `replay_with_key_from_function_changes_another_row.py`.

@@ -9,6 +9,7 @@ arguments.
 
 **Tried.** I considered running it for a valid receipt, and did not build it. A receipt does not name its definition, so
 a device could run an unsafe one. Retiring is also how an operator keeps the writes of a bad release out of the restored
-database.
+database. Both intentions leave the same database, file and devices, so only a new option could tell them apart, and
+the reported rejection is the safe default.
 
 **Test.** `replay_of_retired_mutation_is_rejected.py`, which is expected to fail.

@@ -6,10 +6,14 @@
 
 **Fix.** Each push transaction writes a mark of its own, in a subtransaction whose xid follows those of its mutations.
 
-**Tried.** A row that plain SQL changed in that half second, or any row of a backup without the `muster` schema, stays
-in doubt and is reported: nothing tells it from an edit between the restore and the first mark.
+The first deployment also marks the rows that are older than every primary key, which are those of a dump without the
+`muster` schema.
+
+**Tried.** A row that plain SQL changed in that half second, or any row of a physical backup without the schema, stays
+in doubt and is reported: nothing tells it from an edit between the restore and the first mark. The checkpoint of the
+server's start would not do, because the server may have restarted after such an edit.
 
 **Cost.** Two statements per push transaction, which were not timed.
 
-**Test.** `replay_is_superseded_without_other_writer.py`. The open case of a backup without the schema is
-`successor_database_rejects_every_replayed_update.py`.
+**Test.** `replay_is_superseded_without_other_writer.py` and `successor_database_rejects_every_replayed_update.py`. The
+open case is `successor_from_physical_backup_rejects_replayed_update.py`.

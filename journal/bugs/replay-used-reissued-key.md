@@ -12,11 +12,12 @@ generated keys, and the replay restarts the sequence there for its own transacti
 **Tried.** `setval` is not transactional, and would give other writers duplicates. Rejecting an insert whose key is
 taken would reject most inserts on a busy table. I expected the epoch in `Hello` to identify the writes that were
 pending at the restore, but a test showed that it does not for a device that replays, so the time of its last lost write
-is used there. A random default cannot be repeated without rewriting the statement: the writes to such a row are still
-rejected and reported.
+is used there. For a random default, the replay runs a second form of the insert that supplies the first key. That
+cannot reach into a function, and a policy's role may not read the key: the writes to such a row are still reported.
+Changing the column's default for the replay would lock the whole table.
 
 **Cost.** Inserts with a generated key record their effect, and never run as a set. A replay blocks the sequence until
 its commit. Nodes read up to 1,000 sequences twice a second. None of this was timed.
 
 **Test.** `replay_with_generated_key_changes_another_row.py`, `replay_effects.rs` and `replay_histories.rs`. The open
-case, a random default, is `write_to_a_row_with_a_random_default_key_comes_back`.
+case is `write_to_a_row_that_a_function_inserts_with_a_random_key_comes_back`.

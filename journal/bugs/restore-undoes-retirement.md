@@ -1,9 +1,15 @@
-# A restore undoes `muster retire`
+# A restore undid `muster retire`
 
 **Found by** a later independent test of restores, by a model. A retired query delivered rows again.
 
-**Cause.** Only the database records a retirement, and the file of `muster revocations` does not have it.
+**Cause.** Only the database recorded a retirement.
 
-**Fix.** None was tried. The manual's procedure now repeats each retirement.
+**Fix.** Nodes keep the retired definitions in their data directory. `muster revocations` lists them, and `muster
+restore` retires them again.
 
-**Test.** `restore_undoes_retirement.py`, which is expected to fail.
+**Tried.** Applying them unconditionally would reject the writes of an application that an operator has rolled back by a
+restore, so the newest catalog is exempt.
+
+**Cost.** The file has a second kind of entry.
+
+**Test.** `restore_undoes_retirement.py`.

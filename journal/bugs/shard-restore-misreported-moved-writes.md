@@ -13,5 +13,6 @@ a dump releases no device, which I found by reading and did not test.
 
 **Cost.** A range from before a move by 5416902 has no known shard, so its loss is not reported, as in that release.
 
-**Test.** `restore_of_former_shard_reports_present_write_as_lost.py`,
+**Test.** `first_shard_move_reports_stored_write_as_lost.py`, for writes from before the split into shards,
+`restore_of_former_shard_reports_present_write_as_lost.py`,
 `shard_restore_after_return_of_key_loses_writes.py` and `cloned_shard_hides_lost_writes.py`.

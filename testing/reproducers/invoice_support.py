@@ -1,6 +1,8 @@
 """Invoices whose keys a restore issues again."""
 
-from harness import require_promise
+import os
+
+from harness import Device, require_promise
 from operator_support import create_base_backup, list_rejection_codes, wait_for_database
 
 SCHEMA = """
@@ -14,10 +16,17 @@ MUTATIONS = {
 OTHER_INVOICE_SQL = "INSERT INTO invoices (customer) VALUES ('other')"
 
 
-def show_lost_invoice(cluster, open_device=None):
+class ReleasedDevice(Device):
+    def get_command(self):
+        return [os.environ["MUSTER_RELEASE"], *super().get_command()[1:]]
+
+
+def show_lost_invoice(cluster, device_class):
     """Returns an offline device that shows invoice 1, and a backup without that invoice."""
     cluster.start(SCHEMA, QUERIES, MUTATIONS)
-    device = (open_device or cluster.open_device)("invoices")
+    device = device_class(cluster, 1, cluster.create_token(1))
+    device.start()
+    device.subscribe("invoices")
     backup_directory = create_base_backup(cluster)
     cluster.run_sql("INSERT INTO invoices (customer) VALUES ('lost')")
     device.wait_until_settled()

@@ -4,7 +4,7 @@ import json
 import shutil
 import time
 
-from harness import Cluster, Node, create_data_directory, run_command
+from harness import Cluster, Node, create_data_directory, run_command, wait_until
 
 # Longer than the half second before a backup in which a changed row counts as written after it.
 CLOCK_MARK_DELAY_S = 1.5
@@ -93,5 +93,6 @@ def restore_with_other_writer(cluster, backup_directory, device, sql):
 def wait_for_database(cluster, device):
     """Waits until the database has decided every write of `device`, and the device has the verdicts."""
     sql = f"SELECT coalesce(sum(sequence), 0) FROM muster.write_streams WHERE subject = 'user{device.owner_id}'"
-    cluster.wait_for_value(sql, device.get_status()["last_mutation_id"])
+    wait_until(lambda: int(cluster.run_sql(sql)) == device.get_status()["last_mutation_id"],
+               lambda: f"{cluster.run_sql(sql)} writes are decided: {device.get_status()} {cluster.nodes[0].log_path.read_text()[-600:]}")
     device.wait_until_settled()

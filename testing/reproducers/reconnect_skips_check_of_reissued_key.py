@@ -4,13 +4,13 @@ An earlier write waits for a lock while the device gets a checkpoint and restart
 Control: the device does not restart.
 """
 
-from harness import run_reproducer, wait_until
+from harness import Device, run_reproducer, wait_until
 from invoice_support import OTHER_INVOICE_SQL, require_other_total, show_lost_invoice
 from operator_support import restore_base_backup
 
 
-def check(cluster, has_trigger, open_device=None):
-    device, backup_directory = show_lost_invoice(cluster, open_device)
+def check(cluster, has_trigger, device_class=Device):
+    device, backup_directory = show_lost_invoice(cluster, device_class)
     device.run_mutation("add_note", id=1)
     device.run_mutation("charge_invoice", id=1, amount=500)
     restore_base_backup(cluster, backup_directory)

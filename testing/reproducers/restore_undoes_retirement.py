@@ -1,13 +1,14 @@
-"""A restore silently undoes `muster retire`, so an old application gets the rows again that the new version excludes.
+"""A restore does not undo `muster retire`, so an old application does not get the rows that the new version excludes.
 
-The operator does not repeat the retirement, which step 2 of docs/restores.md asks for.
+The node remembers the retirement, and the file of `muster revocations` repeats it for one with an empty disk.
 Control: the backup is taken after the retirement.
 """
 
 import json
+import shutil
 import time
 
-from harness import require_promise, run_reproducer
+from harness import require_promise, run_reproducer, wait_until
 from operator_support import create_base_backup, restore_base_backup, run_muster
 
 SCHEMA = """
@@ -25,6 +26,8 @@ def check(cluster, has_trigger):
     early_backup = create_base_backup(cluster, "early_backup")
     run_muster(cluster, "retire", catalog_id, "--unused-days", 0)
     device.wait_for_status("my_documents", "error")
+    revocations_path = cluster.directory / "revocations.json"
+    revocations_path.write_text(run_muster(cluster, "revocations"))
     late_backup = create_base_backup(cluster, "late_backup")
     restore_base_backup(cluster, early_backup if has_trigger else late_backup)
     cluster.run_sql("INSERT INTO documents VALUES (2, 1, true)")
@@ -32,5 +35,17 @@ def check(cluster, has_trigger):
     result = device.last_results["my_documents"]
     require_promise(2 not in device.get_ids("my_documents"), f"the retired query is {result['status']} with {result['rows']}")
 
+    node = cluster.nodes[0]
+    node.stop()
+    shutil.rmtree(node.directory / "cache")
+    run_muster(cluster, "restore", "--revocations", revocations_path)
+    node.start()
+    device.restart()
+    wait_until(lambda: device.last_results["my_documents"]["status"] in ("current", "error"), "a result or an error")
+    require_promise(device.last_results["my_documents"]["status"] == "error", "a node with an empty disk serves the retired query")
+    run_muster(cluster, "deploy", cluster.write_application({"my_documents": SQL}, {}), "--keep-old")
+    device.restart()
+    device.wait_until_settled()
 
-run_reproducer(check, known_failure="the retired query is")
+
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""After a restore to a backup from before the first deployment, by the manual, every replayed update and delete is `superseded`, with no other writer.
+"""After a restore to a dump from before the first deployment, the uncontested writes return, and a later edit stays.
 
 Control: the backup is taken after the first deployment, while a node runs.
 """
@@ -7,7 +7,7 @@ import signal
 import time
 
 from harness import TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, require_promise, run_command, run_reproducer
-from operator_support import list_rejection_codes, run_muster, wait_for_verdicts
+from operator_support import list_rejection_codes, run_muster, wait_for_database, wait_for_verdicts
 
 
 def check(cluster, has_trigger):
@@ -23,18 +23,20 @@ def check(cluster, has_trigger):
     old_id = cluster.run_sql("SELECT id FROM muster.database_ids")
     device.run_mutation("rename_ticket", id=1, title="confirmed")
     device.run_mutation("delete_ticket", id=2)
+    device.run_mutation("set_note", id=3, note="lost")
     wait_for_verdicts(device)
     node.stop(signal.SIGTERM)
     device.wait_for_status("all_tickets", "stale")
     run_muster(cluster, "uninstall", "--discard-write-streams")
     run_command("pg_restore", "--clean", "--if-exists", "-d", cluster.database.url, dump_path)
+    cluster.run_sql("UPDATE tickets SET note = 'later' WHERE id = 3")
     cluster.deploy_application()
     cluster.run_sql(f"INSERT INTO muster.database_ids VALUES ('{old_id}') ON CONFLICT DO NOTHING")
     run_muster(cluster, "restore", "--no-revocations")
     node.start()
-    wait_for_verdicts(device)
+    wait_for_database(cluster, device)
     codes = list_rejection_codes(device)
-    require_promise(not codes, f"nobody else wrote the rows, and the confirmed writes were rejected: {codes}")
+    require_promise(codes == [("set_note", "superseded")], f"only set_note was contested, and the rejections are {codes}")
 
 
-run_reproducer(check, known_failure="superseded")
+run_reproducer(check)

@@ -3,13 +3,13 @@
 Control: the restore is declared first.
 """
 
-from harness import run_reproducer
+from harness import Device, run_reproducer
 from invoice_support import OTHER_INVOICE_SQL, require_other_total, show_lost_invoice
 from operator_support import restore_base_backup
 
 
-def check(cluster, has_trigger):
-    device, backup_directory = show_lost_invoice(cluster)
+def check(cluster, has_trigger, device_class=Device):
+    device, backup_directory = show_lost_invoice(cluster, device_class)
     device.run_mutation("charge_invoice", id=1, amount=500)
     restore_base_backup(cluster, backup_directory, is_declared=not has_trigger)
     cluster.run_sql(OTHER_INVOICE_SQL)
@@ -17,4 +17,5 @@ def check(cluster, has_trigger):
     require_other_total(cluster, device, 0)
 
 
-run_reproducer(check)
+if __name__ == "__main__":
+    run_reproducer(check)

@@ -3,6 +3,7 @@
 use muster_plan::{CompiledPolicies, Table};
 use tokio_postgres::{Client, Error};
 
+use crate::reprinting::list_earlier_prints;
 use crate::schema::PolicySchema;
 
 /// A device gets no unselected key, so that needs no privilege of its own.
@@ -42,9 +43,12 @@ pub async fn find_role_problem(
         true => PolicySchema::load(client, Some(&table.name)).await?,
         false => Vec::new(),
     };
+    let has_fingerprint = |policies: &Vec<PolicySchema>| {
+        PolicySchema::create_fingerprint(policies, &table.name, role) == *fingerprint
+    };
     // Row-level security without a policy hides every row.
-    let is_unchanged = PolicySchema::create_fingerprint(&policies, &table.name, role)
-        == *fingerprint
+    let is_unchanged = (has_fingerprint(&policies)
+        || list_earlier_prints(client, &table.name, &policies).await?.iter().any(has_fingerprint))
         && has_row_security == policies.iter().any(|own| own.applies_to(&table.name, role));
     Ok((!is_unchanged).then(|| format!("its policies for the role {role} have changed")))
 }

@@ -34,6 +34,8 @@ pub struct StatementOutline {
     pub inserted_parameters: Vec<(Name, usize)>,
     /// For an insert without a column list, where that would be in [`Statement::sql`], and its length.
     pub omitted_list: Option<(usize, usize)>,
+    /// For an insert with a column list and one list of values, where the first element of each is.
+    pub list_starts: Option<(usize, usize)>,
     /// The SELECT of an insert, in [`Statement::sql`].
     pub source_range: Option<Range<usize>>,
     /// The assigned columns whose new value adds to the old one, so that it loses no other write.
@@ -207,7 +209,7 @@ impl Reader<'_> {
             Action::Call => (Vec::new(), Vec::new(), Vec::new(), 1),
             Action::Insert => {
                 let mut start = self.read_table(2..end);
-                let mut columns = Vec::new();
+                let (mut columns, list_start) = (Vec::new(), start + 1);
                 if self.is_at(start, &["("]) && !self.is_at(start + 1, &["select"]) {
                     let close = self.find_group_end(start);
                     columns = self.list_names(start + 1..close);
@@ -223,6 +225,14 @@ impl Reader<'_> {
                     true => start + 2..self.find_group_end(start + 1),
                     false => start + 1..self.find_top(start + 1..end, &["from", "where", "on"]),
                 };
+                let has_one_list = start < end
+                    && !self.is_at(values.start, &["distinct", "all"])
+                    && !self.is_at(values.end + 1, &[","])
+                    && self
+                        .find_top(start..end, &["union", "except", "intersect", "order", "group"])
+                        == end;
+                self.outline.list_starts = (has_one_list && !columns.is_empty())
+                    .then(|| (self.ranges[list_start].start, self.ranges[values.start].start));
                 let values = self.split_top(values, &[","]);
                 if columns.is_empty() {
                     columns = self.infer_columns(&values);

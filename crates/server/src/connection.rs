@@ -13,6 +13,7 @@ use muster_protocol::{
 use tokio::time::{Instant, timeout};
 
 use crate::auth::{TOKEN_SIZE_MAX, Token};
+use crate::backlog_epochs::record_backlog_epoch;
 use crate::claim_history::record_claims;
 use crate::definitions::BoundSubscription;
 use crate::error::{Refusal, create_error};
@@ -179,6 +180,7 @@ impl Connection {
             }
         }
 
+        Box::pin(record_backlog_epoch(node, &session)).await?;
         record_claims(node, &session);
         session.send_message(ServerMessage::Welcome {
             urls: route.urls,

@@ -119,3 +119,25 @@ async fn read_effects(
     let effects = rows.iter().map(|row| row.get::<_, Json<Effects>>(0).0);
     Ok((rows.len() == receipts.len()).then(|| effects.collect()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_of_a_receipt_cover_its_sequences_with_a_bounded_number_of_effects() {
+        let receipt = Receipt {
+            stream_id: StreamId::default(),
+            first_sequence: 1,
+            last_sequence: 600,
+            decided_at_us: 1,
+            is_time_exact: false,
+            proof: Default::default(),
+        };
+        let effects = Effects::from_iter((1..=250).map(|number| (2 * number, number.into())));
+        let parts = split_receipt(receipt, effects).into_iter();
+        let parts =
+            parts.map(|(own, effects)| (own.first_sequence, own.last_sequence, effects.len()));
+        assert_eq!(Vec::from_iter(parts), [(1, 201, 100), (202, 401, 100), (402, 600, 50)]);
+    }
+}

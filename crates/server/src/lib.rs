@@ -4,6 +4,7 @@ mod admin;
 mod admission;
 mod audit;
 mod auth;
+mod backlog_epochs;
 mod catalog_delivery;
 mod changed_claims;
 mod claim_history;

@@ -62,6 +62,7 @@ pub(crate) struct Node {
     /// The rows of `muster.database_ids`.
     pub database_ids: ArcSwap<Vec<Uuid>>,
     pub receipt_key: ArcSwap<ReceiptKey>,
+    pub has_declared_restore: AtomicBool,
     pub router: Mutex<Router>,
     pub shards: Option<Shards>,
     pub sessions: SessionTable,
@@ -126,6 +127,7 @@ impl Node {
             revocations_read_at: tokio::time::Instant::now().into(),
             database_ids: ArcSwap::default(),
             receipt_key: ArcSwap::default(),
+            has_declared_restore: false.into(),
             router: Router::new(url.clone()).into(),
             shards: routing.shard_claim.is_some().then(create_shards),
             transfers: Default::default(),

@@ -4,6 +4,7 @@
 //! A proof is a signature of the receipt and of one digest per claim, followed by those digests. It
 //! covers only sequences that were decided, so it lets a device run nothing but a write that is lost.
 //! A separator and the JSON of the effects may follow, which earlier versions take for more digests.
+//! That JSON is encrypted, because it has keys that no query may select.
 
 use muster_plan::{Parameter, Value, encode_row};
 use muster_protocol::{DeviceId, Receipt};
@@ -43,11 +44,16 @@ impl ReceiptKey {
             .iter()
             .filter_map(|claim| Some(self.hash_claim(claim, &bind_claim(claim, token)?)));
         let mut digests: Vec<u8> = digests.flatten().collect();
+        let effects_start = digests.len() + DIGEST_SIZE;
         if !effects.is_empty() {
             digests.extend(EFFECTS_SEPARATOR);
             serde_json::to_writer(&mut digests, effects).expect("serializing to a Vec cannot fail");
         }
         let signature = self.create_signature(receipt, &token.subject, device_id, &digests);
+        self.apply_keystream(
+            signature.as_bytes(),
+            digests.get_mut(effects_start..).unwrap_or_default(),
+        );
         receipt.proof = [signature.as_bytes(), &digests[..]].concat().into();
     }
 
@@ -58,19 +64,29 @@ impl ReceiptKey {
         device_id: DeviceId,
     ) -> Option<ProvenClaims<'a>> {
         let (signature, digests) = receipt.proof.split_first_chunk::<{ blake3::OUT_LEN }>()?;
-        // The comparison of a `blake3::Hash` takes constant time.
-        if self.create_signature(receipt, subject, device_id, digests) != *signature {
-            return None;
-        }
         let separator_index =
             digests.as_chunks().0.iter().position(|own| *own == EFFECTS_SEPARATOR);
-        let (digests, effects) = match separator_index
-            .map(|index| digests.split_at(index * DIGEST_SIZE))
-        {
-            Some((digests, rest)) => (digests, serde_json::from_slice(&rest[DIGEST_SIZE..]).ok()?),
-            None => (digests, Effects::new()),
-        };
-        Some(ProvenClaims { key: self, digests, effects })
+        let digests_size = separator_index.map_or(digests.len(), |index| index * DIGEST_SIZE);
+        let (mut content, effects_start) = (digests.to_vec(), digests_size + DIGEST_SIZE);
+        self.apply_keystream(signature, content.get_mut(effects_start..).unwrap_or_default());
+        // The comparison of a `blake3::Hash` takes constant time.
+        if self.create_signature(receipt, subject, device_id, &content) != *signature {
+            return None;
+        }
+        let effects = content.get(effects_start..).map(serde_json::from_slice).transpose().ok()?;
+        Some(ProvenClaims {
+            key: self,
+            digests: &digests[..digests_size],
+            effects: effects.unwrap_or_default(),
+        })
+    }
+
+    /// Encrypts or decrypts `bytes`. The signature of their plain text is a synthetic nonce.
+    fn apply_keystream(&self, signature: &[u8; blake3::OUT_LEN], bytes: &mut [u8]) {
+        let key = blake3::derive_key("muster receipt effects 1", &self.0);
+        let mut keystream = vec![0; bytes.len()];
+        blake3::Hasher::new_keyed(&key).update(signature).finalize_xof().fill(&mut keystream);
+        bytes.iter_mut().zip(keystream).for_each(|(byte, mask)| *byte ^= mask);
     }
 
     fn create_signature(

@@ -1,11 +1,14 @@
 //! What the nodes of a shard share through its database: their loads, the revocations, and the
 //! catalogs with their usage.
 
+mod files;
+mod retirements;
 mod revocations;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -16,6 +19,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tokio_postgres::types::{Json, Type};
 
+use self::files::{read_json_file, write_json_file};
+use self::retirements::Retirements;
 pub(crate) use self::revocations::Revocations;
 use self::revocations::VERSION_SQL;
 use crate::ServerError;
@@ -62,6 +67,7 @@ pub(crate) struct Registry<'a> {
     revocation_version: Option<String>,
     /// The file that keeps the revocations through a restart, with its content.
     revocation_file: Option<(PathBuf, Arc<Revocations>)>,
+    retirements: Retirements,
     catalogs: Vec<Arc<Catalog>>,
     retired_catalog_ids: Vec<DefinitionId>,
     states_version: String,
@@ -73,18 +79,21 @@ impl<'a> Registry<'a> {
     /// A node serves nobody before it knows the revocations and the catalogs.
     pub async fn load(node: &'a Node) -> Result<Self, ServerError> {
         let database_id = uuid::Uuid::from_bytes(node.database.get_database_id().0);
-        let mut revocation_file = None;
+        let (mut revocation_file, mut retirements) = (None, Retirements::default());
         if let Some(directory) = &node.config.data_directory {
             let path = directory.join(format!("revocations-{database_id}.json"));
-            let revocations = Revocations::read_file(&path)
+            let revocations: Revocations = read_json_file(&path)
                 .map_err(|source| ServerError::RevocationFile { path: path.clone(), source })?;
             node.revocations.store(revocations.into());
             revocation_file = Some((path, node.revocations.load_full()));
+            retirements =
+                Retirements::read_file(directory.join(format!("retirements-{database_id}.json")))?;
         }
         let mut registry = Self {
             node,
             revocation_version: None,
             revocation_file,
+            retirements,
             catalogs: Vec::new(),
             retired_catalog_ids: Vec::new(),
             states_version: String::new(),
@@ -135,11 +144,13 @@ impl<'a> Registry<'a> {
         let sql = format!("SELECT {VERSION_SQL},
             ARRAY(SELECT id FROM muster.catalogs WHERE retired_deployment = deployment ORDER BY id),
             ARRAY(SELECT id FROM muster.database_ids), (SELECT secret FROM muster.hash_secret),
-            (SELECT md5(concat(string_agg(own::text, '' ORDER BY id))) FROM muster.definitions AS own)");
+            (SELECT md5(concat(string_agg(own::text, '' ORDER BY id))) FROM muster.definitions AS own),
+            EXISTS (SELECT FROM muster.restores)");
         let started_at = Instant::now();
         let state = control.query(&sql, &[]).await?.remove(0);
         self.node.database_ids.store(Arc::new(state.get(2)));
         self.node.receipt_key.store(ReceiptKey::new(state.try_get(3)?).into());
+        self.node.has_declared_restore.store(state.get(5), Ordering::Relaxed);
         let revocation_version = state.get(0);
         if revocation_version != self.revocation_version {
             let revocations = self.node.revocations.load_full().reload(control).await?;
@@ -148,6 +159,7 @@ impl<'a> Registry<'a> {
         }
         *lock(&self.node.revocations_read_at) = started_at;
         self.save_revocations().await;
+        self.retirements.save_file().await;
         let retired_ids = state.get::<_, Vec<&[u8]>>(1).into_iter();
         let retired_ids: Vec<_> =
             retired_ids.filter_map(|id| id.try_into().ok()).map(DefinitionId).collect();
@@ -163,12 +175,14 @@ impl<'a> Registry<'a> {
             let client = database.connect().await?;
             // Before the first deployment of this version, the load reads the schema.
             client.batch_execute("SET lock_timeout = '1s'").await?;
-            let states = DefinitionStates::load_recorded(&client).await?;
+            let mut states = DefinitionStates::load_recorded(&client).await?;
             for (&id, reason) in &states.suspensions {
                 let id = format_definition_id(id);
                 tracing::error!(id, reason, "a definition is suspended; run muster deploy");
             }
-            let definitions = Definitions::new(&catalogs, &retired_ids).apply_states(states);
+            let definitions = Definitions::new(&catalogs, &retired_ids);
+            self.retirements.apply_to_states(&client, &catalogs, &definitions, &mut states).await?;
+            let definitions = definitions.apply_states(states);
             self.node.definitions.store(definitions.apply_adaptations(adaptations).into());
             tracing::info!(
                 deployed = catalogs.len(),
@@ -189,7 +203,8 @@ impl<'a> Registry<'a> {
         let Some((path, saved)) = &mut self.revocation_file else { return };
         if *saved != revocations {
             let (own_path, own) = (path.clone(), revocations.clone());
-            let result = tokio::task::spawn_blocking(move || own.write_file(&own_path)).await;
+            let result =
+                tokio::task::spawn_blocking(move || write_json_file(&own_path, &*own)).await;
             if let Err(error) = result.unwrap_or_else(|error| Err(error.into())) {
                 return tracing::warn!(%error, ?path, "cannot save the revocations");
             }

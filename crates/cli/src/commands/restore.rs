@@ -1,7 +1,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use muster_server::Revocation;
+use muster_server::RevocationEntry;
 
 use crate::database::DatabaseArguments;
 
@@ -33,6 +33,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn read_revocations(path: &Path) -> anyhow::Result<Vec<Revocation>> {
+fn read_revocations(path: &Path) -> anyhow::Result<Vec<RevocationEntry>> {
     Ok(serde_json::from_str(std::fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?)
 }

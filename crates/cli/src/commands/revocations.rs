@@ -1,6 +1,6 @@
 use crate::database::DatabaseArguments;
 
-/// Print the revocations as the JSON that `muster restore --revocations` reads.
+/// Print the revocations and the retired definitions as the JSON that `muster restore --revocations` reads.
 ///
 /// Keep a current copy outside the database, because a restore undoes the newer revocations.
 #[derive(clap::Args)]

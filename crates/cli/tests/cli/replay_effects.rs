@@ -35,6 +35,9 @@ INSERT INTO lines (order_id, label) VALUES (:id, :label);
 -- name: call_line
 -- access: public
 SELECT insert_line(:id::bigint, :label::text);
+-- name: rename_line
+-- access: public
+UPDATE lines SET label = :label WHERE id = :id;
 -- name: put_option
 -- access: public
 INSERT INTO options (id, label) VALUES (:id, :label) ON CONFLICT (id) DO UPDATE SET label = excluded.label;
@@ -218,9 +221,7 @@ fn write_without_a_recorded_effect_comes_back_and_is_not_undone_by_an_older_one(
     assert_eq!(cluster.run_sql(&sql), expected);
 }
 
-/// Open bug: only a sequence can be made to give a replayed row its first key.
 #[test]
-#[should_panic(expected = "an uncontested write was rejected")]
 fn write_to_a_row_with_a_random_default_key_comes_back() {
     let (mut cluster, mut devices) = start_with_backup::<1>();
     cluster.run_sql(
@@ -232,6 +233,52 @@ fn write_to_a_row_with_a_random_default_key_comes_back() {
     cluster.declare_restore();
     reconnect(&cluster, &mut devices[0]);
     assert!(devices[0].get_rejections().is_empty(), "an uncontested write was rejected");
+}
+
+/// Open bug: a replay cannot supply the key of an insert within a function.
+#[test]
+#[should_panic(expected = "an uncontested write was rejected")]
+fn write_to_a_row_that_a_function_inserts_with_a_random_key_comes_back() {
+    let (mut cluster, mut devices) = start_with_backup::<1>();
+    cluster.run_sql("ALTER TABLE lines ALTER id SET DEFAULT random() * 1e9");
+    save_backup(&mut cluster);
+    write(&cluster, &mut devices[0], "call_line", json!({"id": "1", "label": "a"}));
+    let id: u32 = cluster.run_sql("SELECT id FROM lines").parse().unwrap();
+    write(&cluster, &mut devices[0], "rename_line", json!({"id": id, "label": "b"}));
+    restore_while_offline(&mut cluster, &mut devices);
+    cluster.declare_restore();
+    reconnect(&cluster, &mut devices[0]);
+    assert!(devices[0].get_rejections().is_empty(), "an uncontested write was rejected");
+}
+
+#[test]
+fn two_restores_that_lose_two_rows_with_one_key_do_not_merge_their_writes() {
+    let (mut cluster, mut devices) = start_with_backup::<2>();
+    for (index, label) in ["a", "b"].into_iter().enumerate() {
+        devices[index].subscribe(NOTES, json!({}));
+        reconnect(&cluster, &mut devices[index]);
+        cluster.run_sql("SELECT setval('orders_id_seq', 99)");
+        fill_order(&cluster, &mut devices[index], label);
+        restore_while_offline(&mut cluster, &mut devices);
+        cluster.declare_restore();
+    }
+    devices.iter_mut().for_each(|device| reconnect(&cluster, device));
+    assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 0, 100 A 1 A+A, 101 b 0");
+    assert_eq!(devices.each_mut().map(|own| list_superseded(own).len()), [0, 4]);
+}
+
+#[test]
+fn crash_without_a_loss_puts_no_key_in_doubt() {
+    let (mut cluster, [mut device]) = start_with_backup();
+    device.subscribe(NOTES, json!({}));
+    write(&cluster, &mut device, "create_order", json!({"label": "a"}));
+    device.set_online(false);
+    device.mutate("count_order", json!({"id": "100"}));
+    save_backup(&mut cluster);
+    cluster.restore_database();
+    cluster.run_sql("SELECT setval('orders_id_seq', 99); INSERT INTO orders (label) VALUES ('b')");
+    reconnect(&cluster, &mut device);
+    assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 0, 2 a 0, 100 b 1");
 }
 
 /// Open bug: after both restores, nothing has a record of the rejection.

@@ -36,7 +36,7 @@ impl Device {
             .update_queries(|queries, log| queries.prepare_write(log, &mutation))
             .map_err(|error| Error::from_arguments(&name, error))?;
         self.queries.is_starting = false;
-        let shown = (self.queries.get_ordinal(), self.queries.find_shown_position());
+        let shown = (self.queries.get_ordinal(), self.queries.find_shown_position(&mutation));
         // A store that has a write must know its subject.
         self.flush_access()?;
         self.update_queries(Queries::restore_reserve);

@@ -13,6 +13,7 @@ mod ordinals;
 mod results;
 mod set_reads;
 mod sets;
+mod shown_positions;
 mod status;
 mod subscriptions;
 mod versions;
@@ -71,6 +72,8 @@ pub(crate) struct Queries {
     next_query_id: QueryId,
     /// The keys of the queries that have closed, and that the store still has as open.
     closed_keys: Vec<String>,
+    /// The keys and last results of the queries that have closed last, newest first.
+    closed_results: Vec<(String, Arc<crate::QueryResult>)>,
     /// By the key of the closed query.
     evidence: BTreeMap<String, Evidence>,
     /// A query has opened, closed or advanced since `evidence` was chosen.
@@ -152,6 +155,7 @@ impl Queries {
             ids_by_key: HashMap::default(),
             next_query_id: 1,
             closed_keys: Vec::new(),
+            closed_results: Vec::new(),
             evidence: BTreeMap::new(),
             is_evidence_outdated: false,
             indexes: HashMap::default(),

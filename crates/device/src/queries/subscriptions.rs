@@ -92,7 +92,10 @@ impl Queries {
         let id = self.find_subscribed_query(name, arguments)?;
         let query = self.get_query(id);
         query.subscriber_count -= 1;
-        query.shown.take_if(|_| query.subscriber_count == 0);
+        if let Some(result) = query.shown.take_if(|_| query.subscriber_count == 0) {
+            let key = query.key.clone();
+            self.record_closed_result(key, result);
+        }
         self.remove_query_if_unused(id);
         Ok(())
     }

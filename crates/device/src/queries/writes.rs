@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use muster_overlay::{Mutation, MutationImages, OverlayError, RowLookup, StoredEntry};
 use muster_plan::{QualifiedName, Value, encode_row};
-use muster_protocol::{Position, Rejection};
+use muster_protocol::Rejection;
 
 use super::Queries;
 use crate::binding::Binding;
@@ -59,17 +59,6 @@ impl Queries {
         // A row that could not be read is only unknown to the overlay, so the write stands.
         loaded.unwrap_or_else(|error| self.recover_set(log, None, error));
         Ok(images)
-    }
-
-    /// The position from which the arguments of a new mutation may come. That is the newest, unless
-    /// an open query still shows another epoch.
-    pub fn find_shown_position(&self) -> Option<Position> {
-        let newest = self.store.load_newest_checkpoint().ok().map(|own| own.position);
-        let shown = self.by_id.values().filter(|query| query.error.is_none());
-        let checkpoints = shown.filter_map(|query| Some(query.confirmed.as_ref()?.checkpoint));
-        let older =
-            checkpoints.filter(|own| Some(own.position.epoch) != newest.map(|own| own.epoch));
-        older.max_by_key(|own| own.ordinal).map(|own| own.position).or(newest)
     }
 
     /// Applies a mutation that the write log has just stored to every query.

@@ -173,6 +173,16 @@ BEGIN
         FROM (SELECT connamespace, conname, bool_or(condeferred) AS condeferred
               FROM pg_constraint WHERE condeferrable GROUP BY connamespace, conname) AS names;
     END IF;
+    IF EXISTS (SELECT FROM muster.backlog_epochs WHERE subject = ANY (subjects) AND stream_id = ANY (stream_ids)) THEN
+        FOR index IN 1 .. mutation_count LOOP
+            checks[index] := coalesce((
+                SELECT (jsonb_build_object('known_epoch', epoch) || coalesce(checks[index], '{}')::jsonb)::text
+                FROM muster.backlog_epochs WHERE subject = subjects[push_indexes[index]] AND device_id = device_ids[push_indexes[index]]
+                  AND stream_id = stream_ids[push_indexes[index]] AND backlog_epochs.last_sequence >= mutation_sequences[index]
+                  AND loss_times[push_indexes[index]] IS NULL
+                ORDER BY backlog_epochs.last_sequence LIMIT 1), checks[index]);
+        END LOOP;
+    END IF;
     IF outdated_ids IS NOT NULL OR cardinality(checks) > 0 THEN
         FOR index IN 1 .. mutation_count LOOP
             IF mutation_ids[index] = ANY (outdated_ids) THEN

@@ -1,4 +1,18 @@
--- Gives the rows of a replayed insert their first keys, by making the sequences issue those again.
+-- Gives the rows of a replayed insert their first keys, by making the sequences issue those again, or
+-- by supplying them in place of a default.
+
+-- Whether statement `index` of a replay should supply the first values of `key_columns`. No other row
+-- can have got those, because they are not generated keys.
+CREATE OR REPLACE FUNCTION muster.can_supply_key(index integer, table_id regclass, key_columns name[])
+RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN jsonb_array_length(nullif(current_setting('muster.first_keys', true), '')::jsonb -> index::text) = 1
+        AND NOT EXISTS (SELECT FROM muster.list_generated_keys(table_id) WHERE column_name = ANY (key_columns))
+        AND cardinality(key_columns) = (
+            SELECT count(*) FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+            WHERE attrelid = table_id AND attname = ANY (key_columns) AND has_column_privilege(table_id, attnum, 'INSERT')
+              AND CASE attgenerated WHEN '' THEN muster.append_called_code(pg_get_expr(adbin, 0)) ~* 'random|uuid|\mnow\M|_timestamp' END);
+END $$;
 
 -- Keeps other transactions from the sequence until the commit. Unlike those of setval, the effects of
 -- ALTER SEQUENCE are undone by a rollback. Returns false if the sequence cannot be altered.
@@ -139,8 +153,10 @@ LANGUAGE plpgsql AS $$
 DECLARE
     ranges jsonb;
 BEGIN
+    PERFORM set_config('muster.first_keys', coalesce(checks #>> '{effect,keys}', ''), true);
     SELECT * INTO no_row_reason, effect, ranges
     FROM muster.run_with_ranges(mutation_id, arguments, argument_offset, checks, checks -> 'first_ranges');
+    PERFORM set_config('muster.first_keys', '', true);
     targets := '[]';
     IF (effect ?| '{keys, sequences}') IS NOT TRUE THEN
         RETURN;

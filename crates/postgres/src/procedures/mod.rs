@@ -1,19 +1,20 @@
 //! Generates the PL/pgSQL that runs a catalog's mutations.
 
 mod description;
+mod returned_keys;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_catalog::{create_set_statement, load_schema, order_guards, require_guarded_rows};
 use muster_plan::{
-    Action, Catalog, MutationPlan, Parameter, RowCount, Statement, Type, quote_identifier,
-    quote_literal,
+    Action, Catalog, MutationPlan, Parameter, RowCount, Statement, Type, quote_literal,
 };
 use tokio_postgres::Client;
 
 use self::description::{
     create_counted_select, describe_role, describe_statement, find_counted_source,
 };
+use self::returned_keys::create_hashing_sql;
 use crate::error::Error;
 use crate::sql::join;
 
@@ -26,9 +27,6 @@ const LEAVE_ROLE_SQL: &str =
 const SEARCH_PATH_SQL: &str =
     "SELECT set_config('search_path', coalesce(string_agg(quote_ident(name), ', '), ''), true)
 FROM unnest(current_schemas(false)) AS name WHERE name !~ '^pg_temp_';\n";
-
-/// Bounds the size of an insert's effect. A row count that stops here still tells one row from several.
-const RECORDED_KEY_COUNT_MAX: usize = 16;
 
 /// The key of `plan` in `muster.mutations`.
 pub(crate) fn get_mutation_id(plan: &MutationPlan) -> i64 {
@@ -229,47 +227,6 @@ fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String 
         join(&plan.parameters, |parameter| parameter.value_type.strip_modifier().to_sql()),
         quote_literal(&body)
     )
-}
-
-/// The first branch of an IF, for a statement without a key. An insert also adds its rows' keys to the
-/// setting `muster.inserted_keys`, and another statement appends their hash to `muster.row_hashes`. A
-/// policy's role may be unable to read those.
-fn create_hashing_sql(plan: &MutationPlan, index: usize) -> Option<String> {
-    let statement = &plan.statements[index];
-    let table =
-        statement.get_table().filter(|_| !statement.has_key() && plan.policy_role.is_none())?;
-    let outline = statement.create_outline(&plan.parameters);
-    if table.key.is_empty() || find_counted_source(statement, &outline).is_some() {
-        return None;
-    }
-    let alias = quote_identifier(&outline.relations.first()?.alias);
-    let names = Vec::from_iter(table.key.iter().map(|&index| &table.columns[index].name));
-    let recording_sql = match statement.action {
-        Action::Insert => format!(
-            "jsonb_agg(jsonb_build_object({})) INTO muster_row_count, muster_keys \
-             FROM (TABLE muster_rows LIMIT {RECORDED_KEY_COUNT_MAX}) AS muster_rows;\n\
-             PERFORM set_config('muster.inserted_keys', (jsonb_build_object('{index}', muster_keys) || \
-                 coalesce(nullif(current_setting('muster.inserted_keys', true), ''), '{{}}')::jsonb)::text, true)",
-            join(&names, |name| format!(
-                "{}, muster_rows.{}::text",
-                quote_literal(name),
-                quote_identifier(name)
-            )),
-        ),
-        _ => "bit_xor(hashtextextended(muster_rows.*::text COLLATE \"C\", 0)) \
-             INTO muster_row_count, muster_hash FROM muster_rows;\n\
-             PERFORM set_config('muster.row_hashes', \
-                 concat(current_setting('muster.row_hashes', true), to_hex(muster_hash), ' '), true)"
-            .to_owned(),
-    };
-    Some(format!(
-        "IF muster.can_return_keys({}::regclass, ARRAY[{}]::name[]) THEN\n\
-         WITH muster_rows AS ({}\nRETURNING {}) SELECT count(*), {recording_sql};\n",
-        quote_literal(&table.name.to_sql()),
-        join(&names, |name| quote_literal(name)),
-        order_guards(&statement.sql, &plan.parameters),
-        join(&names, |name| format!("{alias}.{}", quote_identifier(name))),
-    ))
 }
 
 /// PL/pgSQL that runs `statement` and sets `muster_row_count`.

@@ -14,8 +14,8 @@ LANGUAGE sql STABLE RETURN muster.get_microseconds(
     (SELECT min(marked_at) FROM (
          SELECT marked_at, next_xid FROM muster.clock_marks WHERE xmin = own_xid
          UNION ALL SELECT marked_at, next_xid FROM muster.push_marks WHERE xmin = own_xid
-         -- A loaded dump is as old as its last mark.
-         UNION ALL SELECT (SELECT max(marked_at) FROM muster.clock_marks WHERE NOT xmin = own_xid), next_xid
+         -- A loaded dump is as old as its last mark. One without the muster schema is older than every write.
+         UNION ALL SELECT (SELECT coalesce(max(marked_at), '1970-01-02Z') FROM muster.clock_marks WHERE NOT xmin = own_xid), next_xid
          FROM muster.load_marks AS own WHERE own.table_id = find_version_time.table_id AND xmin = own_xid) AS marks
      WHERE muster.is_xid_before(row_xid, next_xid)
        AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - next_xid < 2147483648));

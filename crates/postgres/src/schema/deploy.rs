@@ -114,7 +114,7 @@ fn create_catalog_sql(
          FROM muster.catalogs\n\
          ON CONFLICT (id) DO UPDATE SET deployment = excluded.deployment, deployed_at = now(),\n    \
              collations = excluded.collations, search_path = excluded.search_path;\n\
-         SELECT muster.accept_load();\n\
+         SELECT muster.accept_load(), muster.record_policy_texts();\n\
          SELECT muster.advance_clock() WHERE EXISTS (SELECT FROM muster.clock WHERE instant = '-infinity');\n\n{OWNERSHIP_SQL}\n{RECORD_SQL}",
         create_push_sql(catalog),
         create_calls_sql(catalog),

@@ -1,5 +1,6 @@
 //! Whether the expression that a plan has in place of a generated column gives the stored values.
 
+use muster_catalog::normalize_expression;
 use muster_plan::{Expr, GeneratedColumn, QualifiedName, QueryPlan, SqlCall, Type};
 use tokio_postgres::Client;
 use tokio_postgres::types::Json;
@@ -53,22 +54,6 @@ async fn find_change(
     }
     Ok(lacks_modifier_cast(&column.expr, &description)
         .then_some("has a precision or length that the query lacks"))
-}
-
-/// PostgreSQL prints some expressions differently after it has parsed its own text, as it does in
-/// the restore of a dump. This parses `sql` and simplifies its constants.
-async fn normalize_expression(
-    client: &Client,
-    table: &QualifiedName,
-    sql: &str,
-) -> Result<String, Error> {
-    let sql = format!(
-        "EXPLAIN (VERBOSE, COSTS OFF) SELECT {sql} FROM (SELECT (NULL::{}).* OFFSET 0) AS t",
-        table.to_sql()
-    );
-    let rows = client.query_typed(&sql, &[]).await?;
-    let lines = Vec::from_iter(rows.iter().map(|row| row.get::<_, &str>(0)));
-    Ok(lines.into_iter().filter(|line| !line.starts_with("Query Identifier")).collect())
 }
 
 /// Whether the column rounds or pads its values, and `expr` does not.

@@ -203,11 +203,12 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT INSERT, DELETE ON muster.claim_sets TO {role}"),
         format!("GRANT UPDATE ON muster.clock TO {role}"),
         format!(
-            "GRANT INSERT, UPDATE, DELETE ON muster.write_effects, muster.stream_origins TO {role}"
+            "GRANT INSERT, UPDATE, DELETE ON muster.write_effects, muster.stream_origins, \
+             muster.waits, muster.backlog_epochs TO {role}"
         ),
         format!("GRANT INSERT ON muster.rejections TO {role}"),
         format!(
-            "GRANT INSERT, UPDATE ON muster.waits, muster.replayed_rows, \
+            "GRANT INSERT, UPDATE ON muster.replayed_rows, \
              muster.replayed_assignments TO {role}"
         ),
         format!(

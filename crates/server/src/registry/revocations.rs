@@ -1,8 +1,5 @@
 //! The revocations that a node enforces, and remembers through a restore of the database.
 
-use std::io::Write;
-use std::path::Path;
-
 use foldhash::HashMap;
 use muster_protocol::{DeviceId, ErrorCode, WireError};
 use serde::{Deserialize, Serialize};
@@ -103,23 +100,5 @@ impl Revocations {
             }
         }
         Ok(revocations)
-    }
-
-    /// A missing file has no revocations.
-    pub(super) fn read_file(path: &Path) -> std::io::Result<Self> {
-        match std::fs::read(path) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Self::default()),
-            bytes => Ok(serde_json::from_slice(&bytes?)?),
-        }
-    }
-
-    /// Replaces the file atomically and durably.
-    pub(super) fn write_file(&self, path: &Path) -> std::io::Result<()> {
-        let directory = path.parent().expect("the file is in the data directory");
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(&serde_json::to_vec(self)?)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        std::fs::File::open(directory)?.sync_all()
     }
 }

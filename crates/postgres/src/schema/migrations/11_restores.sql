@@ -38,6 +38,17 @@ CREATE TABLE muster.replayed_keys (
     epoch         bigint
 );
 
+-- The writes up to `last_sequence` were pending when their device left `epoch`, after which a restore
+-- has come. A device of an earlier version reports that epoch only until its next checkpoint.
+CREATE TABLE muster.backlog_epochs (
+    subject       text COLLATE "C" NOT NULL,
+    device_id     uuid NOT NULL,
+    stream_id     uuid NOT NULL,
+    last_sequence bigint NOT NULL,
+    epoch         bigint NOT NULL,
+    PRIMARY KEY (subject, device_id, stream_id, last_sequence)
+);
+
 -- Reading a sequence takes a lock, so their number is bounded. Without a mark, more keys are in doubt.
 CREATE FUNCTION muster.mark_sequences(current_epoch bigint) RETURNS void LANGUAGE sql AS $$
     WITH sequences AS MATERIALIZED (
@@ -185,6 +196,13 @@ BEGIN
     ON CONFLICT DO NOTHING;
 END $$;
 
+-- At the first deployment, the rows that are older than every primary key are those of a dump without
+-- the muster schema, which has no device's write.
+INSERT INTO muster.load_marks
+SELECT own.oid, pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - load_age + 1
+FROM pg_class AS own, (SELECT max(age(xmin)) FROM pg_constraint WHERE conrelid >= 16384 AND contype = 'p') AS keys (load_age)
+WHERE own.oid >= 16384 AND relkind = 'r' AND load_age > age(pg_current_xact_id()::xid) AND NOT EXISTS (SELECT FROM muster.catalogs);
+
 CREATE OR REPLACE FUNCTION muster.mark_clock() RETURNS void LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
@@ -255,6 +273,28 @@ END $$;
 CREATE TRIGGER mark_revocation AFTER INSERT OR UPDATE ON muster.revocations
 EXECUTE FUNCTION muster.mark_revocation();
 
+-- Policies -----------------------------------------------------------------------------------------
+
+-- The conditions of a table's policies as a deployment read them. A catalog has only their hash, and
+-- a loaded dump can print them differently.
+CREATE TABLE muster.policy_texts (
+    hash        text PRIMARY KEY,
+    schema_name text NOT NULL,
+    table_name  text NOT NULL,
+    conditions  text[] NOT NULL
+);
+
+CREATE FUNCTION muster.record_policy_texts() RETURNS void LANGUAGE sql SET search_path = pg_catalog AS $$
+    INSERT INTO muster.policy_texts
+    SELECT md5(own::text), own.* FROM (
+        SELECT schema_name, table_name, array_agg(pg_get_expr(polqual, polrelid) ORDER BY polname)
+        FROM muster.tables JOIN pg_namespace AS n ON nspname = schema_name::name
+        JOIN pg_class AS c ON (relnamespace, relname) = (n.oid, table_name::name) JOIN pg_policy ON polrelid = c.oid
+        WHERE polcmd IN ('r', '*') AND polqual IS NOT NULL GROUP BY schema_name, table_name) AS own
+    ON CONFLICT DO NOTHING
+$$;
+SELECT muster.record_policy_texts();
+
 -- Shards -------------------------------------------------------------------------------------------
 
 -- Each assignment of a key has a higher generation than the other shards have for it. A shard that a
@@ -287,6 +327,7 @@ CREATE FUNCTION muster.export_verdicts(device_subject text, device uuid) RETURNS
         'rejections', ARRAY(SELECT r FROM muster.rejections AS r WHERE (subject, device_id) = (device_subject, device)),
         'effects', ARRAY(SELECT e FROM muster.write_effects AS e WHERE (subject, device_id) = (device_subject, device)),
         'claim_sets', ARRAY(SELECT c FROM muster.claim_sets AS c WHERE (subject, device_id) = (device_subject, device)),
+        'waits', ARRAY(SELECT w FROM muster.waiting_writes AS w WHERE (subject, device_id) = (device_subject, device)),
         'origins', ARRAY(SELECT o FROM muster.stream_origins AS o WHERE (subject, device_id) = (device_subject, device)))::text
 $$;
 
@@ -302,6 +343,7 @@ BEGIN
         shard_key = CASE WHEN d.ballot > new_ballot THEN d.shard_key END, last_key = coalesce(d.last_key, d.shard_key)
     RETURNING d.ballot INTO highest_ballot;
     verdicts := muster.export_verdicts(device_subject, device);
+    DELETE FROM muster.waits WHERE (subject, device_id) = (device_subject, device) AND highest_ballot = new_ballot;
 END $$;
 
 -- `verdicts` has those of every shard, and the sequences of this one as they were before the import.
@@ -349,6 +391,10 @@ CREATE FUNCTION muster.import_origins(device_subject text, device uuid, verdicts
          jsonb_populate_recordset(NULL::muster.claim_sets, shard::jsonb -> 'claim_sets') AS new
     ON CONFLICT DO NOTHING;
 
+    INSERT INTO muster.waits
+    SELECT new.* FROM unnest(verdicts) AS shard, jsonb_populate_recordset(NULL::muster.waits, shard::jsonb -> 'waits') AS new
+    ON CONFLICT DO NOTHING;
+
     INSERT INTO muster.write_effects
     SELECT new.* FROM unnest(verdicts) AS shard,
          jsonb_populate_recordset(NULL::muster.write_effects, shard::jsonb -> 'effects') AS new
@@ -371,6 +417,10 @@ BEGIN
     ON CONFLICT (subject, device_id) DO UPDATE SET ballot = greatest(d.ballot, new_ballot)
     RETURNING d.ballot INTO highest_ballot;
     IF highest_ballot = new_ballot THEN
+        -- The writes from before the database was split belong to the device's first key.
+        UPDATE muster.shard_devices SET last_key = key
+        WHERE (subject, device_id) = (device_subject, device) AND coalesce(last_key, shard_key) IS NULL
+          AND NOT EXISTS (SELECT FROM unnest(verdicts) AS shard WHERE shard::jsonb -> 'streams' <> '[]');
         own_verdicts := muster.export_verdicts(device_subject, device);
         UPDATE muster.shard_devices SET is_owned = true, shard_key = key, last_key = key, acquired_at = now()
         WHERE (subject, device_id) = (device_subject, device);
@@ -392,8 +442,8 @@ BEGIN
     LOOP
         EXECUTE format(
             'GRANT SELECT ON muster.accepted_load, muster.sequence_marks, muster.push_marks, muster.load_marks,
-                 muster.replayed_keys TO %1$s;
+                 muster.replayed_keys, muster.policy_texts TO %1$s;
              GRANT SELECT, INSERT, UPDATE, DELETE
-             ON muster.write_effects, muster.stream_origins TO %1$s', node_role);
+             ON muster.write_effects, muster.stream_origins, muster.waits, muster.backlog_epochs TO %1$s', node_role);
     END LOOP;
 END $$;

@@ -1,0 +1,64 @@
+//! Finds the state of the database from which the arguments of a new mutation may come.
+
+use std::sync::Arc;
+
+use muster_overlay::Mutation;
+use muster_plan::Value;
+use muster_protocol::Position;
+
+use super::Queries;
+use crate::QueryResult;
+
+/// An application can close a list when it opens the form for one of its rows.
+const CLOSED_RESULT_COUNT_MAX: usize = 4;
+
+/// Whether `value` or an element of it meets `predicate`.
+fn has_scalar(value: &Value, predicate: &impl Fn(&Value) -> bool) -> bool {
+    match value {
+        Value::Array(elements) => elements.iter().any(|own| has_scalar(own, predicate)),
+        _ => predicate(value),
+    }
+}
+
+/// Whether an application may have taken `argument` from `shown`, or from within it.
+fn may_come_from(argument: &Value, shown: &Value) -> bool {
+    match (argument, shown) {
+        (Value::Json(_), _) | (_, Value::Json(_)) => true,
+        (Value::Int(number), Value::Text(text)) | (Value::Text(text), Value::Int(number)) => {
+            text.parse() == Ok(*number)
+        }
+        (Value::Int(_) | Value::Numeric(_) | Value::Text(_), _) => argument == shown,
+        _ => false,
+    }
+}
+
+impl Queries {
+    pub(super) fn record_closed_result(&mut self, key: String, result: Arc<QueryResult>) {
+        self.closed_results.retain(|(own, _)| *own != key);
+        self.closed_results.truncate(CLOSED_RESULT_COUNT_MAX - 1);
+        self.closed_results.insert(0, (key, result));
+    }
+
+    /// The newest position, unless an open or lately closed result of another epoch has an argument.
+    pub fn find_shown_position(&self, mutation: &Mutation) -> Option<Position> {
+        let newest = self.store.load_newest_checkpoint().ok().map(|own| own.position);
+        let is_argument = |shown: &Value| {
+            (mutation.plan.parameters.iter().zip(&mutation.parameters)).any(|(parameter, value)| {
+                !parameter.is_claim && has_scalar(value, &|own| may_come_from(own, shown))
+            })
+        };
+        let open = self.by_id.values().filter_map(|query| query.shown.as_ref());
+        let closed = self.closed_results.iter().filter(|(key, _)| {
+            self.ids_by_key.get(key).is_none_or(|id| self.by_id[id].shown.is_none())
+        });
+        let older = open.chain(closed.map(|(_, result)| result)).filter_map(|result| {
+            let position =
+                result.position.filter(|own| Some(own.epoch) != newest.map(|own| own.epoch))?;
+            let mut values = result.rows.iter_rows().flat_map(|row| row.get_values());
+            // The application may have read any page of a large set.
+            (result.large_set.is_some() || values.any(|own| has_scalar(own, &is_argument)))
+                .then_some(position)
+        });
+        older.max_by_key(|own| (own.epoch, own.lsn)).or(newest)
+    }
+}

@@ -1,0 +1,93 @@
+//! The forms of a statement without a key that record the keys of its rows, or repeat them in a replay.
+
+use muster_catalog::order_guards;
+use muster_plan::{
+    Action, MutationPlan, Statement, StatementOutline, quote_identifier, quote_literal,
+};
+
+use super::description::find_counted_source;
+use crate::sql::join;
+
+/// Bounds the size of an insert's effect. A row count that stops here still tells one row from several.
+const RECORDED_KEY_COUNT_MAX: usize = 16;
+
+/// The first branches of an IF, for a statement without a key. An insert also adds its rows' keys to the
+/// setting `muster.inserted_keys`, and another statement appends their hash to `muster.row_hashes`. A
+/// policy's role may be unable to read those.
+pub(super) fn create_hashing_sql(plan: &MutationPlan, index: usize) -> Option<String> {
+    let statement = &plan.statements[index];
+    let table =
+        statement.get_table().filter(|_| !statement.has_key() && plan.policy_role.is_none())?;
+    let outline = statement.create_outline(&plan.parameters);
+    if table.key.is_empty() || find_counted_source(statement, &outline).is_some() {
+        return None;
+    }
+    let alias = quote_identifier(&outline.relations.first()?.alias);
+    let names = Vec::from_iter(table.key.iter().map(|&index| &table.columns[index].name));
+    let recording_sql = match statement.action {
+        Action::Insert => format!(
+            "jsonb_agg(jsonb_build_object({})) INTO muster_row_count, muster_keys \
+             FROM (TABLE muster_rows LIMIT {RECORDED_KEY_COUNT_MAX}) AS muster_rows;\n\
+             PERFORM set_config('muster.inserted_keys', (jsonb_build_object('{index}', muster_keys) || \
+                 coalesce(nullif(current_setting('muster.inserted_keys', true), ''), '{{}}')::jsonb)::text, true)",
+            join(&names, |name| format!(
+                "{}, muster_rows.{}::text",
+                quote_literal(name),
+                quote_identifier(name)
+            )),
+        ),
+        _ => "bit_xor(hashtextextended(muster_rows.*::text COLLATE \"C\", 0)) \
+             INTO muster_row_count, muster_hash FROM muster_rows;\n\
+             PERFORM set_config('muster.row_hashes', \
+                 concat(current_setting('muster.row_hashes', true), to_hex(muster_hash), ' '), true)"
+            .to_owned(),
+    };
+    let create_branch = |sql: &str| {
+        format!(
+            "WITH muster_rows AS ({}\nRETURNING {}) SELECT count(*), {recording_sql};\n",
+            order_guards(sql, &plan.parameters),
+            join(&names, |name| format!("{alias}.{}", quote_identifier(name))),
+        )
+    };
+    let table_sql = format!("{}::regclass", quote_literal(&table.name.to_sql()));
+    let mut sql = "IF ".to_owned();
+    if let Some((names, insert_sql)) = create_insert_with_first_key(statement, &outline, index) {
+        sql += &format!(
+            "current_setting('muster.first_keys', true) <> '' \
+             AND muster.can_supply_key({index}, {table_sql}, ARRAY[{}]::name[]) THEN\n{}ELSIF ",
+            join(&names, |name| quote_literal(name)),
+            create_branch(&insert_sql)
+        );
+    }
+    Some(format!(
+        "{sql}muster.can_return_keys({table_sql}, ARRAY[{}]::name[]) THEN\n{}",
+        join(&names, |name| quote_literal(name)),
+        create_branch(&statement.sql)
+    ))
+}
+
+/// The columns of the primary key that an insert of one row leaves to their defaults, and its SQL with
+/// the values that the setting `muster.first_keys` has for them.
+fn create_insert_with_first_key<'a>(
+    statement: &'a Statement,
+    outline: &StatementOutline,
+    index: usize,
+) -> Option<(Vec<&'a str>, String)> {
+    let (list_start, values_start) =
+        outline.list_starts.filter(|_| statement.row_count.is_none())?;
+    let table = statement.get_table()?;
+    let columns = table.key.iter().map(|&index| &table.columns[index]);
+    let omitted =
+        Vec::from_iter(columns.filter(|own| !outline.assigned_columns.contains(&own.name)));
+    let values = join(&omitted, |column| {
+        format!(
+            "(current_setting('muster.first_keys')::jsonb -> '{index}' -> 0 ->> {})::{}",
+            quote_literal(&column.name),
+            column.value_type.strip_modifier().to_sql()
+        )
+    });
+    let mut sql = statement.sql.clone();
+    sql.insert_str(values_start, &(values + " , "));
+    sql.insert_str(list_start, &(join(&omitted, |own| quote_identifier(&own.name)) + " , "));
+    (!omitted.is_empty()).then(|| (omitted.iter().map(|own| &*own.name).collect(), sql))
+}
