@@ -9,6 +9,6 @@
 
 **Cost.** While the error lasts, each input of the device computes the whole result twice.
 
-**Limit.** If a sum itself overflows its type, the result still has no rows.
+The first fix missed a sum or a running sum that itself overflows its type. It is now unknown too.
 
-**Test.** `composed_error_drops_rows.py`.
+**Tests.** `composed_error_drops_rows.py`, `overflowing_sum_drops_rows.py`.

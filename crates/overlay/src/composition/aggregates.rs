@@ -66,7 +66,7 @@ impl InputCounts {
         self,
         aggregate: &Aggregate,
         combined: Result<Value>,
-        is_pending: bool,
+        ignores_errors: bool,
     ) -> Result<Cell> {
         let (count, result_type) = (Value::Int(self.all.0 as i64), &aggregate.result_type);
         let result = match (aggregate.function, combined) {
@@ -77,7 +77,7 @@ impl InputCounts {
         };
         let value = match result {
             Ok(Value::Null) if self.uncertain.is_positive() => Value::Unknown,
-            Err(_) if is_pending => Value::Unknown,
+            Err(_) if ignores_errors => Value::Unknown,
             result => result?,
         };
         Ok(Cell { is_predicted: self.uncertain.is_positive() && value != Value::Unknown, value })

@@ -103,6 +103,7 @@ impl BlockState {
         changes = self.filter_tuples(&block.filter, changes, parameters)?;
         if let Some(grouping) = &block.grouping {
             changes = self.mark_uncertain_keys(&grouping.keys, changes, parameters)?;
+            self.groups.ignores_errors = update.ignores_errors;
             changes = self.groups.apply_changes(grouping, changes, parameters)?;
             if update.ignores_errors {
                 let mark = |tuple, _| Ok(Some(Tuple { ignores_errors: true, ..tuple }));

@@ -27,6 +27,8 @@ pub(super) struct Groups {
     /// Empty without GROUP BY, where only aggregates read the input.
     members: Index<Tuple>,
     accumulators: Vec<Accumulator>,
+    /// See [`super::Composition::ignores_errors`].
+    pub ignores_errors: bool,
 }
 
 impl Groups {
@@ -97,7 +99,11 @@ impl Groups {
         for (index, aggregate) in grouping.aggregates.iter().enumerate() {
             let combined = self.accumulators[index].combine_inputs(aggregate, key);
             let counts = group.counts.get(index).copied().unwrap_or_default();
-            row.push_cell(counts.create_cell(aggregate, combined, is_pending)?);
+            row.push_cell(counts.create_cell(
+                aggregate,
+                combined,
+                is_pending || self.ignores_errors,
+            )?);
         }
         Ok(row)
     }

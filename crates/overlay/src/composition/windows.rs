@@ -135,7 +135,8 @@ fn compute_running_values(
                 _ => {}
             }
         }
-        let cell = counts.create_cell(aggregate, combined.clone(), is_pending)?;
+        let ignores_errors = is_pending || peers[0].tuple.ignores_errors;
+        let cell = counts.create_cell(aggregate, combined.clone(), ignores_errors)?;
         outputs.resize(outputs.len() + peers.len(), (cell, is_pending));
     }
     Ok(outputs)
