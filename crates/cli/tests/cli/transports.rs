@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream, UdpSocket};
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
@@ -38,6 +38,7 @@ struct Settings {
     /// TCP connects only while no UDP socket is open. After a timeout, QUIC needs its probe.
     delays_tcp: bool,
     drops_udp: bool,
+    drops_udp_after_handshake: bool,
     drops_answers: bool,
     proxy_port: Option<u16>,
 }
@@ -104,6 +105,10 @@ impl DatagramSocket for Socket {
         if self.settings.drops_udp || self.address != *self.network.address.borrow() {
             return Ok(());
         }
+        // Only the datagrams of the handshake have a long header.
+        if self.settings.drops_udp_after_handshake && datagram[0] < 0x80 {
+            return Ok(());
+        }
         self.network.packets.lock().unwrap().push(datagram.to_vec());
         self.inner.try_send(datagram)
     }
@@ -112,7 +117,13 @@ impl DatagramSocket for Socket {
         if self.settings.drops_answers || self.address != *self.network.address.borrow() {
             return Poll::Pending;
         }
-        self.inner.poll_receive(context, buffer)
+        loop {
+            ready!(self.inner.poll_receive(context, buffer))?;
+            if !self.settings.drops_udp_after_handshake || buffer.filled()[0] >= 0x80 {
+                return Poll::Ready(Ok(()));
+            }
+            buffer.clear();
+        }
     }
 }
 
@@ -344,6 +355,39 @@ fn quic_survives_a_change_of_address_and_falls_back_without_udp_and_behind_a_pro
         device.wait_for_verdicts();
         assert_eq!(device.client.get_connection_timing().transport, expected);
         assert_eq!(cluster.run_sql(NOTE_COUNT_SQL), number.to_string());
+    }
+}
+
+#[test]
+fn quic_falls_back_if_udp_is_lost_after_every_handshake() {
+    let mut cluster = Cluster::start(0);
+    cluster.add_tls_node();
+    let device = Device::start(&cluster, Transport::Quic);
+    device.set_online(false);
+    device.network.settings.lock().unwrap().drops_udp_after_handshake = true;
+    device.create_note(2);
+    device.set_online(true);
+    wait_until("the device uses TCP", || {
+        device.client.get_connection_timing().transport == Transport::Tls
+    });
+    device.wait_for_verdicts();
+    assert_eq!(cluster.run_sql(NOTE_COUNT_SQL), "2");
+}
+
+#[test]
+fn last_error_names_an_untrusted_certificate() {
+    let mut cluster = Cluster::start(0);
+    cluster.add_tls_node();
+    let Device { runtime, options, client, .. } = Device::start(&cluster, Transport::Tls);
+    runtime.block_on(client.close());
+    for transport in [Transport::Tls, Transport::Quic, Transport::WebSocket] {
+        let options = Options { transport, root_certificates: Vec::new(), ..options.clone() };
+        let (client, _notes) = open_client(&runtime, &options);
+        wait_until("last_error names the certificate", || {
+            let error = runtime.block_on(client.get_status()).unwrap().last_error;
+            error.is_some_and(|text| text.contains("invalid peer certificate"))
+        });
+        runtime.block_on(client.close());
     }
 }
 

@@ -37,7 +37,9 @@ impl Task {
         let port = uri.port_u16().unwrap_or(if has_tls { 443 } else { 80 });
         timing.transport =
             if has_tls { self.network.first_transport } else { Transport::WebSocket };
-        let socket = if timing.transport == Transport::Quic {
+        let socket = if timing.transport == Transport::Quic
+            && !self.network.quic_backoff.is_active()
+        {
             // A QUIC handshake costs too much CPU to repeat it throughout an outage.
             if self.dial.is_link_down {
                 self.connect_tcp(host, port).await?;

@@ -3,6 +3,7 @@
 mod frames;
 mod handshake;
 mod quic;
+mod quic_backoff;
 mod ticket_file;
 
 use std::sync::Arc;
@@ -45,6 +46,7 @@ pub(crate) enum TransportEvent {
 pub(crate) struct Network {
     connector: Arc<dyn Connector>,
     first_transport: Transport,
+    quic_backoff: quic_backoff::QuicBackoff,
     tls: TlsConnector,
     events: mpsc::Sender<(ConnectionId, TransportEvent)>,
     pub timing: SharedTiming,
@@ -102,7 +104,11 @@ impl Network {
             .with_no_client_auth();
         let (events, receiver) = mpsc::channel(UNREAD_EVENT_COUNT_MAX);
         let (tls, timing) = (Arc::new(config).into(), SharedTiming::default());
-        Ok((Self { connector, first_transport, tls, events, timing }.into(), receiver))
+        let quic_backoff = Default::default();
+        Ok((
+            Self { connector, first_transport, quic_backoff, tls, events, timing }.into(),
+            receiver,
+        ))
     }
 
     pub fn start_dial(self: &Arc<Self>, dial: Dial) -> Connection {
@@ -144,8 +150,14 @@ impl Connection {
 
     /// When bytes last arrived.
     pub fn get_read_time(&self) -> Instant {
-        let elapsed_ms = self.read_time.elapsed_ms.load(Ordering::Relaxed);
-        self.read_time.start + std::time::Duration::from_millis(elapsed_ms)
+        self.read_time.get_instant()
+    }
+}
+
+impl ReadTime {
+    fn get_instant(&self) -> Instant {
+        let elapsed_ms = self.elapsed_ms.load(Ordering::Relaxed);
+        self.start + std::time::Duration::from_millis(elapsed_ms)
     }
 }
 

@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio_util::io::InspectReader;
 
 use super::frames::Outbox;
+use super::quic_backoff::SilenceMonitor;
 use super::{BoxError, Task, TransportEvent};
 use crate::{ByteStream, ConnectionTiming, DatagramSocket};
 
@@ -59,9 +60,11 @@ impl Task {
             None => connection.open_bi().await?,
         };
         let migration = self.start_migration(endpoint, host.to_owned(), port);
-        // The closure owns the task, so that it ends with the stream.
+        let monitor =
+            SilenceMonitor { network: self.network.clone(), read_time: self.read_time.clone() };
+        // The closure owns both, so that they end with the stream.
         let receiver = InspectReader::new(receiver, move |_: &[u8]| {
-            let _migration = &migration;
+            let _owned = (&migration, &monitor);
         });
         Ok(Box::new(self.record_read_times(tokio::io::join(receiver, sender))))
     }
