@@ -37,7 +37,7 @@ pub(super) fn generate(application: &Application) -> Result<String, NameCollisio
 fn format_enum(enum_type: &EnumType) -> Result<String, NameCollision> {
     let labels = enum_type.labels.iter().map(|label| &**label);
     let convert = |label: &str| require_letter(label.to_shouty_snake_case(), 'N');
-    let identifiers = create_identifiers(labels.clone(), convert)?;
+    let identifiers = super::create_label_identifiers(enum_type, convert)?;
     // No label gives an identifier that ends with an underscore.
     let fallback = if identifiers.iter().any(|own| own == "UNRECOGNIZED") {
         "UNRECOGNIZED_"

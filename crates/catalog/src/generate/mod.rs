@@ -202,3 +202,34 @@ fn create_identifiers<'a>(
     }
     Ok(converted.into_iter().map(|(_, identifier)| identifier).collect())
 }
+
+/// Labels are the application's data, so it cannot rename those that collide. Their signs are spelled
+/// out, and if that is not enough, their bytes are appended in hexadecimal.
+fn create_label_identifiers(
+    enum_type: &EnumType,
+    convert: impl Fn(&str) -> String,
+) -> Result<Vec<String>, NameCollision> {
+    let spellings: [fn(&str) -> String; 2] = [
+        |label| {
+            let signs = [
+                ('+', " plus "),
+                ('-', " minus "),
+                ('<', " less "),
+                ('>', " greater "),
+                ('=', " equal "),
+            ];
+            signs.into_iter().fold(label.to_owned(), |text, (sign, word)| text.replace(sign, word))
+        },
+        |label| label.bytes().fold(format!("{label} x"), |text, byte| format!("{text}{byte:02x}")),
+    ];
+    let mut names = Vec::from_iter(enum_type.labels.iter().map(ToString::to_string));
+    for spell_label in spellings {
+        let identifiers = Vec::from_iter(names.iter().map(|name| convert(name)));
+        for (index, identifier) in identifiers.iter().enumerate() {
+            if identifiers.iter().filter(|own| *own == identifier).count() > 1 {
+                names[index] = spell_label(&enum_type.labels[index]);
+            }
+        }
+    }
+    create_identifiers(names.iter().map(String::as_str), convert)
+}

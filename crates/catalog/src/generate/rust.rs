@@ -49,7 +49,7 @@ pub(super) fn generate(application: &Application) -> Result<String, NameCollisio
 }
 
 fn format_enum(enum_type: &EnumType) -> Result<String, NameCollision> {
-    let variants = create_identifiers(enum_type.labels.iter().map(|label| &**label), to_item_name)?;
+    let variants = super::create_label_identifiers(enum_type, to_item_name)?;
     let lines = (enum_type.labels.iter().zip(variants)).map(|(label, variant)| {
         format!("        #[serde(rename = {label:?})]\n        {variant},\n")
     });

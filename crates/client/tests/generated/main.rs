@@ -43,6 +43,22 @@ fn names_that_would_collide_are_refused() {
     assert!(error.to_string().contains("MyDepot"), "{error}");
 }
 
+#[test]
+fn labels_that_differ_only_in_signs_or_case_get_distinct_names() {
+    let mut catalog = fixtures::compile_wicklow();
+    let name = catalog.queries[0].sources[0].table.name.clone();
+    let labels = ["A+", "A-", "B+", "ab", "Ab"].map(Into::into).into();
+    std::sync::Arc::make_mut(&mut catalog.queries[0]).fields[0].value_type =
+        muster_plan::Type::Enum(muster_plan::EnumType { name, labels }.into());
+    for (language, names) in [
+        (Language::Rust, [" APlus,", " AMinus,", " B,", " AbX6162,", " AbX4162,"]),
+        (Language::Kotlin, [" A_PLUS(", " A_MINUS(", " B(", " AB_X6162(", " AB_X4162("]),
+    ] {
+        let code = generate_code(&catalog, language).unwrap();
+        names.into_iter().for_each(|name| assert!(code.contains(name), "{name}"));
+    }
+}
+
 #[tokio::test]
 async fn bundled_plans_allow_a_typed_write_before_the_first_connection() {
     // The device reads the claims without verifying them. The payload is
