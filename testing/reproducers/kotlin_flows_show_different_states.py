@@ -1,4 +1,4 @@
-"""A Kotlin screen that combines the flows of two queries briefly shows one from before a write and one from after it.
+"""A Kotlin screen that combines the flows of two queries on one thread never shows one from before a write and one from after it.
 
 Each of 500 writes changes both results. Control: both values come from one flow.
 """
@@ -40,4 +40,4 @@ def check(cluster, has_trigger):
     require_promise(mixed_count == 0, f"{mixed_count} screens show two quantities of one row")
 
 
-run_reproducer(check, known_failure="screens show two quantities of one row")
+run_reproducer(check)

@@ -4,11 +4,13 @@ mod records;
 mod values;
 
 use std::collections::HashMap;
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
 
-use muster_client::{Catalog, Client, Error, Event, Events, Options, Subscription};
+use muster_client::{
+    Catalog, Client, Error, Event, Events, Options, QueryResult, ResultChange, Subscription,
+};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::watch;
 
 use crate::records::{
     Activity, CoreChange, CoreError, CoreResult, Download, PendingWrite, Rejection, SyncStatus,
@@ -89,7 +91,7 @@ impl CoreClient {
     ) -> Result<Arc<CoreSubscription>, CoreError> {
         let subscription =
             self.client.subscribe(&name, encode_arguments(&name, arguments)?).await?;
-        Ok(Arc::new(CoreSubscription(Mutex::new(subscription))))
+        Ok(Arc::new(CoreSubscription { subscription, taken: Mutex::default() }))
     }
 
     pub async fn mutate(
@@ -169,12 +171,26 @@ impl CoreClient {
 
 /// Destroying it unsubscribes.
 #[derive(uniffi::Object)]
-pub struct CoreSubscription(Mutex<Subscription>);
+pub struct CoreSubscription {
+    subscription: Subscription,
+    /// The last result that [`take_changes`] has returned.
+    taken: Mutex<Option<Arc<QueryResult>>>,
+}
 
+/// The new result of each subscription that has one, all of one instant.
 #[uniffi::export]
-impl CoreSubscription {
-    /// The newest result that was not returned yet; the first call returns at once.
-    pub async fn wait_for_change(&self) -> Result<CoreChange, CoreError> {
-        Ok(self.0.lock().await.wait_for_change().await?.into())
-    }
+pub async fn take_changes(
+    subscriptions: Vec<Arc<CoreSubscription>>,
+) -> Result<Vec<Option<CoreChange>>, CoreError> {
+    let take_change = |own: &Arc<CoreSubscription>| {
+        let result = own.subscription.get_result();
+        let previous =
+            own.taken.lock().unwrap_or_else(PoisonError::into_inner).replace(result.clone());
+        (previous.as_ref().is_none_or(|own| !own.is_same(&result)))
+            .then_some(ResultChange { result, previous })
+    };
+    // The runtime's only thread replaces the results of one notification without yielding.
+    let task = RUNTIME.spawn(async move { Vec::from_iter(subscriptions.iter().map(take_change)) });
+    let changes = task.await.map_err(|_| Error::Closed)?;
+    Ok(changes.into_iter().map(|change| change.map(CoreChange::from)).collect())
 }

@@ -2,13 +2,17 @@ package muster
 
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.NonCancellable
+import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.currentCoroutineContext
 import kotlinx.coroutines.ensureActive
 import kotlinx.coroutines.flow.Flow
+import kotlinx.coroutines.flow.catch
 import kotlinx.coroutines.flow.distinctUntilChanged
+import kotlinx.coroutines.flow.emitAll
 import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.flow.map
 import kotlinx.coroutines.isActive
+import kotlinx.coroutines.launch
 import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeoutOrNull
 import uniffi.muster_mobile.Activity
@@ -78,12 +82,12 @@ class Client private constructor(private val core: CoreClient) {
     /** Subscribed while it is collected. It starts with the stored result, and a slow collector gets the newest. */
     fun <R> subscribe(query: Query<R>): Flow<QueryResult<R>> = flow {
         callCore { core.subscribe(query.name, query.arguments) }.use { subscription ->
-            var rows = emptyList<R>()
-            while (true) {
-                // A large result must not be converted on the collector's thread, which may draw the screen.
-                val result = withContext(Dispatchers.Default) { applyChange(query, rows, callCore { subscription.waitForChange() }) }
-                rows = result.rows
-                emit(result)
+            ResultCollector(query, subscription).use { collector ->
+                coroutineScope {
+                    // The events end before the last results, which are no longer current.
+                    launch { collector.publishResults(activity.catch { close(); throw it }) }
+                    emitAll(collector.results)
+                }
             }
         }
     }
@@ -139,7 +143,7 @@ class Client private constructor(private val core: CoreClient) {
     suspend fun close() = withContext(NonCancellable) { core.closeStore() }
 }
 
-private inline fun <T> callCore(call: () -> T): T =
+internal inline fun <T> callCore(call: () -> T): T =
     try {
         call()
     } catch (error: CoreException.Failed) {
@@ -147,7 +151,7 @@ private inline fun <T> callCore(call: () -> T): T =
     }
 
 /** A row that neither changed nor moved stays the same object. */
-private fun <R> applyChange(query: Query<R>, previousRows: List<R>, change: CoreChange): QueryResult<R> {
+internal fun <R> applyChange(query: Query<R>, previousRows: List<R>, change: CoreChange): QueryResult<R> {
     val result = convertResult(query, change.result)
     val removedIndexes = change.removedIndexes.toSet()
     val keptRows = previousRows.filterIndexed { index, _ -> index !in removedIndexes }.iterator()
