@@ -25,8 +25,10 @@ not enough: the seeded test replaced a large parent before its former dependant 
 one unsynced row per version. A parent that a query has left can stay on disk for 7 days beside its successor. No time
 was measured.
 
-**Limit.** If a query changes between a derived and another form, a row that only its pending write kept in the list
-leaves at the switch, and not with the verdict.
+**Still open.** A store of 5416902 shows `loading` if the update that brings this SDK also changes which rows a parent or
+a part selects. No fix exists: that release did not store a bundled catalog, so the earlier definition is on neither the
+disk nor the new application, and no server has confirmed the rows of the new one. An update of the SDK alone stores the
+definitions (`released_store_is_loading_after_update.py` and its control).
 
 **Tests.** `crates/device/tests/device/updates.rs`, whose seeded test changes the catalog between all forms, and the
 scripts `composed_parts_swapped`, `composed_emptied_by_update`, `deployment_empties_composed_list`,

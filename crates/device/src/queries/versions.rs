@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
+
 use super::derived::IMMEDIATE_PAGE_COUNT;
 use super::{Effect, Queries};
 use crate::binding::Binding;
@@ -114,7 +116,7 @@ impl Queries {
 
     fn switch_version(&mut self, log: &mut WriteLog, id: QueryId) -> Result<bool, Error> {
         let mut has_changed = false;
-        if !self.is_current_version_ready(id)
+        if (!self.is_current_version_ready(id) || self.would_drop_written_row(log, id))
             && self.by_id[&id].earlier_id.is_some_and(|own| !self.has_inputs(own))
         {
             self.release_earlier_version(id);
@@ -122,16 +124,47 @@ impl Queries {
         }
         let query = self.get_query(id);
         if std::mem::take(&mut query.needs_earlier_version)
-            && query.confirmed.is_none()
+            && (query.confirmed.is_none() || !query.is_computed() && log.has_undecided_write())
             && query.earlier_id.is_none()
         {
             has_changed |= self.load_earlier_version(log, id)?;
         }
-        if self.is_current_version_ready(id) {
+        // The rows of a version that has just been loaded are not computed yet.
+        let is_comparable =
+            !has_changed || !log.has_undecided_write() || self.by_id[&id].earlier_id.is_none();
+        if is_comparable
+            && self.is_current_version_ready(id)
+            && !self.would_drop_written_row(log, id)
+        {
             has_changed |= self.by_id[&id].shows_earlier_version();
             self.show_current_version(id)?;
         }
         Ok(has_changed)
+    }
+
+    /// A row that only a pending write keeps cannot pass to another form, so the switch waits for the verdicts.
+    fn would_drop_written_row(&mut self, log: &WriteLog, id: QueryId) -> bool {
+        let query = &self.by_id[&id];
+        if !query.shows_earlier_version() || !log.has_undecided_write() {
+            return false;
+        }
+        let is_composed =
+            query.composed.is_some() || self.get_shown_version(query).composed.is_some();
+        let derived_rows = query.derived.as_ref().map(|own| own.rows.clone());
+        let next_rows = (derived_rows.or(query.composed.as_ref().map(|own| own.rows.clone())))
+            .unwrap_or_else(|| self.get_membership_rows(id));
+        let rows = self.get_rows(id);
+        let [written, next_written] = [&rows, &next_rows]
+            .map(|own| Vec::from_iter(own.iter_rows().filter(|row| row.has_pending_writes())));
+        let lacks_key = || {
+            let keys = HashSet::from_iter(next_rows.iter_rows().map(|row| row.get_key()));
+            written.iter().any(|row| !keys.contains(row.get_key()))
+        };
+        // The keys of a composed query differ from those of other versions.
+        match is_composed {
+            true => !written.is_empty() && next_rows.len() < rows.len(),
+            false => next_written.len() < written.len() && lacks_key(),
+        }
     }
 
     /// Inputs that were stored before the earlier version's would show older rows than those on the screen.

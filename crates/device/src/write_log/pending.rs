@@ -30,6 +30,10 @@ impl WriteLog {
         self.queue.save_discard(id)
     }
 
+    pub fn has_undecided_write(&self) -> bool {
+        self.verdicts.decided_id < self.get_last_id()
+    }
+
     pub fn get_blocked_write(&self) -> Option<&BlockedWrite> {
         self.blocked_write.as_ref()
     }

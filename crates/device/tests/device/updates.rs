@@ -300,6 +300,32 @@ fn a_new_parent_that_was_stored_earlier_brings_no_job_back() {
     assert_eq!(backend.get_rows("my_jobs"), "2 3 4 5 6");
 }
 
+#[test]
+fn a_row_that_a_pending_write_keeps_stays_until_its_verdict_while_the_form_changes() {
+    let forms = [Form::Plain, Form::LargeSet, Form::Composed, Form::Derived("depot_jobs")];
+    for (first, next) in forms.into_iter().flat_map(|first| forms.map(|next| (first, next))) {
+        let mut backend = start_backend(Version::new(first, false), &["my_jobs"]);
+        backend.mutate("edit_job", 2);
+        backend.assign_job(2, OTHER_TECHNICIAN_ID);
+        backend.send_checkpoint();
+        backend.script.advance_time(SECOND * 2);
+        backend.install_catalog(Version::new(next, true).compile_catalog(), &["my_jobs"]);
+        backend.connect();
+        backend.send_checkpoint();
+        backend.script.advance_time(SECOND * 2);
+        backend.restart_offline(&["my_jobs"]);
+        assert!(backend.get_rows("my_jobs").contains("2*"), "{first:?} to {next:?}");
+        backend.connect();
+        backend.run_mutation(false);
+        backend.send_checkpoint();
+        backend.script.advance_time(SECOND * 2);
+        let history = backend.get_history("my_jobs");
+        let expected = "1 2 3 4 5 6, 1 2 3 4 5 6, 1 3 4 5 6";
+        assert_eq!(history.join(", ").replace('*', ""), expected, "{first:?} to {next:?}");
+        assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current);
+    }
+}
+
 /// Installs `catalog` on a store that lacks the earlier definitions, as those of 5416902 do.
 fn install_without_definitions(backend: &mut Backend, catalog: Catalog) {
     backend.script.close();
