@@ -17,7 +17,5 @@ repeats the `VACUUM` later. Neither new claims nor an erasure can fail an openin
 
 **Cost.** A list that does not fit still costs a reconnect for each step that frees space.
 
-**Limit.** Rejection reports that are together larger than the reserve do not fit on a disk that stays full.
-
 **Tests.** `full_disk_blocks_opening.py`, `full_disk_blocks_catalog.py`, `full_store_never_stores_verdicts.py`,
 `sign_out_on_full_disk_blocks_opening.py`.

@@ -23,7 +23,6 @@ sometimes grants less than was freed.
 the reserve within the same call.
 
 **Cost.** 1.5 MB per store from its first opening. A refused request causes two restarts of the worker and a reconnect,
-at most once a minute unless a write is saved in between. Only a request or an opening starts this, so a list that does
-not fit Chromium's quota gets no space from the reserve.
+at most once a minute unless a write is saved in between.
 
 **Tests.** `web_full_quota_refuses_write_despite_cached_data.py`.

@@ -33,6 +33,18 @@ window.runMutation = (name, values) =>
   client.mutate(muster.defineMutation(name), values).catch(({ code, message }) => ({ code, message }));
 window.formatJson = (value) => JSON.stringify(value ?? null, (_, member) => (typeof member === 'bigint' ? Number(member) : member));
 </script>"""
+FILL_QUOTA = """(async () => {
+  const root = await navigator.storage.getDirectory();
+  for (let index = 0; index < %d; index++) {
+    const stream = await (await root.getFileHandle(`photo${index}`, { create: true })).createWritable();
+    try {
+      await stream.write(new Uint8Array(200_000));
+      await stream.close();
+    } catch (error) {
+      return error.name;
+    }
+  }
+})()"""
 CONTENT_TYPES = {".js": "text/javascript", ".wasm": "application/wasm"}
 
 

@@ -5,7 +5,7 @@ The store has an unsubscribed large set of several MB, and its reserve file. Con
 
 import time
 
-from clients_support import Browser
+from clients_support import FILL_QUOTA, Browser
 from harness import TICKET_QUERIES, TICKET_SCHEMA, require_promise, run_reproducer
 
 SCHEMA = TICKET_SCHEMA + """
@@ -14,18 +14,6 @@ INSERT INTO readings SELECT n, 1, md5(n::text) || md5((-n)::text) FROM generate_
 CREATE INDEX ON readings (owner_id);
 """
 QUERIES = {**TICKET_QUERIES, "all_readings": "SELECT id, digest FROM readings WHERE owner_id = :auth_owner_id"}
-FILL_QUOTA = """(async () => {
-  const root = await navigator.storage.getDirectory();
-  for (let index = 0; index < %d; index++) {
-    const stream = await (await root.getFileHandle(`photo${index}`, { create: true })).createWritable();
-    try {
-      await stream.write(new Uint8Array(200_000));
-      await stream.close();
-    } catch (error) {
-      return error.name;
-    }
-  }
-})()"""
 
 
 def check(cluster, has_trigger):

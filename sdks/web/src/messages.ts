@@ -135,10 +135,18 @@ export interface ClosedMessage {
 }
 
 /** What a worker sends to its own tab, which has started it with the name of the store. */
-export type WorkerReport = 'files_acquired' | RecoveryStep | ErrorFields;
+export type WorkerReport = 'files_acquired' | Recovery | ErrorFields;
 
 /** What the next worker does about a full store; `worker/quota.ts` has the steps. */
-export type RecoveryStep = 'evict' | 'retry';
+export type RecoveryStep = 'evict' | 'retry' | 'last_retry';
+
+export interface Recovery {
+  readonly step: RecoveryStep;
+  /** What the tabs show. The next worker subscribes to these before it frees any space. */
+  readonly queries: readonly QueryTarget[];
+  /** The database that must grow. */
+  readonly fileName: 'store' | 'store-confirmed';
+}
 
 /** A tab answers `files_acquired` with these and the compiled module. */
 export interface WorkerOptions {
@@ -150,7 +158,7 @@ export interface WorkerOptions {
   readonly settings: Settings;
   /** The token is from before this opening, so it must not undo a sign-out. */
   readonly isTakeover: boolean;
-  readonly recoveryStep?: RecoveryStep | undefined;
+  readonly recovery?: Recovery | undefined;
 }
 
 export function getRequestKey(clientId: string, requestId: number): string {

@@ -1,7 +1,7 @@
 import type { ErrorFields } from './errors.js';
 import {
   getChannelName,
-  type RecoveryStep,
+  type Recovery,
   type WorkerOptions,
   type WorkerReport,
 } from './messages.js';
@@ -56,12 +56,12 @@ export function competeForStore(
       .request(getChannelName(name), options, async () => {
         if (options.signal.aborted) return;
         let worker: Worker | undefined;
-        const replaceWorker = (recoveryStep?: RecoveryStep) => {
+        const replaceWorker = (recovery?: Recovery) => {
           worker?.terminate();
           if (options.signal.aborted) return;
           const getOptions = async () => ({
             ...(await prepareWorker(options.signal)),
-            recoveryStep,
+            recovery,
           });
           worker = startWorker(name, getOptions, replaceWorker, onFailure);
         };
@@ -81,14 +81,13 @@ export function competeForStore(
 function startWorker(
   name: string,
   getOptions: () => Promise<WorkerOptions>,
-  onRecovery: (step: RecoveryStep) => void,
+  onRecovery: (recovery: Recovery) => void,
   onFailure: (error: ErrorFields) => void,
 ): Worker {
   workerUrl ??= URL.createObjectURL(new Blob([workerSource], { type: 'text/javascript' }));
   const worker = new Worker(workerUrl, { type: 'module' });
   worker.onmessage = ({ data }: MessageEvent<WorkerReport>) => {
-    if (typeof data !== 'string') return onFailure(data);
-    if (data !== 'files_acquired') return onRecovery(data);
+    if (data !== 'files_acquired') return 'step' in data ? onRecovery(data) : onFailure(data);
     // The previous worker outlives its tab's lock, and can change the settings until it has ended.
     Promise.all([getOptions(), loadModule()]).then(
       (message) => worker.postMessage(message),

@@ -133,6 +133,7 @@ impl Device {
                 }
                 self.last_error = None;
                 self.run_with_disk_space(Self::verify_claims)?;
+                self.queries.erase_fragments();
                 self.link.receive_welcome(&urls);
                 self.prefer_urls(urls);
                 self.update_queries(|queries, _| queries.record_node_time(0));

@@ -194,6 +194,7 @@ impl Device {
         }
         if self.maintenance_at <= now.monotonic {
             self.maintenance_at = now.monotonic + MAINTENANCE_INTERVAL;
+            self.queries.erase_fragments();
             if let Err(error) = self
                 .flush_access()
                 .and_then(|()| self.run_with_disk_space(Self::expire_stored_data))
@@ -219,6 +220,18 @@ impl Device {
     /// Makes room for a file that the driver needs to save a write. Returns whether it freed any.
     pub fn free_disk_space(&mut self) -> bool {
         self.update_queries(Queries::free_disk_space)
+    }
+
+    /// Whether a list, a verdict or a catalog has found the disk full since the last call. A driver
+    /// must open the store again if its file system reuses freed space only then.
+    pub fn take_space_shortage(&mut self) -> bool {
+        std::mem::take(&mut self.queries.has_lacked_space)
+    }
+
+    /// While `is_deferred`, only the reserve gives way to writes and lists. On such a file system,
+    /// the device would otherwise delete all cached data without gaining any space.
+    pub fn defer_eviction(&mut self, is_deferred: bool) {
+        self.queries.is_eviction_deferred = is_deferred;
     }
 
     /// Runs an operation of the queries, and then its effects.

@@ -5,6 +5,7 @@ use muster_plan::{CompareOperator, Expr, LinkKind, QueryPlan, Value};
 
 use super::Queries;
 use crate::binding::Binding;
+use crate::query::{Query, create_query_key};
 use crate::store::Download;
 use crate::write_log::WriteLog;
 use crate::{Error, JsonObject, QueryId};
@@ -63,6 +64,17 @@ impl Queries {
         )
     }
 
+    /// Whether the store has rows of `query`, or of its parent, that the claims do not cover.
+    pub(super) fn has_hidden_rows(&self, query: &Query) -> bool {
+        let definition = self.definitions.get(&query.name);
+        let inputs = definition.and_then(|(_, own)| own.list_inputs(&query.arguments).ok());
+        let input_keys =
+            inputs.iter().flatten().map(|(plan, own)| create_query_key(&plan.name, own));
+        (input_keys.chain([query.key.clone()]))
+            .filter_map(|key| self.store.load_query(&key, None).ok()?)
+            .any(|record| !self.can_show(&record.binding))
+    }
+
     pub fn has_hidden_queries(&self) -> bool {
         self.by_id.values().any(|query| query.is_hidden)
     }
@@ -86,14 +98,9 @@ impl Queries {
         }
         let has_deleted = !record_ids.is_empty() || !download_keys.is_empty();
         if has_deleted {
-            let erase = |queries: &mut Self, rewrites_lists| {
-                queries.store.erase_queries(&record_ids, &download_keys, rewrites_lists)
-            };
-            // The other lists may be larger than all the space that can be freed.
-            match self.run_with_reserved_space(log, |queries, _| erase(queries, true)) {
-                Err(Error::StoreFull) => erase(self, false),
-                result => result,
-            }?;
+            self.run_with_reserved_space(log, |queries, _| {
+                queries.store.erase_queries(&record_ids, &download_keys)
+            })?;
             self.has_set_work = true;
         }
         for id in
@@ -105,6 +112,11 @@ impl Queries {
         self.forget_derived_rows(|parent| parent.is_hidden);
         self.by_id.values_mut().for_each(|query| query.is_hidden = false);
         Ok(has_deleted)
+    }
+
+    /// If the disk has no room, the next connection or maintenance repeats it.
+    pub fn erase_fragments(&mut self) {
+        self.has_set_work |= self.store.erase_fragments() != Ok(false);
     }
 
     /// Deletes every row that the device has received, and the writes that have their verdicts.

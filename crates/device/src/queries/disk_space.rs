@@ -44,7 +44,9 @@ impl Queries {
             EvictionScope::AllButOpenLists
         };
         let result = self.release_reserve_part().and_then(|is_released| {
-            Ok(is_released || self.evict_cached_data(log, scope)? || self.shrink_logs(log)?)
+            Ok(is_released
+                || !self.is_eviction_deferred && self.evict_cached_data(log, scope)?
+                || self.shrink_logs(log)?)
         });
         result.unwrap_or_else(|error| {
             self.effects.push_back(Effect::Error(error.to_string()));
@@ -54,7 +56,10 @@ impl Queries {
 
     /// The same for what keeps the device in sync, which must fit even after writes have been refused.
     pub fn free_reserved_space(&mut self, log: &mut WriteLog, share: ReserveShare) -> bool {
-        self.free_disk_space(log) || self.lend_reserve(share)
+        self.has_lacked_space = true;
+        // Freeing space refills the reserve, so lending the same share again is no progress.
+        let was_released = self.reserve.is_released(share);
+        self.free_disk_space(log) || self.lend_reserve(share) && !was_released
     }
 
     /// Returns whether any of `share` was left.

@@ -36,7 +36,8 @@ impl Queries {
         let evidence = self.evidence.extract_if(.., |_, own| own.id == id).next();
         let known_plan = query.target.as_ref().map(|target| &target.plan);
         let record = self.store.load_query(&key, known_plan)?;
-        let is_hidden = record.as_ref().is_some_and(|record| !self.can_show(&record.binding));
+        let is_hidden = record.as_ref().is_some_and(|record| !self.can_show(&record.binding))
+            || query.error.is_some() && query.target.is_none() && self.has_hidden_rows(query);
         self.get_query(id).is_hidden = is_hidden;
         if is_hidden {
             return Ok(());

@@ -58,6 +58,10 @@ pub(crate) struct Queries {
     is_reserve_due: bool,
     /// More of the reserve has been released than a new write may take.
     pub is_reserve_lent: bool,
+    /// See [`crate::Device::take_space_shortage`].
+    pub has_lacked_space: bool,
+    /// See [`crate::Device::defer_eviction`].
+    pub is_eviction_deferred: bool,
     /// Neither a write nor maintenance has occurred since the store was opened.
     pub is_starting: bool,
     ordinals: Ordinals,
@@ -165,6 +169,8 @@ impl Queries {
             copied_size: None,
             is_reserve_due: true,
             is_reserve_lent: false,
+            has_lacked_space: false,
+            is_eviction_deferred: false,
             last_revision: 0,
             is_starting: true,
             catalog: catalog.map(Catalog::into_device_form),

@@ -56,7 +56,11 @@ impl Queries {
             )));
         }
         let mut query = Query::new(key, name, arguments);
-        query.target = self.create_binding(&query)?;
+        let mut claim_error = None;
+        match self.create_binding(&query) {
+            Err(error) if self.has_hidden_rows(&query) => claim_error = Some(error.to_string()),
+            target => query.target = target?,
+        }
         let id = match known_id {
             None => self.add_query(log, query)?,
             // An earlier version reads it, and has not loaded its working pages.
@@ -68,6 +72,10 @@ impl Queries {
                 id
             }
         };
+        if claim_error.is_some() {
+            let query = self.get_query(id);
+            (query.is_hidden, query.error) = (true, claim_error);
+        }
         self.keep_shown_version(id);
         (self.attach_parent(log, id))
             .and_then(|()| self.attach_parts(log, id))

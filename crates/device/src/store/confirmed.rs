@@ -45,6 +45,7 @@ const FORMAT: Format = Format {
         super::definitions::MIGRATION,
         super::sets::CHECKSUM_MIGRATION,
         super::clock::MIGRATION,
+        "ALTER TABLE owner ADD has_fragments INTEGER NOT NULL DEFAULT 0",
     ],
 };
 
@@ -154,7 +155,7 @@ impl ConfirmedStore {
             self.connection.pragma_update(None, "auto_vacuum", "INCREMENTAL")?;
         }
         prepare_file(&mut self.connection, &FORMAT)?;
-        let sql = "INSERT INTO owner SELECT ? WHERE NOT EXISTS (SELECT 1 FROM owner)";
+        let sql = "INSERT INTO owner (device_id) SELECT ? WHERE NOT EXISTS (SELECT 1 FROM owner)";
         self.connection.execute(sql, [self.device_id.0])?;
         let (owner, watermark, ordinal): (_, MutationId, _) = self.connection.query_row(
             "SELECT (SELECT device_id FROM owner), coalesce(max(watermark), 0), coalesce(max(ordinal), 0)

@@ -148,7 +148,6 @@ impl ConfirmedStore {
         &mut self,
         ids: &[RecordId],
         download_keys: &[String],
-        rewrites_lists: bool,
     ) -> Result<(), Error> {
         self.last_group = None;
         self.start_scrubbing()?;
@@ -170,17 +169,36 @@ impl ConfirmedStore {
                 transaction.execute(sql, [key])?;
             }
         }
-        // The pages of the other lists still have the bytes of entries that were deleted earlier.
-        if rewrites_lists {
-            transaction.execute_batch(
-                "CREATE TABLE kept_entries AS SELECT * FROM entries;
-             DELETE FROM entries;
-             INSERT INTO entries SELECT * FROM kept_entries;
-             DROP TABLE kept_entries;",
-            )?;
-        }
+        transaction.execute("UPDATE owner SET has_fragments = 1", [])?;
         transaction.commit()?;
         self.truncate_log()
+    }
+
+    /// After an erasure, rewrites the tables whose used pages can have bytes of rows that were deleted
+    /// earlier. It needs space for a copy of them. Returns whether it has started scrubbing.
+    pub fn erase_fragments(&mut self) -> Result<bool, Error> {
+        if !self
+            .connection
+            .query_row("SELECT has_fragments FROM owner", [], |row| row.get::<_, bool>(0))?
+        {
+            return Ok(false);
+        }
+        self.finish_batch()?;
+        self.start_scrubbing()?;
+        let transaction = self.connection.transaction()?;
+        let rewrites =
+            ["entries", "pages", "page_edits", "set_manifests", "retained_rows"].map(|table| {
+                format!(
+                    "CREATE TABLE kept_rows AS SELECT * FROM {table};
+                 DELETE FROM {table};
+                 INSERT INTO {table} SELECT * FROM kept_rows;
+                 DROP TABLE kept_rows;"
+                )
+            });
+        let sql = rewrites.concat() + "UPDATE owner SET has_fragments = 0";
+        let result = transaction.execute_batch(&sql).and_then(|()| transaction.commit());
+        self.truncate_log()?;
+        Ok(result.map(|()| true)?)
     }
 
     /// Makes [`Self::reclaim_space`] overwrite what it deletes, and keep no free page.

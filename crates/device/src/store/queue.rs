@@ -74,7 +74,7 @@ const EXPIRED_STREAM_COUNT_MAX: u64 = 1000;
 pub(crate) struct Queue {
     pub(super) connection: Connection,
     /// Plans that are in the file.
-    plans: HashMap<DefinitionId, Arc<MutationPlan>>,
+    pub(super) plans: HashMap<DefinitionId, Arc<MutationPlan>>,
     /// It bounds only new mutations: a full queue must still store the verdicts that let it shrink.
     size_max: u64,
     pub recent_tokens: RecentTokens,
@@ -275,29 +275,7 @@ impl Queue {
         &mut self,
         ids: RangeInclusive<MutationId>,
     ) -> Result<Vec<StoredMutation>, Error> {
-        let mut statement = self.connection.prepare_cached(
-            "SELECT id, plan_id, parameters, parameters_checksum, images, images_checksum, is_rejected, base_id
-             FROM mutations WHERE id BETWEEN ? AND ? ORDER BY id",
-        )?;
-        let mutations = statement.query_and_then(ids.into_inner(), |row| {
-            let (id, plan_id, is_rejected, base_id) =
-                (row.get(0)?, row.get(1)?, row.get(6)?, row.get(7)?);
-            let plan = match self.plans.entry(DefinitionId(plan_id)) {
-                Entry::Occupied(entry) => entry.get().clone(),
-                Entry::Vacant(entry) => entry.insert(load_plan(&self.connection, plan_id)?).clone(),
-            };
-            let parameters = read_verified_bytes(row, 2).and_then(|own| decode_row(own).ok());
-            let is_damaged = parameters.is_none();
-            let parameters =
-                parameters.unwrap_or_else(|| vec![Value::Unknown; plan.parameters.len()]);
-            // A write needs no images, as after an erasure.
-            let images = (read_verified_bytes(row, 4).filter(|_| !is_damaged))
-                .and_then(|own| MutationImages::from_bytes(own).ok())
-                .unwrap_or_else(|| MutationImages::create_empty(base_id));
-            let mutation = Mutation { id, plan, parameters };
-            Ok(StoredMutation { mutation, images, is_rejected, is_damaged, base_id })
-        })?;
-        mutations.collect()
+        read_mutations(&self.connection, &mut self.plans, ids)
     }
 
     /// A non-empty prefix of `ids` as the wire carries it, and its size, which stops growing at
@@ -349,11 +327,9 @@ impl Queue {
         through_id: MutationId,
         before_ms: u64,
     ) -> Result<(), Error> {
-        let transaction = self.connection.transaction()?;
-        super::shown_writes::delete_oldest(&transaction)?;
         // A prefix of the decisions, so that one made with a wrong clock expires no earlier one.
         // A receipt has the database's time, so that it does not expire early itself.
-        let expired_id: MutationId = transaction.query_row(
+        let expired_id: MutationId = self.connection.query_row(
             "SELECT min(?1, coalesce(max(through_id), 0)) FROM decisions
              WHERE through_id < coalesce(
                  (SELECT min(through_id) FROM decisions WHERE decided_at_ms >= ?2), through_id + 1)
@@ -362,6 +338,9 @@ impl Queue {
             (through_id, before_ms),
             |row| row.get(0),
         )?;
+        self.move_arguments_to_reports(expired_id)?;
+        let transaction = self.connection.transaction()?;
+        super::shown_writes::delete_oldest(&transaction)?;
         if transaction.execute("DELETE FROM mutations WHERE id <= ?", [expired_id])? > 0 {
             for sql in [
                 "DELETE FROM decisions WHERE through_id <= ?",
@@ -382,6 +361,36 @@ impl Queue {
         }
         Ok(transaction.commit()?)
     }
+}
+
+/// `plans` is a cache.
+pub(super) fn read_mutations(
+    connection: &Connection,
+    plans: &mut HashMap<DefinitionId, Arc<MutationPlan>>,
+    ids: RangeInclusive<MutationId>,
+) -> Result<Vec<StoredMutation>, Error> {
+    let mut statement = connection.prepare_cached(
+            "SELECT id, plan_id, parameters, parameters_checksum, images, images_checksum, is_rejected, base_id
+             FROM mutations WHERE id BETWEEN ? AND ? ORDER BY id",
+        )?;
+    let mutations = statement.query_and_then(ids.into_inner(), |row| {
+        let (id, plan_id, is_rejected, base_id) =
+            (row.get(0)?, row.get(1)?, row.get(6)?, row.get(7)?);
+        let plan = match plans.entry(DefinitionId(plan_id)) {
+            Entry::Occupied(entry) => entry.get().clone(),
+            Entry::Vacant(entry) => entry.insert(load_plan(connection, plan_id)?).clone(),
+        };
+        let parameters = read_verified_bytes(row, 2).and_then(|own| decode_row(own).ok());
+        let is_damaged = parameters.is_none();
+        let parameters = parameters.unwrap_or_else(|| vec![Value::Unknown; plan.parameters.len()]);
+        // A write needs no images, as after an erasure.
+        let images = (read_verified_bytes(row, 4).filter(|_| !is_damaged))
+            .and_then(|own| MutationImages::from_bytes(own).ok())
+            .unwrap_or_else(|| MutationImages::create_empty(base_id));
+        let mutation = Mutation { id, plan, parameters };
+        Ok(StoredMutation { mutation, images, is_rejected, is_damaged, base_id })
+    })?;
+    mutations.collect()
 }
 
 fn load_plan(connection: &Connection, id: [u8; 8]) -> Result<Arc<MutationPlan>, Error> {

@@ -27,12 +27,14 @@ pub(crate) struct Reserve {
     block_count_max: u64,
     /// Whether the file is known to have `block_count_max` blocks.
     is_full: bool,
+    /// The file has at most this many blocks.
+    block_count_bound: u64,
 }
 
 impl Reserve {
     pub fn new(path: PathBuf, size: u64) -> Self {
         let block_count_max = size.div_ceil(BLOCK_SIZE);
-        Self { path, block_count_max, is_full: block_count_max == 0 }
+        Self { path, block_count_max, is_full: block_count_max == 0, block_count_bound: u64::MAX }
     }
 
     pub fn is_full(&self) -> bool {
@@ -46,6 +48,7 @@ impl Reserve {
     /// Adds a block, and returns false if none was missing.
     pub fn add_block(&mut self) -> Result<bool, Error> {
         if !self.is_full {
+            self.block_count_bound = u64::MAX;
             // Random bytes take their space also on a file system that compresses.
             let sql =
                 "INSERT INTO blocks SELECT randomblob(?) WHERE (SELECT count(*) FROM blocks) < ?";
@@ -62,11 +65,23 @@ impl Reserve {
 
     /// Frees all that `share` may take. Returns whether there was any.
     pub fn release_share(&mut self, share: ReserveShare) -> Result<bool, Error> {
-        let kept_count = match share {
+        let kept_count = self.count_kept_blocks(share);
+        let is_released =
+            self.release_blocks("DELETE FROM blocks WHERE rowid > ?", [kept_count])?;
+        self.block_count_bound = self.block_count_bound.min(kept_count);
+        Ok(is_released)
+    }
+
+    /// Whether `share` was released, and no block has been added since.
+    pub fn is_released(&self, share: ReserveShare) -> bool {
+        self.block_count_bound <= self.count_kept_blocks(share)
+    }
+
+    fn count_kept_blocks(&self, share: ReserveShare) -> u64 {
+        match share {
             ReserveShare::Lists => self.block_count_max.div_ceil(8),
             ReserveShare::Verdicts => 0,
-        };
-        self.release_blocks("DELETE FROM blocks WHERE rowid > ?", [kept_count])
+        }
     }
 
     pub fn release_all(&mut self) -> Result<bool, Error> {

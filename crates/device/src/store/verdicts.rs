@@ -3,14 +3,20 @@
 use muster_protocol::{Receipt, StreamId};
 use rusqlite::params;
 
+use super::queue::read_mutations;
 use super::{Queue, decode_json, encode_json};
-use crate::{Error, MutationId, RejectionReport};
+use crate::write_log::format_arguments;
+use crate::{Error, JsonObject, MutationId, RejectionReport};
 
 /// A report outlasts its mutation, which expires or is erased. Version 0.1.0 had neither of the codes.
 pub(super) const MIGRATION: &str = "
     ALTER TABLE rejections ADD is_withdrawable INTEGER NOT NULL DEFAULT 0;
     UPDATE rejections SET is_withdrawable = 1
     WHERE code IN ('superseded', 'lost') OR mutation_id IN (SELECT id FROM mutations WHERE is_withdrawable);";
+
+/// A report with more JSON has empty `arguments` while its mutation is stored, because a full disk
+/// has no room for the copy.
+const COPIED_ARGUMENTS_SIZE_MAX: usize = 512;
 
 /// Invariant: `verified_id <= decided_id`, with equality except in a replay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -66,6 +72,8 @@ impl Queue {
                 "UPDATE mutations SET is_rejected = 1, is_withdrawable = 1 WHERE id = ?",
                 params![mutation_id],
             )?;
+            let arguments =
+                Some(encode_json(arguments)).filter(|own| own.len() <= COPIED_ARGUMENTS_SIZE_MAX);
             execute(
                 "INSERT OR IGNORE INTO rejections VALUES (?, ?, ?, ?, ?, ?, ?, 1)",
                 params![
@@ -73,7 +81,7 @@ impl Queue {
                     stream_id.0,
                     sequence,
                     name,
-                    encode_json(arguments),
+                    arguments.unwrap_or_default(),
                     code,
                     reason
                 ],
@@ -196,12 +204,44 @@ impl Queue {
                 stream_id: StreamId(row.get(1)?),
                 sequence: row.get(2)?,
                 name: row.get(3)?,
-                arguments: decode_json(&row.get::<_, String>(4)?)?,
+                arguments: match row.get::<_, String>(4)?.as_str() {
+                    "" => self.load_arguments(row.get(0)?)?,
+                    json => decode_json(json)?,
+                },
                 code: row.get(5)?,
                 reason: row.get(6)?,
             })
         })?;
         reports.collect()
+    }
+
+    fn load_arguments(&self, id: MutationId) -> Result<JsonObject, Error> {
+        let stored = read_mutations(&self.connection, &mut self.plans.clone(), id..=id)?.pop();
+        let stored = stored.ok_or_else(|| Error::from_corruption("a report lacks its mutation"))?;
+        Ok(format_arguments(&stored.mutation))
+    }
+
+    /// Call it before the mutations up to `through_id` are deleted. Each report reuses the pages of
+    /// its mutation's parameters, which are unknown from then on.
+    pub(super) fn move_arguments_to_reports(
+        &mut self,
+        through_id: MutationId,
+    ) -> Result<(), Error> {
+        let ids = self.load_ids("SELECT mutation_id FROM rejections WHERE arguments = ''")?;
+        for id in ids.into_iter().filter(|id| *id <= through_id) {
+            let arguments = encode_json(&self.load_arguments(id)?);
+            let transaction = self.connection.transaction()?;
+            transaction.execute(
+                "UPDATE mutations SET parameters = x'', parameters_checksum = 0 WHERE id = ?",
+                [id],
+            )?;
+            transaction.execute(
+                "UPDATE rejections SET arguments = ? WHERE mutation_id = ?",
+                (arguments, id),
+            )?;
+            transaction.commit()?;
+        }
+        Ok(())
     }
 
     pub fn count_rejections(&self) -> Result<u64, Error> {

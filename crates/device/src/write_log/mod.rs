@@ -128,7 +128,7 @@ impl WriteLog {
 }
 
 /// The arguments as the application gave them, without the claims.
-fn format_arguments(mutation: &Mutation) -> JsonObject {
+pub(crate) fn format_arguments(mutation: &Mutation) -> JsonObject {
     let values = mutation.plan.parameters.iter().zip(&mutation.parameters);
     values
         .filter(|(parameter, _)| !parameter.is_claim)

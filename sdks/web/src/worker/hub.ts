@@ -26,6 +26,9 @@ import type { WasmDevice } from '../../wasm/dist/muster_wasm.js';
 
 /** The client of the hub's own requests. */
 const HUB_CLIENT_ID = 'hub';
+/** It subscribes to the last worker's queries until even a throttled tab has done so itself. */
+const RECOVERY_CLIENT_ID = 'recovery';
+const RECOVERY_CLIENT_LIFETIME_MS = 120_000;
 /** Beyond this time, a tab's list is `loading` until its scan ends. */
 const RESTORE_TIMEOUT_MS = 30_000;
 
@@ -103,6 +106,17 @@ export class Hub {
     if (options.isTakeover && token !== undefined) {
       this.queue.push({ clientId: HUB_CLIENT_ID, id: 0, operation: { op: 'set_token', token } });
     }
+    if (recovery.queries.length > 0) {
+      this.subscriptions.set(RECOVERY_CLIENT_ID, new Map());
+      for (const query of recovery.queries) {
+        this.queue.push({
+          clientId: RECOVERY_CLIENT_ID,
+          id: 0,
+          operation: { op: 'subscribe', ...query },
+        });
+      }
+      setTimeout(() => this.removeClient(RECOVERY_CLIENT_ID), RECOVERY_CLIENT_LIFETIME_MS);
+    }
     this.driver = new Driver(device, () => this.finishInput());
     this.channel = new BroadcastChannel(getChannelName(options.name));
     this.channel.onmessage = (event: MessageEvent<TabMessage>) => this.receiveMessage(event.data);
@@ -162,10 +176,16 @@ export class Hub {
       const { ownerId } = this.options;
       this.postMessage({ type: 'outputs', ownerId, sentAtMs: Date.now(), outputs, state });
     }
+    if (this.device.takeSpaceShortage() && this.recovery.isAllowed() && !this.isRecoveryDue) {
+      this.recovery.fileName = 'store-confirmed';
+      this.isRecoveryDue = true;
+    }
     if (this.closure) {
       this.postMessage(this.closure);
       close();
     } else if (this.isRecoveryDue) {
+      const targets = [...this.subscriptions.values()].flatMap((own) => [...own]);
+      this.recovery.queries = [...new Map(targets).values()];
       this.recovery.start();
     }
   }
@@ -258,6 +278,7 @@ export class Hub {
   }
 
   private takeOutputs(): void {
+    this.device.deferEviction(this.recovery.isAllowed());
     for (const text of this.device.takeOutputs()) {
       const line = JSON.parse(text) as Line;
       if (line.event === undefined) {
@@ -287,6 +308,7 @@ export class Hub {
       }
     }
     if (clientId !== HUB_CLIENT_ID && !this.closure && this.recovery.canRecover(response.error)) {
+      this.recovery.fileName = 'store';
       this.isRecoveryDue = true;
       return;
     }

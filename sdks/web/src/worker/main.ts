@@ -3,7 +3,7 @@
 import type { WorkerOptions, WorkerReport } from '../messages.js';
 import { acquireFiles } from './files.js';
 import { Hub } from './hub.js';
-import { QuotaRecovery } from './quota.js';
+import { claimQuota, QuotaRecovery } from './quota.js';
 import { Receipts, RECEIPTS_FILE_NAME } from './receipts.js';
 import initialize, { FileSystem, WasmDevice } from '../../wasm/dist/muster_wasm.js';
 
@@ -41,18 +41,24 @@ async function openStore(name: string) {
     return new WasmDevice(fileSystem, JSON.stringify({ urls, token, isOnline }), catalog, seed);
   };
   const recovery = new QuotaRecovery([receiptsFile!, ...databaseFiles], options);
+  const getFile = (own: string) => databaseFiles[DATABASE_FILE_NAMES.indexOf(own)]!;
   try {
-    if (options.recoveryStep === 'evict') {
+    if (options.recovery) claimQuota(getFile, options.recovery);
+    if (options.recovery?.step === 'evict') {
       const device = openDevice(undefined, false);
+      for (const query of recovery.queries)
+        device.handleRequest(JSON.stringify({ op: 'subscribe', ...query }));
+      const confirmedSize = getFile('store-confirmed').getSize();
       device.freeDiskSpace();
       // It writes the buffers.
       device.takeOutputs();
-      return recovery.replaceWorker('retry');
+      const hasFreedSpace = getFile('store-confirmed').getSize() < confirmedSize;
+      return recovery.replaceWorker(hasFreedSpace ? 'retry' : 'last_retry');
     }
     const device = openDevice(isTakeover ? undefined : settings.token, settings.isOnline ?? true);
     new Hub(device, new Receipts(receiptsFile!, device.getStoreId()), recovery, options);
   } catch (error) {
-    if (options.recoveryStep === 'evict') return recovery.replaceWorker('retry');
+    if (options.recovery?.step === 'evict') return recovery.replaceWorker('last_retry');
     if (!recovery.canRecover(error)) throw error;
     recovery.start();
   }

@@ -77,8 +77,10 @@ impl VfsStore for FileSystem {
 
     /// SQLite is built to keep its temporary files, which have no name, in memory.
     fn open_file(data: &Self, request: OpenRequest<'_>) -> VfsResult<OpenedFile<OpenFile>> {
-        let file = data.get_file(request.filename.map_or("", |name| name.path()))?.clone();
-        Ok(OpenedFile { file: OpenFile(file), access: request.options.access() })
+        let name = request.filename.map_or("", |name| name.path());
+        let database = name.strip_suffix("-wal").and_then(|own| data.0.get(own));
+        let file = OpenFile(data.get_file(name)?.clone(), database.cloned());
+        Ok(OpenedFile { file, access: request.options.access() })
     }
 
     fn close_file(_: &Self, _: Option<&str>, file: OpenFile, _: OpenOptions) -> VfsResult<()> {
@@ -101,7 +103,8 @@ impl VfsStore for FileSystem {
 }
 
 /// It needs no locks: an access handle excludes other workers, and a database has one connection.
-pub struct OpenFile(Rc<RefCell<File>>);
+/// A WAL also has its database.
+pub struct OpenFile(Rc<RefCell<File>>, Option<Rc<RefCell<File>>>);
 
 impl VfsFile for OpenFile {
     fn read(&mut self, bytes: &mut [u8], offset: u64) -> VfsResult<usize> {
@@ -109,6 +112,9 @@ impl VfsFile for OpenFile {
     }
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> VfsResult<()> {
+        if let Some(database) = &self.1 {
+            allocate_committed_pages(&mut database.borrow_mut(), bytes, offset)?;
+        }
         self.0.borrow_mut().write(bytes, offset)
     }
 
@@ -135,4 +141,26 @@ impl VfsFile for OpenFile {
     fn check_reserved_lock(&self) -> VfsResult<bool> {
         Ok(false)
     }
+}
+
+/// If `bytes` at `offset` of a WAL are the header of a commit frame, extends `database` to its new
+/// size. Chromium grows a file only if its quota can double, so a WAL with further pages might never
+/// be copied, and then no data could be deleted. The format is that of sqlite.org/fileformat.html.
+fn allocate_committed_pages(database: &mut File, bytes: &[u8], offset: u64) -> VfsResult<()> {
+    const WAL_HEADER_SIZE: u64 = 32;
+    const FRAME_HEADER_SIZE: u64 = 24;
+    const PAGE_SIZE_OFFSET: u64 = 16;
+    let (&[_, page_count, _, _, _, _], []) = bytes.as_chunks() else { return Ok(()) };
+    let page_count = u64::from(u32::from_be_bytes(page_count));
+    if page_count == 0 {
+        return Ok(());
+    }
+    let mut page_size = [0; 2];
+    database.read(&mut page_size, PAGE_SIZE_OFFSET)?;
+    let page_size = u64::from(u16::from_be_bytes(page_size));
+    let is_header = offset % (FRAME_HEADER_SIZE + page_size) == WAL_HEADER_SIZE;
+    if is_header && database.get_size()? < page_count * page_size {
+        database.truncate(page_count * page_size)?;
+    }
+    Ok(())
 }

@@ -186,6 +186,17 @@ impl WasmDevice {
         self.device.free_disk_space()
     }
 
+    /// Whether a list, a verdict or a catalog has found the disk full since the last call.
+    #[wasm_bindgen(js_name = takeSpaceShortage)]
+    pub fn take_space_shortage(&mut self) -> bool {
+        self.device.take_space_shortage()
+    }
+
+    #[wasm_bindgen(js_name = deferEviction)]
+    pub fn defer_eviction(&mut self, is_deferred: bool) {
+        self.device.defer_eviction(is_deferred);
+    }
+
     /// `result` is `None` if its rows are too large.
     fn format_response(&mut self, result: Option<Json>) -> String {
         let response = result.as_ref().map(|_| Response::Done).ok_or_else(|| {
