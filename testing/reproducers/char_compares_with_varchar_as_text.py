@@ -1,22 +1,22 @@
-"""Regression test: a comparison of `char(n)` with `varchar` must ignore the trailing spaces of both, as PostgreSQL does.
+"""A comparison of `char(n)` with `varchar` ignores the trailing spaces of both, as PostgreSQL does.
 
 Control: the `varchar` has no trailing space.
 """
 
-from access_support import fetch_result, start_device
-from harness import require_promise, run_reproducer
+from harness import run_reproducer
+from sql_support import check_queries
 
-SCHEMA = "CREATE TABLE parts (id int PRIMARY KEY, owner_id int NOT NULL, code char(4), imported_code varchar(10))"
-QUERY = "SELECT id FROM parts WHERE owner_id = :auth_owner_id AND code = imported_code ORDER BY id"
+SCHEMA = """CREATE TABLE parts (id int PRIMARY KEY, owner_id int NOT NULL, code char(4), imported_code varchar(10), note text);
+CREATE FUNCTION copy_code(code varchar) RETURNS varchar IMMUTABLE RETURN code"""
+OPERANDS = ["imported_code", "coalesce(imported_code, note)", "coalesce(note, imported_code)", "CASE WHEN id > 0 THEN imported_code END",
+            "CASE WHEN id > 0 THEN imported_code ELSE note END", "copy_code(imported_code)", "upper(imported_code)::varchar"]
+QUERIES = {f"parts_{index}": f"SELECT id FROM parts WHERE owner_id = :auth_owner_id AND code = {operand}"
+           for index, operand in enumerate(OPERANDS)}
 
 
 def check(cluster, has_trigger):
     imported_code = "AB  " if has_trigger else "AB"
-    cluster.start(f"{SCHEMA}; INSERT INTO parts VALUES (1, 1, 'AB', '{imported_code}')", {"matching_parts": QUERY}, {})
-    device = start_device(cluster, "user1", owner_id=1)
-    assert fetch_result(device, "matching_parts")["status"] == "current"
-    difference = device.find_difference("matching_parts")
-    require_promise(not difference, difference)
+    check_queries(cluster, f"{SCHEMA}; INSERT INTO parts VALUES (1, 1, 'AB', '{imported_code}')", QUERIES, False, is_error_allowed=False)
 
 
 run_reproducer(check)

@@ -37,6 +37,7 @@ pub(crate) struct Resolution {
     pub sql: String,
     pub argument_types: Vec<Type>,
     pub result_type: Type,
+    pub is_varchar: bool,
 }
 
 /// An error is the reason to refuse the expression.
@@ -181,7 +182,12 @@ async fn probe_expression(client: &Client, sql: &str) -> Result<Answer, Error> {
         known => known,
     };
     let argument_types = statement.params().iter().map(convert_argument).collect();
-    Ok(Ok(Resolution { sql, argument_types, result_type: convert_type(result_type) }))
+    Ok(Ok(Resolution {
+        sql,
+        argument_types,
+        result_type: convert_type(result_type),
+        is_varchar: *result_type == PostgresType::VARCHAR,
+    }))
 }
 
 /// Returns the name of a delegated call of `plan` whose result type is no longer the compiled one, as

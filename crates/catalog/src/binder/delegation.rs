@@ -144,7 +144,11 @@ impl Binder<'_> {
             call.template.push(TemplatePart::Text(") COLLATE \"default\"".into()));
         }
         let collation = if has_collation { derivation } else { Derivation::Default };
-        Ok(Typed { collation, ..Typed::new(Expr::Sql(call.into()), result_type, line) })
+        Ok(Typed {
+            collation,
+            is_varchar: resolution.is_varchar,
+            ..Typed::new(Expr::Sql(call.into()), result_type, line)
+        })
     }
 
     /// Binds the expression of a generated column in its place.

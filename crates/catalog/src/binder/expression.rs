@@ -436,12 +436,13 @@ impl Binder<'_> {
             })?,
         };
         let collation = Derivation::combine(&results);
+        let is_varchar = has_varchar_type(results.last().into_iter().chain(&results));
         let results = results.into_iter().map(|result| self.coerce(result, &result_type));
         let mut results = results.collect::<Result<Vec<_>>>()?;
         let otherwise = Box::new(results.remove(branches.len()));
         let expr =
             Expr::Case { branches: conditions.into_iter().zip(results).collect(), otherwise };
-        Ok(Typed { collation, ..Typed::new(expr, result_type, line) })
+        Ok(Typed { collation, is_varchar, ..Typed::new(expr, result_type, line) })
     }
 
     pub(super) fn bind_call(
@@ -469,6 +470,7 @@ impl Binder<'_> {
             return self.create_array(arguments, element, line);
         }
         let derivation = Derivation::combine(&arguments);
+        let is_varchar = has_common_type && has_varchar_type(&arguments);
         let arguments = arguments.into_iter().zip(&signature.argument_types);
         let arguments = arguments.map(|(argument, target)| self.coerce(argument, target));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;
@@ -479,8 +481,13 @@ impl Binder<'_> {
         };
         let derivation = if result_type.is_collatable() { derivation } else { Derivation::Default };
         let expr = Expr::Call { function, arguments, result_type: result_type.clone(), collation };
-        Ok(Typed { collation: derivation, ..Typed::new(expr, result_type, line) })
+        Ok(Typed { collation: derivation, is_varchar, ..Typed::new(expr, result_type, line) })
     }
+}
+
+/// Whether the common type of `operands` is `varchar`. Between that and `text`, the first one wins.
+fn has_varchar_type<'a>(operands: impl IntoIterator<Item = &'a Typed>) -> bool {
+    operands.into_iter().find(|own| own.value_type.is_some()).is_some_and(|own| own.is_varchar)
 }
 
 fn get_collation_use(function: Function) -> Option<CollationUse> {
