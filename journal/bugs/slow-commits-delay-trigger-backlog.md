@@ -10,8 +10,9 @@
 | The same with a trigger | 0.2 s | 5.6 s |
 | `overload.toml`: 130 such backlogs of Wicklow on one push connection, with a deadline of 46 s | 21 s | 109 s |
 | The same with 16 push and 8 fetch connections | | 38 s |
+| `bulk_transactions.toml` at 300 devices, both builds at once at a load average of up to 450 | 15 s | A later build left one device unsettled at 40 s |
 
-With 100 ms per commit, one device with a trigger still had 301 of its 500 writes pending after 30 s, in a test build.
+At a load average of 40, b9b0b7c passed that workload in 5 s. With 100 ms per commit, one device with a trigger still had 301 of its 500 writes pending after 30 s, in a test build.
 
 **Cause.** Each write that can observe its transaction waits for its own commit, and a device's writes apply in order. Every update of Wicklow's `jobs` fires a trigger that reads `now()`.
 

@@ -71,6 +71,8 @@ impl Etcd {
             name: "etcd".to_owned(),
             program: tools.etcd.clone(),
             arguments: arguments.map(Into::into).into(),
+            // No start reads its data, and an fsync of 7 s would fail a request.
+            environment: vec![("ETCD_UNSAFE_NO_FSYNC".into(), "true".into())],
             log_path: directory.join("etcd.log"),
             ..ProcessOptions::default()
         };

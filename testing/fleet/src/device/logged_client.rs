@@ -425,8 +425,9 @@ impl<'a> LoggedClient<'a> {
 
     /// Logs the final results and closes the store.
     pub async fn finish(mut self) -> Result<()> {
-        self.wait_for(async {}).await?;
         let status = self.client.get_status().await?;
+        // The log must have every event that `status` reflects.
+        self.wait_for(async {}).await?;
         let results: Vec<ShownResult> = (self.queries.iter_mut())
             .map(|query| {
                 let result =
