@@ -13,6 +13,8 @@ parts evaluate it under the conditions that read only the row.
 
 A correlated subquery gets the conditions that read only the row in its own `WHERE`.
 
+Evaluating on the device [leaked the operands](guard-sent-masked-column.md), and was replaced.
+
 **Deployed plans.** They fail as before, which is never a wrong result, until the application is deployed again.
 
 **Cost.** Such queries get other plans, and their devices get the operands, which `-- inputs:` already had to allow. A

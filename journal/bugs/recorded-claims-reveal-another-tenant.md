@@ -22,4 +22,6 @@ not proven after it restarts, or with an SDK of 5416902.
 
 **Cost.** One statement per connection, and up to 17 rows per device.
 
-**Test.** The script `recorded_claims_reveal_other_tenant`.
+**Test.** The script `recorded_claims_reveal_other_tenant`. `recorded_claims_are_trusted_after_upgrade` is expected to fail:
+a node has no record that tells a forged claim from one that was valid before the upgrade, and refusing both rejects valid
+pending writes.

@@ -7,8 +7,9 @@
 **Cause.** The subquery is a part of its own, and its values counted as shown by the result.
 
 **Fix.** Such a query needs `-- inputs:`. Copying the outer conditions without columns into the part would fix the example, but not `FROM admins WHERE user_id = :auth_sub`.
-A query that is already deployed is not suspended, because its catalog does not say whether it had the annotation. That is still open.
+A catalog does not say whether a query had the annotation, so a deployed query of that form is suspended until a deployment
+approves it. Unhashed keys were rejected as evidence of the annotation, because `-- keys:` has the same effect.
 
 **Cost.** More queries need the annotation.
 
-**Tests.** `subquery_rows_sent_despite_outer_condition.py`; `deployed_subquery_reaches_denied_user.py` is expected to fail.
+**Tests.** `subquery_rows_sent_despite_outer_condition.py`; `deployed_subquery_reaches_denied_user.py`.

@@ -1,6 +1,6 @@
-"""A query that 5416902 deployed still sends the values of its uncorrelated subquery to a user whom its outer WHERE denies.
+"""A query that 5416902 deployed must not send the values of its uncorrelated subquery to a user whom its outer WHERE denies.
 
-`muster check` refuses the query now, so the next deployment finds it. Control: the subquery is correlated with the outer row.
+Control: the subquery is correlated with the outer row.
 """
 
 import os
@@ -30,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise(b"MARKER_FOR_ADMINISTRATORS" not in read_store_bytes(device), "the member's store contains the administrators' value")
 
 
-run_reproducer(check, known_failure="the member's store contains the administrators' value")
+run_reproducer(check)

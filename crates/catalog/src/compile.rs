@@ -299,7 +299,11 @@ impl<'a> Compiler<'a> {
             let policies =
                 if policy_tables.contains(&table) { self.schema.policies.as_slice() } else { &[] };
             let fingerprint = PolicySchema::create_fingerprint(policies, &table, &role);
-            let compiled = Some(CompiledPolicies { role, fingerprint });
+            let is_named =
+                definition.statements[0].0.table_names.iter().any(|(name, _)| {
+                    self.schema.find_table(name).is_some_and(|own| own.name == table)
+                });
+            let compiled = Some(CompiledPolicies { role, fingerprint, is_named });
             self.secured_tables.push(SecuredTable {
                 query: query.plan.name.clone(),
                 table,

@@ -25,6 +25,10 @@ pub(crate) struct ParsedDefinition {
     pub parameter_names: Vec<String>,
     pub is_mutation: bool,
     pub access_rules: AccessRules,
+    /// See [`Access::policy_tables`].
+    pub policy_tables: Vec<QualifiedName>,
+    /// The indexes of the parameters that are read as PostgreSQL reads a token.
+    pub policy_claims: Vec<usize>,
 }
 
 impl ParsedDefinition {
@@ -57,6 +61,8 @@ impl ParsedDefinition {
             parameter_names,
             is_mutation: false,
             access_rules: AccessRules::default(),
+            policy_tables: Vec::new(),
+            policy_claims: Vec::new(),
         })
     }
 
@@ -86,6 +92,7 @@ impl ParsedDefinition {
         Access {
             annotations: &self.annotations,
             claims,
+            policy_tables: &self.policy_tables,
             rules: self.access_rules,
             is_under_role: self.annotations.role.is_some() && self.is_mutation,
         }
@@ -126,7 +133,13 @@ impl ParsedDefinition {
                 return Err(Problem::new(self.find_parameter_line(index), message, fix));
             }
             let is_claim = claim_name.is_some();
-            Ok(Parameter { name: claim_name.unwrap_or(name).into(), value_type, is_claim })
+            let has_literal_dots = name.contains('.') && self.policy_claims.contains(&index);
+            Ok(Parameter {
+                name: claim_name.unwrap_or(name).into(),
+                value_type,
+                is_claim,
+                has_literal_dots,
+            })
         };
         self.parameter_names.iter().enumerate().map(create_parameter).collect()
     }

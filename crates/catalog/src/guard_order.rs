@@ -454,8 +454,12 @@ mod tests {
 
     /// `$2` is a claim.
     fn rewrite(condition: &str) -> String {
-        let create_parameter =
-            |is_claim| Parameter { name: "p".into(), value_type: Type::Int4, is_claim };
+        let create_parameter = |is_claim| Parameter {
+            name: "p".into(),
+            value_type: Type::Int4,
+            is_claim,
+            has_literal_dots: false,
+        };
         let sql = order_guards(&format!("where {condition}"), &[false, true].map(create_parameter));
         Vec::from_iter(sql.split_whitespace().skip(1)).join(" ")
     }
@@ -493,6 +497,7 @@ mod tests {
             name: "p".into(),
             value_type: Type::Int4,
             is_claim,
+            has_literal_dots: false,
         });
         for (condition, expected) in [
             (

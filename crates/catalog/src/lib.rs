@@ -30,6 +30,7 @@ mod set_statement;
 mod source;
 mod statement_text;
 mod stored;
+mod stored_inputs;
 mod syntax;
 
 pub use check::{CheckError, check_application};
@@ -39,7 +40,7 @@ pub use explain::explain_catalog;
 pub use generate::{Language, NameCollision, generate_code};
 pub use guard_order::{order_guards, order_guards_without_repeated_calls};
 pub use predicate::{ExposedColumns, Predicate};
-pub use probes::find_retyped_call;
+pub use probes::find_changed_call;
 pub use reprinting::normalize_expression;
 pub use role_access::find_role_problem;
 pub use schema::*;

@@ -228,9 +228,8 @@ fn bind_calls<'a>(mut binder: Binder<'a>, select: &Select) -> Result<BoundStatem
     let block = binder.open_block(&select.from, select.condition.as_ref())?;
     let mut arguments = Vec::new();
     for item in &select.items {
-        let SelectItem::Expression {
-            node: node @ Node { kind: NodeKind::Call(_, nodes), .. }, ..
-        } = item
+        let SelectItem::Expression { node: node @ Node { kind: NodeKind::Call(..), .. }, .. } =
+            item
         else {
             let message =
                 "a mutation cannot contain a SELECT statement of anything but function calls";
@@ -238,13 +237,26 @@ fn bind_calls<'a>(mut binder: Binder<'a>, select: &Select) -> Result<BoundStatem
             return Err(Problem::new(select.line, message, fix));
         };
         binder.bind(node)?;
-        let mut own_arguments = Vec::new();
-        for node in nodes {
-            let value =
-                if let NodeKind::NamedArgument(_, value) = &node.kind { value } else { node };
-            own_arguments.push(binder.clone().bind(value)?.expr);
+        let (schema, mut calls) = (binder.get_schema(), vec![node.clone()]);
+        for operand in node.clone().get_parts_mut().0 {
+            operand.visit_mut(&mut |own| {
+                if let NodeKind::Call(name, _) = &own.kind
+                    && schema.iter_routines(name).any(|routine| routine.can_access_rows)
+                    && own.contains(|kind| matches!(kind, NodeKind::Parameter(_)))
+                {
+                    calls.push(own.clone());
+                }
+            });
         }
-        arguments.push(own_arguments);
+        for mut call in calls {
+            let mut own_arguments = Vec::new();
+            for node in call.get_parts_mut().0 {
+                let value =
+                    if let NodeKind::NamedArgument(_, value) = &node.kind { value } else { &*node };
+                own_arguments.push(binder.clone().bind(value)?.expr);
+            }
+            arguments.push(own_arguments);
+        }
     }
     Ok(BoundStatement {
         binder,

@@ -6,9 +6,13 @@ use tokio_postgres::{Client, Error};
 use crate::reprinting::list_earlier_prints;
 use crate::schema::PolicySchema;
 
-/// A device gets no unselected key, so that needs no privilege of its own.
+/// A device gets no unselected key, so that needs no privilege of its own. A policy stores the
+/// OID of a table that it reads, and so needs no USAGE on that table's schema.
 const ACCESS_SQL: &str = "
-SELECT has_schema_privilege(r.oid, relnamespace, 'USAGE') AND has_any_column_privilege(r.oid, c.oid, 'SELECT')
+SELECT (has_schema_privilege(r.oid, relnamespace, 'USAGE') OR NOT $4 AND EXISTS (
+                SELECT FROM pg_depend JOIN pg_policy p ON classid = 'pg_policy'::regclass AND objid = p.oid
+                WHERE refclassid = 'pg_class'::regclass AND refobjid = c.oid AND polrelid <> c.oid))
+           AND has_any_column_privilege(r.oid, c.oid, 'SELECT')
            AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY ($3)
                            AND NOT has_column_privilege(r.oid, c.oid, attnum, 'SELECT')),
        relrowsecurity,
@@ -22,10 +26,11 @@ pub async fn find_role_problem(
     table: &Table,
     compiled: &CompiledPolicies,
 ) -> Result<Option<String>, Error> {
-    let CompiledPolicies { role, fingerprint } = compiled;
+    let CompiledPolicies { role, fingerprint, is_named } = compiled;
     let columns = table.columns.iter().enumerate().filter(|(index, _)| !table.key.contains(index));
     let names = Vec::from_iter(columns.map(|(_, column)| &*column.name));
-    let Some(row) = client.query_opt(ACCESS_SQL, &[role, &table.name.to_sql(), &names]).await?
+    let Some(row) =
+        client.query_opt(ACCESS_SQL, &[role, &table.name.to_sql(), &names, is_named]).await?
     else {
         return Ok(Some(format!("the role {role} does not exist")));
     };

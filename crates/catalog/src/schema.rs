@@ -57,6 +57,9 @@ pub struct RoutineSchema {
     pub name: QualifiedName,
     /// The name of each input, and its type if Muster supports it.
     pub arguments: Vec<(String, Option<Type>)>,
+    /// It is neither IMMUTABLE nor part of an extension.
+    #[serde(default)]
+    pub can_access_rows: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -223,6 +226,14 @@ pub enum CollationProvider {
 }
 
 impl Schema {
+    /// The routines that a call of `name` can refer to.
+    pub(crate) fn iter_routines(&self, name: &str) -> impl Iterator<Item = &RoutineSchema> {
+        self.routines.iter().filter(move |own| match name.split_once('.') {
+            Some(parts) => parts == (&*own.name.schema, &*own.name.name),
+            None => *own.name.name == *name && self.search_path.contains(&own.name.schema),
+        })
+    }
+
     pub(crate) fn find_table(&self, name: &[String]) -> Option<&TableSchema> {
         if name == CLOCK_NAME {
             return Some(&CLOCK_TABLE);

@@ -64,7 +64,9 @@ ORDER BY a.attrelid, a.attnum";
 
 const ROUTINES_SQL: &str = "
 SELECT n.nspname::text AS schema, p.proname::text AS name,
-       array_agg(coalesce(a.name, '') ORDER BY number) AS names, array_agg(a.type ORDER BY number) AS types
+       array_agg(coalesce(a.name, '') ORDER BY number) AS names, array_agg(a.type ORDER BY number) AS types,
+       p.provolatile <> 'i' AND NOT EXISTS (
+           SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_proc'::regclass, p.oid, 'e')) AS can_access_rows
 FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace,
      unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames, proargmodes)
          WITH ORDINALITY AS a (type, name, mode, number)
@@ -216,6 +218,7 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
         crate::schema::RoutineSchema {
             name: QualifiedName::new(row.get("schema"), row.get("name")),
             arguments: row.get::<_, Vec<String>>("names").into_iter().zip(types).collect(),
+            can_access_rows: row.get("can_access_rows"),
         }
     };
     let mut schema = Schema {

@@ -115,6 +115,7 @@ mod tests {
             name: "name".into(),
             value_type: muster_plan::Type::Bool,
             is_claim,
+            has_literal_dots: false,
         });
         let statement = create_set_statement(sql, &parameters, "a")?;
         Some(Vec::from_iter(statement.sql.split_whitespace()).join(" ").replace("muster_", "p"))

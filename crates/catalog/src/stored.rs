@@ -9,7 +9,7 @@ use muster_plan::{
 };
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use crate::access::{Access, AccessRules, References, Statement, check_query_access};
+use crate::access::{Access, AccessRules, References, Restriction, Statement, check_query_access};
 use crate::annotations::{
     Annotations, REPLACES_POLICIES, ROLE, format_identifier, format_row_count,
 };
@@ -20,12 +20,13 @@ use crate::mutation::{compile_mutation, list_unrecognized_guards, parse_mutation
 use crate::query::plan_hashing;
 use crate::schema::{CLOCK_TABLE, Schema};
 use crate::source::{DefinitionSource, tokenize};
+use crate::stored_inputs::find_undeclared_inputs;
 
 /// The annotations that exempt each definition from parts of the access check.
 type Exemptions = BTreeMap<DefinitionId, BTreeSet<String>>;
 
-/// Returns each definition that would need an annotation or a rewrite to be deployed now, with the
-/// reason. A definition without a claim can only have been deployed as public, and counts as such.
+/// Returns each definition that would need an annotation or a rewrite to be deployed now, with all
+/// reasons. A definition without a claim can only have been deployed as public, and counts as such.
 ///
 /// Those of `checked_ids` have passed a check with their annotations. They had at least the ones
 /// that the lenient rules require, so they are unsafe only if today's rules require more.
@@ -41,12 +42,18 @@ pub fn find_unsafe_definitions(
         .search_path
         .extend(statements.flat_map(|own| &own.rows).map(|row| row.table.name.schema.clone()));
     schema.tables.push(CLOCK_TABLE.clone());
-    let exemptions = recover_exemptions(schema.clone(), catalog, checked_ids);
-    let problems = check_catalog(&schema, catalog, &exemptions, AccessRules::default());
+    let mut exemptions = recover_exemptions(schema.clone(), catalog, checked_ids);
+    let problems =
+        exempt_definitions(&schema, catalog, checked_ids, &mut exemptions, AccessRules::default());
     let problems = problems.into_iter();
     let problems =
         problems.filter(|(id, own)| own.exemption.is_some() || !checked_ids.contains(id));
-    problems.map(|(id, problem)| (id, problem.message)).collect()
+    let problems = problems.map(|(id, problem)| (id, problem.message));
+    let mut reasons = BTreeMap::<_, BTreeSet<_>>::new();
+    for (id, message) in problems.chain(find_undeclared_inputs(catalog)) {
+        reasons.entry(id).or_default().insert(message);
+    }
+    reasons.into_iter().map(|(id, own)| (id, Vec::from_iter(own).join("; "))).collect()
 }
 
 /// Makes each statement of `plan`, which an earlier release compiled, need a row if its guard was not
@@ -70,17 +77,29 @@ fn recover_exemptions(
     schema.tables.iter_mut().for_each(|table| table.unvalidated_foreign_keys.clear());
     let rules = AccessRules { is_lenient: true, ..AccessRules::default() };
     let mut exemptions = Exemptions::new();
-    loop {
-        let mut is_complete = true;
-        for (id, problem) in check_catalog(&schema, catalog, &exemptions, rules) {
-            if let Some(line) = problem.exemption.filter(|_| checked_ids.contains(&id)) {
+    exempt_definitions(&schema, catalog, checked_ids, &mut exemptions, rules);
+    exemptions
+}
+
+/// Adds the `exemptions` that `rules` require of `checked_ids`, and returns each problem on the way.
+fn exempt_definitions(
+    schema: &Schema,
+    catalog: &Catalog,
+    checked_ids: &BTreeSet<DefinitionId>,
+    exemptions: &mut Exemptions,
+    rules: AccessRules,
+) -> Vec<(DefinitionId, Problem)> {
+    let (mut problems, mut is_complete) = (Vec::new(), false);
+    while !is_complete {
+        is_complete = true;
+        for (id, problem) in check_catalog(schema, catalog, exemptions, rules) {
+            if let Some(line) = problem.exemption.clone().filter(|_| checked_ids.contains(&id)) {
                 is_complete &= !exemptions.entry(id).or_default().insert(line + "\n");
             }
-        }
-        if is_complete {
-            return exemptions;
+            problems.push((id, problem));
         }
     }
+    problems
 }
 
 /// Returns the first problem of each definition that has one.
@@ -95,19 +114,21 @@ fn check_catalog(
         DefinitionSource { name: name.to_owned(), line: 1, sql: lines.chain([sql]).collect() }
     };
     let mut references = References::default();
-    let (mut results, mut restricted_queries) = (Vec::new(), BTreeSet::new());
+    let (mut results, mut restrictions) = (Vec::new(), BTreeMap::<Name, Restriction>::new());
     // The parts of a block precede those of its subqueries.
     for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
-        let is_beside_claim = catalog.composed_queries.iter().any(|query| {
+        let outer_restrictions = catalog.composed_queries.iter().filter_map(|query| {
             let find_query = |part: usize| &query.parts[part].queries;
             let is_own = |part| find_query(part).iter().any(|(name, _)| *name == plan.name);
-            let has_claim = |part| restricted_queries.contains::<Name>(&find_query(part)[0].0);
-            is_in_restricted_block(&query.block, false, &is_own, &has_claim)
+            let get_restriction =
+                |part| restrictions.get(&find_query(part)[0].0).copied().unwrap_or_default();
+            find_outer_restriction(&query.block, Restriction::None, &is_own, &get_restriction)
         });
-        let rules = AccessRules { is_beside_claim, ..rules };
+        let outer_restriction = outer_restrictions.max().unwrap_or_default();
+        let rules = AccessRules { outer_restriction, ..rules };
         let result = Annotations::parse(&create_source(plan.id, "", ""))
-            .and_then(|own| check_query(schema, plan, own, rules, &mut references));
-        restricted_queries.extend(matches!(result, Ok(true)).then(|| plan.name.clone()));
+            .and_then(|own| check_query(schema, catalog, plan, own, rules, &mut references));
+        restrictions.extend(result.iter().map(|&own| (plan.name.clone(), own)));
         results.push((plan.id, result.and_then(|_| check_hashing(plan))));
     }
     let mutations: Vec<_> = (catalog.mutations.iter())
@@ -127,29 +148,29 @@ fn check_catalog(
     results.into_iter().filter_map(|(id, result)| Some((id, result.err()?))).collect()
 }
 
-/// Whether the part for which `is_own` holds is in a subquery of a block with a part that
-/// `has_claim`. `is_beside_claim` says that `block` is such a subquery.
-fn is_in_restricted_block(
+/// The strongest restriction of the blocks around the part for which `is_own` holds, if `block`
+/// contains that part. `outer` is that of the blocks around `block`.
+fn find_outer_restriction(
     block: &muster_plan::Block,
-    is_beside_claim: bool,
+    outer: Restriction,
     is_own: &dyn Fn(usize) -> bool,
-    has_claim: &dyn Fn(usize) -> bool,
-) -> bool {
+    get_restriction: &dyn Fn(usize) -> Restriction,
+) -> Option<Restriction> {
     let parts = list_parts(&block.input);
-    let is_restricted = is_beside_claim || parts.iter().any(|&part| has_claim(part));
+    if parts.iter().copied().any(is_own) {
+        return Some(outer);
+    }
+    let restriction = parts.into_iter().map(get_restriction).fold(outer, Ord::max);
     let branches = match &block.input {
         BlockInput::Union(branches) => branches.as_slice(),
         _ => &[],
     };
-    (is_beside_claim && parts.into_iter().any(is_own))
-        || branches
-            .iter()
-            .any(|own| is_in_restricted_block(own, is_beside_claim, is_own, has_claim))
-        || (block.subqueries.iter())
-            .any(|own| is_in_restricted_block(&own.block, is_restricted, is_own, has_claim))
+    let subqueries = block.subqueries.iter().map(|own| (&own.block, restriction));
+    (branches.iter().map(|own| (own, outer)).chain(subqueries))
+        .find_map(|(own, outer)| find_outer_restriction(own, outer, is_own, get_restriction))
 }
 
-fn list_parts(input: &BlockInput) -> Vec<usize> {
+pub(crate) fn list_parts(input: &BlockInput) -> Vec<usize> {
     match input {
         BlockInput::Part(part) => vec![*part],
         BlockInput::EmptyRow => Vec::new(),
@@ -160,20 +181,28 @@ fn list_parts(input: &BlockInput) -> Vec<usize> {
     }
 }
 
-/// Returns whether a claim restricts one of the query's tables.
 fn check_query<'a>(
     schema: &'a Schema,
+    catalog: &Catalog,
     plan: &QueryPlan,
     mut annotations: Annotations,
     rules: AccessRules,
     references: &mut References<'a>,
-) -> Result<bool> {
+) -> Result<Restriction> {
     let claims: Vec<_> =
         (0..plan.parameters.len()).filter(|&index| plan.parameters[index].is_claim).collect();
     annotations.is_public = claims.is_empty();
     let statement = restore_statement(schema, plan)
         .ok_or_else(|| Problem::new(1, "a table or column that it reads does not exist", ""))?;
-    let access = Access { annotations: &annotations, claims, is_under_role: false, rules };
+    let tables = statement.relations.iter().map(|own| own.table).filter(|table| {
+        table.has_row_security
+            && catalog
+                .iter_secured_tables(&plan.name, &table.name)
+                .any(|own| own.compiled.is_some())
+    });
+    let policy_tables = &Vec::from_iter(tables.map(|table| table.name.clone()));
+    let access =
+        Access { annotations: &annotations, claims, policy_tables, is_under_role: false, rules };
     check_query_access(&access, &statement, 0, references)
 }
 

@@ -7,7 +7,7 @@ use muster_postgres::{Client, Decision, DefinitionStates, OutdatedDefinition};
 #[derive(clap::Args)]
 pub struct DecisionArguments {
     /// Go on serving the old versions of these definitions, which the deployment removes or may narrow.
-    /// Without names: of all that --retire-old does not name.
+    /// Without names: of all that --retire-old does not name. A name also resumes a suspended version.
     #[arg(long, value_name = "NAME,...", num_args = 0..=1, require_equals = true)]
     #[arg(value_delimiter = ',')]
     keep_old: Option<Vec<String>>,
@@ -30,21 +30,33 @@ impl DecisionArguments {
         client: &Client,
         catalog: &Catalog,
     ) -> anyhow::Result<Vec<(DefinitionId, Decision)>> {
-        let outdated = DefinitionStates::load(client).await?.list_outdated_definitions(catalog);
+        let states = DefinitionStates::load(client).await?;
+        let outdated = states.list_outdated_definitions(client, catalog).await?;
         self.check_names(catalog, &outdated)?;
         let (mut decisions, mut problems) = (Vec::new(), Vec::new());
         for definition in &outdated {
             let name = &definition.name;
+            let is_named = self.keep_old.iter().flatten().any(|own| **own == **name);
+            let can_resume = is_named || definition.is_exempted;
+            let hint = format!("If it is safe, --keep-old={name} resumes it");
             match (self.find_decision(definition), &definition.suspension) {
+                // A suspended query is not served, and nothing waits for it.
+                (_, Some(reason)) if definition.is_query && !can_resume => {
+                    eprintln!("the old version of {name} stays suspended: {reason}. {hint}");
+                }
                 (Some(Decision::Retire), _) => {
                     eprintln!("retiring the old version of {name}");
                     decisions.push((definition.id, Decision::Retire));
                 }
-                (_, Some(reason)) => problems.push(format!(
-                    "  {name}: its old version cannot be kept, and its queued writes wait: {reason}"
+                (Some(_), Some(reason)) if can_resume => {
+                    eprintln!("resuming the old version of {name}, although {reason}");
+                    decisions.push((definition.id, Decision::Resume));
+                }
+                (_, Some(reason)) if !can_resume => problems.push(format!(
+                    "  {name}: its old version cannot be kept, and its queued writes wait: {reason}. {hint}"
                 )),
-                (Some(decision), None) => decisions.push((definition.id, decision)),
-                (None, None) => problems.push(format!("  {name}: {}", definition.change)),
+                (Some(decision), _) => decisions.push((definition.id, decision)),
+                (None, _) => problems.push(format!("  {name}: {}", definition.change)),
             }
         }
         problems.sort();

@@ -53,6 +53,13 @@ fn list_members(claims: &JsonObject) -> JsonObject {
     members.collect()
 }
 
+/// Whether [`list_members`] can have added the claim `name`.
+fn is_member(claims: &JsonObject, name: &str) -> bool {
+    name.match_indices('.').any(|(index, _)| {
+        claims.get(&name[..index]).and_then(|own| own.get(&name[index + 1..])) == claims.get(name)
+    })
+}
+
 /// The values of the parameters that are not claims, in plan order.
 pub fn parse_arguments(
     parameters: &[Parameter],
@@ -88,10 +95,12 @@ pub fn bind_parameters(
         return Err(ArgumentError::WrongCount { expected, actual: arguments.len() });
     }
     let mut values = arguments;
-    for (index, Parameter { name, value_type, is_claim }) in parameters.iter().enumerate() {
+    for (index, parameter) in parameters.iter().enumerate() {
+        let Parameter { name, value_type, is_claim, has_literal_dots } = parameter;
         if *is_claim {
             let json =
-                claims.get(&**name).ok_or_else(|| ArgumentError::MissingClaim(name.clone()))?;
+                claims.get(&**name).filter(|_| !(*has_literal_dots && is_member(claims, name)));
+            let json = json.ok_or_else(|| ArgumentError::MissingClaim(name.clone()))?;
             let claim = Value::from_claim(value_type, json)
                 .map_err(|source| ArgumentError::InvalidClaim { name: name.clone(), source })?;
             values.insert(index, claim);

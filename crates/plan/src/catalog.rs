@@ -45,6 +45,9 @@ pub struct CompiledPolicies {
     pub role: String,
     /// It changes with the conditions that apply to the role.
     pub fingerprint: String,
+    /// The query's own SQL is known to name the table, so the role needs USAGE on its schema.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_named: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +57,9 @@ pub struct Parameter {
     pub value_type: Type,
     /// The value comes from the verified token and not from the device.
     pub is_claim: bool,
+    /// The dots in the claim's name do not select a member, as in a policy's `->> 'a.b'`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_literal_dots: bool,
 }
 
 impl Parameter {

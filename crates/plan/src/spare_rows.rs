@@ -85,7 +85,12 @@ impl QueryPlan {
         use Function::{ContainedBy, Contains, Overlaps};
         let is_claim =
             |own: &Expr| matches!(own, Expr::Parameter(index) if self.parameters[*index].is_claim);
-        let is_match = || condition.has_column() && condition.contains(is_claim);
+        let is_argument = |own: &Expr| matches!(own, Expr::Parameter(_)) && !is_claim(own);
+        let is_match = || {
+            condition.has_column()
+                && condition.contains(is_claim)
+                && !condition.contains(is_argument)
+        };
         match condition {
             Expr::And(operands) => operands.iter().any(|own| self.requires_claim_match(own)),
             Expr::Or(operands) => operands.iter().all(|own| self.requires_claim_match(own)),
@@ -94,7 +99,12 @@ impl QueryPlan {
             | Expr::CompareArray { comparison, is_all: false, .. } => {
                 comparison.operator == CompareOperator::Equal && is_match()
             }
-            Expr::Call { function: ContainedBy | Contains | Overlaps, .. } => is_match(),
+            Expr::Call { function: Overlaps, .. } => is_match(),
+            // Every array contains the empty one, so the contained side must have an element.
+            Expr::Call { function: function @ (ContainedBy | Contains), arguments, .. } => {
+                let contained = &arguments[usize::from(*function == Contains)];
+                matches!(contained, Expr::Call { function: Function::MakeArray, .. }) && is_match()
+            }
             _ => false,
         }
     }

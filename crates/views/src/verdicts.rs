@@ -64,7 +64,12 @@ fn create_plan(
             };
             let (left, right) = (read_column(index).into(), Expr::Parameter(index).into());
             (
-                Parameter { name: name.clone(), value_type: value_type.clone(), is_claim: true },
+                Parameter {
+                    name: name.clone(),
+                    value_type: value_type.clone(),
+                    is_claim: true,
+                    has_literal_dots: false,
+                },
                 Expr::Compare { comparison, left, right },
             )
         })

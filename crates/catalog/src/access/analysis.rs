@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use muster_plan::{ColumnRef, CompareOperator, Expr, Function, Type};
 
-use super::composite_keys::{covers_composite_key, find_type_column, is_whole_link};
+use super::composite_keys::{covers_composite_key, is_whole_link};
 use super::injectivity::{find_injective_parameter, has_inexact_equality};
 use super::keys::are_unrelated;
 use super::references::{References, TableColumn};
+use super::shared_keys::{can_coincide, find_type_column, is_shared_by_tenants};
 use crate::binder::{Block, Relation};
 use crate::expr_tree::contains_unknown;
 use crate::schema::Schema;
@@ -103,6 +104,8 @@ pub(super) struct Facts<'a> {
     pub relations: BTreeSet<usize>,
     /// A condition such as `:auth_role = 'dispatcher'` grants every row to the tokens that meet it.
     pub has_role: bool,
+    /// The statement is a subquery of one that a claim restricts.
+    pub is_beside_claim: bool,
     /// The columns that equal a claim.
     pub claim_columns: BTreeSet<ColumnRef>,
     /// The columns that equal a constant or another column.
@@ -270,7 +273,8 @@ impl<'a> Analysis<'_, 'a> {
             self.apply_conjuncts(conjuncts, &mut facts);
             if facts.get_size() == previous_size {
                 // A role beside a claim that restricts a table is a role within one tenant.
-                facts.has_role &= had_role || facts.relations.is_empty() || facts.is_lenient;
+                let has_claim = facts.is_beside_claim || !facts.relations.is_empty();
+                facts.has_role &= had_role || !has_claim || facts.is_lenient;
                 return facts;
             }
         }
@@ -401,7 +405,9 @@ impl<'a> Analysis<'_, 'a> {
             }
             _ if facts.relations.contains(&column.source) => {}
             _ if origin.is_unrelated_to(self.statement.schema, own) => return,
-            _ if self.statement.lacks_type(column, facts) => return,
+            _ if self.statement.lacks_type(column, origin.get_column().unwrap_or(own), facts) => {
+                return;
+            }
             Origin::Column(other, row) => return self.link_column((other, row), column, facts),
             Origin::NewKey(key) if own == key || own.refers_to(key) => {}
             _ => return,
@@ -417,7 +423,35 @@ impl<'a> Analysis<'_, 'a> {
         facts: &mut Facts<'a>,
     ) {
         let to = self.statement.get_table_column(column);
-        let is_whole = (!from.is_time() || from.refers_to(to))
+        let statement = self.statement;
+        let lacks_type = match row {
+            RowSource::Claim => false,
+            RowSource::Relation { statement: index, relation }
+                if index == facts.statement_index =>
+            {
+                statement.lacks_type(ColumnRef { source: relation, column: from.index }, to, facts)
+            }
+            // `find_origin` has checked the type of an integer.
+            _ => {
+                !from.get_schema().value_type.as_ref().is_some_and(Type::is_integer)
+                    && statement.find_required_type(from, to, facts).is_some()
+            }
+        };
+        if lacks_type {
+            return;
+        }
+        for (own, other) in
+            [(from, to), (to, from)].into_iter().skip(usize::from(row == RowSource::Claim))
+        {
+            let type_column = statement.find_required_type(own, other, facts);
+            type_column.into_iter().for_each(|own| self.references.add_claim_column(own));
+        }
+        let mut claim_columns =
+            facts.claim_columns.iter().map(|&own| statement.get_table_column(own));
+        let is_shared = row != RowSource::Claim
+            && claim_columns.any(|own| is_shared_by_tenants(statement.schema, to, own));
+        let is_whole = !is_shared
+            && (!from.is_time() || from.refers_to(to))
             && is_whole_link(self.statement.schema, [from, to], row == RowSource::Claim);
         if from.can_link(to) && (is_whole || facts.is_lenient) {
             self.references.add_link(from, to);
@@ -448,12 +482,23 @@ impl<'a> Statement<'a> {
         TableColumn { table: self.relations[column.source].table, index: column.column }
     }
 
-    /// Whether `column` is a polymorphic reference, and `facts` leave open which table it refers to.
-    fn lacks_type(&self, column: ColumnRef, facts: &Facts) -> bool {
-        let type_column = find_type_column(self.schema, self.get_table_column(column))
-            .filter(|_| !facts.is_lenient);
-        type_column
-            .is_some_and(|own| !facts.fixed_columns.contains(&ColumnRef { column: own, ..column }))
+    /// Whether `column` is a polymorphic reference that can equal `other` by chance, and `facts` leave
+    /// open which table it refers to.
+    fn lacks_type(&self, column: ColumnRef, other: TableColumn<'a>, facts: &Facts) -> bool {
+        self.find_required_type(self.get_table_column(column), other, facts).is_some_and(|own| {
+            !facts.fixed_columns.contains(&ColumnRef { column: own.index, ..column })
+        })
+    }
+
+    /// The type column on which an equality of `reference` and `other` relies.
+    fn find_required_type(
+        &self,
+        reference: TableColumn<'a>,
+        other: TableColumn<'a>,
+        facts: &Facts,
+    ) -> Option<TableColumn<'a>> {
+        find_type_column(reference)
+            .filter(|_| !facts.is_lenient && can_coincide(self.schema, reference, other))
     }
 
     /// A restriction is evaluated on every tenant's rows, so its error would reveal their values.
@@ -486,9 +531,13 @@ impl<'a> Statement<'a> {
                     true => RowSource::Claim,
                     false => RowSource::Relation { statement, relation },
                 };
-                let origin = Origin::Column(self.get_table_column(column), row);
-                (facts.relations.contains(&relation) && !self.lacks_type(column, facts))
-                    .then_some(origin)
+                let own = self.get_table_column(column);
+                let origin = Origin::Column(own, row);
+                // Whether a text needs its type depends on the column that it is linked to.
+                let is_integer = own.get_schema().value_type.as_ref().is_some_and(Type::is_integer);
+                let lacks_type =
+                    is_integer && row != RowSource::Claim && self.lacks_type(column, own, facts);
+                (facts.relations.contains(&relation) && !lacks_type).then_some(origin)
             }
         }
     }

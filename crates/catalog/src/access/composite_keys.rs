@@ -5,7 +5,7 @@ use muster_plan::Type;
 
 use super::keys::{is_row_key, list_ancestors, list_terminal_columns};
 use super::references::TableColumn;
-use crate::schema::{ColumnSchema, Schema, TableSchema};
+use crate::schema::{Schema, TableSchema};
 
 /// What a column's value identifies by itself, from the safest case to the least safe.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +45,12 @@ pub(super) fn classify_column<'a>(
         let siblings = Vec::from_iter(columns.filter(|own| !own.is_some_and(TableColumn::is_time)));
         let is_scope = key[0] == Some(terminal.index)
             && matches!(siblings[..], [Some(sibling)] if is_row_key(sibling));
+        // A key starts with its scope, whatever that column's name is.
+        let get_position =
+            |own: TableColumn| key.iter().position(|&index| index == Some(own.index));
+        let may_be_scope = |own| is_reference(own) || get_position(own) < get_position(terminal);
         let has_shared_scope =
-            || siblings.iter().flatten().any(|own| is_reference(*own) && is_in_both_tables(*own));
+            || siblings.iter().flatten().any(|own| may_be_scope(*own) && is_in_both_tables(*own));
         if siblings.is_empty() || is_scope {
             KeyPart::Independent
         } else if is_row_key(terminal) {
@@ -94,22 +98,5 @@ pub(super) fn covers_composite_key(table: &TableSchema, columns: &[usize]) -> bo
         .map(|key| Vec::from_iter(key.columns.iter().map(|(own, _)| table.find_column(own))));
     unique.map(|own| own.columns.clone()).chain(foreign).any(|key| {
         key.len() > 1 && key.iter().all(|own| own.is_some_and(|own| columns.contains(&own)))
-    })
-}
-
-/// The column that names the table of a polymorphic reference, as `subject_type` does for
-/// `subject_id` in Rails, and `content_type_id` for `object_id` in Django. Only integers coincide
-/// between tables.
-pub(super) fn find_type_column<'a>(schema: &'a Schema, column: TableColumn<'a>) -> Option<usize> {
-    let ColumnSchema { name, value_type, .. } = column.get_schema();
-    if !value_type.as_ref()?.is_integer()
-        || is_row_key(column)
-        || list_ancestors(schema, column).len() > 1
-    {
-        return None;
-    }
-    let names = [("_id", "_type"), ("Id", "Type"), ("object_id", "content_type_id")];
-    names.into_iter().find_map(|(suffix, type_suffix)| {
-        column.table.find_column(&format!("{}{type_suffix}", name.strip_suffix(suffix)?))
     })
 }

@@ -8,6 +8,7 @@ mod composite_keys;
 mod injectivity;
 mod keys;
 mod references;
+mod shared_keys;
 mod values;
 mod writes;
 
@@ -28,13 +29,27 @@ pub(crate) struct Access<'d> {
     /// The indexes of the parameters that are claims.
     pub claims: Vec<usize>,
     pub is_under_role: bool,
+    /// The tables whose compiled policies read a claim, and so decide which rows a token gets.
+    pub policy_tables: &'d [muster_plan::QualifiedName],
     pub rules: AccessRules,
+}
+
+/// What restricts the tables of a query, which limits what a role grants in its subqueries.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Restriction {
+    /// A role or an annotation grants every row.
+    #[default]
+    None,
+    /// As in `tenant_id = :auth_tenant OR :auth_is_staff`. A role counts only as such an alternative.
+    ClaimOrRole,
+    /// A role grants nothing.
+    Claim,
 }
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct AccessRules {
-    /// The statement is a subquery of one that a claim restricts, so no role grants its rows.
-    pub is_beside_claim: bool,
+    /// The strongest restriction of the queries of which the statement is a subquery.
+    pub outer_restriction: Restriction,
     /// The unsafe rules of release 5416902. They only recover the annotations of a definition that
     /// it deployed, which its catalog lacks.
     pub is_lenient: bool,
@@ -86,16 +101,15 @@ impl<'a> Statement<'a> {
     }
 }
 
-/// Checks every table of a query, and adds what it relies on to `references`. Returns whether a
-/// claim restricts a table, rather than a role or an annotation.
+/// Checks every table of a query, and adds what it relies on to `references`.
 pub(crate) fn check_query_access<'a>(
     access: &Access,
     statement: &Statement<'a>,
     root: usize,
     references: &mut References<'a>,
-) -> Result<bool> {
+) -> Result<Restriction> {
     if access.annotations.is_public {
-        return Ok(false);
+        return Ok(Restriction::None);
     }
     // A role beside a tenant's claim is a role within that tenant, so it grants nothing by itself.
     let mut unused = References::default();
@@ -104,11 +118,17 @@ pub(crate) fn check_query_access<'a>(
     let has_claim = !facts.relations.is_empty();
     let accepts_roles = match access.rules.is_lenient {
         true => !facts.has_relation(root),
-        false => !has_claim && !access.rules.is_beside_claim,
+        false => !has_claim && access.rules.outer_restriction < Restriction::Claim,
     };
     let mut analysis = Analysis { statement, accepts_roles, references };
-    let facts = analysis.derive_facts(access.create_facts());
-    check_relations(access, analysis, &facts, false).map(|()| has_claim)
+    let is_beside_claim = access.rules.outer_restriction > Restriction::None;
+    let facts = analysis.derive_facts(Facts { is_beside_claim, ..access.create_facts() });
+    check_relations(access, analysis, &facts, false)?;
+    Ok(match (has_claim, facts.relations.is_empty()) {
+        (true, _) => Restriction::Claim,
+        (false, false) => Restriction::ClaimOrRole,
+        (false, true) => Restriction::None,
+    })
 }
 
 /// Relation 0 is a mutation's target if `is_write`.
@@ -126,6 +146,7 @@ fn check_relations<'a>(
         analysis.statement.excluded != Some(*index)
             && relation.table.name != crate::schema::CLOCK_TABLE.name
             && !has_policies
+            && !access.policy_tables.contains(&relation.table.name)
             && !restricted.contains(index)
             && !access.annotations.unrestricted.has_table(relation)
     });
@@ -139,7 +160,8 @@ fn check_relations<'a>(
     let mut rewrite = format!(
         "require that a column of {table} equals an :auth_ parameter or a key of a restricted row, \
          in every branch of an OR and in this or an earlier statement (keys of different tables need a foreign key between them, \
-         and a composite key needs all its columns; a role grants nothing beside a claim)"
+         a composite key needs all its columns, and a polymorphic reference its type or a foreign key; \
+         a key that tenants share restricts nothing; a role grants nothing beside a claim)"
     );
     let statement = analysis.statement;
     let blocks = statement.subqueries.iter().chain([&statement.block]);

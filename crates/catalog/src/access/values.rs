@@ -8,6 +8,7 @@ use super::composite_keys::{KeyPart, classify_column};
 use super::injectivity::find_injective_parameter;
 use super::keys::list_ancestors;
 use super::references::{References, TableColumn};
+use super::shared_keys::find_type_column;
 use super::writes::Write;
 use super::{Access, format_annotation_fix, format_exemption};
 use crate::annotations::{format_identifier, format_table_name};
@@ -109,8 +110,12 @@ impl<'a> Write<'a> {
     ) -> Result<Vec<FreeValue<'a>>> {
         let target = &self.statement.relations[0];
         let values = self.values.iter();
-        let values =
-            values.filter(|(own, _)| !access.annotations.unrestricted.has_column(target, *own));
+        // The exemption of a polymorphic reference includes its type.
+        let exempt_columns = (0..target.table.columns.len())
+            .filter(|&own| access.annotations.unrestricted.has_column(target, own))
+            .flat_map(|own| [Some(self.get_column(own)), find_type_column(self.get_column(own))]);
+        let exempt_columns = Vec::from_iter(exempt_columns.flatten().map(|own| own.index));
+        let values = values.filter(|(own, _)| !exempt_columns.contains(own));
         let free_values: Vec<_> = (values
             .filter(|(column, value)| self.is_chosen_by_device(*column, value, facts)))
         .map(|(column, value)| FreeValue {

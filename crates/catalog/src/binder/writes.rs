@@ -13,10 +13,7 @@ impl Binder<'_> {
     /// name have for it.
     pub(super) fn infer_argument_types(&mut self, name: &str, arguments: &[Node]) {
         let schema = self.schema;
-        let routines = schema.routines.iter().filter(|own| match name.split_once('.') {
-            Some(parts) => parts == (&*own.name.schema, &*own.name.name),
-            None => *own.name.name == *name && schema.search_path.contains(&own.name.schema),
-        });
+        let routines = schema.iter_routines(name);
         let routines =
             Vec::from_iter(routines.filter(|own| own.arguments.len() >= arguments.len()));
         for (position, argument) in arguments.iter().enumerate() {

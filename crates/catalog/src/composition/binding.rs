@@ -57,8 +57,9 @@ impl<'a> Composer<'_, 'a> {
             layout.table.columns.push(ColumnSchema::new("".into(), Type::Bytes, true, None));
         }
         let outer_rules = self.definition.access_rules;
-        self.definition.access_rules.is_beside_claim |=
-            self.queries[first_query..].iter().any(|own| own.has_claim);
+        let restrictions = self.queries[first_query..].iter().map(|own| own.restriction);
+        self.definition.access_rules.outer_restriction =
+            restrictions.fold(outer_rules.outer_restriction, Ord::max);
         let mut subqueries = Vec::new();
         for (index, subquery) in std::mem::take(&mut block.subqueries).into_iter().enumerate() {
             let BoundBlock { block, columns, .. } = self.compile_block(subquery.block, false)?;

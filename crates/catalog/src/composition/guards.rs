@@ -1,7 +1,8 @@
 //! Keeps a part from evaluating an expression for a row on which a condition skips it.
 //!
-//! A part evaluates each input for every row, so `price / quantity` must not be an input of its own
-//! if a CASE, an OR or a HAVING that the device evaluates protects it.
+//! A part evaluates each input for every row, so `price / quantity` needs a guard of its own if a
+//! CASE, an OR or a HAVING that the device evaluates protects it. The device must not evaluate it
+//! instead: it would receive the operands, which an expression such as `right(number, 4)` hides.
 
 use muster_plan::CompareOperator;
 
@@ -10,7 +11,7 @@ use crate::syntax::{Node, NodeKind, Select};
 /// What becomes of an input that can fail and that a condition may skip.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum GuardMode {
-    /// The parts select its operands, and the device evaluates it. The device may lack a function.
+    /// As in `Parts`, but a subquery is guarded too, and the device reports a division by zero.
     Device,
     /// The parts evaluate it under those of the conditions that they can evaluate.
     Parts,
@@ -18,7 +19,7 @@ pub(super) enum GuardMode {
 
 /// Whether the node itself, and not only one of its operands, can raise an error.
 fn is_partial(kind: &NodeKind) -> bool {
-    const TOTAL_CALLS: [&str; 15] = [
+    const TOTAL_CALLS: [&str; 17] = [
         "coalesce",
         "nullif",
         "greatest",
@@ -28,6 +29,8 @@ fn is_partial(kind: &NodeKind) -> bool {
         "lower",
         "upper",
         "length",
+        "left",
+        "right",
         "->",
         "->>",
         "to_json",
@@ -86,6 +89,77 @@ pub(super) fn list_skip_conditions(node: &Node) -> Vec<Vec<Node>> {
     }
 }
 
+/// Conditions of which one is true exactly if `condition` is. A part may be able to evaluate only some.
+pub(super) fn split_condition(condition: &Node) -> Vec<Node> {
+    let negate = |own: &Node| Node { kind: NodeKind::Not(own.clone().into()), line: own.line };
+    let alternatives = match &condition.kind {
+        NodeKind::Or(operands) => operands.clone(),
+        NodeKind::Not(operand) => match &operand.kind {
+            NodeKind::And(operands) => operands.iter().map(negate).collect(),
+            NodeKind::Not(inner) => vec![(**inner).clone()],
+            _ => return vec![condition.clone()],
+        },
+        NodeKind::Compare(CompareOperator::IsDistinctFrom, operand, value) => {
+            match (&operand.kind, &value.kind) {
+                (NodeKind::And(operands), NodeKind::Bool(true)) => {
+                    operands.iter().map(create_not_true).collect()
+                }
+                (NodeKind::Not(inner), NodeKind::Bool(true)) => {
+                    return [split_condition(inner), vec![condition.clone()]].concat();
+                }
+                _ => return vec![condition.clone()],
+            }
+        }
+        _ => return vec![condition.clone()],
+    };
+    alternatives.iter().flat_map(split_condition).collect()
+}
+
+/// The conditions under which `node` divides by a value of the row that is zero. None of them does so
+/// itself, if those before it are not true.
+pub(super) fn list_zero_divisions(node: &Node) -> Vec<Node> {
+    let create_node = |kind| Node { kind, line: node.line };
+    let (mut conditions, mut skip_lists) = (Vec::new(), list_skip_conditions(node).into_iter());
+    for operand in node.clone().get_parts_mut().0 {
+        let skip_conditions = skip_lists.next().unwrap_or_default();
+        let divisions = list_zero_divisions(operand).into_iter();
+        conditions.extend(divisions.map(|own| add_guards(&own, skip_conditions.iter().cloned())));
+    }
+    if let NodeKind::Call(name, operands) = &node.kind
+        && let ("/" | "%" | "mod" | "div", [dividend, divisor]) = (name.as_str(), &operands[..])
+        && !divisor.list_aliases().is_empty()
+    {
+        let zero = create_node(NodeKind::Number("0".into())).into();
+        let is_zero = NodeKind::Compare(CompareOperator::Equal, divisor.clone().into(), zero);
+        let is_null = (!dividend.list_aliases().is_empty())
+            .then(|| create_node(NodeKind::IsNull(dividend.clone().into())));
+        conditions.push(add_guards(&create_node(is_zero), is_null.into_iter()));
+    }
+    conditions
+}
+
+/// 0 if one of `failures` is true, and otherwise 1.
+pub(super) fn create_validity_flag(failures: &[Node], line: usize) -> Node {
+    let create_number = |digits: &str| Node { kind: NodeKind::Number(digits.into()), line };
+    let branches = failures.iter().map(|own| (own.clone(), create_number("0"))).collect();
+    let otherwise = Some(create_number("1").into());
+    Node { kind: NodeKind::Case { operand: None, branches, otherwise }, line }
+}
+
+/// `CASE WHEN 1 / flag = 1 THEN value END`, which divides by zero where the guarded `value` would have.
+pub(super) fn require_validity(value: Node, flag: Node) -> NodeKind {
+    let line = value.line;
+    let create_node = |kind| Node { kind, line };
+    let one = create_node(NodeKind::Number("1".into()));
+    let quotient = create_node(NodeKind::Call("/".into(), vec![one.clone(), flag]));
+    let is_valid = NodeKind::Compare(CompareOperator::Equal, quotient.into(), one.into());
+    NodeKind::Case {
+        operand: None,
+        branches: vec![(create_node(is_valid), value)],
+        otherwise: None,
+    }
+}
+
 /// `value`, or NULL if one of `skip_conditions` is true.
 pub(super) fn add_guards(value: &Node, skip_conditions: impl Iterator<Item = Node>) -> Node {
     let create_node = |kind| Node { kind, line: value.line };
@@ -105,7 +179,7 @@ pub(super) fn guard_subquery<'a>(
     Select { condition: Node::conjoin(conjuncts), ..select.clone() }
 }
 
-fn create_not_true(condition: &Node) -> Node {
+pub(super) fn create_not_true(condition: &Node) -> Node {
     let line = condition.line;
     let value = Node { kind: NodeKind::Bool(true), line };
     Node {

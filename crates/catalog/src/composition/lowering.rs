@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::guards::{GuardMode, add_guards, can_fail, guard_subquery, list_skip_conditions};
+use super::guards::{
+    GuardMode, add_guards, can_fail, create_not_true, create_validity_flag, guard_subquery,
+    list_skip_conditions, list_zero_divisions, require_validity, split_condition,
+};
 use super::joins::{Joins, OuterRows, reads_tables, take_device_condition};
 use crate::diagnostic::{Problem, Result};
 use crate::schema::Schema;
@@ -96,9 +99,8 @@ impl<'a> LoweredBlock<'a> {
             row_guard: None,
             skip_conditions: Vec::new(),
         };
-        let negate = |own: &Node| Node { kind: NodeKind::Not(own.clone().into()), line: own.line };
         let [row_guard, group_guard] =
-            [&condition, &select.having].map(|own| own.as_ref().map(negate));
+            [&condition, &select.having].map(|own| own.as_ref().map(create_not_true));
         let output_count = select.items.len() + select.order_by.len();
         condition.iter_mut().try_for_each(|own| lowerer.lower_node(own, false))?;
         lowerer.row_guard.clone_from(&row_guard);
@@ -235,21 +237,19 @@ impl Lowerer<'_> {
                 let is_guarded = needs_guard
                     && self.block.guard_mode == GuardMode::Device
                     && reads_tables(node, &self.block.joins.from);
-                let guards = self.skip_conditions.iter().filter(|own| is_guarded && is_input(own));
+                let guards = Vec::from_iter(self.skip_conditions.iter().flat_map(split_condition));
+                let guards = guards.iter().filter(|own| is_guarded && is_input(own));
                 self.add_subquery_column(&guard_subquery(select, guards), is_selected)
             }
             kind if self.has_rows
                 && is_input(node)
-                && !(needs_guard && self.block.guard_mode == GuardMode::Device)
                 && (!self.takes_only_columns || matches!(kind, NodeKind::Column(_))) =>
             {
-                let guards =
-                    self.skip_conditions.iter().filter(|own| needs_guard && is_row_value(own));
-                let guarded = add_guards(node, guards.cloned());
-                // The guards would show more about the row than the value does.
-                let is_selected =
-                    is_selected && guarded.list_columns().len() == node.list_columns().len();
-                let index = self.block.add_input(&guarded, is_selected);
+                if needs_guard {
+                    node.kind = self.add_guarded_input(node, is_selected);
+                    return Ok(());
+                }
+                let index = self.block.add_input(node, is_selected);
                 self.block.inputs[index].name.clone()
             }
             NodeKind::ScalarSubquery(_) | NodeKind::Column(_) => {
@@ -264,9 +264,10 @@ impl Lowerer<'_> {
                 let is_transparent = matches!(kind, NodeKind::Call(name, _) if name == "coalesce");
                 let mut skip_conditions = list_skip_conditions(node).into_iter();
                 let outer_count = self.skip_conditions.len();
-                for operand in node.get_parts_mut().0 {
+                for (index, operand) in node.get_parts_mut().0.into_iter().enumerate() {
                     self.skip_conditions.extend(skip_conditions.next().unwrap_or_default());
-                    self.lower_node(operand, is_selected && is_transparent)?;
+                    // The result shows a later operand of `coalesce` only for some rows.
+                    self.lower_node(operand, is_selected && is_transparent && index == 0)?;
                     self.skip_conditions.truncate(outer_count);
                 }
                 return Ok(());
@@ -274,6 +275,31 @@ impl Lowerer<'_> {
         };
         node.kind = NodeKind::Column(vec![name]);
         Ok(())
+    }
+
+    /// Makes an input of `node`, which can fail, and returns the expression that reads it.
+    fn add_guarded_input(&mut self, node: &Node, is_selected: bool) -> NodeKind {
+        let (mut guards, device_conditions): (Vec<_>, Vec<_>) =
+            self.skip_conditions.iter().flat_map(split_condition).partition(is_row_value);
+        let mut failures = Vec::new();
+        if !device_conditions.is_empty() && self.block.guard_mode == GuardMode::Device {
+            failures = list_zero_divisions(node);
+            let protect = |own: Node| list_zero_divisions(&own).into_iter().chain([own]);
+            guards = guards.into_iter().flat_map(protect).collect();
+        }
+        // The guards would show more about the row than the value does.
+        let is_selected = is_selected && !guards.iter().any(is_input);
+        let mut add_input = |value: Node| {
+            let guarded = add_guards(&value, guards.iter().cloned());
+            let index = self.block.add_input(&guarded, is_selected);
+            let name = self.block.inputs[index].name.clone();
+            Node { kind: NodeKind::Column(vec![name]), line: node.line }
+        };
+        let value = add_input(add_guards(node, failures.iter().cloned()));
+        match failures.is_empty() {
+            true => value.kind,
+            false => require_validity(value, add_input(create_validity_flag(&failures, node.line))),
+        }
     }
 
     /// An aggregate or a window function reads every row that passes WHERE, whatever is around it.

@@ -18,7 +18,7 @@ use self::output::OutputPlan;
 pub(crate) use self::output::check_name;
 pub(crate) use self::policies::apply_policies;
 use self::sources::{BoundSource, SourceTree};
-use crate::access::{References, Statement, check_query_access};
+use crate::access::{References, Restriction, Statement, check_query_access};
 use crate::annotations::{NameList, SPARE_ROWS};
 use crate::binder::{Binder, Mode};
 use crate::definition::ParsedDefinition;
@@ -37,8 +37,7 @@ pub(crate) struct CompiledQuery {
     pub replaced_policies: Vec<QualifiedName>,
     /// The definition declares that devices may have the inputs of its first table.
     has_declared_inputs: bool,
-    /// A claim restricts one of its tables, rather than a role or an annotation.
-    pub has_claim: bool,
+    pub restriction: Restriction,
 }
 
 /// The parameters of `definition` must start with those of `parent`. Adds the columns on which
@@ -125,12 +124,12 @@ pub(crate) fn compile_select<'a>(
             }
         }));
 
-    let mut has_claim = false;
+    let mut restriction = Restriction::None;
     let (sources, warnings) = match parent {
         Some(parent) => (vec![create_derived_source(&parent.plan, tree)], Vec::new()),
         None => {
             let statement = Statement::new(&binder, block, &definition.statements[0].0);
-            has_claim =
+            restriction =
                 check_query_access(&definition.get_access(), &statement, joined[0], references)?;
             let warnings = index_usage::check_indexes(&binder, &tree, &output);
             (renumber_sources(&binder, tree, &mut output, &mut generated_columns), warnings)
@@ -167,7 +166,7 @@ pub(crate) fn compile_select<'a>(
         warnings,
         replaced_policies,
         has_declared_inputs,
-        has_claim,
+        restriction,
     })
 }
 

@@ -128,6 +128,7 @@ impl Rewriter<'_> {
         if self.applied.tables.len() > EXPANSION_COUNT_MAX {
             return Err(refuse(format!("the policies of {} are recursive", table.name), ""));
         }
+        let claim_count = self.applied.claims.len();
         let (mut permissive, mut restrictive) = (Vec::new(), Vec::new());
         for policy in self.schema.policies.iter().filter(|own| own.applies_to(&table.name, role)) {
             let mut node = parse_expression(&policy.condition).ok_or_else(|| {
@@ -138,6 +139,9 @@ impl Rewriter<'_> {
             })?;
             self.adapt_node(&mut node, table, &relation.alias, line);
             if policy.is_permissive { &mut permissive } else { &mut restrictive }.push(node);
+        }
+        if self.applied.claims.len() > claim_count {
+            self.definition.policy_tables.push(table.name.clone());
         }
         let any_permissive = match permissive.len() {
             0 => {
@@ -160,6 +164,7 @@ impl Rewriter<'_> {
             names.push(name);
             names.len() - 1
         });
+        self.definition.policy_claims.push(index);
         self.applied.claims.push((index, is_json_type(&type_name)));
         node.kind = NodeKind::Cast(
             Node { kind: NodeKind::Parameter(index), line: node.line }.into(),

@@ -27,6 +27,14 @@ const SCHEMA: &str = "
     CREATE TABLE posts (id int PRIMARY KEY, user_id int, audience text, team text, is_open boolean);
     CREATE TABLE cards (id int PRIMARY KEY, user_id int, data jsonb,
                         project int GENERATED ALWAYS AS ((data ->> 'project')::int) STORED REFERENCES projects);
+    CREATE TABLE records (id int PRIMARY KEY, user_id int);
+    CREATE TABLE attachments (id int PRIMARY KEY, record_type text, record_id int);
+    CREATE TABLE files (id uuid PRIMARY KEY, user_id int);
+    CREATE TABLE labels (id int PRIMARY KEY, item_type text, item_id text, user_id int);
+    CREATE TABLE kinds (id int PRIMARY KEY);
+    CREATE TABLE assets (id int PRIMARY KEY, tenant_id int, kind_id int REFERENCES kinds, task_id int REFERENCES tasks);
+    CREATE FUNCTION touch(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+    CREATE FUNCTION negate(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT -$1';
     CREATE FUNCTION touch(int) RETURNS int LANGUAGE sql AS 'SELECT 1'";
 
 const QUERIES: &str = "-- name: team_posts\nSELECT id FROM posts WHERE team = :auth_team;\n";
@@ -122,6 +130,27 @@ const UNSAFE: &[(&str, &str)] = &[
         "projects",
     ),
     ("SELECT touch(:auth_user), touch(:id)", ""),
+    ("SELECT touch(:auth_user, touch(:id))", ""),
+    (
+        "SELECT id FROM attachments WHERE record_id IN (SELECT id FROM records WHERE user_id = :auth_user)",
+        "attachments",
+    ),
+    (
+        "DELETE FROM projects p USING labels l WHERE p.id::text = l.item_id AND l.user_id = :auth_user",
+        "projects",
+    ),
+    (
+        "UPDATE comments SET subject_type = :x WHERE id = :id AND user_id = :auth_user;\n-- name: second\nDELETE FROM projects p USING comments c WHERE c.subject_type = 'Project' AND p.id = c.subject_id AND c.user_id = :auth_user",
+        "comments.subject_type",
+    ),
+    (
+        "SELECT id, (SELECT count(*) FROM tasks WHERE :auth_is_admin) AS total FROM projects WHERE tenant_id = :auth_tenant OR :auth_is_staff",
+        "tasks",
+    ),
+    (
+        "DELETE FROM assets a USING kinds k, assets b WHERE a.kind_id = k.id AND k.id = b.kind_id AND b.tenant_id = :auth_tenant",
+        "assets",
+    ),
 ];
 
 const SAFE: &[&str] = &[
@@ -144,6 +173,12 @@ const SAFE: &[&str] = &[
     "SELECT id FROM comments WHERE subject_type = 'Project' AND subject_id IN (SELECT id FROM projects WHERE tenant_id = :auth_tenant)",
     "SELECT p.body FROM comments c LEFT JOIN projects p ON p.id = c.subject_id AND c.subject_type = 'Project' WHERE c.user_id = :auth_user",
     "SELECT touch(:auth_user), touch(:auth_tenant)",
+    "SELECT touch(:auth_user, negate(:id) + touch(:auth_user, :id) + touch(1))",
+    "DELETE FROM labels l USING files f WHERE f.id::text = l.item_id AND f.user_id = :auth_user",
+    "SELECT id, (SELECT count(*) FROM tasks WHERE project_id = projects.id) AS total FROM projects WHERE tenant_id = :auth_tenant OR :auth_is_staff",
+    "SELECT id, (SELECT count(*) FROM users WHERE tenant_id = :auth_tenant OR :auth_is_staff) AS total FROM projects WHERE tenant_id = :auth_tenant OR :auth_is_staff",
+    "SELECT id FROM assets WHERE task_id IN (SELECT task_id FROM assets WHERE tenant_id = :auth_tenant)",
+    "SELECT id FROM kinds WHERE id IN (SELECT kind_id FROM assets WHERE tenant_id = :auth_tenant)",
 ];
 
 async fn create_schema() -> Schema {
@@ -204,5 +239,26 @@ async fn proved_and_annotated_definitions_stay_served() {
     for (annotations, sql) in SAFE.iter().map(|sql| ("", *sql)).chain(annotated) {
         let catalog = expect_catalog(compile_case(&schema, annotations, sql), sql);
         assert_eq!(find_suspensions(&schema, &catalog), [""; 0], "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn deployed_queries_are_suspended_exactly_if_they_now_need_declared_inputs() {
+    let schema = create_schema().await;
+    let nickname = "(SELECT nickname FROM users WHERE id = posts.user_id)";
+    for (value, needs_inputs) in [
+        (format!("coalesce({nickname}, audience)"), true),
+        (format!("coalesce(audience, {nickname})"), true),
+        (format!("audience, coalesce({nickname}, audience)"), false),
+        (format!("coalesce({nickname}, 'none')"), false),
+        ("ARRAY(SELECT nickname FROM users WHERE id = :auth_user)".into(), true),
+        ("ARRAY(SELECT nickname FROM users WHERE id = posts.user_id)".into(), false),
+        ("(SELECT count(*) FROM users WHERE id = :auth_user)".into(), false),
+        ("now()".into(), false),
+    ] {
+        let sql = format!("SELECT id, {value} AS value FROM posts WHERE team = :auth_team");
+        assert_eq!(compile_case(&schema, "", &sql).catalog.is_none(), needs_inputs, "{sql}");
+        let catalog = expect_catalog(compile_case(&schema, "-- inputs: all", &sql), &sql);
+        assert_eq!(!find_suspensions(&schema, &catalog).is_empty(), needs_inputs, "{sql}");
     }
 }

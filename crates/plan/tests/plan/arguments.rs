@@ -9,7 +9,12 @@ fn create_parameters() -> [Parameter; 3] {
         ("user_id", Type::Int8, true),
         ("title", Type::Text(None), false),
     ]
-    .map(|(name, value_type, is_claim)| Parameter { name: name.into(), value_type, is_claim })
+    .map(|(name, value_type, is_claim)| Parameter {
+        name: name.into(),
+        value_type,
+        is_claim,
+        has_literal_dots: false,
+    })
 }
 
 fn bind_json(

@@ -51,7 +51,7 @@ fn add_privilege_requirements(plan: &QueryPlan, declarations: &mut Declarations)
     let tables = plan.sources.iter().map(|source| &source.table.name);
     for table in tables.filter(|table| &*table.schema != "muster") {
         let fingerprint = PolicySchema::create_fingerprint(&[], table, &role);
-        let compiled = CompiledPolicies { role: role.clone(), fingerprint };
+        let compiled = CompiledPolicies { role: role.clone(), fingerprint, is_named: false };
         declarations.entry(table.clone()).or_insert(Some(compiled));
     }
 }

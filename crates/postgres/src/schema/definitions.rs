@@ -18,6 +18,8 @@ const CHECK_VERSION: i32 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
     Keep,
+    /// Keeps a suspended definition, and counts it as checked.
+    Resume,
     Retire,
 }
 
@@ -33,8 +35,8 @@ pub struct DefinitionStates {
     catalogs: Vec<Catalog>,
 }
 
-/// A served definition that a new catalog removes or may narrow, or a suspended mutation
-/// that it does not approve.
+/// A served definition that a new catalog removes or may narrow, or a suspended one that it does not
+/// contain.
 #[derive(Clone, Debug)]
 pub struct OutdatedDefinition {
     pub id: DefinitionId,
@@ -43,8 +45,11 @@ pub struct OutdatedDefinition {
     pub change: &'static str,
     /// An earlier deployment was told to keep it.
     pub is_kept: bool,
-    /// Why it cannot be kept, if it cannot.
+    pub is_query: bool,
+    /// Why it is suspended, if it is.
     pub suspension: Option<String>,
+    /// The annotations of the new version allow exactly what it is suspended for.
+    pub is_exempted: bool,
 }
 
 impl DefinitionStates {
@@ -137,40 +142,58 @@ impl DefinitionStates {
     }
 
     /// The definitions that a deployment of `catalog` can be told to keep or to retire.
-    pub fn list_outdated_definitions(&self, catalog: &Catalog) -> Vec<OutdatedDefinition> {
+    pub async fn list_outdated_definitions(
+        &self,
+        client: &Client,
+        catalog: &Catalog,
+    ) -> Result<Vec<OutdatedDefinition>, Error> {
+        let mut exemptions = BTreeMap::new();
+        if !self.suspensions.is_empty() {
+            let (schema, ids) = (load_schema(client).await?, list_ids(catalog).collect());
+            exemptions.extend(find_unsafe_definitions(&schema, catalog, &ids));
+        }
+        let describe_suspension =
+            |id| self.suspensions.contains_key(&id).then_some("it is suspended");
         let mut outdated = BTreeMap::new();
         for earlier in &self.catalogs {
-            // A suspended query is not served, and nothing waits for it.
-            for old in earlier.queries.iter().filter(|old| !self.suspensions.contains_key(&old.id))
-            {
+            for old in &earlier.queries {
                 // A device evaluates a derived query by itself.
                 if old.parent.is_none() {
                     let describe =
                         |plan| (Predicate::from_query(plan), ExposedColumns::from_query(plan));
                     let new = catalog.find_query(&old.name).map(|new| describe(new));
-                    let change = find_narrowing(describe(old), new);
-                    outdated
-                        .extend(change.map(|change| (old.id, (old.get_definition_name(), change))));
+                    let change = find_narrowing(describe(old), new).or(describe_suspension(old.id));
+                    let name = old.get_definition_name();
+                    outdated.extend(change.map(|change| (old.id, (name, change, true))));
                 }
             }
             for old in &earlier.mutations {
                 let describe =
                     |plan| (Predicate::from_mutation(plan), ExposedColumns::from_mutation(plan));
                 let new = catalog.find_mutation(&old.name).map(|new| describe(new));
-                let change = find_narrowing(describe(old), new)
-                    .or(self.suspensions.contains_key(&old.id).then_some("it is suspended"));
-                outdated.extend(change.map(|change| (old.id, (&*old.name, change))));
+                let change = find_narrowing(describe(old), new).or(describe_suspension(old.id));
+                outdated.extend(change.map(|change| (old.id, (&*old.name, change, false))));
             }
         }
         outdated.retain(|&id, _| !self.is_retired(id) && list_ids(catalog).all(|new| new != id));
-        let describe = |(id, (name, change)): (DefinitionId, (&str, _))| OutdatedDefinition {
-            id,
-            name: name.into(),
-            change,
-            is_kept: self.decisions.contains_key(&id),
-            suspension: self.suspensions.get(&id).cloned(),
+        let describe = |(id, (name, change, is_query)): (DefinitionId, (&str, _, _))| {
+            let suspension = self.suspensions.get(&id);
+            let new_ids: Vec<_> = match is_query {
+                true => catalog.iter_parts(name).map(|own| own.id).collect(),
+                false => catalog.find_mutation(name).iter().map(|own| own.id).collect(),
+            };
+            OutdatedDefinition {
+                id,
+                name: name.into(),
+                change,
+                is_kept: self.decisions.contains_key(&id),
+                is_query,
+                suspension: suspension.cloned(),
+                is_exempted: suspension.is_some()
+                    && new_ids.iter().any(|own| exemptions.get(own) == suspension),
+            }
         };
-        outdated.into_iter().map(describe).collect()
+        Ok(outdated.into_iter().map(describe).collect())
     }
 }
 
@@ -200,6 +223,7 @@ pub(super) fn create_states_sql(
     let checked = list_ids(catalog).map(|id| (id, format!("true, {CHECK_VERSION}, NULL")));
     let decided = decisions.iter().map(|&(id, decision)| match decision {
         Decision::Keep => (id, "false, NULL, 'keep'".to_owned()),
+        Decision::Resume => (id, format!("true, {CHECK_VERSION}, 'keep'")),
         Decision::Retire => (id, "false, NULL, 'retire'".to_owned()),
     });
     let format_row = |(id, values): (DefinitionId, String)| {

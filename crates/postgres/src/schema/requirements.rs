@@ -1,6 +1,6 @@
 //! What a plan requires of a table that DDL can change after the plan was compiled.
 
-use muster_catalog::{find_retyped_call, find_role_problem};
+use muster_catalog::{find_changed_call, find_role_problem};
 use muster_plan::{Expr, LinkKind, QueryPlan, Source, Type};
 use tokio_postgres::Client;
 
@@ -111,14 +111,14 @@ pub(crate) async fn check_policies(
     }
 }
 
-/// Fails if a delegated call of `plan` has another result type now. A change of a function reloads
+/// Fails if a delegated call of `plan` has another type or volatility now. A change of a function reloads
 /// the views of the plan's first table, and so leads here. `client` has the application's search path.
 pub(crate) async fn check_calls(client: &Client, plan: &QueryPlan) -> Result<(), Error> {
-    match find_retyped_call(client, plan).await? {
+    match find_changed_call(client, plan).await? {
         None => Ok(()),
-        Some(name) => Err(Error::UnsupportedTable {
+        Some(cause) => Err(Error::UnsupportedTable {
             table: plan.sources[0].table.name.to_string(),
-            problem: format!("{name} has another result type than the query; run muster deploy"),
+            problem: format!("{cause}; run muster deploy"),
         }),
     }
 }

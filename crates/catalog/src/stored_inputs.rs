@@ -1,0 +1,114 @@
+//! Finds the parts of stored composed queries that need `-- inputs:` now, and did not in release 5416902.
+//!
+//! That release counted a value as shown by the result even if it is a later operand of `coalesce`, or
+//! comes from an uncorrelated subquery.
+
+use muster_plan::{
+    AggregateFunction, Block, BlockInput, Catalog, ComposedQuery, DefinitionId, Expr, Function,
+    QueryPlan,
+};
+
+use crate::schema::CLOCK_TABLE;
+use crate::stored::list_parts;
+
+/// Returns the query of each such part, with the reason.
+pub(crate) fn find_undeclared_inputs(catalog: &Catalog) -> Vec<(DefinitionId, String)> {
+    let mut problems = Vec::new();
+    for query in &catalog.composed_queries {
+        let outputs = (0..query.block.columns.len()).map(|index| (index, false));
+        for (part, field) in list_hidden_fields(query, &query.block, outputs.collect()) {
+            let names = query.parts[part].queries.iter();
+            for plan in names.filter_map(|(name, _)| catalog.find_query(name)) {
+                problems.extend(list_column_names(plan, field).into_iter().map(|name| {
+                    (plan.id, format!("it sends values of {name} that its result may leave out"))
+                }));
+            }
+        }
+    }
+    problems
+}
+
+fn list_column_names(plan: &QueryPlan, field: usize) -> Vec<String> {
+    let mut names = Vec::new();
+    plan.fields[field].expr.visit(&mut |expr| {
+        let Expr::Column(column) = expr else { return };
+        let table = &plan.sources[column.source].table;
+        if table.name != CLOCK_TABLE.name {
+            names.push(format!("{}.{}", table.name, table.columns[column.column].name));
+        }
+    });
+    names
+}
+
+/// The index of a column that counted as shown, and whether the result can leave out its values.
+type ShownColumn = (usize, bool);
+
+/// Returns `(part, field)` for each value that reaches one of `outputs` of `block`, and can be left out.
+fn list_hidden_fields(
+    query: &ComposedQuery,
+    block: &Block,
+    outputs: Vec<ShownColumn>,
+) -> Vec<(usize, usize)> {
+    // These clauses have always needed the annotation for every input.
+    if block.filter.is_some() || block.grouping.as_ref().is_some_and(|own| own.having.is_some()) {
+        return Vec::new();
+    }
+    let shown = Vec::from_iter(outputs.into_iter().flat_map(|(index, is_hidden)| {
+        list_shown_columns(block, &block.columns[index], is_hidden)
+    }));
+    let mut end = 0;
+    let mut take_columns = |count: usize| {
+        let range = end..end + count;
+        end = range.end;
+        let own = shown.iter().filter(|(index, _)| range.contains(index));
+        Vec::from_iter(
+            own.map(|&(index, _)| (index - range.start, !shown.contains(&(index, false)))),
+        )
+    };
+    let mut fields = Vec::new();
+    if let BlockInput::Union(branches) = &block.input {
+        let columns = take_columns(branches[0].columns.len());
+        fields.extend(
+            branches.iter().flat_map(|own| list_hidden_fields(query, own, columns.clone())),
+        );
+    } else if let parts @ [first, ..] = list_parts(&block.input).as_slice() {
+        let first = &query.parts[*first];
+        for (index, is_hidden) in take_columns(first.columns.len() + first.ranked_columns.len()) {
+            fields.extend(parts.iter().filter(|_| is_hidden).map(|&part| (part, index)));
+        }
+    }
+    for own in block.subqueries.iter().map(|own| &own.block) {
+        let (is_uncorrelated, mut columns) =
+            (own.outer_key.is_empty(), take_columns(own.columns.len()));
+        for (_, is_hidden) in &mut columns {
+            *is_hidden |= is_uncorrelated && block.input != BlockInput::EmptyRow;
+        }
+        fields.extend(list_hidden_fields(query, own, columns));
+    }
+    fields
+}
+
+/// The columns of the input and the subqueries of `block` that `expr` passes on unchanged.
+fn list_shown_columns(block: &Block, expr: &Expr, is_hidden: bool) -> Vec<ShownColumn> {
+    use AggregateFunction::{Array, Count, Json, Text};
+    let operands: Vec<(&Expr, bool)> = match expr {
+        Expr::Call { function: Function::Coalesce, arguments: operands, .. } => {
+            operands.iter().enumerate().map(|(index, own)| (own, is_hidden || index > 0)).collect()
+        }
+        Expr::Column(column) => {
+            let aggregate = block.grouping.as_ref().and_then(|own| {
+                own.aggregates.get(column.column.checked_sub(own.input_column_count)?)
+            });
+            let Some(aggregate) = aggregate else { return vec![(column.column, is_hidden)] };
+            let is_collected = matches!(aggregate.function, Array | Count | Json | Text);
+            let arguments = aggregate.arguments.iter().filter(|_| is_collected);
+            arguments.chain(&aggregate.filter).map(|own| (own, is_hidden)).collect()
+        }
+        Expr::Cast { operand, .. } => vec![(operand, is_hidden)],
+        _ => Vec::new(),
+    };
+    operands
+        .into_iter()
+        .flat_map(|(own, is_hidden)| list_shown_columns(block, own, is_hidden))
+        .collect()
+}
