@@ -10,4 +10,5 @@ made valid writes `superseded`, and a key from a list that had just closed escap
 **Cost.** A large set or a JSON value of an older epoch counts as having every argument. A key that the application
 keeps for longer, as in a saved draft, counts as new.
 
-**Test.** `cached_list_rejects_write_made_after_restore.py` and `cached_list_lets_write_use_reissued_key.py`.
+**Test.** `failed_list_lets_write_use_reissued_key.py`,
+`cached_list_rejects_write_made_after_restore.py` and `cached_list_lets_write_use_reissued_key.py`.

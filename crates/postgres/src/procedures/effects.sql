@@ -159,6 +159,10 @@ DECLARE
     own_subject text := checks #>> '{cursor,subject}';
 BEGIN
     IF result.effect IS NOT NULL THEN
+        -- The effects of a replayed push must fit a frame.
+        IF octet_length(result.effect ->> 'keys') > 4096 THEN
+            result.effect := result.effect - 'keys';
+        END IF;
         IF result.effect ?| '{keys, sequences}' THEN
             result.effect := result.effect || jsonb_build_object(
                 'epoch', (SELECT max(epoch) FROM muster.epochs WHERE started_at = pg_postmaster_start_time()));

@@ -97,12 +97,18 @@ CREATE FUNCTION muster.accept_load() RETURNS void LANGUAGE sql AS $$
 $$;
 SELECT muster.accept_load();
 
--- The WAL of the epochs before the server's start ends by this position.
-CREATE FUNCTION muster.get_start_lsn() RETURNS pg_lsn LANGUAGE sql
-AS 'SELECT coalesce(pg_last_wal_replay_lsn(), (SELECT checkpoint_lsn FROM pg_control_checkpoint()))';
-
 -- `epochs_id` is the OID of muster.epochs, which a loaded dump changes.
-ALTER TABLE muster.clock_marks ADD start_lsn pg_lsn, ADD epochs_id oid;
+ALTER TABLE muster.clock_marks ADD start_lsn pg_lsn, ADD marked_lsn pg_lsn, ADD epochs_id oid;
+
+-- The end of the WAL from before the server's start. After a start without recovery, the next checkpoint
+-- erases that position, and the last mark's stands for it: one that is too low only puts more keys in doubt.
+CREATE FUNCTION muster.get_start_lsn() RETURNS pg_lsn LANGUAGE sql AS $$
+    SELECT coalesce(pg_last_wal_replay_lsn(), (
+        SELECT marked_lsn FROM muster.clock_marks
+        WHERE checkpoint_lsn <> redo_lsn AND NOT is_start AND marked_at < pg_postmaster_start_time()
+        ORDER BY marked_at DESC LIMIT 1), checkpoint_lsn)
+    FROM pg_control_checkpoint()
+$$;
 
 -- An epoch is 2^52 plus the Unix microseconds of its creation, so a database that has lost one still
 -- knows when it began. Those of earlier versions are random, and lower.
@@ -246,7 +252,8 @@ END $$;
 CREATE FUNCTION muster.advance_mark(current_epoch bigint) RETURNS void LANGUAGE sql AS $$
     UPDATE muster.clock_marks
     SET next_xid = pg_current_xact_id()::text::bigint, marked_at = clock_timestamp(), own_xid = DEFAULT,
-        start_lsn = coalesce(start_lsn, muster.get_start_lsn()), epochs_id = 'muster.epochs'::regclass
+        start_lsn = coalesce(start_lsn, muster.get_start_lsn()), epochs_id = 'muster.epochs'::regclass,
+        marked_lsn = pg_current_wal_insert_lsn()
     WHERE epoch = current_epoch AND NOT is_start
 $$;
 
