@@ -18,6 +18,11 @@ cannot infer the claims from the connections alone, because a device also writes
 missed. SQL that stores the whole token gets the pushing one. Devices of protocol 1 and 2 send no earlier claims, so the
 bug stays open for them: the script `default_reads_newer_claims_of_old_device` is expected to fail.
 
+**Why `muster.claim_sets` cannot fix those.** An offline device that writes and then gets a new token sends the same frames
+as one that gets the token and then writes. The first write must be rejected and the second applied. The recorded sets
+are equal too, so they could only reject both. A new device with the second history also speaks protocol 2, and would
+lose its valid writes in the same way.
+
 **Cost.** Protocol version 3, which only a frame with the new message has, and a table in the device's queue file.
 
 **Tests.** The scripts `default_reads_newer_claims` and `changed_claims_reach_triggers_and_policies`.

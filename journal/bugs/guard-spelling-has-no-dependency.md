@@ -12,3 +12,7 @@ Comparisons are read in values, calls, `HAVING` and set operations.
 **Cost:** A `SELECT f(column, :argument)` depends on a rejected write of that column even if the function compares nothing.
 
 **Tests:** `upsert_range_guard_dependency.py`, `boolean_test_guard_dependency.py`, `call_argument_guard_dependency.py`, `guarded_backlogs_match_model.py`.
+
+A lead reported the same overwrite for a statement on any number of rows. It did not repeat after a rejection:
+`many_row_guard_dependency.py` holds, also on 5416902. If such a statement merely finds no row, nothing is rejected, and the
+next edit can match the other writer's revision, as the same SQL would in PostgreSQL.

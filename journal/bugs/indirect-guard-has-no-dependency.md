@@ -23,6 +23,9 @@ access, and one rejected edit would then have rejected every later one.
 this release. What a function reads by itself is still not seen, as the manual says.
 
 **Cost.** Where nothing identifies the rows, an independent write is rejected and reported. A backlog whose guard reads a
-view is pushed in groups of about 64 writes.
+view is pushed in groups of about 64 writes, and after a rejection each of them has a trial. 500 such writes settled in
+3.8 s, and in 10.6 s after one rejection. After 150 rejections all were rejected, in 41 s. That is one run each, with a
+test build on 32 cores at a load of about 150.
 
 **Tests.** `indirect_guard_dependency.py`; `counted_rows_guard_dependency.py`; `view_guard_has_no_dependency.py`.
+Expected to fail: `view_guard_rejects_independent_write.py`; `released_catalog_lacks_view_dependency.py`.

@@ -30,3 +30,7 @@ one transaction run at a time, and so one exclusive write. The throttle now coun
 
 **Tests.** `push_differential.rs`, and the scripts `local_setting_reaches_other_device`, `batch_shares_local_settings`,
 `temporary_table_shared`, `batch_shares_now`, `backlog_shares_transaction_time` and `deferred_by_function`.
+
+Copied into 5416902, `push_differential.rs` fails: a backlog still waits with `42501` at its timeout. That run stops there,
+so it does not show each kind of bug separately. The test's first form took the expected row counts from the compiler,
+and had no citext, collated, deferrable, partial or expression key in a guard, so it could not notice an unrecognized one.

@@ -1,7 +1,7 @@
 //! Random backlogs, compared with each write's own SQL in a transaction and a session of its own.
 
 use futures_util::future::join_all;
-use muster_plan::{Action, MutationPlan, RowCount, Value};
+use muster_plan::{Action, MutationPlan, Value};
 use muster_postgres::{Client, Mutation, Options, PushOutcome, PushRequest};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -24,9 +24,16 @@ const TABLES_SQL: &str = "
     CREATE TABLE history (owner integer, id integer, note text, role_name text DEFAULT current_user,
                           transaction_id xid8 DEFAULT pg_current_xact_id(), started_at timestamptz DEFAULT statement_timestamp(),
                           UNIQUE (owner, transaction_id), UNIQUE (owner, started_at));
+    CREATE EXTENSION citext;
+    CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+    CREATE TABLE keyed (LIKE plain INCLUDING ALL, email citext, label text COLLATE caseless, name text, slot integer, rank integer,
+                        UNIQUE (owner, email), UNIQUE (owner, label), UNIQUE (owner, slot) DEFERRABLE);
+    CREATE UNIQUE INDEX ON keyed (owner, lower(name));
+    CREATE UNIQUE INDEX ON keyed (owner, rank) WHERE id > 1;
     CREATE ROLE guest; GRANT ALL ON ALL TABLES IN SCHEMA public TO guest;
     INSERT INTO plain SELECT owner, id, id FROM generate_series(1, 4) AS owner, generate_series(0, 5) AS id;
     INSERT INTO late TABLE plain; INSERT INTO audited TABLE plain; INSERT INTO stops TABLE plain;
+    INSERT INTO keyed SELECT *, 'K' || id, 'K' || id, 'K' || id, id, id FROM plain;
     INSERT INTO links SELECT owner, id FROM plain WHERE id % 2 = 0;
     CREATE FUNCTION record_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         INSERT INTO history VALUES (NEW.owner, NEW.id, concat(
@@ -53,7 +60,13 @@ const TABLES_SQL: &str = "
     CREATE PROCEDURE double_value(own integer, INOUT amount integer, OUT total integer) LANGUAGE plpgsql
         AS $$ BEGIN amount := 2 * amount; total := own; END $$;";
 
-const MUTATIONS: [&str; 16] = [
+const MUTATIONS: [&str; 22] = [
+    "UPDATE keyed SET value = value + :b WHERE owner = :auth_owner AND email = ('k' || :a::int)::citext",
+    "UPDATE keyed SET value = value + :b WHERE owner = :auth_owner AND label = 'k' || :a::int",
+    "UPDATE keyed SET value = value + :b WHERE owner = :auth_owner AND lower(name) = 'k' || :a::int",
+    "UPDATE keyed SET value = value + :b WHERE owner = :auth_owner AND slot = :a",
+    "UPDATE keyed SET value = value + :b WHERE owner = :auth_owner AND rank = :a AND id > 1",
+    "UPDATE keyed SET value = value + :b WHERE owner = :auth_owner AND value >= :a AND (owner, id) = (:auth_owner, :a)",
     "UPDATE plain SET value = value + :b WHERE owner = :auth_owner AND id = :a",
     "INSERT INTO plain VALUES (:auth_owner, :a, :b)",
     "DELETE FROM plain WHERE owner = :auth_owner AND id = :a",
@@ -72,6 +85,9 @@ const MUTATIONS: [&str; 16] = [
     "UPDATE audited SET value = :b WHERE owner = :auth_owner AND id = :a AND value + :b >= 0 AND take_one(:auth_owner, 1) IS NOT NULL",
     "CALL double_value(:auth_owner, :b, NULL); UPDATE plain SET value = :b WHERE owner = :auth_owner AND id = :a",
 ];
+
+/// Parts of the canonical SQL of the statements that may affect no row. The compiler's row counts are under test.
+const OPTIONAL_STATEMENT_PARTS: [&str; 3] = ["from links", "delete from readings", "do nothing"];
 
 /// Before the round of its index, on both servers.
 const MIGRATIONS: [&str; 4] = [
@@ -115,8 +131,8 @@ async fn run_alone(client: &Client, plan: &MutationPlan, parameters: &[Value]) -
                 sql.replace_range(range, &value.to_string());
             }
             let messages = client.simple_query(&sql).await?;
-            let is_required =
-                statement.row_count != Some(RowCount::Any) && statement.action != Action::Call;
+            let is_required = !OPTIONAL_STATEMENT_PARTS.iter().any(|own| sql.contains(own))
+                && statement.action != Action::Call;
             if is_required
                 && matches!(
                     messages.last(),
