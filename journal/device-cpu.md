@@ -142,7 +142,7 @@ A store with a reserve therefore has the cache of 1 MiB again. By reading, the l
 
 ## The last comparison
 
-`docs/performance.md` has three alternating runs of 4f7e059 and 092ab24, all with 0 violations. The second pair waited for its host's CPUs.
+`git show 5416902:docs/performance.md` has three alternating runs of 4f7e059 and 092ab24, all with 0 violations. The second pair waited for its host's CPUs.
 
 | | 4f7e059 | 092ab24 |
 |---|---|---|
