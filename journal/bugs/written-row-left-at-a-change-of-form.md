@@ -17,6 +17,10 @@ version is behind the verdicts, and a composed row is pending through its totals
 
 **Cost.** Such a list is `stale`, with its earlier columns, until the verdicts arrive.
 
+**Still open.** An independent test of this fix showed that a blocked write kept the list stale, with other reassigned
+rows, without end (`waiting_write_keeps_ghosts_after_change_of_form.py`). The switch therefore does not wait for a
+blocked write, and the row then leaves (`a_row_that_a_blocked_write_keeps_stays_while_the_form_changes`).
+
 **Limit.** A composed query's keys are its own, so only the lengths are compared. A count, or a composed list that its
 `LIMIT` fills again, still switches at once.
 

@@ -143,9 +143,13 @@ impl Queries {
     }
 
     /// A row that only a pending write keeps cannot pass to another form, so the switch waits for the verdicts.
+    /// It does not wait for a blocked write, because the earlier version gets no updates.
     fn would_drop_written_row(&mut self, log: &WriteLog, id: QueryId) -> bool {
         let query = &self.by_id[&id];
-        if !query.shows_earlier_version() || !log.has_undecided_write() {
+        if !query.shows_earlier_version()
+            || !log.has_undecided_write()
+            || log.get_blocked_write().is_some()
+        {
             return false;
         }
         let is_composed =

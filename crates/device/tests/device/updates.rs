@@ -326,6 +326,24 @@ fn a_row_that_a_pending_write_keeps_stays_until_its_verdict_while_the_form_chang
     }
 }
 
+#[test]
+#[should_panic(expected = "the written job has left")]
+fn a_row_that_a_blocked_write_keeps_stays_while_the_form_changes() {
+    let mut backend = start_backend(Version::new(Form::Plain, false), &["my_jobs"]);
+    backend.mutate("edit_job", 2);
+    backend.assign_job(2, OTHER_TECHNICIAN_ID);
+    let version = Version::new(Form::Derived("depot_jobs"), false);
+    backend.install_catalog(version.compile_catalog(), &["my_jobs"]);
+    backend.connect();
+    backend.send_checkpoint();
+    backend.script.advance_time(SECOND * 2);
+    assert_eq!(backend.get_rows("my_jobs"), "1 2* 3 4 5 6");
+    let cursor = backend.script.get_cursor(0, 1);
+    let wait = Wait { cursor, code: "42501".into(), reason: "denied".into() };
+    backend.script.receive(ServerMessage::PushReply(PushReply::Waiting(wait)));
+    assert_eq!(backend.get_rows("my_jobs"), "1 2* 3 4 5 6", "the written job has left");
+}
+
 /// Installs `catalog` on a store that lacks the earlier definitions, as those of 5416902 do.
 fn install_without_definitions(backend: &mut Backend, catalog: Catalog) {
     backend.script.close();
