@@ -21,8 +21,6 @@ pub struct ResultStep {
     pub writes: PendingWrites,
     /// One of them is an upsert, a call or a statement on many rows, whose rows a device may not find.
     pub has_unresolved_write: bool,
-    /// The device has made a write since the previous result.
-    pub follows_write: bool,
     pub is_ordered: bool,
     /// It identifies a row if its values are unique. Otherwise all of a row's values do.
     pub id_column: Option<usize>,
@@ -51,7 +49,7 @@ impl ResultStep {
             return Self { id_column: None, ..self.clone() }.check_result(previous);
         }
         previous.map_or(Ok(()), |own| self.check_flicker(own))?;
-        self.check_ghosts(previous)?;
+        self.check_ghosts()?;
         let is_vouched_for = self.is_complete && !self.is_awaiting_confirmation;
         match self.writes {
             PendingWrites::None => {
@@ -70,20 +68,12 @@ impl ResultStep {
         }
     }
 
-    /// A shown row stays while PostgreSQL returns it. It may leave if only an unresolved write keeps
-    /// it there: when a checkpoint removes it, or a later write that assumes its old values does.
+    /// A shown row stays while PostgreSQL returns it.
     fn check_flicker(&self, previous: &Self) -> Result<(), Problem> {
-        let is_unresolved = previous.has_unresolved_write
-            && previous.is_awaiting_confirmation
-            && self.is_awaiting_confirmation;
-        let may_leave = |row: &Row| {
-            is_unresolved && (!self.has_identity(&self.confirmed, row) || self.follows_write)
-        };
         let is_lost = |row: &&Row| {
             [&previous.expected, &self.expected].iter().all(|rows| self.has_identity(rows, row))
                 && !self.has_identity(&self.shown, row)
                 && !self.has_marked_version(row)
-                && !may_leave(row)
         };
         report_row(
             Rule::Flicker,
@@ -92,18 +82,17 @@ impl ResultStep {
         )
     }
 
-    /// A row that PostgreSQL returns neither with nor without the writes is marked as pending. It
-    /// can stay, and it can enter only a result that awaits confirmation or has a contested write.
-    fn check_ghosts(&self, previous: Option<&Self>) -> Result<(), Problem> {
+    /// A row that PostgreSQL returns neither with nor without the writes is marked as pending,
+    /// in a result that awaits confirmation or has a contested write.
+    fn check_ghosts(&self) -> Result<(), Problem> {
         let is_ghost = |row: &&Row| {
-            let may_enter =
+            let may_differ =
                 self.is_awaiting_confirmation || self.writes == PendingWrites::Contested;
-            let was_shown = previous.is_some_and(|own| self.has_identity(&own.shown, row));
             self.id_column.is_some()
                 && [&self.confirmed, &self.expected]
                     .iter()
                     .all(|rows| !self.has_identity(rows, row))
-                && !(row.has_pending_writes && (may_enter || was_shown))
+                && !(row.has_pending_writes && may_differ)
         };
         report_row(
             Rule::Ghost,

@@ -11,7 +11,7 @@ use super::decision::{Decider, Entry, Previous, Proof, get_root_id};
 use super::evidence::compose_query;
 use super::{DerivedQuery, RowError};
 use crate::compiled::CompiledQuery;
-use crate::display::{Window, WindowRows, is_position_known};
+use crate::display::{Window, WindowRows, can_displace_rows};
 use crate::groups::Groups;
 use crate::log::Log;
 use crate::query_rows::QueryRows;
@@ -250,7 +250,7 @@ impl DerivedResult {
             let is_displacing = entry
                 .as_ref()
                 .is_some_and(|entry| !entry.is_undecided && entry.proof != Proof::Missing)
-                && row.is_some_and(|row| is_position_known(plan, row));
+                && row.is_some_and(|row| can_displace_rows(plan, row));
             window.set_position_proven(
                 &key,
                 entry.as_ref().is_none_or(|own| own.proof != Proof::Missing),

@@ -12,7 +12,7 @@ use super::Environment;
 use super::entry::{History, PendingEntry, Retention, ValueOrdinals};
 use super::retention::Reason;
 use super::unhashed::Unhashed;
-use super::window::{count_known_sort_keys, is_position_known};
+use super::window::{can_displace_rows, count_known_sort_keys};
 use crate::entry::EntryPath;
 use crate::evaluator::{Estimate, Evaluator};
 use crate::members::Members;
@@ -659,7 +659,7 @@ impl<'a> Decider<'a> {
         };
         let is_proven = self.prove(entry, prove).is_some();
         entry.is_displacing =
-            is_proven && is_position_known(&self.rows.query.plan, row) && !entry.is_undecided;
+            is_proven && can_displace_rows(&self.rows.query.plan, row) && !entry.is_undecided;
         entry.is_position_unproven = !is_ordered.get();
     }
 }

@@ -26,7 +26,7 @@ use self::identities::Identities;
 pub(crate) use self::retained::RetainedRows;
 use self::unhashed::Unhashed;
 use self::unplaced::UnplacedWrites;
-pub(crate) use self::window::{Window, WindowRows, is_position_known};
+pub(crate) use self::window::{Window, WindowRows, can_displace_rows};
 use crate::compiled::CompiledQuery;
 use crate::faults::Faults;
 use crate::groups::Groups;

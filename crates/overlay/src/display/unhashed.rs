@@ -10,7 +10,7 @@ use muster_plan::{Output, Truth, Value, copy_ranks};
 use super::decision::{Decider, Previous};
 use super::entry::{PendingEntry, Retention};
 use super::identities::{Identities, Identity};
-use super::window::is_position_known;
+use super::window::can_displace_rows;
 use crate::Row;
 use crate::evaluator::Evaluator;
 use crate::proof::{Prover, Standard};
@@ -183,7 +183,7 @@ impl<'a> Decider<'a> {
         entry.is_displacing &= !is_removed
             && (!has_hashed_root && !is_moved
                 || outcome.after == Truth::True && !entry.is_position_unproven)
-            && is_position_known(plan, &changed_row);
+            && can_displace_rows(plan, &changed_row);
         entry.is_disproved |= is_removed;
         if (is_removed || !has_hashed_root) && entry.history.is_none() {
             let retention = Retention { former_entry: member.clone(), was_member: true };

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use muster_plan::{ColumnRef, LinkKind, Scope, Value, copy_ranks};
+use muster_plan::{ColumnRef, Expr, LinkKind, Scope, Value, copy_ranks};
 
 use super::copies::{NewestValues, collect_data, replay_shown};
 use super::decision::{Decider, Previous};
@@ -251,9 +251,16 @@ impl Decider<'_> {
         sources: &[SourceValues],
     ) -> Option<(Value, bool)> {
         let (query, shown) = (self.rows.query, previous.row?);
+        // A confirmed row has no `outdated_ordinal`, so only a selected column shows its change.
+        let is_changed = |column: ColumnRef| {
+            let value = sources[column.source].values.image.get_value(query.get_column_number(column));
+            query.plan.fields.iter().zip(shown.get_fields()).any(|(field, own)| {
+                field.expr == Expr::Column(column) && !is_unknown(own) && !is_unknown(value) && own != value
+            })
+        };
         let is_valid = |&column: &ColumnRef| {
             let own = &sources[column.source];
-            (own.is_shown_valid() || own.is_confirmed && !own.is_replaced)
+            (own.is_shown_valid() || own.is_confirmed && !own.is_replaced && !is_changed(column))
                 && !self.is_recently_written(own, query.get_column_number(column), previous)
         };
         let Reads { columns, subqueries } = &query.field_reads[field];

@@ -64,8 +64,13 @@ pub(crate) fn count_known_sort_keys(plan: &QueryPlan, row: &Row) -> Option<usize
         .position(|key| is_unknown(&row.get_fields()[key.index]) || row.is_predicted(key.index))
 }
 
-/// Whether the sort values of `row` are certain enough for it to push another row out. A predicted
-/// `now()` is not, even under `DESC`: other rows may hold later times.
+/// Whether `row` precedes every row that is sorted after it, so that it may push those out. An
+/// unknown value sorts last. A predicted `now()` may not, even under `DESC`: other rows may hold later times.
+pub(crate) fn can_displace_rows(plan: &QueryPlan, row: &Row) -> bool {
+    count_known_sort_keys(plan, row)
+        .is_none_or(|count| count > 0 && is_unknown(&row.get_fields()[plan.order[count].index]))
+}
+
 pub(crate) fn is_position_known(plan: &QueryPlan, row: &Row) -> bool {
     count_known_sort_keys(plan, row).is_none()
 }

@@ -170,3 +170,11 @@ fn subquery_follows_a_write_to_a_witness_whose_link_no_query_selects() {
     set_status(&mut wicklow, 1, "closed");
     assert_eq!(wicklow.get_ids("hashed"), json!([12, 13]), "the task of the closed job is shown");
 }
+
+#[test]
+fn list_without_its_key_keeps_its_limit_after_an_insertion() {
+    let sql = format!("SELECT title {OPEN_JOBS} ORDER BY title DESC LIMIT 2");
+    let mut wicklow = create_wicklow(&sql, &[]);
+    wicklow.mutate("add_job", json!({"job_id": format_uuid(9)}));
+    assert_column(&mut wicklow, "title", json!(["New", "C"]));
+}

@@ -24,6 +24,7 @@ test_scripts! {
     copy_stays_when_an_increment_of_its_origin_is_rejected,
     copy_with_an_unknown_link_reaches_a_hidden_member,
     increment_of_an_outdated_sort_value_awaits_confirmation,
+    inserted_row_keeps_its_link_when_its_partner_changes_a_computed_field,
     inserted_row_stays_when_a_write_to_its_partner_is_rejected,
     inserted_witness_reaches_a_retained_row,
     list_without_spare_rows_awaits_confirmation,
@@ -76,4 +77,8 @@ test_scripts! {
     row_stays_when_a_copy_is_rejected_and_a_witness_remains,
     #[should_panic(expected = "rule: Flicker")]
     member_stays_if_its_partner_is_outdated_in_a_large_set,
+    #[should_panic(expected = "rule: Restart")]
+    restart_admits_no_row_that_was_written_before_the_first_sync,
+    #[should_panic(expected = "rule: Retention")]
+    row_leaves_although_an_unlinked_partner_is_deleted,
 }

@@ -18,9 +18,7 @@ pub(super) async fn compare_result(
         Some(previous) => Some(create_step(oracle, previous, overlay).await?),
         None => None,
     };
-    let mut step = create_step(oracle, &observation.result, overlay).await?;
-    step.follows_write =
-        observation.previous.iter().any(|own| own.last_id < observation.result.last_id);
+    let step = create_step(oracle, &observation.result, overlay).await?;
     Ok(step.check_result(previous.as_ref()).err())
 }
 
@@ -53,7 +51,6 @@ async fn create_step(
             .iter()
             .flat_map(|write| &write.mutation.statements)
             .any(|own| own.is_bulk),
-        follows_write: false,
         is_ordered: view.query.is_ordered,
         id_column: view.query.id_column,
     })

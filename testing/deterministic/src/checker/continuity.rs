@@ -125,7 +125,11 @@ impl World {
         if self.has_failing_insert(device, shown) {
             return false;
         }
-        let mut states = self.list_states_of_both(device, previous, shown);
+        // An older state excuses only a row that was not shown, or that an old image may push out.
+        let mut states = match previous.has_row(key) && shown.plan.limit.is_none() {
+            true => [previous, shown].map(|own| self.list_newer_states(device, own)).concat(),
+            false => self.list_states_of_both(device, previous, shown),
+        };
         // The newest state is the most likely to lack the row.
         states.reverse();
         let mut plans = vec![shown.plan, previous.plan];

@@ -51,10 +51,9 @@ impl World {
         let Some(previous_commit) = get_commit(previous) else { return false };
         let confirmed = self.run_query(previous.plan, previous.user_id, previous_commit);
         let get_order = |shown: &Shown| shown.position.map(|own| (own.epoch, own.lsn));
-        // A device reads a large set only by the keys of written rows.
         let keeps_memberships = |edits: &[Edit]| {
             let others = observed.shown.values().filter(|own| get_order(own) >= get_order(shown));
-            [shown].into_iter().chain(others.filter(|own| own.result.large_set.is_none())).all(
+            [shown].into_iter().chain(others).all(
                 |own| {
                     get_commit(own).is_none_or(|commit| {
                         FreshRun::new(own.plan, own.user_id, &commit.tables.with_edits(edits))

@@ -9,9 +9,9 @@ use super::conflict::check_conflicts;
 use super::explanation::{Explainer, Finding};
 use super::freshness::Acknowledged;
 use super::large_set::LargeSet;
-use super::membership::{collect_values, get_members};
+use super::membership::{collect_values, get_members, list_versions};
 use super::overlay::Unreflected;
-use super::writes::{bound_rejections, collect_writes, match_commits, match_lost_commits};
+use super::writes::{Write, bound_rejections, collect_writes, find_later_commit, match_commits, match_lost_commits};
 use super::{Promise, Report, Shown, agreement, visibility};
 use crate::oracle::Oracle;
 use crate::queries::PARENT_NAMES;
@@ -276,7 +276,7 @@ impl<'a> DeviceChecker<'a> {
         } else {
             self.stored_queries.insert(query);
             match self.confirm_result(query, &shown) {
-                Ok(commit_index) => shown.fresh_index = commit_index,
+                Ok(index) => (shown.first_index, shown.fresh_index) = (index, index),
                 Err(finding) => findings.push(finding),
             }
             let unreflected = self.list_unreflected(&shown, index);
@@ -291,7 +291,8 @@ impl<'a> DeviceChecker<'a> {
                     shown.former_spare_keys =
                         keys.filter(|key| shown.new_keys.contains(key)).collect();
                 }
-                let step = visibility::Step { query, limit, previous: &previous, shown: &shown };
+                let may_have_left = &|key: &str, write: &Write| self.may_have_left(query, &previous, key, write);
+                let step = visibility::Step { query, limit, previous: &previous, shown: &shown, may_have_left };
                 let text =
                     step.find_vanished_row(&removed_rows, self.explainer.writes, unreflected);
                 findings.extend(text.map(|text| (Promise::Visible, text)));
@@ -318,6 +319,23 @@ impl<'a> DeviceChecker<'a> {
                 report.add_violation(Promise::Ghost, index, text);
             }
         }
+    }
+
+    /// Whether `query` lacks the row `key` at a commit from that of `previous` until `write` was saved.
+    fn may_have_left(&self, query: &str, previous: &Shown, key: &str, write: &Write) -> bool {
+        let saved_time_ms = match self.entries.get(write.saved_index) {
+            Some(Entry::Received { time_ms, .. }) => Some(*time_ms),
+            _ => None,
+        };
+        let end = saved_time_ms.and_then(|own| find_later_commit(self.explainer.oracle, own));
+        let indexes = previous.first_index..end.unwrap_or(usize::MAX).max(previous.first_index + 1);
+        let timeline = self.explainer.get_timeline(query);
+        // The record has a large set only as edits.
+        timeline.versions.is_empty()
+            || list_versions(timeline, indexes).any(|(_, version, _)| {
+                let mut rows = version.rows.iter().take(timeline.limit.unwrap_or(usize::MAX));
+                rows.all(|row| get_row_key(row) != key)
+            })
     }
 
     fn find_status_problem(

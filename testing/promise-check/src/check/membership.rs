@@ -33,7 +33,7 @@ pub fn collect_values<'a>(timelines: impl Iterator<Item = &'a Timeline>) -> Comm
 
 /// Lists the versions that exist during `commit_indexes`, each with its first index among them and
 /// with the versions after it.
-fn list_versions(
+pub fn list_versions(
     timeline: &Timeline,
     commit_indexes: Range<usize>,
 ) -> impl Iterator<Item = (usize, &Version, &[Version])> {

@@ -75,6 +75,8 @@ struct Shown {
     end_index: usize,
     /// When it was unsubscribed, if a derived query may keep it advancing without results.
     hidden_index: Option<usize>,
+    /// The lowest commit that explains it.
+    first_index: usize,
     status: String,
     is_complete: bool,
     is_awaiting_confirmation: bool,
@@ -111,6 +113,7 @@ impl Shown {
             index: indexes.start,
             end_index: indexes.end,
             hidden_index: None,
+            first_index: 0,
             status: status.to_owned(),
             is_complete,
             is_awaiting_confirmation: line["is_awaiting_confirmation"] == true,

@@ -92,6 +92,8 @@ pub struct Step<'a> {
     pub limit: Option<usize>,
     pub previous: &'a Shown,
     pub shown: &'a Shown,
+    /// Whether a commit that may precede the write has taken the row with this key out of the result.
+    pub may_have_left: &'a dyn Fn(&str, &Write) -> bool,
 }
 
 impl Step<'_> {
@@ -103,14 +105,15 @@ impl Step<'_> {
         writes: &[Write],
         unreflected: Unreflected,
     ) -> Option<String> {
-        let Self { query, limit, previous, shown } = *self;
+        let Self { query, limit, previous, shown, .. } = *self;
         let is_full = limit.is_some_and(|limit| shown.rows.len() >= limit);
         removed_rows.iter().find_map(|row| {
             let key = get_row_key(row);
             let write = unreflected.list_pending().find(|write| {
                 write.get_key() == key
                     && write.id > unreflected.decided_id
-                    && previous.hidden_index.is_none_or(|index| write.sent_index < index)
+                    && !(previous.hidden_index.is_some_and(|index| index < write.sent_index)
+                        && (self.may_have_left)(&key, write))
                     && match is_full {
                         // A time from the device's clock never moves a row beyond the LIMIT.
                         true => {
@@ -126,7 +129,9 @@ impl Step<'_> {
             });
             let is_rolled_back = writes[previous.watermark.min(writes.len())..]
                 .iter()
-                .any(|other| is_related(other) && unreflected.is_rolled_back(other));
+                .filter(|other| is_related(other) && unreflected.is_rolled_back(other))
+                // A list that is behind a rejection takes the row from newer data, or omits it.
+                .any(|other| can_admit(other, query) || other.id > shown.watermark);
             (!is_removed && !is_rolled_back).then(|| {
                 format!("row {key} vanished with write {}, {}, pending", write.id, write.mutation)
             })

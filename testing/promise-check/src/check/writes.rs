@@ -295,12 +295,15 @@ pub fn bound_rejections(writes: &mut [Write], oracle: &Oracle) {
     for write in writes.iter_mut().rev() {
         next_index = write.commit_index.or(next_index);
         let Some(time_ms) = write.rejection_time_ms else { continue };
-        let time_us = (time_ms + oracle.clock_tolerance_ms) as i64 * 1_000;
-        let mut changes = oracle.database.changes.iter();
-        let later = changes.find(|change| change.transaction.started_at_us > time_us);
-        write.later_commit_index =
-            later.map(|change| change.commit_index).into_iter().chain(next_index).min();
+        write.later_commit_index = find_later_commit(oracle, time_ms).into_iter().chain(next_index).min();
     }
+}
+
+/// The first commit that is known to follow `time_ms` on a device's clock.
+pub fn find_later_commit(oracle: &Oracle, time_ms: u64) -> Option<usize> {
+    let time_us = (time_ms + oracle.clock_tolerance_ms) as i64 * 1_000;
+    let mut changes = oracle.database.changes.iter();
+    changes.find(|own| own.transaction.started_at_us > time_us).map(|own| own.commit_index)
 }
 
 /// Requires the technician's changes that the restore lost to be the next writes in order, and sets

@@ -198,7 +198,6 @@ impl History {
             (_, false) => PendingWrites::Uncontested,
             (_, true) => PendingWrites::Contested,
         };
-        let follows_write = self.log.last().is_some_and(|line| line.starts_with("write"));
         let start = std::mem::replace(&mut self.judged_event_count, self.device.events.len());
         for (index, query) in self.application.queries.iter().enumerate() {
             let events = self.device.events[start..]
@@ -215,7 +214,6 @@ impl History {
                         .pending_writes
                         .iter()
                         .any(|write| write.is_unresolved),
-                    follows_write,
                     ..read_step(event, &results.confirmed[index], &results.expected[index])
                 };
                 let previous = &mut self.previous[index];

@@ -57,6 +57,8 @@ pub struct History {
     checkpoint_versions: Vec<usize>,
     /// Whole tables are subscribed and every query always advances.
     knows_every_row: bool,
+    /// A row may stay for a write to an unlinked row only if a twin returns it. That search is slow.
+    requires_retention_twins: bool,
     has_foreign_change: bool,
     /// Each value that another writer has changed, with the index in `versions` of the change.
     foreign_cells: Vec<(Cell, usize)>,
@@ -83,6 +85,7 @@ impl History {
             server,
             device,
             knows_every_row: false,
+            requires_retention_twins: false,
             has_foreign_change: false,
             foreign_cells: Vec::new(),
             shown: BTreeMap::new(),

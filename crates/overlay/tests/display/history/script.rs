@@ -208,6 +208,7 @@ impl History {
         let refuse = || ScriptError::InvalidLine(words.join(" "));
         match *words {
             ["application" | "table" | "query" | "hashed_query", ..] => {}
+            ["require_retention_twins"] => self.requires_retention_twins = true,
             ["clock_error_days", days] => {
                 let days: i64 = days.parse().map_err(|_| refuse())?;
                 self.device.unix_ms = UNIX_MS_OF_2000.saturating_add_signed(days * DAY_MS);

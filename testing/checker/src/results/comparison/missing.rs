@@ -67,15 +67,10 @@ impl Comparison<'_> {
         let is_new = !self.previous_keys.contains(&key) && !self.is_member(key) && !is_counted;
         let mut variants = self.evidence.variants.iter();
         let has_left = variants
-            .clone()
             .any(|variant| variant.state > self.result.state && !self.has_row(variant, key));
-        let has_other_image = variants.any(|variant| {
-            variant.origin.image_write_id.is_some()
-                && (variant.absent_keys.contains(&key) || variant.rows.contains_key(&key))
-        });
         (verdicts.rejected_keys.contains(&key) && is_awaiting && !self.result.is_complete)
             || (has_left && (is_new || verdicts.decided_keys.contains(&key)))
-            || (is_new && (is_awaiting || has_other_image) && !self.must_admit(key))
+            || (is_new && is_awaiting && !self.must_admit(key))
     }
 
     /// A row with a write that has no verdict stays when a checkpoint removes it from the membership.

@@ -42,8 +42,8 @@ impl Comparison<'_> {
                 || self.evidence.verdicts.rejected_keys.contains(&row.key))
     }
 
-    /// Once writes have used up the spare rows, a shown row that others push out of the window may still
-    /// be within the limit. It stays as pending, and the result is incomplete.
+    /// A window does not grow for removals that the device cannot name. A shown row that others push
+    /// out of it may then still be within the limit. It stays as pending, and the result is incomplete.
     fn may_be_beyond_window(&self, row: &Row) -> bool {
         let window_size = self.limit.saturating_add(SPARE_ROW_COUNT_MIN.max(self.limit / 4));
         let window = self.evidence.confirmed.iter().take(window_size);
@@ -55,8 +55,7 @@ impl Comparison<'_> {
             && self.confirmed.len() > window_size
             && window.clone().all(|member| member.key != row.key)
             && !later_rows.any(|later| window.clone().any(|member| member.hash == later.hash))
-            && (self.has_opaque_write()
-                || window.filter(|member| !self.is_affected(member.key)).count() < self.limit)
+            && self.has_opaque_write()
     }
 
     /// Whether no predicted time decides the row's rank.

@@ -123,9 +123,12 @@ impl Case<'_> {
         let is_pending =
             |id: &MutationId| !self.writes.rejected_ids.contains(id) || self.is_behind_rejection();
         // Without every row, the device cannot always tell what a written row is linked to.
+        let may_be_linked = || {
+            !self.history.knows_every_row && (!self.history.requires_retention_twins || self.is_returned_in_twin(key))
+        };
         let depends_on = |target: &(Name, Vec<u8>)| {
             self.is_linked_table(&target.0)
-                && (!self.history.knows_every_row || self.was_ever_linked(key, target))
+                && (may_be_linked() || self.was_ever_linked(key, target))
         };
         is_flagged
             && (self.iter_root_writes(key).any(|id| is_pending(&id))

@@ -138,6 +138,15 @@ impl Case<'_> {
         find_edits(&Vec::from_iter(alternatives), &samples).is_some()
     }
 
+    /// Whether a database with the same memberships returns the row `key` with the pending writes.
+    pub(super) fn is_returned_in_twin(&self, key: &[u8]) -> bool {
+        let twins = Twins::new(self, self.confirmed.progress.ordinal);
+        let mut requirements = twins.list_membership_requirements();
+        requirements.push(twins.create_requirement(Goal::Returns(key), &[]));
+        let samples = Vec::from_iter(self.history.versions.iter().map(|version| &version.database));
+        find_edits(&[requirements], &samples).is_some()
+    }
+
     /// Whether the unwritten `row` matches beyond the window, although its shown values are inside.
     /// To the device it has left as a reassigned row does.
     fn is_moved_beyond_window(&self, row: &Row) -> bool {
