@@ -46,6 +46,17 @@ The simulation found a fourth conflict. After a change of claims, the device era
 still behind those writes needs them for a row that a write copied, and lacks that row after a restart. Keeping the images until every stored
 query has caught up would delay the erasure by up to 7 days. So the erasure wins, and the result awaits confirmation.
 
+**An outdated partner in a large set.** A list has `quantity > 0 OR NOT is_discontinued`, my write uses the part up, and a set at another position says that it is
+discontinued. In history 1 that also holds at the list's position, and P2 requires the row to leave. In history 2 the flag differs there, and the row must stay. An offline device has the same
+data in both. History 1 is the common one, so the row leaves.
+
+**An edit in a list that is behind.** A count has confirmed that a job is reassigned, and I edit the job in a list that has not. When the list catches up, P3 keeps the row until the verdict.
+The count agrees with the list only if it admits a row that its own membership disproves. So the two differ, and the list awaits confirmation.
+
+`conflicts.rs` and the script `member_stays_if_its_partner_is_outdated_in_a_large_set` in `crates/overlay/tests/display` have tests that are expected to fail. The hashed root and the
+erased image have none. A checkpoint now waits 1 s for verdicts, and a window grows unless its query forbids that, so the first four cases need a later verdict or such a window.
+Between 1 s and 5 s the wait is a choice, and no proof covers it.
+
 ## Options
 
 | Option | Verdict |

@@ -289,7 +289,8 @@ fn rollback_restores_a_row_that_leaves_only_after_the_rejection() {
 
 #[test]
 fn closed_query_may_lose_a_row_before_its_write_only_while_a_derived_query_is_open() {
-    for (other_query, expected) in [(DAY_JOBS, vec![]), (SCHEDULE, vec![Promise::Visible])] {
+    // The write is saved at 100 ms, so the last reassignment follows it.
+    for (other_query, reassigned_at_us, expected) in [(DAY_JOBS, 0, vec![]), (SCHEDULE, 0, vec![Promise::Visible]), (DAY_JOBS, 200_000, vec![Promise::Visible])] {
         let request = json!({"op": "unsubscribe", "query": JOB_DETAILS});
         let mut entries = vec![
             set_members(create_result("stale", 0, &[]), json!({"query": other_query})),
@@ -299,6 +300,8 @@ fn closed_query_may_lose_a_row_before_its_write_only_while_a_derived_query_is_op
         entries.extend(create_write(1, "start_job", json!({"job_id": "c"})));
         entries.push(create_result("stale", 0, REASSIGNED));
         let violations = list_early_violations(&[SEEDED, REASSIGNED], entries, |oracle| {
+            oracle.database.changes[0].transaction.started_at_us = reassigned_at_us;
+            oracle.database.acknowledgements.clear();
             oracle.devices[0].query_indexes.insert(other_query.into(), 1);
             oracle.timelines.push(create_timeline(&[&[]]));
             oracle.database.final_results.push(Vec::new());
