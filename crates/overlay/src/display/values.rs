@@ -126,6 +126,8 @@ impl Decider<'_> {
         entry.has_copied_values = sources.iter().any(is_copied);
         if values == row.get_fields()[..values.len()]
             && predicted_fields == row.get_predicted_fields()
+            // Otherwise the last result has supplied values, and a restart needs them.
+            && sources.iter().all(|own| own.is_confirmed || own.values.outdated_ordinal.is_none() || !own.is_shown_valid())
         {
             return;
         }

@@ -45,6 +45,7 @@ test_scripts! {
     rejection_admits_no_row_to_the_result_that_a_reopened_query_continues,
     reopened_query_continues_from_no_result_that_it_never_showed,
     reopened_query_keeps_a_written_row_behind_two_rejections,
+    restart_keeps_a_missing_partner_after_its_image_is_outdated,
     restart_keeps_a_relinked_member_whose_partner_is_written,
     restart_keeps_a_row_behind_a_rejection,
     restart_keeps_the_link_of_a_row_that_lost_its_partner,
