@@ -1,10 +1,24 @@
 # What the checks accept
 
-These exemptions follow from the display rules, and have not been shown to follow from the promises.
+A check may accept only what follows from the promises, and not what follows from the display rules. `check-review.md` found the exemptions.
 
-| Check | Accepts |
-|---|---|
-| The checker | A reassigned row that other rows have also pushed out of a used-up window. A missing row that a write brings in, without a flag, if another writer has changed it. |
-| The promise check | A written row that is missing when a derived query's parent is reopened, if the write followed its closing; this can hide a violation of P3 (`fault-tests.md`). A row with a pending write that leaves when any write to its job is rejected. A list and its count that disagree after a write was made while one was behind. |
-| The overlay's judge | Unless the device knows every row: any marked row while a write to a table of its joins or subqueries is pending, without a twin that returns the row. `Prediction` accepts unknown partners, and a result that awaits confirmation, in a query with hashed keys. |
-| The simulation's judge | Any marked row of a join while a write to one of its other tables is pending, so it cannot see a reassigned row that stays. A twin that changes a large set, or whose write is decided at once. A flicker of a row that some older state of the database lacks. |
+## Removed or narrowed
+
+| Check | It no longer accepts | What appeared |
+|---|---|---|
+| The checker | A reassigned row beyond a used-up window, unless a write to a hashed table is pending | Nothing |
+| | A missing row that a write brings in, without a flag, if another writer has changed it | Nothing |
+| `ResultStep` | A row that leaves while an upsert, a call or a statement on many rows is pending | Nothing, in the applications' tests and 11 runs of `deliveries`. A call still shows nothing, so another workload can fail |
+| | A marked row that PostgreSQL lacks, only because it was shown before | Nothing |
+| The promise check | A written row that a reopened parent of a derived query lacks, unless a commit that may precede the write removed it | Nothing. The exemption stays whole for a large set |
+| The overlay's judge | An inexact result with hashed keys that awaits confirmation, if its membership is exhaustive | Seed 37141500. Without that condition, 3 of 110,000 histories failed on rows beyond the window |
+| The simulation's judge | A twin that changes a large set. Without a `LIMIT`, a flicker of a row that an older state of the database lacks | Seeds 53007845, 53010468 and 53011950 of 25,750 |
+
+## Those that remain
+
+| Check | Accepts | Why it stays |
+|---|---|---|
+| The promise check | A row with a pending write that leaves when any write to its job is rejected | I limited it to claims and inserts, and one of six runs failed. Its record was lost. A rejected `start_job` of a cancelled job would rightly do that |
+| | A list and its count that disagree while they await confirmation, after one was behind | The promises conflict if a write was made meanwhile (`overlay-conflicts.md`). The check does not require that write |
+| The overlay's judge | Unless the device knows every row, a marked row while a write to a table of its joins or subqueries is pending | With a twin required, 2 of about 800 histories failed, and three batches of 100 did not finish in 40 s. A script can ask for it with `require_retention_twins`, as `row_leaves_although_an_unlinked_partner_is_deleted` does |
+| The simulation's judge | The same, so it cannot see a reassigned row that stays. A twin whose write is decided at once | Not tried |

@@ -16,6 +16,6 @@ write concerns it and the list agrees with it. I first looked for a fix at the c
 That fix worked only for a set that trails the list, and the workload with 60 devices still had 13 violations. The write's image has a leading set's value with its later position,
 and a proof ignored every value that a later image supersedes. The set's own values are now exempt from that, and the workload passed with all 75,556 results checked.
 
-**Cost.** If the set is behind in exactly that column, the row leaves and returns: see `../overlay-conflicts.md`. A set that contradicts the membership is ignored.
+**Cost.** If the set is behind in exactly that column, the row leaves and returns: see `../overlay-conflicts.md`.
 
 **Tests.** `write_takes_a_row_out_by_the_values_of_a_trailing_large_set` and its twin for a leading one in `crates/overlay/tests/display`, and the workload, which CI runs with 20 devices.

@@ -334,8 +334,6 @@ impl<'a> Prover<'a> {
 
     /// `is_fact` says that the root's entry confirms the residual in the phase before.
     fn test_residual(&mut self, source: usize, is_fact: bool) -> Outcome {
-        // A set whose values fail a confirmed residual is outdated, and the caller must see that.
-        let is_fact = is_fact && !self.snapshot.assumes_sets;
         let residual = &self.query.plan.sources[source].residual;
         residual.iter().fold(Outcome::TRUE, |outcome, conjunct| {
             let own = match source {

@@ -22,7 +22,7 @@ pub(crate) struct Snapshot<'a> {
     /// Values in images, and those computed from them, count if they were taken at this position.
     pub(super) uses_images: bool,
     /// The unwritten entries of large sets at other positions count as if they were at this one.
-    pub(super) assumes_sets: bool,
+    assumes_sets: bool,
     cached_rows: RowCache<SnapshotRow>,
 }
 

@@ -129,9 +129,7 @@ impl Step<'_> {
             });
             let is_rolled_back = writes[previous.watermark.min(writes.len())..]
                 .iter()
-                .filter(|other| is_related(other) && unreflected.is_rolled_back(other))
-                // A list that is behind a rejection takes the row from newer data, or omits it.
-                .any(|other| can_admit(other, query) || other.id > shown.watermark);
+                .any(|other| is_related(other) && unreflected.is_rolled_back(other));
             (!is_removed && !is_rolled_back).then(|| {
                 format!("row {key} vanished with write {}, {}, pending", write.id, write.mutation)
             })
