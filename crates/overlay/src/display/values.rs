@@ -255,9 +255,13 @@ impl Decider<'_> {
         let (query, shown) = (self.rows.query, previous.row?);
         // A confirmed row has no `outdated_ordinal`, so only a selected column shows its change.
         let is_changed = |column: ColumnRef| {
-            let value = sources[column.source].values.image.get_value(query.get_column_number(column));
+            let value =
+                sources[column.source].values.image.get_value(query.get_column_number(column));
             query.plan.fields.iter().zip(shown.get_fields()).any(|(field, own)| {
-                field.expr == Expr::Column(column) && !is_unknown(own) && !is_unknown(value) && own != value
+                field.expr == Expr::Column(column)
+                    && !is_unknown(own)
+                    && !is_unknown(value)
+                    && own != value
             })
         };
         let is_valid = |&column: &ColumnRef| {

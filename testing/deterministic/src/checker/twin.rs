@@ -53,15 +53,12 @@ impl World {
         let get_order = |shown: &Shown| shown.position.map(|own| (own.epoch, own.lsn));
         let keeps_memberships = |edits: &[Edit]| {
             let others = observed.shown.values().filter(|own| get_order(own) >= get_order(shown));
-            [shown].into_iter().chain(others).all(
-                |own| {
-                    get_commit(own).is_none_or(|commit| {
-                        FreshRun::new(own.plan, own.user_id, &commit.tables.with_edits(edits))
-                            .digest
-                            == self.run_query(own.plan, own.user_id, commit).digest
-                    })
-                },
-            )
+            [shown].into_iter().chain(others).all(|own| {
+                get_commit(own).is_none_or(|commit| {
+                    FreshRun::new(own.plan, own.user_id, &commit.tables.with_edits(edits)).digest
+                        == self.run_query(own.plan, own.user_id, commit).digest
+                })
+            })
         };
         let writes = &observed.writes[..shown.write_count];
         let is_returned = |tables: &Database| {

@@ -11,7 +11,9 @@ use super::freshness::Acknowledged;
 use super::large_set::LargeSet;
 use super::membership::{collect_values, get_members, list_versions};
 use super::overlay::Unreflected;
-use super::writes::{Write, bound_rejections, collect_writes, find_later_commit, match_commits, match_lost_commits};
+use super::writes::{
+    Write, bound_rejections, collect_writes, find_later_commit, match_commits, match_lost_commits,
+};
 use super::{Promise, Report, Shown, agreement, visibility};
 use crate::oracle::Oracle;
 use crate::queries::PARENT_NAMES;
@@ -291,8 +293,15 @@ impl<'a> DeviceChecker<'a> {
                     shown.former_spare_keys =
                         keys.filter(|key| shown.new_keys.contains(key)).collect();
                 }
-                let may_have_left = &|key: &str, write: &Write| self.may_have_left(query, &previous, key, write);
-                let step = visibility::Step { query, limit, previous: &previous, shown: &shown, may_have_left };
+                let may_have_left =
+                    &|key: &str, write: &Write| self.may_have_left(query, &previous, key, write);
+                let step = visibility::Step {
+                    query,
+                    limit,
+                    previous: &previous,
+                    shown: &shown,
+                    may_have_left,
+                };
                 let text =
                     step.find_vanished_row(&removed_rows, self.explainer.writes, unreflected);
                 findings.extend(text.map(|text| (Promise::Visible, text)));

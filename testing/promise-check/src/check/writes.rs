@@ -295,7 +295,8 @@ pub fn bound_rejections(writes: &mut [Write], oracle: &Oracle) {
     for write in writes.iter_mut().rev() {
         next_index = write.commit_index.or(next_index);
         let Some(time_ms) = write.rejection_time_ms else { continue };
-        write.later_commit_index = find_later_commit(oracle, time_ms).into_iter().chain(next_index).min();
+        write.later_commit_index =
+            find_later_commit(oracle, time_ms).into_iter().chain(next_index).min();
     }
 }
 

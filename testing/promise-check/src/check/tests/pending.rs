@@ -290,7 +290,11 @@ fn rollback_restores_a_row_that_leaves_only_after_the_rejection() {
 #[test]
 fn closed_query_may_lose_a_row_before_its_write_only_while_a_derived_query_is_open() {
     // The write is saved at 100 ms, so the last reassignment follows it.
-    for (other_query, reassigned_at_us, expected) in [(DAY_JOBS, 0, vec![]), (SCHEDULE, 0, vec![Promise::Visible]), (DAY_JOBS, 200_000, vec![Promise::Visible])] {
+    for (other_query, reassigned_at_us, expected) in [
+        (DAY_JOBS, 0, vec![]),
+        (SCHEDULE, 0, vec![Promise::Visible]),
+        (DAY_JOBS, 200_000, vec![Promise::Visible]),
+    ] {
         let request = json!({"op": "unsubscribe", "query": JOB_DETAILS});
         let mut entries = vec![
             set_members(create_result("stale", 0, &[]), json!({"query": other_query})),

@@ -420,7 +420,9 @@ impl Case<'_> {
             plan.order.iter().any(|key| row.get_values().get(key.index) == Some(&Value::Unknown))
         });
         if !self.history.knows_every_row
-            || plan.hashing.is_some() && (has_unknown_order || self.result.is_awaiting_confirmation && !self.confirmed.is_exhaustive)
+            || plan.hashing.is_some()
+                && (has_unknown_order
+                    || self.result.is_awaiting_confirmation && !self.confirmed.is_exhaustive)
             || has_unknown_order
                 && plan
                     .sources

@@ -124,7 +124,8 @@ impl Case<'_> {
             |id: &MutationId| !self.writes.rejected_ids.contains(id) || self.is_behind_rejection();
         // Without every row, the device cannot always tell what a written row is linked to.
         let may_be_linked = || {
-            !self.history.knows_every_row && (!self.history.requires_retention_twins || self.is_returned_in_twin(key))
+            !self.history.knows_every_row
+                && (!self.history.requires_retention_twins || self.is_returned_in_twin(key))
         };
         let depends_on = |target: &(Name, Vec<u8>)| {
             self.is_linked_table(&target.0)
