@@ -13,7 +13,7 @@ CREATE TABLE items (id int PRIMARY KEY, owner_id int NOT NULL, name text NOT NUL
 INSERT INTO items VALUES (1, 1, 'HIDDEN_OPERAND', 2, 1), (2, 1, 'HIDDEN_OPERAND', {quantity}, 0);
 """
 QUERY = """-- inputs: items
-SELECT id, length(name) / quantity AS ratio FROM items WHERE owner_id = :auth_owner_id GROUP BY id HAVING sum(amount) > 0 ORDER BY id"""
+SELECT id, length(trim(name)) / quantity AS ratio FROM items WHERE owner_id = :auth_owner_id GROUP BY id HAVING sum(amount) > 0 ORDER BY id"""
 
 
 def check(cluster, has_trigger):
