@@ -41,9 +41,11 @@ The fixes did not lower the rate on new seeds, because nearly each failure has a
 | 35,000,000 | 160,000 | 7 |
 | 36,000,000 | 110,000 | 2, and 3 by a rule that was too strict |
 | 37,000,000 | 178,000 | 8 |
+| 38,000,000 | 224,000 | 9 |
 | Simulation 50,000,000, before these fixes | 39,000 | 4 |
 | 51,000,000 | 12,000 | 2 |
 | 52,000,000 | 35,750 | 4 |
 | 53,000,000 | 25,750 | 5. In 53018180, a restored device misses the rejection of its own replay |
+| 54,000,000 | 17,500 | 5 |
 
 The scripts at the end of `crates/overlay/tests/display/scripts.rs` are expected to fail.

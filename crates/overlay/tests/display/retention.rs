@@ -307,3 +307,19 @@ fn retained_task_keeps_its_values_when_the_insert_of_another_task_is_rejected() 
     wicklow.synchronize();
     assert_eq!(wicklow.get_column("my_open_job_tasks", "label"), json!(["Check"]));
 }
+
+#[test]
+#[should_panic(expected = "the edited task has left")]
+fn edited_task_stays_when_the_start_of_its_unassigned_job_is_rejected() {
+    let mut wicklow = Wicklow::new();
+    wicklow.put_job(1, json!({}));
+    wicklow.put_task(11, 1);
+    wicklow.synchronize();
+    wicklow.mutate("start_job", create_job_arguments(1));
+    wicklow.mutate("complete_task", json!({"task_id": format_uuid(11)}));
+    assert_eq!(wicklow.get_ids("my_open_job_tasks"), json!([11]));
+    wicklow.put_job(1, json!({"technician_id": null, "status": "unassigned"}));
+    wicklow.decide_mutation(true);
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_ids("my_open_job_tasks"), json!([11]), "the edited task has left");
+}
