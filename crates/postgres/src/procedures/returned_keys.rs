@@ -53,7 +53,7 @@ pub(super) fn create_hashing_sql(plan: &MutationPlan, index: usize) -> Option<St
     let mut sql = "IF ".to_owned();
     if let Some((names, insert_sql)) = create_insert_with_first_key(statement, &outline, index) {
         sql += &format!(
-            "current_setting('muster.first_keys', true) <> '' \
+            "coalesce(current_setting('muster.first_keys', true), '') <> '' \
              AND muster.can_supply_key({index}, {table_sql}, ARRAY[{}]::name[]) THEN\n{}ELSIF ",
             join(&names, |name| quote_literal(name)),
             create_branch(&insert_sql)
