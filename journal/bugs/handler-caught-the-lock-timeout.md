@@ -17,6 +17,7 @@ the handler. Cancelling in every push would depend on a node that may be paused.
 
 **Limits.** Code is matched as text, as for the readers of claims. A handler that names `query_canceled` still runs.
 
-**Cost.** Such a slow write runs twice and closes its session.
+**Cost.** Such a slow write runs twice and closes its session. If its node is paused during the second run, it can wait
+for the whole 10 s of a push. If the node is killed, `client_connection_check_interval` ends it.
 
-**Tests.** `handler_catches_lock_timeout.py`.
+**Tests.** `handler_catches_lock_timeout.py`; `push_of_killed_node_waits_without_lock_timeout.py`.

@@ -19,6 +19,10 @@ also looked for the rejected insert's own row under `max(number)`, and that row 
 **Option that was dropped.** Rejecting such a write after any rejection is simple. But a view is a common way to check
 access, and one rejected edit would then have rejected every later one.
 
+**A regression of the first fix,** found by its independent test, by a model: every column of a view with `UNION` or
+`DISTINCT ON` counted as computed, so one rejected insert rejected all edits under a view of permissions. Each branch now
+has its own origins, and the keys of `DISTINCT ON` keep theirs (`union_view_guard_rejects_independent_write.py`).
+
 **Limits.** The dependency is the device's, so it needs the new SDK, and for a view a write that was made with a catalog of
 this release. What a function reads by itself is still not seen, as the manual says.
 

@@ -15,6 +15,10 @@ another trial. A clock cannot be equal before and after a run and different in i
 **Option that was dropped.** Rejecting every unstable assigned column would reject each insert with `gen_random_uuid()`
 after a promotion.
 
+**A regression of the first fix,** found by its independent test, by a model: `job.id || nextval(...)` had every claim of its
+`WHERE` as an input, so a longer list of depots rejected it. Those count only if the arguments do not give the source's
+key (`unrelated_claim_rejects_numbered_insert.py`).
+
 **Limits.** A time or a UUID that a trigger assigns is taken for a stamp, since that trigger often also checks a role.
 
 **Cost.** One more trial for a write that is rejected for its values. An expression that only tests a changed claim and

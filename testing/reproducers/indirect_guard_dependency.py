@@ -12,6 +12,8 @@ CREATE TABLE versions{n} (id int PRIMARY KEY, note_id int REFERENCES notes{n}, n
 CREATE VIEW live{n} AS SELECT * FROM notes{n} WHERE body <> '';
 CREATE VIEW renamed{n} (note_id, version) AS SELECT id, revision FROM live{n};
 CREATE VIEW computed{n} AS SELECT id, revision + 1 AS next_revision FROM notes{n};
+CREATE VIEW combined{n} AS SELECT id AS note_id, owner_id AS number FROM notes{n} WHERE id < 0 UNION SELECT id, revision FROM notes{n};
+CREATE VIEW latest{n} AS SELECT DISTINCT ON (note_id) note_id, number FROM versions{n} ORDER BY note_id, number DESC;
 CREATE VIEW counted{n} AS SELECT note_id, count(*) AS total FROM versions{n} GROUP BY note_id;
 INSERT INTO notes{n} VALUES (1, 1, 1, 'original'), (2, 1, 1, 'original');
 INSERT INTO versions{n} VALUES (1, 1, 1), (2, 2, 1);
@@ -21,6 +23,7 @@ UPDATE notes{n} SET body = :body, revision = revision + 1 WHERE id = :id AND own
 INSERT INTO versions{n} VALUES (:version_id, :id, :seen::int + 1)"""
 OTHER_WRITE_SQL = "UPDATE notes{n} SET body = 'other writer', revision = 2 WHERE id = 1; INSERT INTO versions{n} VALUES (3, 1, 2);"
 GUARDS = [
+    "EXISTS (SELECT FROM combined{n} WHERE note_id = :id AND number = :seen::int)",
     "EXISTS (SELECT FROM live{n} AS v WHERE v.id = :id AND v.revision = :seen::int)",
     "EXISTS (SELECT FROM renamed{n} WHERE note_id = :id AND version = :seen::int)",
     "(SELECT version FROM renamed{n} WHERE note_id = :id) = :seen::int",
@@ -45,6 +48,7 @@ GUARDS = [
 ]
 # Nothing shows which rows these read, so they may also reject the edits of the second note.
 TABLE_WIDE_GUARDS = [
+    "EXISTS (SELECT FROM latest{n} WHERE note_id = :id AND number = :seen::int)",
     "EXISTS (SELECT FROM counted{n} WHERE note_id = :id AND total = :seen::int)",
     "EXISTS (WITH u AS (SELECT * FROM notes{n}) SELECT FROM u WHERE u.id = :id AND u.revision = :seen::int)",
     "EXISTS (SELECT FROM notes{n} AS u (a, b, c) WHERE a = :id AND c = :seen::int)",

@@ -51,8 +51,10 @@ pub struct StatementOutline {
 pub struct AssignedValue {
     pub column: Name,
     /// The part of [`Statement::sql`] that can determine it: its expression, or the whole statement if
-    /// that computes with the columns of a row other than the target.
+    /// that computes with `excluded`.
     pub input_range: Range<usize>,
+    /// The relations other than the target with whose columns it may compute.
+    pub relations: Vec<usize>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -71,8 +71,13 @@ RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
     statements jsonb := (SELECT m.statements FROM muster.mutations AS m WHERE id = mutation_id);
     column_names text[] := ARRAY(SELECT regexp_replace(name, '^(statement )?\d+ ', '') FROM unnest(names) AS name);
-    inputs text[] := ARRAY(SELECT own ->> 'sql' FROM jsonb_path_query(statements, '$[*].inputs[*]') AS own
-                           WHERE own ->> 'column' = ANY (column_names));
+    -- Any claim of the statement can choose a source's row, unless the arguments give its key.
+    inputs text[] := ARRAY(
+        SELECT CASE WHEN EXISTS (SELECT FROM jsonb_array_elements(own -> 'sources') AS source
+                                 WHERE muster.has_unique_key(to_regclass(source ->> 'table'), source -> 'columns') IS NOT TRUE)
+                    THEN statement ELSE own END ->> 'sql'
+        FROM jsonb_array_elements(statements) AS statement, jsonb_array_elements(statement -> 'inputs') AS own
+        WHERE own ->> 'column' = ANY (column_names));
     code text;
 BEGIN
     IF EXISTS (

@@ -55,12 +55,42 @@ BEGIN
             SELECT muster.list_unique_keys(statement, own), true, false) AS k (key, is_approximate, is_row_set));
 END $$;
 
+-- The query of a view's pg_node_tree, or each branch of its set operation. `origins` has for each column the `table`
+-- and the `number` of the column that it shows, or null if it is computed or depends on other rows.
+CREATE OR REPLACE FUNCTION muster.list_view_branches(view_id oid, view_tree text)
+RETURNS TABLE (tree text, origins jsonb) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY
+    WITH parts AS (
+        SELECT own[1] AS part, number, sum(CASE left(own[1], 1) WHEN '{' THEN 1 ELSE -1 END) OVER (ORDER BY number) AS depth
+        FROM regexp_matches(view_tree, '[{}](?:[^{}\\]|\\.)*', 'g') WITH ORDINALITY AS m (own, number)),
+    numbered AS (
+        SELECT part, number, depth - query_depth AS depth,
+               count(*) FILTER (WHERE depth = query_depth AND starts_with(part, '{QUERY ')) OVER (ORDER BY number) AS branch
+        FROM parts, (SELECT CASE WHEN bool_or(depth = 1 AND part LIKE '%:setOperations ') THEN 3 ELSE 1 END FROM parts) AS q (query_depth)),
+    branches AS (
+        SELECT string_agg(part, '' ORDER BY number) AS content,
+               string_agg(part, '' ORDER BY number) FILTER (WHERE depth IN (0, 1)) AS own_content
+        FROM numbered WHERE branch > 0 GROUP BY branch)
+    SELECT content, (
+        SELECT jsonb_object_agg(attname, CASE
+            WHEN entry[3] <> '0' AND content !~ ':hasWindowFuncs true|:limit(Count|Offset) \{|:groupingSets \('
+             AND regexp_count(content, ':hasDistinctOn true') = (own_content ~ ':hasDistinctOn true'
+                 AND own_content ~ (':distinctClause \([^)]*:tleSortGroupRef ' || entry[1] || ' '))::integer
+            THEN jsonb_build_object('table', entry[2], 'number', entry[3]) END)
+        FROM pg_attribute, regexp_match(
+            own_content, ':resno ' || attnum || ' :resname \S+ :ressortgroupref (\d+) :resorigtbl (\d+) :resorigcol (\d+)') AS entry
+        WHERE attrelid = view_id AND attnum > 0)
+    FROM branches;
+END $$;
+
 -- The columns of tables that a relation shows as `column_name`. That can be `*` for which rows it has, or NULL for
 -- its whole row. `key_names` has the relation's name for each column of the same row, and is NULL if they are equal.
 CREATE OR REPLACE FUNCTION muster.list_column_origins(relation_id oid, column_name text)
 RETURNS TABLE (table_id oid, origin_name text, key_names jsonb) LANGUAGE plpgsql STABLE AS $$
 DECLARE
     rule record;
+    branch_tree text;
     origins jsonb;
     origin jsonb;
 BEGIN
@@ -71,33 +101,36 @@ BEGIN
         SELECT id, column_name, NULL::jsonb FROM (TABLE members UNION SELECT pg_partition_ancestors(relation_id)::oid) AS own;
         RETURN;
     END IF;
-    -- A subquery's column with the same number and name is ambiguous, unless it has the same origin.
-    SELECT jsonb_object_agg(attname, (
-        SELECT jsonb_build_object('table', min(own[2]), 'number', min(own[3]))
-        FROM regexp_matches(rule.tree, ':resno ' || attnum || ' :resname (\S+) :ressortgroupref \d+ :resorigtbl (\d+) :resorigcol (\d+)', 'g') AS own
-        WHERE own[1] = attname HAVING count(DISTINCT own) = 1 AND min(own[3]) <> '0'))
-    INTO origins FROM pg_attribute WHERE attrelid = relation_id AND attnum > 0;
-    -- Such a view shows a row, or its values, depending on other rows.
-    IF rule.tree ~ ':has(DistinctOn|WindowFuncs) true|:limit(Count|Offset) \{|:groupingSets \(' THEN
-        origins := (SELECT jsonb_object_agg(name, NULL::text) FROM jsonb_object_keys(origins) AS name);
-    END IF;
-    origin := nullif(origins -> column_name, 'null');
-    RETURN QUERY SELECT DISTINCT source.table_id, source.origin_name, (
-        SELECT coalesce(jsonb_object_agg(coalesce(inner_name.key, attname), own.key), '{}')
-        FROM jsonb_each(origins) AS own
-        JOIN pg_attribute ON (attrelid, attnum) = ((own.value ->> 'table')::oid, (own.value ->> 'number')::smallint)
-        LEFT JOIN jsonb_each_text(source.key_names) AS inner_name ON inner_name.value = attname
-        WHERE attrelid = inputs.id AND (source.key_names IS NULL OR inner_name.key IS NOT NULL)
-          -- Two uses of a table can show different rows.
-          AND regexp_count(rule.tree, ':relid ' || inputs.id || ' (:inh \w+ )?:relkind|:cteList \(') = 1)
-    FROM (
-        -- A computed column may depend on all that the view reads.
-        SELECT DISTINCT refobjid, unnest(ARRAY[attname::text, CASE WHEN origin IS NULL THEN '*' END])
-        FROM pg_depend LEFT JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
-        WHERE (classid, objid, refclassid) = ('pg_rewrite'::regclass, rule.oid, 'pg_class'::regclass) AND refobjid <> relation_id
-          AND (origins ? column_name OR column_name = '*') IS NOT FALSE
-          AND (origin = jsonb_build_object('table', refobjid::text, 'number', refobjsubid::text)) IS NOT FALSE
-    ) AS inputs (id, name), muster.list_column_origins(id, name) AS source WHERE name IS NOT NULL;
+    FOR branch_tree, origins IN SELECT * FROM muster.list_view_branches(relation_id, rule.tree) LOOP
+        origin := nullif(origins -> column_name, 'null');
+        RETURN QUERY SELECT DISTINCT source.table_id, source.origin_name, (
+            SELECT coalesce(jsonb_object_agg(coalesce(inner_name.key, attname), own.key), '{}')
+            FROM jsonb_each(origins) AS own
+            JOIN pg_attribute ON (attrelid, attnum) = ((own.value ->> 'table')::oid, (own.value ->> 'number')::smallint)
+            LEFT JOIN jsonb_each_text(source.key_names) AS inner_name ON inner_name.value = attname
+            WHERE attrelid = inputs.id AND (source.key_names IS NULL OR inner_name.key IS NOT NULL)
+              -- Two uses of a table can show different rows.
+              AND regexp_count(branch_tree, ':relid ' || inputs.id || ' (:inh \w+ )?:relkind|:cteList \(') = 1)
+        FROM (
+            -- A computed column may depend on all that the view reads.
+            SELECT DISTINCT refobjid, unnest(ARRAY[attname::text, CASE WHEN origin IS NULL THEN '*' END])
+            FROM pg_depend LEFT JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+            WHERE (classid, objid, refclassid) = ('pg_rewrite'::regclass, rule.oid, 'pg_class'::regclass) AND refobjid <> relation_id
+              AND (origins ? column_name OR column_name = '*') IS NOT FALSE
+              AND (origin = jsonb_build_object('table', refobjid::text, 'number', refobjsubid::text)) IS NOT FALSE
+        ) AS inputs (id, name), muster.list_column_origins(id, name) AS source WHERE name IS NOT NULL;
+    END LOOP;
+END $$;
+
+-- Whether the JSON array `column_names` includes a unique key of the relation.
+CREATE OR REPLACE FUNCTION muster.has_unique_key(relation_id oid, column_names jsonb) RETURNS boolean
+LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM muster.list_column_origins(relation_id, column_names ->> 0) JOIN pg_index ON indrelid = table_id
+        WHERE indisunique AND indpred IS NULL AND indexprs IS NULL AND NOT EXISTS (
+            SELECT FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0 : indnkeyatts - 1])
+            AND (column_names ? CASE WHEN key_names IS NULL THEN attname ELSE key_names ->> attname END) IS NOT TRUE));
 END $$;
 
 -- The condition that a rejected statement would have written the column of `column_use` in the
@@ -107,12 +140,7 @@ RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
     relation_id oid := to_regclass(column_use ->> 'table');
 BEGIN
-    IF column_use -> 'equated_columns' <> 'null' AND EXISTS (
-        SELECT FROM muster.list_column_origins(relation_id, column_use #>> '{equated_columns,0}') JOIN pg_index ON indrelid = table_id
-        WHERE indisunique AND indpred IS NULL AND indexprs IS NULL AND NOT EXISTS (
-            SELECT FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0 : indnkeyatts - 1])
-            AND (column_use -> 'equated_columns' ? CASE WHEN key_names IS NULL THEN attname ELSE key_names ->> attname END) IS NOT TRUE))
-    THEN
+    IF muster.has_unique_key(relation_id, nullif(column_use -> 'equated_columns', 'null')) THEN
         RETURN NULL;
     END IF;
     RETURN (

@@ -64,16 +64,30 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "required": Vec::from_iter(columns().filter(|own| !own.is_nullable).map(|own| &own.name)),
     });
     description["inserted"] = describe_inserted_values(statement, &outline);
-    description["inputs"] =
-        Json::from_iter(outline.assigned_values.iter().map(
-            |own| json!({"column": own.column, "sql": statement.sql[own.input_range.clone()]}),
-        ));
+    description["inputs"] = describe_inputs(plan, statement, &outline);
     description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);
     for key in ["uses", "suffix", "source"] {
         description[key] = texts[key].take();
     }
     description
+}
+
+/// What `muster.has_changed_input` needs for each assigned value. The `columns` of a source are equated
+/// with an argument or with an earlier relation.
+fn describe_inputs(plan: &MutationPlan, statement: &Statement, outline: &StatementOutline) -> Json {
+    let describe_source = |&index: &usize| {
+        let relation = &outline.relations[index];
+        let equalities =
+            relation.equalities.iter().filter(|(_, own)| !plan.parameters[*own].is_claim);
+        let joins = relation.joins.iter().filter(|(_, other, _)| *other < index);
+        let columns = equalities.map(|(own, _)| own).chain(joins.map(|(own, ..)| own));
+        json!({"table": relation.table_sql, "columns": Vec::from_iter(columns)})
+    };
+    Json::from_iter(outline.assigned_values.iter().map(|own| {
+        let sources = Vec::from_iter(own.relations.iter().map(describe_source));
+        json!({"column": own.column, "sql": statement.sql[own.input_range.clone()], "sources": sources})
+    }))
 }
 
 /// For each column whose value an insert determines, the number of its parameter if it has one.

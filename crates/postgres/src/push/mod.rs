@@ -23,7 +23,7 @@ use crate::Options;
 use crate::connection::Connector;
 use crate::error::Error;
 use crate::fair_pool::{FairPool, Turn};
-use crate::pool::{DatabaseSession, Pool, Primary};
+use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Pool, Primary};
 use crate::stream::StreamHandle;
 
 /// The deadline of a push transaction. The database enforces it and commits without waiting for
@@ -134,7 +134,10 @@ async fn apply_batch(
     };
     // A cancellation can arrive after its statement has ended.
     session.is_reusable = false;
-    session.get_client().batch_execute("SET lock_timeout = 0").await?;
+    session
+        .get_client()
+        .batch_execute(&format!("SET lock_timeout = 0; {CONNECTION_CHECK_SQL}"))
+        .await?;
     let cancellation = shared.pool.cancel_lock_waits(session.process_id, LOCK_TIMEOUT);
     let result = tokio::select! {
         result = batch.apply(session) => result,
