@@ -1,6 +1,7 @@
 # The cost of the correctness fixes
 
-The fixes since release 5416902 double the time of a Wicklow storm. The `peer` application, which has no triggers, is as fast as before.
+The fixes since release 5416902 make a Wicklow storm take 2.2 times as long, backlogs of 500 writes 2.5 times, and a write on the device 2.4 times,
+by the medians. The `peer` application, which has no triggers, is as fast as before.
 
 ## Method
 
@@ -62,3 +63,53 @@ such write waits for its own commit, and each node receives it as a transaction 
 
 I did not find which fixes add the devices' memory and the database's CPU in a reconnect. The comparison with Zero has better figures for version 0.1.0:
 2.6 ms, 0.66 ms and 51,200 mutations/s. 5416902 misses them too, so these fixes are not the cause. That comparison also had the `dist` profile.
+
+## Long backlogs
+
+This section and the next compare 5416902 with the later commit 48d09cc, in the same way on another such machine, whose CPUs waited under 0.3 s per round.
+40 devices reconnect with 500 writes each, by [this command](../docs/performance.md#long-backlogs).
+
+| | 5416902 | 48d09cc |
+|---|---|---|
+| Lists, p50, ms | 725, 913, 968 | 2099, 2147, 2452 |
+| Lists, slowest device, ms | 909, 1218, 1150 | 2386, 3051, 2856 |
+| All queries, slowest device, ms | 997, 1319, 1247 | 2403, 3060, 2865 |
+| Mutations/s, including the second of arrivals | 10615, 9335, 9457 | 6103, 5011, 5328 |
+| Node CPU per device, ms | 43, 49, 55 | 217, 264, 274 |
+| Database CPU, s | 4.4, 5.1, 5.3 | 19.0, 20.3, 22.0 |
+| Devices' CPU, s | 2.7, 3.0, 3.0 | 4.1, 5.2, 5.0 |
+
+The probable cause is again the transaction per exclusive write. The standby was on the same machine, and [slower commits cost far more](bugs/slow-commits-delay-trigger-backlog.md).
+
+A first attempt gave 122 of the storm's 400 devices such backlogs. My own timeout interrupted five of its six runs before their reports, including all three of 1516cc1.
+The third run of 5416902 finished: lists in 2.32 s at p50 and 4.72 s at p99.
+
+## One device
+
+```sh
+DATA=$(mktemp -d); chmod 755 $DATA
+muster dev examples/wicklow --data-directory $DATA --set rows=2000000 --set devices=400 --set regions=2 \
+  --set depot_size_zipf=0.5 --set seed=2 &     # A release build. Wait until it prints "ready".
+TOKEN=$(muster token --data-directory $DATA --subject t1 --claim technician_id=1 depot_id=1 region_id=1)
+for arguments in "download a.db" "download b.db" "reopen b.db"; do
+  cargo run --release -p muster-client --example measure_share -- \
+    $arguments ws://127.0.0.1:7470 "$TOKEN" "$(jq -r '.database_urls[0]' $DATA/cluster.json)"
+done
+```
+
+The device has 355,958 rows, without TLS or a standby. I recorded the first download only until its sets were current, and `reopen` only until its writes.
+
+| Times in ms | 5416902 | 48d09cc |
+|---|---|---|
+| First download, which builds the sets: lists | 174, 210, 217 | 202, 209, 190 |
+| First download: sets | 803, 913, 798 | 847, 793, 752 |
+| Second download: lists | 91, 99, 113 | 101, 98, 98 |
+| Second download: sets | 308, 343, 333 | 344, 327, 319 |
+| Second download: indexes | 441, 476, 486 | 480, 480, 475 |
+| Opening with 500 pending writes: first list | 9.6, 10.7, 8.3 | 9.2, 10.0, 14.6 |
+| Opening: all 30 queries | 70, 63, 61 | 65, 66, 81 |
+| A bare fsync, p50 | 0.29, 0.30, 0.29 | 0.21, 0.20, 0.31 |
+| Write to screen, p50 | 0.62, 0.69, 0.64 | 1.55, 1.27, 1.82 |
+| Write to screen, p99 | 0.82, 1.18, 0.91 | 2.12, 1.75, 2.88 |
+
+The first sync is unchanged at this size. The probable cause of the slower write is [its four fsyncs in place of one](bugs/damaged-log-dropped-saved-writes.md), so a slower disk adds more.
