@@ -8,7 +8,7 @@ from harness import OWN_ROW, TICKET_QUERIES, TICKET_SCHEMA, require_promise, run
 SCHEMA = TICKET_SCHEMA + """
 CREATE TABLE statistics AS SELECT 0 AS edit_count;
 CREATE FUNCTION count_edit(note text) RETURNS text LANGUAGE plpgsql AS $$
-BEGIN UPDATE statistics SET edit_count = edit_count + 1; RETURN note; EXCEPTION WHEN OTHERS THEN RAISE; END $$;
+BEGIN UPDATE statistics SET edit_count = edit_count + 1; RETURN note; EXCEPTION WHEN OTHERS THEN RETURN note; END $$;
 """
 
 
