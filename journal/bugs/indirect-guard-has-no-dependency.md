@@ -21,7 +21,11 @@ access, and one rejected edit would then have rejected every later one.
 
 **A regression of the first fix,** found by its independent test, by a model: every column of a view with `UNION` or
 `DISTINCT ON` counted as computed, so one rejected insert rejected all edits under a view of permissions. Each branch now
-has its own origins, and the keys of `DISTINCT ON` keep theirs (`union_view_guard_rejects_independent_write.py`).
+has its own origins, and the keys of `DISTINCT ON` keep theirs. If a view lacks a rejected insert's key, the inserted
+values identify its row (`union_view_guard_rejects_independent_write.py`).
+
+An insert whose values come from a `SELECT`, an update and a delete still stand for every row of such a view, so it rejects
+writes that 5416902 applied.
 
 **Limits.** The dependency is the device's, so it needs the new SDK, and for a view a write that was made with a catalog of
 this release. What a function reads by itself is still not seen, as the manual says.

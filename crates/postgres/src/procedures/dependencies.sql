@@ -39,6 +39,8 @@ BEGIN
     RETURN (
         SELECT jsonb_agg(DISTINCT jsonb_strip_nulls(jsonb_build_object(
             'table', statement -> 'table', 'key', key, 'is_approximate', is_approximate,
+            'inserted', CASE WHEN statement -> 'has_conflict_clause' = 'false'
+                THEN muster.create_key(jsonb_build_object('key', statement -> 'inserted'), own) END,
             'written', CASE WHEN is_row_set THEN '["*"]' ELSE statement -> 'written' END)))
         FROM jsonb_array_elements(rejections) AS rejection
         LEFT JOIN muster.mutations ON name = rejection ->> 'mutation' AND rejection -> 'arguments' ?& parameter_names
@@ -146,11 +148,13 @@ BEGIN
     RETURN (
         SELECT '((' || string_agg(DISTINCT coalesce(
             (SELECT string_agg(format(
-                 CASE WHEN statement -> 'is_approximate' = 'true'
+                 CASE WHEN statement -> 'is_approximate' = 'true' OR lacks_key
                       THEN '(%1$I.%2$I = %3$L OR lower(btrim(%1$I.%2$I::text)) = lower(btrim(%3$L)))'
                       ELSE '%I.%I = %L' END,
                  column_use ->> 'alias', coalesce(key_names ->> key, key), value), ' AND ')
-             FROM jsonb_each_text(statement -> 'key')
+             -- A view without the key shows an inserted row with its inserted values.
+             FROM (SELECT key_names IS NOT NULL AND NOT key_names ?| ARRAY(SELECT jsonb_object_keys(statement -> 'key'))) AS v (lacks_key),
+                  jsonb_each_text(statement -> CASE WHEN lacks_key THEN 'inserted' ELSE 'key' END)
              WHERE column_use -> 'is_any_row' = 'false' AND (key_names ? key) IS NOT FALSE), 'true'), ' OR ') || ') IS TRUE)'
         -- The table's own name stands for its whole row.
         FROM muster.list_column_origins(relation_id, nullif(column_use ->> 'written_column', column_use ->> 'alias')),
