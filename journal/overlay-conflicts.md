@@ -53,8 +53,8 @@ data in both. History 1 is the common one, so the row leaves.
 **An edit in a list that is behind.** A count has confirmed that a job is reassigned, and I edit the job in a list that has not. When the list catches up, P3 keeps the row until the verdict.
 The count agrees with the list only if it admits a row that its own membership disproves. So the two differ, and the list awaits confirmation.
 
-`conflicts.rs` and the script `member_stays_if_its_partner_is_outdated_in_a_large_set` in `crates/overlay/tests/display` have tests that are expected to fail. The hashed root and the
-erased image have none. A checkpoint now waits 1 s for verdicts, and a window grows unless its query forbids that, so the first four cases need a later verdict or such a window.
+`conflicts.rs` and the script `member_stays_if_its_partner_is_outdated_in_a_large_set` in `crates/overlay/tests/display` have tests that are expected to fail. That of the
+erased image is in `crates/device/tests/device/erased_images.rs`. A checkpoint now waits 1 s for verdicts, and a window grows unless its query forbids that, so the first four cases need a later verdict or such a window.
 Between 1 s and 5 s the wait is a choice, and no proof covers it.
 
 ## Options

@@ -11,6 +11,8 @@ enough, because any outage ends one.
 
 **Limit.** If only the device's datagrams are lost, the node's keep arriving for a while, so each connection lasts
 longer. An idle device had not fallen back after 90 s.
+`an_idle_device_replaces_a_connection_that_loses_only_upstream_traffic` is expected to fail. It shows on a simulated
+clock that unanswered heartbeats end no connection. With real QUIC, a stall of a busy machine could cause the fallback.
 
 **Test.** `quic_falls_back_if_udp_is_lost_after_every_handshake`.
 

@@ -13,5 +13,6 @@
 **Cost.** Two restarts of the worker, at most once a minute, which also delete up to 4 MB of large sets.
 
 **Limit.** Chromium grants each file at least 1 MB and then doubles it, so a list of 900 kB did not fit in the reserve.
+`web_large_list_exceeds_reserve.py` is expected to fail. One of 780 kB fits, so the script uses 1.2 MB for a margin.
 
 **Test.** `web_full_quota_stops_lists.py`.

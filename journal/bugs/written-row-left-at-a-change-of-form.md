@@ -22,6 +22,7 @@ rows, without end (`waiting_write_keeps_ghosts_after_change_of_form.py`). The sw
 blocked write, and the row then leaves (`a_row_that_a_blocked_write_keeps_stays_while_the_form_changes`).
 
 **Limit.** A composed query's keys are its own, so only the lengths are compared. A count, or a composed list that its
-`LIMIT` fills again, still switches at once.
+`LIMIT` fills again, still switches at once. `a_count_keeps_a_written_row_while_the_form_changes` and
+`a_full_list_keeps_a_written_row_while_it_becomes_composed` are expected to fail.
 
 **Test.** `a_row_that_a_pending_write_keeps_stays_until_its_verdict_while_the_form_changes`, for all 16 pairs of forms.

@@ -76,3 +76,26 @@ fn a_write_with_a_damaged_plan_or_damaged_images_is_shown_and_pushed() {
         assert_eq!(list_pushed_writes(&mut script), expected, "{sql}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the report has the damaged arguments")]
+fn a_damaged_rejection_report_is_not_repeated_with_other_arguments() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.take_part(1);
+    let mut checkpoint = script.create_checkpoint(&[1]);
+    checkpoint.rejections.push(script.create_rejection(0, 1));
+    script.receive(ServerMessage::Checkpoint(checkpoint));
+    let reopen_and_list_part_ids = |script: &mut Script| {
+        script.events.clear();
+        assert!(matches!(script.try_reopen(), Ok(()) | Err(Error::StoreCorrupt(_))));
+        Vec::from_iter(script.get_reports().iter().map(|own| own.arguments.get("part_id").cloned()))
+    };
+    assert_eq!(reopen_and_list_part_ids(&mut script), [Some(json!(1))]);
+    script.close();
+    // The digits 1 and 9 differ in one bit.
+    let sql =
+        r#"UPDATE rejections SET arguments = replace(arguments, '"part_id":1', '"part_id":9')"#;
+    rusqlite::Connection::open(&script.config.store_path).unwrap().execute_batch(sql).unwrap();
+    let part_ids = reopen_and_list_part_ids(&mut script);
+    assert!(!part_ids.contains(&Some(json!(9))), "the report has the damaged arguments");
+}

@@ -5,6 +5,7 @@ mod checkpoints;
 mod connections;
 mod damaged_queues;
 mod dependencies;
+mod erased_images;
 mod histories;
 mod requests;
 mod rollbacks;

@@ -344,6 +344,52 @@ fn a_row_that_a_blocked_write_keeps_stays_while_the_form_changes() {
     assert_eq!(backend.get_rows("my_jobs"), "1 2* 3 4 5 6", "the written job has left");
 }
 
+/// Edits job 2, which is reassigned, and then changes `my_jobs` from `first_sql` to `next_sql`.
+fn assert_rows_survive_update(first_sql: &str, next_sql: &str, expected_rows: &str) {
+    let compile_query = |sql: &str| {
+        compile_catalog(Source::List, |own| {
+            format!("{}-- name: my_jobs\n{sql};", own.replace("my_jobs", "renamed"))
+        })
+    };
+    let mut backend = Backend::start(Source::List, JOB_COUNT, &[]);
+    backend.install_catalog(compile_query(first_sql), &["my_jobs"]);
+    backend.connect();
+    backend.send_checkpoint();
+    backend.mutate("edit_job", 2);
+    backend.assign_job(2, OTHER_TECHNICIAN_ID);
+    for (sql, message) in
+        [(first_sql, "the control failed"), (next_sql, "the written job has left")]
+    {
+        backend.install_catalog(compile_query(sql), &["my_jobs"]);
+        backend.connect();
+        backend.send_checkpoint();
+        backend.script.advance_time(SECOND * 2);
+        assert_eq!(backend.get_rows("my_jobs").replace('*', ""), expected_rows, "{message}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the written job has left")]
+fn a_count_keeps_a_written_row_while_the_form_changes() {
+    assert_rows_survive_update(
+        &format!("-- keys: all\nSELECT count(*) AS job_count FROM jobs WHERE {FILTER}"),
+        &format!("SELECT count(*) AS job_count FROM depot_jobs WHERE {FILTER}"),
+        "6",
+    );
+}
+
+#[test]
+#[should_panic(expected = "the written job has left")]
+fn a_full_list_keeps_a_written_row_while_it_becomes_composed() {
+    let source = format!("FROM jobs WHERE {FILTER} ORDER BY id LIMIT 3");
+    let highest = "(SELECT max(priority) FROM jobs WHERE depot_id = :auth_depot_id) AS highest";
+    assert_rows_survive_update(
+        &format!("SELECT id, title {source}"),
+        &format!("-- keys: all\n-- inputs: jobs\nSELECT id, title, {highest} {source}"),
+        "1 2 3",
+    );
+}
+
 /// Installs `catalog` on a store that lacks the earlier definitions, as those of 5416902 do.
 fn install_without_definitions(backend: &mut Backend, catalog: Catalog) {
     backend.script.close();

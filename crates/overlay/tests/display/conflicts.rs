@@ -81,3 +81,22 @@ fn count_agrees_with_a_list_in_which_a_reassigned_job_was_edited() {
         "the count lacks the edited job"
     );
 }
+
+#[test]
+#[should_panic(expected = "the started job has left hashed_count")]
+fn count_with_hashed_keys_keeps_a_written_row_that_is_reassigned() {
+    let sql = format!("SELECT count(*) AS total {OPEN_JOBS}");
+    // The first count declares its keys, and is the control.
+    for name in ["job_count", "hashed_count"] {
+        let mut wicklow = create_wicklow(&[(name, &sql)]);
+        wicklow.mutate("start_job", create_job_arguments(1));
+        assert_eq!(wicklow.get_column(name, "total"), json!([1]));
+        wicklow.reassign_job(1, 2);
+        wicklow.synchronize();
+        assert_eq!(
+            wicklow.get_column(name, "total"),
+            json!([1]),
+            "the started job has left {name}"
+        );
+    }
+}
