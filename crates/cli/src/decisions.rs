@@ -40,13 +40,13 @@ impl DecisionArguments {
             let can_resume = is_named || definition.is_exempted;
             let hint = format!("If it is safe, --keep-old={name} resumes it");
             match (self.find_decision(definition), &definition.suspension) {
-                // A suspended query is not served, and nothing waits for it.
-                (_, Some(reason)) if definition.is_query && !can_resume => {
-                    eprintln!("the old version of {name} stays suspended: {reason}. {hint}");
-                }
                 (Some(Decision::Retire), _) => {
                     eprintln!("retiring the old version of {name}");
                     decisions.push((definition.id, Decision::Retire));
+                }
+                // A suspended query is not served, and nothing waits for it.
+                (_, Some(reason)) if definition.is_query && !can_resume => {
+                    eprintln!("the old version of {name} stays suspended: {reason}. {hint}");
                 }
                 (Some(_), Some(reason)) if can_resume => {
                     eprintln!("resuming the old version of {name}, although {reason}");

@@ -143,10 +143,12 @@ fn check_relations<'a>(
     let unrestricted = relations.find(|(index, relation)| {
         // PostgreSQL applies the policies to a mutation that runs under a role.
         let has_policies = access.is_under_role && relation.table.has_row_security;
+        let has_compiled_policies = access.policy_tables.contains(&relation.table.name)
+            && !access.annotations.replaced_policies.has_table(relation);
         analysis.statement.excluded != Some(*index)
             && relation.table.name != crate::schema::CLOCK_TABLE.name
             && !has_policies
-            && !access.policy_tables.contains(&relation.table.name)
+            && !has_compiled_policies
             && !restricted.contains(index)
             && !access.annotations.unrestricted.has_table(relation)
     });

@@ -140,7 +140,11 @@ impl Rewriter<'_> {
             self.adapt_node(&mut node, table, &relation.alias, line);
             if policy.is_permissive { &mut permissive } else { &mut restrictive }.push(node);
         }
-        if self.applied.claims.len() > claim_count {
+        // The device evaluates a condition with a scalar subquery, on rows that it has already received.
+        let is_scalar_subquery = |kind: &NodeKind| matches!(kind, NodeKind::ScalarSubquery(_));
+        let needs_device =
+            permissive.iter().chain(&restrictive).any(|own| own.contains(is_scalar_subquery));
+        if self.applied.claims.len() > claim_count && !needs_device {
             self.definition.policy_tables.push(table.name.clone());
         }
         let any_permissive = match permissive.len() {
