@@ -10,4 +10,7 @@ Found by the independent test of the database, by a model.
 **Fix.** They count as disabled if the setting is off for the server, or for any database or role. One session's setting is
 invisible, so the version always covers when each partition was attached, and when the table joined the publication.
 
+The tests of `muster verify` hid an update in that way, and then raced with the poll. They now change the publication's
+options, which a session that suppresses the triggers can still undo unnoticed.
+
 **Tests.** `event_triggers_setting_off.py`; `session_without_event_triggers.py`.

@@ -12,9 +12,9 @@ fn create_hidden_update(table: &str, assignment: &str) -> String {
     format!(
         "BEGIN;
          SET LOCAL muster.is_handling_ddl = on;
-         ALTER PUBLICATION muster DROP TABLE {table};
+         ALTER PUBLICATION muster SET (publish = 'insert');
          UPDATE {table} SET {assignment};
-         ALTER PUBLICATION muster ADD TABLE {table};
+         ALTER PUBLICATION muster SET (publish = 'insert, update, delete, truncate');
          COMMIT"
     )
 }
