@@ -57,7 +57,14 @@ pub fn try_lock_file(path: &Path) -> Result<Option<File>> {
 #[derive(Debug)]
 pub(crate) struct CacheEntry {
     pub(crate) path: PathBuf,
-    _usage_lock: File,
+    usage_lock: File,
+}
+
+impl Drop for CacheEntry {
+    /// Closing the file is not enough: a child that another thread forks shares the lock until its exec.
+    fn drop(&mut self) {
+        let _ = self.usage_lock.unlock();
+    }
 }
 
 impl CacheEntry {
@@ -81,7 +88,7 @@ impl CacheEntry {
             fs::rename(&partial_path, &path)
                 .with_action(|| format!("create {}", path.display()))?;
         }
-        Ok(Self { path, _usage_lock: usage_lock })
+        Ok(Self { path, usage_lock })
     }
 
     /// Removes the entry, unless another value holds its lock.
@@ -160,9 +167,11 @@ mod tests {
     fn eviction_keeps_entries_in_use_and_the_most_recent() {
         let cache = tempfile::tempdir().unwrap();
         let _in_use = CacheEntry::open(cache.path(), "in_use", build_entry).unwrap();
-        for key in ["reused", "old", "reused"] {
-            CacheEntry::open(cache.path(), key, build_entry).unwrap();
-        }
+        // The duplicates stand for those of a forked child.
+        let _duplicates = ["reused", "old", "reused"].map(|key| {
+            let entry = CacheEntry::open(cache.path(), key, build_entry).unwrap();
+            entry.usage_lock.try_clone().unwrap()
+        });
         evict_entries(cache.path(), 150).unwrap();
         let exists = ["in_use", "reused", "old"].map(|key| cache.path().join(key).exists());
         assert_eq!(exists, [true, true, false]);
