@@ -20,4 +20,3 @@ correlated subquery, whose part repeats that condition.
 
 **Tests.** `access_proofs.rs`, `polymorphic_type_is_unchecked.py`, `text_polymorphic_reference_restricts.py`,
 `composite_key_with_code_restricts.py`, `role_in_subquery_beside_alternative_claim.py`.
-Expected to fail: `composite_key_with_trailing_code_restricts.py`.

@@ -12,8 +12,14 @@ without a tenant's column also refuses "other jobs at my site". A fix needs an a
 
 **Second attempt.** Renaming `tenant_id` to `technician_id` and `categories` to `sites` turns the leak into that supported query, so only names can separate
 them. The check now refuses the join if the claim's column has one of six usual names for a tenant, and no reference leads from the lookup table to a tenant.
-Other names, and a tenant that is reached through a user's row, stay open.
 
-**Cost.** Queries that omit a polymorphic reference's type are refused.
+**Third attempt.** The list was inverted: every column that equals a claim counts as a tenant's, unless it is unique, forms a membership, or has a person's name.
+The rule follows references from the joined table, and holds across `OR` and statements. Counting the tenant's column of every restricted table was dropped: where
+`company_id` names a customer, it refused a team's invoices, depending on the order of the joins.
 
-**Tests.** `access_proofs.rs`; `shared_lookup_key_restricts.py`; `shared_lookup_key_beside_unknown_tenant.py` is expected to fail.
+**What stays.** `school_categories (school_id, category_id)` and `members (user_id, team_id)` are the same schema and query under other names. One leaks, and the other
+is how the manual grants a team's rows, so no check of the SQL can refuse only the first.
+
+**Cost.** None at run time. Queries that omit a polymorphic reference's type are refused, and a join from the rows of a person with an unlisted name needs `-- unrestricted:`.
+
+**Tests.** `access_proofs.rs`; `shared_lookup_key_restricts.py`; `shared_lookup_key_beside_unknown_tenant.py`; `shared_lookup_key_beside_membership.py` is expected to fail.

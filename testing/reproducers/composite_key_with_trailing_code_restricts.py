@@ -1,4 +1,4 @@
-"""With the key (order_id, company_code), `muster check` takes order_id for the scope, and accepts a link by it alone.
+"""Regression test: with the key (order_id, company_code), `muster check` takes order_id for the scope, and accepts a link by it alone.
 
 Control: the join equates the whole key.
 """
@@ -28,4 +28,4 @@ def check(cluster, has_trigger):
     require_promise([row["id"] for row in rows] == [1], f"the list has another company's row: {rows}")
 
 
-run_reproducer(check, known_failure="the list has another company's row")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""`muster check` accepts a join through a key that all tenants share, such as a category, if the tenant's column has an unusual name.
+"""Regression test: `muster check` accepts a join through a key that all tenants share, such as a category, if the tenant's column has an unusual name.
 
 Control: the other rows are also compared with the claim.
 """
@@ -25,4 +25,4 @@ def check(cluster, has_trigger):
     require_promise(rows == [{"id": 1}], f"the list of tenant 1 is {rows}")
 
 
-run_reproducer(check, known_failure="the list of tenant 1 is [{'id': 1}, {'id': 2}]")
+run_reproducer(check)

@@ -108,6 +108,8 @@ pub(super) struct Facts<'a> {
     pub is_beside_claim: bool,
     /// The columns that equal a claim.
     pub claim_columns: BTreeSet<ColumnRef>,
+    /// The columns that equal a claim in any branch of an OR, or in another statement.
+    pub owner_columns: Vec<TableColumn<'a>>,
     /// The columns that equal a constant or another column.
     pub fixed_columns: BTreeSet<ColumnRef>,
     /// `(column, row, column of that row)`: an equality that is only a part of a composite key.
@@ -121,6 +123,10 @@ pub(super) struct Facts<'a> {
 impl<'a> Facts<'a> {
     pub fn has_relation(&self, relation: usize) -> bool {
         self.has_role || self.relations.contains(&relation)
+    }
+
+    fn add_owner_column(&mut self, column: TableColumn<'a>) {
+        self.owner_columns.extend((!self.owner_columns.contains(&column)).then_some(column));
     }
 
     fn get_size(&self) -> usize {
@@ -151,6 +157,7 @@ impl<'a> Facts<'a> {
         if self.has_role || other.has_role {
             return if self.has_role { other } else { self };
         }
+        other.owner_columns.iter().for_each(|&own| self.add_owner_column(own));
         self.relations.retain(|relation| other.relations.contains(relation));
         self.claim_columns.retain(|column| other.claim_columns.contains(column));
         self.fixed_columns.retain(|column| other.fixed_columns.contains(column));
@@ -397,6 +404,7 @@ impl<'a> Analysis<'_, 'a> {
         match origin {
             Origin::Claim => {
                 self.references.add_claim_column(own);
+                facts.add_owner_column(own);
                 let is_container = matches!(
                     own.get_schema().value_type,
                     None | Some(Type::Array(_) | Type::Jsonb | Type::Json)
@@ -446,10 +454,17 @@ impl<'a> Analysis<'_, 'a> {
             let type_column = statement.find_required_type(own, other, facts);
             type_column.into_iter().for_each(|own| self.references.add_claim_column(own));
         }
-        let mut claim_columns =
-            facts.claim_columns.iter().map(|&own| statement.get_table_column(own));
+        let claim_columns = facts.claim_columns.iter().filter(|own| {
+            row == RowSource::Relation { statement: facts.statement_index, relation: own.source }
+        });
+        let claim_columns = Vec::from_iter(claim_columns.map(|own| own.column));
         let is_shared = row != RowSource::Claim
-            && claim_columns.any(|own| is_shared_by_tenants(statement.schema, to, own));
+            && is_shared_by_tenants(
+                statement.schema,
+                [from, to],
+                &claim_columns,
+                &facts.owner_columns,
+            );
         let is_whole = !is_shared
             && (!from.is_time() || from.refers_to(to))
             && is_whole_link(self.statement.schema, [from, to], row == RowSource::Claim);

@@ -4,6 +4,7 @@
 use muster_plan::Type;
 
 use super::keys::{is_row_key, list_ancestors, list_terminal_columns};
+use super::names::{has_label_name, has_tenant_name};
 use super::references::TableColumn;
 use crate::schema::{Schema, TableSchema};
 
@@ -45,10 +46,14 @@ pub(super) fn classify_column<'a>(
         let siblings = Vec::from_iter(columns.filter(|own| !own.is_some_and(TableColumn::is_time)));
         let is_scope = key[0] == Some(terminal.index)
             && matches!(siblings[..], [Some(sibling)] if is_row_key(sibling));
-        // A key starts with its scope, whatever that column's name is.
+        // Any column but a label can be the scope, unless it follows a tenant's column.
         let get_position =
             |own: TableColumn| key.iter().position(|&index| index == Some(own.index));
-        let may_be_scope = |own| is_reference(own) || get_position(own) < get_position(terminal);
+        let may_be_scope = |own| {
+            is_reference(own)
+                || !(has_label_name(own)
+                    || (has_tenant_name(terminal) && get_position(terminal) < get_position(own)))
+        };
         let has_shared_scope =
             || siblings.iter().flatten().any(|own| may_be_scope(*own) && is_in_both_tables(*own));
         if siblings.is_empty() || is_scope {

@@ -7,6 +7,7 @@ mod analysis;
 mod composite_keys;
 mod injectivity;
 mod keys;
+mod names;
 mod references;
 mod shared_keys;
 mod values;

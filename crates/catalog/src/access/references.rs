@@ -24,6 +24,10 @@ impl PartialEq for TableColumn<'_> {
 }
 
 impl<'a> TableColumn<'a> {
+    pub(super) fn iter_columns(table: &'a TableSchema) -> impl Iterator<Item = Self> {
+        (0..table.columns.len()).map(move |index| Self { table, index })
+    }
+
     pub fn get_schema(self) -> &'a ColumnSchema {
         &self.table.columns[self.index]
     }

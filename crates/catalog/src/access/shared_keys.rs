@@ -1,10 +1,13 @@
 //! Identifiers that rows of different tenants can share, although they are no part of a composite key.
 
+use std::collections::BTreeSet;
+
 use muster_plan::Type;
 
-use super::keys::{is_row_key, list_ancestors, list_terminal_columns};
+use super::keys::{is_row_key, list_ancestors};
+use super::names::{has_tenant_name, has_user_name};
 use super::references::TableColumn;
-use crate::schema::Schema;
+use crate::schema::{Schema, TableSchema};
 
 /// The column that names the table of a polymorphic reference, as `subject_type` does for
 /// `subject_id` in Rails, and `content_type_id` for `object_id` in Django.
@@ -32,38 +35,74 @@ pub(super) fn can_coincide<'a>(
         || (!types.contains(&Some(&Type::Uuid)) && list_ancestors(schema, reference).len() == 1)
 }
 
-/// Whether `reference` is in a table with the column `tenant`, and refers to a table that belongs to
-/// no tenant. Only its name tells a tenant's column from a user's, which a join may leave on purpose.
+/// Whether an equality of `from`, in a restricted row, and `to` can lead to another tenant's rows.
+/// `claim_columns` equal a claim in that row, and `owner_columns` in any restricted row.
 pub(super) fn is_shared_by_tenants<'a>(
     schema: &'a Schema,
-    reference: TableColumn<'a>,
-    tenant: TableColumn<'a>,
+    [from, to]: [TableColumn<'a>; 2],
+    claim_columns: &[usize],
+    owner_columns: &[TableColumn<'a>],
 ) -> bool {
-    const TENANT_NAMES: [&str; 6] =
-        ["tenant", "org", "organization", "organisation", "company", "workspace"];
-    let name = &tenant.get_schema().name;
-    let stem = name.replace('_', "").to_lowercase();
-    if !TENANT_NAMES.contains(&stem.trim_end_matches("id"))
-        || reference.table.find_column(name).is_none_or(|index| index == reference.index)
-        || reference.is_unique()
+    // Another key of the row that a claim identifies is as good as that claim.
+    if from.is_unique() && from.table.has_unique_key_within(claim_columns) {
+        return false;
+    }
+    // A join from a user's rows, or from a membership, leaves them on purpose.
+    let is_membership = |owner: TableColumn| {
+        owner.table.name == from.table.name
+            && from.table.has_unique_key_within(&[owner.index, from.index])
+    };
+    let may_be_tenant = |&own: &TableColumn| {
+        has_tenant_name(own) || !(has_user_name(own) || own.is_unique() || is_membership(own))
+    };
+    let has_membership = owner_columns.iter().copied().any(is_membership);
+    let implied = TableColumn::iter_columns(from.table)
+        .filter(|&own| has_tenant_name(own) && !has_membership);
+    let mut tenants = owner_columns.iter().copied().filter(may_be_tenant).chain(implied);
+    tenants.any(|own| is_shared_by_owners(schema, [from, to], own))
+}
+
+/// Whether the rows of `to` belong to values of `owner`, and the row that `to` identifies does not.
+fn is_shared_by_owners<'a>(
+    schema: &'a Schema,
+    [from, to]: [TableColumn<'a>; 2],
+    owner: TableColumn<'a>,
+) -> bool {
+    let owner_keys = list_ancestors(schema, owner);
+    let is_owner = |column: TableColumn<'a>| {
+        column.get_schema().name == owner.get_schema().name || owner_keys.contains(&column)
+    };
+    if to.is_unique() || is_owner(to) || is_owner(from) || has_tenant_name(to) {
+        return false;
+    }
+    let belongs_to_owner = |table| list_reachable_columns(schema, table).into_iter().any(is_owner);
+    let keys = [from, to].into_iter().flat_map(|own| {
+        list_ancestors(schema, own)
+            .into_iter()
+            .skip(usize::from(!own.is_unique() && !is_row_key(own)))
+    });
+    let keys = Vec::from_iter(keys);
+    // The schema says nothing about such an identifier, and numbers can repeat in each tenant.
+    if keys.is_empty()
+        && (!has_tenant_name(owner) || to.get_schema().value_type == Some(Type::Uuid))
     {
         return false;
     }
-    let owners = list_terminal_columns(schema, tenant);
-    let mut tables =
-        Vec::from_iter(list_ancestors(schema, reference)[1..].iter().map(|own| own.table));
-    let mut table_index = 0;
-    while let Some(&table) = tables.get(table_index) {
-        if table.find_column(name).is_some()
-            || owners.iter().any(|own| own.table.name == table.name)
-        {
-            return false;
+    belongs_to_owner(to.table) && !keys.into_iter().any(|own| belongs_to_owner(own.table))
+}
+
+/// The columns of `table`, and of each table to which references lead from it.
+fn list_reachable_columns<'a>(schema: &'a Schema, table: &'a TableSchema) -> Vec<TableColumn<'a>> {
+    let mut columns = Vec::from_iter(TableColumn::iter_columns(table));
+    let mut table_names = BTreeSet::from([&table.name]);
+    let mut index = 0;
+    while let Some(&column) = columns.get(index) {
+        for parent in list_ancestors(schema, column) {
+            if table_names.insert(&parent.table.name) {
+                columns.extend(TableColumn::iter_columns(parent.table));
+            }
         }
-        let columns = (0..table.columns.len()).map(|index| TableColumn { table, index });
-        for parent in columns.flat_map(|own| list_ancestors(schema, own)).map(|own| own.table) {
-            tables.extend(tables.iter().all(|own| own.name != parent.name).then_some(parent));
-        }
-        table_index += 1;
+        index += 1;
     }
-    !tables.is_empty()
+    columns
 }

@@ -110,6 +110,7 @@ fn derive_facts<'a>(
                 let new_key = writes[index].find_new_key().filter(|_| facts.has_relation(0));
                 shared.has_role |= facts.has_role;
                 shared.parameters = facts.parameters;
+                shared.owner_columns = facts.owner_columns;
                 if let Some((parameter, key)) = new_key.filter(|_| index < own_index) {
                     shared.parameters.entry(parameter).or_insert(Origin::NewKey(key));
                 }

@@ -33,6 +33,16 @@ const SCHEMA: &str = "
     CREATE TABLE labels (id int PRIMARY KEY, item_type text, item_id text, user_id int);
     CREATE TABLE kinds (id int PRIMARY KEY);
     CREATE TABLE assets (id int PRIMARY KEY, tenant_id int, kind_id int REFERENCES kinds, task_id int REFERENCES tasks);
+    CREATE TABLE lessons (id int PRIMARY KEY, school_id int, user_id int, kind_id int REFERENCES kinds);
+    CREATE TABLE pupils (id int PRIMARY KEY, lesson_id int REFERENCES lessons, kind_id int REFERENCES kinds);
+    CREATE TABLE skills (tutor_id int, kind_id int REFERENCES kinds, PRIMARY KEY (tutor_id, kind_id));
+    CREATE TABLE tickets (id int PRIMARY KEY, tenant_id int, user_id int, kind_id int, batch_id int, thread_id uuid);
+    CREATE TABLE purchases (purchase_order_id int, client text, user_id int, PRIMARY KEY (purchase_order_id, client));
+    CREATE TABLE deliveries (id int PRIMARY KEY, purchase_order_id int, client text);
+    CREATE TABLE staff (id int PRIMARY KEY, account_id int, name text, email text,
+                        UNIQUE (name, account_id), UNIQUE (account_id, email));
+    CREATE TABLE logins (id int PRIMARY KEY, subject text UNIQUE);
+    CREATE TABLE seats (id int PRIMARY KEY, tenant_id int, login_id int REFERENCES logins);
     CREATE FUNCTION touch(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1';
     CREATE FUNCTION negate(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT -$1';
     CREATE FUNCTION touch(int) RETURNS int LANGUAGE sql AS 'SELECT 1'";
@@ -151,6 +161,38 @@ const UNSAFE: &[(&str, &str)] = &[
         "DELETE FROM assets a USING kinds k, assets b WHERE a.kind_id = k.id AND k.id = b.kind_id AND b.tenant_id = :auth_tenant",
         "assets",
     ),
+    (
+        "SELECT id FROM lessons WHERE kind_id IN (SELECT kind_id FROM lessons WHERE school_id = :auth_school)",
+        "lessons",
+    ),
+    (
+        "SELECT id FROM lessons WHERE kind_id IN (SELECT kind_id FROM lessons WHERE school_id = :auth_school OR user_id = :auth_user)",
+        "lessons",
+    ),
+    (
+        "SELECT id FROM pupils WHERE kind_id IN (SELECT kind_id FROM lessons WHERE school_id = :auth_school)",
+        "pupils",
+    ),
+    (
+        "DELETE FROM lessons WHERE id = :id AND kind_id = :kind AND school_id = :auth_school; DELETE FROM pupils WHERE kind_id = :kind",
+        "pupils",
+    ),
+    (
+        "SELECT id FROM tickets WHERE kind_id IN (SELECT kind_id FROM tickets WHERE user_id = :auth_user)",
+        "tickets",
+    ),
+    (
+        "SELECT id FROM tickets WHERE batch_id IN (SELECT batch_id FROM tickets WHERE tenant_id = :auth_tenant)",
+        "tickets",
+    ),
+    (
+        "SELECT id FROM deliveries WHERE purchase_order_id IN (SELECT purchase_order_id FROM purchases WHERE client = :auth_client)",
+        "deliveries",
+    ),
+    (
+        "SELECT id FROM deliveries WHERE purchase_order_id IN (SELECT purchase_order_id FROM purchases WHERE user_id = :auth_user)",
+        "deliveries",
+    ),
 ];
 
 const SAFE: &[&str] = &[
@@ -179,6 +221,12 @@ const SAFE: &[&str] = &[
     "SELECT id, (SELECT count(*) FROM users WHERE tenant_id = :auth_tenant OR :auth_is_staff) AS total FROM projects WHERE tenant_id = :auth_tenant OR :auth_is_staff",
     "SELECT id FROM assets WHERE task_id IN (SELECT task_id FROM assets WHERE tenant_id = :auth_tenant)",
     "SELECT id FROM kinds WHERE id IN (SELECT kind_id FROM assets WHERE tenant_id = :auth_tenant)",
+    "SELECT id FROM lessons WHERE kind_id IN (SELECT kind_id FROM lessons WHERE user_id = :auth_user)",
+    "SELECT id FROM pupils WHERE lesson_id IN (SELECT id FROM lessons WHERE school_id = :auth_school)",
+    "SELECT tutor_id FROM skills WHERE kind_id IN (SELECT kind_id FROM skills WHERE tutor_id = :auth_tutor)",
+    "SELECT id FROM tickets WHERE thread_id IN (SELECT thread_id FROM tickets WHERE tenant_id = :auth_tenant)",
+    "SELECT id FROM staff WHERE account_id IN (SELECT account_id FROM staff WHERE id = :auth_user)",
+    "SELECT id FROM seats WHERE login_id IN (SELECT id FROM logins WHERE subject = :auth_sub) AND EXISTS (SELECT FROM projects WHERE tenant_id = :auth_tenant)",
 ];
 
 async fn create_schema() -> Schema {
