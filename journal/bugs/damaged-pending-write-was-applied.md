@@ -28,8 +28,5 @@ page: one bit would then cost the whole queue.
 **Cost.** 28 kB per store, one more page per write, and each opening reads the pages of the retained writes once. The
 pending writes of 5416902 get their checksums at the upgrade, so earlier damage to them stays unnoticed.
 
-**Limit.** The text of a stored rejection report has no checksum.
-`a_damaged_rejection_report_is_not_repeated_with_other_arguments` is expected to fail.
-
 **Tests.** `damaged_pending_write_is_applied.py`, and `damaged_queues.rs`, which flips a bit in every used byte of three
 tables.

@@ -5,7 +5,7 @@ use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Queue, encode_json, has_checksum};
+use super::{Queue, encode_json, has_checksum, hash_values};
 use crate::Error;
 
 /// The indexes are second copies of their columns, which [`verify_copies`] compares with the first.
@@ -14,13 +14,15 @@ pub(super) const MIGRATION: &str = "
     ALTER TABLE mutations ADD images_checksum INTEGER;
     ALTER TABLE plans ADD checksum INTEGER;
     ALTER TABLE catalog ADD checksum INTEGER;
+    ALTER TABLE rejections ADD arguments_checksum INTEGER;
+    ALTER TABLE rejections ADD verdict_checksum INTEGER;
     CREATE INDEX device_copy ON device (id, decided_id, verified_id, decided_at_us, lost_after_us);
     CREATE INDEX streams_copy ON streams (first_mutation_id, id);
     CREATE INDEX mutations_copy ON mutations (id, plan_id, is_rejected, base_id, ordinal);
     CREATE INDEX discards_copy ON discards (mutation_id);
     CREATE INDEX rejected_dependencies_copy ON rejected_dependencies (rejected_id);
     CREATE INDEX earlier_claims_copy ON earlier_claims (claims);
-    CREATE INDEX rejections_copy ON rejections (mutation_id)";
+    CREATE INDEX rejections_copy ON rejections (mutation_id, stream_id, sequence, is_withdrawable)";
 
 /// Fails if a row is missing, or if the identity, the definition or the verdict of a write is
 /// damaged. No push would be safe then.
@@ -43,8 +45,18 @@ pub(super) fn read_verified_bytes<'a>(row: &'a rusqlite::Row, index: usize) -> O
     has_checksum(row.get_ref(index + 1).ok()?, hash_bytes(bytes)).then_some(bytes)
 }
 
+/// Columns `index` and `index + 1` of `row`, or `None` if the next column is not their checksum.
+pub(super) fn read_verified_texts<'a>(
+    row: &'a rusqlite::Row,
+    index: usize,
+) -> Option<(&'a str, &'a str)> {
+    let read_text = |index: usize| row.get_ref(index).ok()?.as_str().ok();
+    let texts = (read_text(index)?, read_text(index + 1)?);
+    has_checksum(row.get_ref(index + 2).ok()?, hash_values(&texts)).then_some(texts)
+}
+
 impl Queue {
-    /// Gives checksums to the pending writes of an earlier release.
+    /// Gives checksums to the pending writes and the reports of an earlier release.
     pub(super) fn add_missing_checksums(&mut self) -> Result<(), Error> {
         let transaction = self.connection.transaction()?;
         let hash_row = |row: &rusqlite::Row| {
@@ -58,6 +70,19 @@ impl Queue {
         for values in rows {
             let sql =
                 "UPDATE mutations SET parameters_checksum = ?, images_checksum = ? WHERE id = ?";
+            transaction.prepare_cached(sql)?.execute(values)?;
+        }
+        let hash_report = |row: &rusqlite::Row| {
+            let hash_texts =
+                |index| read_verified_texts(row, index).map_or(0, |own| hash_values(&own));
+            Ok([hash_texts(0), hash_texts(3), row.get(6)?])
+        };
+        let sql = "SELECT name, arguments, NULL, code, reason, NULL, mutation_id FROM rejections
+                   WHERE arguments_checksum IS NULL AND verdict_checksum IS NULL";
+        let rows: Vec<_> =
+            transaction.prepare(sql)?.query_map([], hash_report)?.collect::<Result<_, _>>()?;
+        for values in rows {
+            let sql = "UPDATE rejections SET arguments_checksum = ?, verdict_checksum = ? WHERE mutation_id = ?";
             transaction.prepare_cached(sql)?.execute(values)?;
         }
         Ok(transaction.commit()?)

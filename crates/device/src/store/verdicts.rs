@@ -1,10 +1,12 @@
 //! The part of the queue's file that records what became of the writes.
 
+use muster_plan::Name;
 use muster_protocol::{Receipt, StreamId};
 use rusqlite::params;
 
+use super::damage::read_verified_texts;
 use super::queue::read_mutations;
-use super::{Queue, decode_json, encode_json};
+use super::{Queue, decode_json, encode_json, hash_values};
 use crate::write_log::format_arguments;
 use crate::{Error, JsonObject, MutationId, RejectionReport};
 
@@ -72,18 +74,21 @@ impl Queue {
                 "UPDATE mutations SET is_rejected = 1, is_withdrawable = 1 WHERE id = ?",
                 params![mutation_id],
             )?;
-            let arguments =
-                Some(encode_json(arguments)).filter(|own| own.len() <= COPIED_ARGUMENTS_SIZE_MAX);
+            let arguments = Some(encode_json(arguments))
+                .filter(|own| own.len() <= COPIED_ARGUMENTS_SIZE_MAX)
+                .unwrap_or_default();
             execute(
-                "INSERT OR IGNORE INTO rejections VALUES (?, ?, ?, ?, ?, ?, ?, 1)",
+                "INSERT OR IGNORE INTO rejections VALUES (?, ?, ?, ?, ?, ?, ?, 1, ?, ?)",
                 params![
                     mutation_id,
                     stream_id.0,
                     sequence,
                     name,
-                    arguments.unwrap_or_default(),
+                    arguments,
                     code,
-                    reason
+                    reason,
+                    hash_values(&(&**name, &*arguments)),
+                    hash_values(&(&**code, &**reason))
                 ],
             )?;
         }
@@ -193,32 +198,43 @@ impl Queue {
         Ok(transaction.commit()?)
     }
 
+    /// A damaged report is repaired from its mutation if possible, and otherwise has the code `damaged`.
     pub fn load_rejections(&self) -> Result<Vec<RejectionReport>, Error> {
         let mut statement = self.connection.prepare(
-            "SELECT mutation_id, stream_id, sequence, name, arguments, code, reason
+            "SELECT mutation_id, stream_id, sequence, name, arguments, arguments_checksum,
+                    code, reason, verdict_checksum
              FROM rejections ORDER BY mutation_id",
         )?;
         let reports = statement.query_and_then([], |row| {
+            let mutation_id = row.get(0)?;
+            let copy = read_verified_texts(row, 3)
+                .and_then(|(name, json)| Some((name.into(), decode_json(json).ok()?, false)));
+            let call = if copy.is_some() { copy } else { self.load_call(mutation_id)? };
+            let (name, arguments, is_damaged) =
+                call.unwrap_or_else(|| (Name::default(), JsonObject::new(), true));
+            let (code, reason) = (read_verified_texts(row, 6).filter(|_| !is_damaged)).unwrap_or((
+                "damaged",
+                "the write was rejected, and its report was damaged in the device's store",
+            ));
             Ok(RejectionReport {
-                mutation_id: row.get(0)?,
+                mutation_id,
                 stream_id: StreamId(row.get(1)?),
                 sequence: row.get(2)?,
-                name: row.get(3)?,
-                arguments: match row.get::<_, String>(4)?.as_str() {
-                    "" => self.load_arguments(row.get(0)?)?,
-                    json => decode_json(json)?,
-                },
-                code: row.get(5)?,
-                reason: row.get(6)?,
+                name,
+                arguments,
+                code: code.into(),
+                reason: reason.into(),
             })
         })?;
         reports.collect()
     }
 
-    fn load_arguments(&self, id: MutationId) -> Result<JsonObject, Error> {
+    /// The name and the arguments of a stored mutation, and whether those are damaged.
+    fn load_call(&self, id: MutationId) -> Result<Option<(Name, JsonObject, bool)>, Error> {
         let stored = read_mutations(&self.connection, &mut self.plans.clone(), id..=id)?.pop();
-        let stored = stored.ok_or_else(|| Error::from_corruption("a report lacks its mutation"))?;
-        Ok(format_arguments(&stored.mutation))
+        Ok(stored.map(|own| {
+            (own.mutation.plan.name.clone(), format_arguments(&own.mutation), own.is_damaged)
+        }))
     }
 
     /// Call it before the mutations up to `through_id` are deleted. Each report reuses the pages of
@@ -229,15 +245,16 @@ impl Queue {
     ) -> Result<(), Error> {
         let ids = self.load_ids("SELECT mutation_id FROM rejections WHERE arguments = ''")?;
         for id in ids.into_iter().filter(|id| *id <= through_id) {
-            let arguments = encode_json(&self.load_arguments(id)?);
+            let Some((name, arguments, false)) = self.load_call(id)? else { continue };
+            let arguments = encode_json(&arguments);
             let transaction = self.connection.transaction()?;
             transaction.execute(
                 "UPDATE mutations SET parameters = x'', parameters_checksum = 0 WHERE id = ?",
                 [id],
             )?;
             transaction.execute(
-                "UPDATE rejections SET arguments = ? WHERE mutation_id = ?",
-                (arguments, id),
+                "UPDATE rejections SET name = ?, arguments = ?, arguments_checksum = ? WHERE mutation_id = ?",
+                (&name, &arguments, hash_values(&(&*name, &*arguments)), id),
             )?;
             transaction.commit()?;
         }

@@ -12,6 +12,26 @@ fn list_pushed_writes(script: &mut Script) -> Vec<(StreamId, u64, PushedMutation
     filter_pushes(script.connect()).into_iter().flat_map(list_writes).collect()
 }
 
+/// For each used offset of the root page of `table`, `bytes` with a bit flipped there. It overwrites `path`.
+fn iter_damaged_files(
+    path: &std::path::Path,
+    bytes: &[u8],
+    table: &str,
+) -> impl Iterator<Item = (usize, Vec<u8>)> {
+    std::fs::write(path, bytes).unwrap();
+    let sql = "SELECT rootpage - 1 FROM sqlite_schema WHERE name = ?";
+    let page: usize = rusqlite::Connection::open(path)
+        .and_then(|connection| connection.query_row(sql, [table], |row| row.get(0)))
+        .unwrap();
+    let start = page * PAGE_SIZE;
+    let content_offset = u16::from_be_bytes([bytes[start + 5], bytes[start + 6]]).into();
+    (0..12).chain(content_offset..PAGE_SIZE).map(move |offset| {
+        let mut damaged = bytes.to_vec();
+        damaged[start + offset] ^= 2;
+        (offset, damaged)
+    })
+}
+
 #[test]
 fn no_flipped_bit_of_a_table_changes_or_drops_a_pending_write() {
     let mut script = Script::start(&[("stock", &[(1, 5), (2, 5)])]);
@@ -26,16 +46,7 @@ fn no_flipped_bit_of_a_table_changes_or_drops_a_pending_write() {
     let bytes = std::fs::read(&path).unwrap();
     let mut discard_count = 0;
     for table in ["device", "streams", "mutations"] {
-        std::fs::write(&path, &bytes).unwrap();
-        let sql = "SELECT rootpage - 1 FROM sqlite_schema WHERE name = ?";
-        let page: usize = rusqlite::Connection::open(&path)
-            .and_then(|connection| connection.query_row(sql, [table], |row| row.get(0)))
-            .unwrap();
-        let start = page * PAGE_SIZE;
-        let content_offset = u16::from_be_bytes([bytes[start + 5], bytes[start + 6]]).into();
-        for offset in (0..12).chain(content_offset..PAGE_SIZE) {
-            let mut damaged = bytes.clone();
-            damaged[start + offset] ^= 2;
+        for (offset, damaged) in iter_damaged_files(&path, &bytes, table) {
             std::fs::write(&path, damaged).unwrap();
             if let Err(error) = script.try_reopen() {
                 assert!(
@@ -78,7 +89,6 @@ fn a_write_with_a_damaged_plan_or_damaged_images_is_shown_and_pushed() {
 }
 
 #[test]
-#[should_panic(expected = "the report has the damaged arguments")]
 fn a_damaged_rejection_report_is_not_repeated_with_other_arguments() {
     let mut script = Script::start(&[("stock", &[(1, 5)])]);
     script.take_part(1);
@@ -98,4 +108,33 @@ fn a_damaged_rejection_report_is_not_repeated_with_other_arguments() {
     rusqlite::Connection::open(&script.config.store_path).unwrap().execute_batch(sql).unwrap();
     let part_ids = reopen_and_list_part_ids(&mut script);
     assert!(!part_ids.contains(&Some(json!(9))), "the report has the damaged arguments");
+}
+
+#[test]
+fn no_flipped_bit_changes_or_drops_a_rejection_report() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.take_part(1);
+    let mut checkpoint = script.create_checkpoint(&[1]);
+    checkpoint.rejections.push(script.create_rejection(0, 1));
+    script.receive(ServerMessage::Checkpoint(checkpoint));
+    let expected = script.get_reports()[0].clone();
+    script.close();
+    let path = script.config.store_path.clone();
+    let (bytes, mut damaged_count) = (std::fs::read(&path).unwrap(), 0);
+    for (offset, damaged) in iter_damaged_files(&path, &bytes, "rejections") {
+        std::fs::write(&path, damaged).unwrap();
+        script.events.clear();
+        if let Err(error) = script.try_reopen() {
+            assert!(matches!(error, Error::StoreCorrupt(_)), "{offset}: {error}");
+            continue;
+        }
+        let mut actual = script.get_reports()[0].clone();
+        if actual.code == "damaged" {
+            (actual.code, actual.reason) = (expected.code.clone(), expected.reason.clone());
+            damaged_count += 1;
+        }
+        assert_eq!(actual, expected, "{offset}");
+        script.close();
+    }
+    assert!(damaged_count > 0);
 }
