@@ -7,6 +7,14 @@ The two runs kept no logs, so it is not proven that a stalled disk caused them. 
 
 **Cause.** The thread that writes the store also expires the results, and `Subscription::get_result` returns the last one that it published.
 
-**Open.** No fix was tried. A published result would need its deadline, and the client a timer outside that thread.
+**Fix.** After each call, the device gives the driver the deadline of every `current` result. The driver waits for the
+device's thread only until the first deadline, and then publishes a `stale` copy itself (`client/src/expiry.rs`). This
+covers the Rust and Kotlin SDKs and `muster device`. A browser's tab already had such a timer.
 
-**Test.** `stalled_disk_keeps_result_current.py` is expected to fail.
+A timer alone was not enough. The stalled call computes its results with the time at which it started, so they would be
+`current` again, and the driver therefore checks every output. It also restores `current` if a confirmation arrives
+before the device has noticed the deadline, because the device then sees no change to publish.
+
+**Cost.** Two more evaluations of each query's status per call. No time was measured.
+
+**Test.** `stalled_disk_keeps_result_current.py`.

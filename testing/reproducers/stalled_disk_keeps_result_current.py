@@ -51,6 +51,11 @@ def check(cluster, has_trigger):
     cluster.run_sql("UPDATE tickets SET owner_id = 2 WHERE id = 1")
     require_promise(poll_until(lambda: not is_current() or 1 not in device.get_ids("next_tickets"), TIMEOUT_S),
                     f"the list is current {TIMEOUT_S} s after one of its rows was reassigned")
+    fault_path.unlink(missing_ok=True)
+    device.replies.get()
+    require_promise(not is_current() or 1 not in device.get_ids("next_tickets"), "the write's result is current with the reassigned row")
+    require_promise(poll_until(lambda: is_current() and 1 not in device.get_ids("next_tickets"), TIMEOUT_S),
+                    "the list does not become current after the stall")
 
 
-run_reproducer(check, known_failure="the list is current")
+run_reproducer(check)

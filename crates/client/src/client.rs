@@ -6,14 +6,14 @@ use muster_device::{Request, Response};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::dispatch::{Command, Dispatcher, Reply, Requester};
+use crate::events::{EventSender, create_event_feed};
 use crate::timing::SharedTiming;
 use crate::{
-    ConnectionTiming, DeviceId, Driver, Error, Event, JsonObject, MutationId, Options,
+    ConnectionTiming, DeviceId, Driver, Error, Events, JsonObject, MutationId, Options,
     PendingWrite, QueryId, QueryResult, RejectionReport, ResultChange, RowPage, SyncStatus,
 };
 
 const UNANSWERED_REQUEST_COUNT_MAX: usize = 1024;
-const UNREAD_EVENT_COUNT_MAX: usize = 65_536;
 
 /// Clones share one store. It closes on [`Client::close`], or when the last client and the last
 /// subscription are dropped.
@@ -34,17 +34,15 @@ impl Client {
 
     /// Also returns every event from the opening on, in order.
     pub async fn open_with_events(options: Options) -> Result<(Client, Events), Error> {
-        let (sender, receiver) = mpsc::channel(UNREAD_EVENT_COUNT_MAX);
-        let client = Self::start_dispatcher(options, Some(sender)).await?;
-        let events = Events { receiver, commands: client.commands.downgrade() };
-        Ok((client, events))
+        let (sender, events) = create_event_feed();
+        Ok((Self::start_dispatcher(options, Some(sender)).await?, events))
     }
 
     async fn start_dispatcher(
         options: Options,
-        events: Option<mpsc::Sender<Event>>,
+        events: Option<EventSender>,
     ) -> Result<Client, Error> {
-        let mut driver = Driver::open(options).await?;
+        let driver = Driver::open(options).await?;
         let (device_id, timing) = (driver.get_device_id(), driver.share_timing());
         let (commands, receiver) = mpsc::unbounded_channel();
         tokio::spawn(Dispatcher::new(driver, events).run(receiver));
@@ -248,23 +246,5 @@ impl Drop for Subscription {
     fn drop(&mut self) {
         // It fails only if the client is closed.
         let _ = self.commands.send(Command::Unsubscribe(self.get_name_and_arguments()));
-    }
-}
-
-/// The ordered feed of a client's events.
-pub struct Events {
-    receiver: mpsc::Receiver<Event>,
-    commands: mpsc::WeakUnboundedSender<Command>,
-}
-
-impl Events {
-    /// Fails after the last event of a closed client, or if 65,536 events were left unread.
-    pub async fn receive_event(&mut self) -> Result<Event, Error> {
-        self.receiver.recv().await.ok_or_else(|| match self.commands.upgrade() {
-            Some(commands) if !commands.is_closed() => Error::LimitExceeded(format!(
-                "the event feed ended because {UNREAD_EVENT_COUNT_MAX} events were left unread"
-            )),
-            _ => Error::Closed,
-        })
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use muster_device::{Output, Request, Response};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
+use crate::events::EventSender;
 use crate::{Driver, Error, Event, JsonObject, QueryId, QueryResult, Subscription};
 
 pub(crate) enum Command {
@@ -32,11 +33,11 @@ pub(crate) struct Dispatcher {
     /// One per unanswered request, in order.
     requesters: VecDeque<Option<Requester>>,
     results: HashMap<QueryId, watch::Sender<Arc<QueryResult>>>,
-    events: Option<mpsc::Sender<Event>>,
+    events: Option<EventSender>,
 }
 
 impl Dispatcher {
-    pub fn new(driver: Driver, events: Option<mpsc::Sender<Event>>) -> Self {
+    pub fn new(driver: Driver, events: Option<EventSender>) -> Self {
         Self { driver, requesters: VecDeque::new(), results: HashMap::new(), events }
     }
 
@@ -68,6 +69,11 @@ impl Dispatcher {
         self.requesters.push_back(None);
         self.driver.handle_request(Request::SetOnline(false)).await;
         self.send_outputs();
+        while self.driver.is_busy() {
+            let input = self.driver.wait_for_input().await;
+            self.driver.handle_input(input).await;
+            self.send_outputs();
+        }
         self.driver.close().await;
         drop(commands);
     }
@@ -115,6 +121,8 @@ impl Dispatcher {
                 }
             }
         }
-        self.events.take_if(|events| events.try_send(event).is_err());
+        if let Some(events) = &self.events {
+            events.send_event(event, |id| self.results.contains_key(id));
+        }
     }
 }

@@ -1,32 +1,41 @@
 //! Gives a device its clock, its random seed and its network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::stream::{BoxStream, Peekable, poll_fn};
 use futures_util::{FutureExt, StreamExt};
-use muster_device::{Action, Config, ConnectionId, Device, Output, Request, Time};
+use muster_device::{Action, Config, ConnectionId, Device, Expiration, Output, Request, Time};
 use muster_transport::Ticket;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::Instant;
 
+use crate::expiry::ExpiringOutputs;
 use crate::timing::SharedTiming;
 use crate::transport::{Connection, Dial, Network, TransportEvent, load_ticket, save_ticket};
-use crate::{DeviceId, Error, Options};
+use crate::{DeviceId, Error, Options, QueryId};
 
 /// A write waits for one batch of frames.
 const FRAME_BATCH_SIZE_MAX: usize = 256 << 10;
+/// A device that returns within this time expires its results itself.
+const STALL_DURATION_MIN: Duration = Duration::from_millis(50);
 
 /// The layer below [`crate::Client`], for programs that pass requests and outputs through.
 ///
 /// Repeat: take the outputs with [`Self::poll_output`], then race [`Self::wait_for_input`] against
 /// the next request. Only that method may be cancelled.
 pub struct Driver {
-    /// `None` only while a blocking thread has it.
+    /// `None` exactly while `task` has it.
     device: Option<Box<Device>>,
+    task: Option<DeviceTask>,
+    device_id: DeviceId,
+    /// The requests that have arrived during `task`.
+    queued_requests: VecDeque<Request>,
+    outputs: ExpiringOutputs,
     clock: Clock,
     network: Arc<Network>,
     /// The connection, or the attempts.
@@ -37,6 +46,14 @@ pub struct Driver {
     ticket_path: PathBuf,
 }
 
+/// One call of the device, on a blocking thread.
+struct DeviceTask {
+    handle: JoinHandle<TaskResult>,
+    started_at: Instant,
+}
+
+type TaskResult = (Box<Device>, Vec<Action>, BTreeMap<QueryId, Expiration>);
+
 /// Something that happened to the network or a connection, or a timeout.
 pub struct Input(InputKind);
 
@@ -44,6 +61,8 @@ enum InputKind {
     Transport(ConnectionId, TransportEvent),
     NetworkChange,
     Timeout,
+    /// A busy driver has outputs, or can run its next request.
+    Progress,
 }
 
 #[derive(Clone, Copy)]
@@ -70,10 +89,14 @@ impl Driver {
         let clock = Clock { start: Instant::now(), offset_ms: faults.get_clock_offset_ms() };
         let seed = rand::random();
         let config = Config { store_path, urls, token, catalog, is_online, seed, storage, faults };
-        let device =
-            run_blocking(move || Device::open(config, clock.get_time()).map(Box::new)).await?;
+        let opening = move || Device::open(config, clock.get_time()).map(Box::new);
+        let device = join_task(&mut spawn_blocking(opening)).await?;
         let mut driver = Self {
+            device_id: device.get_device_id(),
             device: Some(device),
+            task: None,
+            queued_requests: VecDeque::new(),
+            outputs: ExpiringOutputs::default(),
             clock,
             network,
             connections: BTreeMap::new(),
@@ -86,8 +109,14 @@ impl Driver {
         Ok(driver)
     }
 
-    pub fn get_device_id(&mut self) -> DeviceId {
-        self.get_device().get_device_id()
+    pub fn get_device_id(&self) -> DeviceId {
+        self.device_id
+    }
+
+    /// Whether an input or a request is unfinished. A `handle_*` method returns early if a result
+    /// stops being current while the device waits for its disk. Further requests are then queued.
+    pub fn is_busy(&self) -> bool {
+        self.task.is_some() || !self.queued_requests.is_empty()
     }
 
     pub(crate) fn share_timing(&self) -> SharedTiming {
@@ -95,11 +124,15 @@ impl Driver {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.get_device().poll_output()
+        self.outputs.poll_output()
     }
 
     /// Cancel safe. The result must be passed to [`Self::handle_input`].
     pub async fn wait_for_input(&mut self) -> Input {
+        if self.is_busy() {
+            self.wait_for_task().await;
+            return Input(InputKind::Progress);
+        }
         let deadline = self.clock.start + self.get_device().get_deadline();
         Input(tokio::select! {
             Some((id, event)) = self.events.next() => InputKind::Transport(id, event),
@@ -109,10 +142,12 @@ impl Driver {
     }
 
     pub async fn handle_input(&mut self, Input(input): Input) {
-        if self.continue_dialling(&input) {
-            return;
+        while self.task.is_some() && !matches!(input, InputKind::Progress) {
+            self.wait_for_task().await;
         }
         match input {
+            InputKind::Progress => self.run_queued_request().await,
+            _ if self.continue_dialling(&input) => {}
             InputKind::Transport(id, event) => self.handle_event(id, event).await,
             InputKind::NetworkChange => self.run_after_reads(Device::handle_network_change).await,
             InputKind::Timeout => self.run_after_reads(Device::handle_timeout).await,
@@ -199,14 +234,26 @@ impl Driver {
     }
 
     pub async fn handle_request(&mut self, request: Request) {
-        self.run_device(|device, now| device.handle_request(request, now)).await;
+        self.queued_requests.push_back(request);
+        self.run_queued_request().await;
+    }
+
+    async fn run_queued_request(&mut self) {
+        if self.task.is_none()
+            && let Some(request) = self.queued_requests.pop_front()
+        {
+            self.run_device(|device, now| device.handle_request(request, now)).await;
+        }
     }
 
     /// Returns when the store can be opened again.
-    pub async fn close(self) {
+    pub async fn close(mut self) {
+        while self.task.is_some() {
+            self.wait_for_task().await;
+        }
         let Self { device, connections, .. } = self;
         drop(connections);
-        run_blocking(move || drop(device)).await;
+        join_task(&mut spawn_blocking(move || drop(device))).await;
     }
 
     fn get_device(&mut self) -> &mut Device {
@@ -217,14 +264,33 @@ impl Driver {
     async fn run_device(&mut self, handle: impl FnOnce(&mut Device, Time) + Send + 'static) {
         let (mut device, clock) =
             (self.device.take().expect("a method of Driver was cancelled"), self.clock);
-        let (device, actions) = run_blocking(move || {
+        let handle = spawn_blocking(move || {
             handle(&mut device, clock.get_time());
             let actions: Vec<_> =
                 std::iter::from_fn(|| device.poll_action(clock.get_time())).collect();
-            (device, actions)
-        })
-        .await;
-        self.device = Some(device);
+            let expirations = device.list_expirations();
+            (device, actions, expirations)
+        });
+        self.task = Some(DeviceTask { handle, started_at: Instant::now() });
+        self.wait_for_task().await;
+    }
+
+    /// Cancel safe. Returns when the task has ended, or a result has expired.
+    async fn wait_for_task(&mut self) {
+        let Some(DeviceTask { handle, started_at }) = &mut self.task else { return };
+        let result = match self.outputs.get_deadline() {
+            Some(deadline) => {
+                let deadline = (self.clock.start + deadline).max(*started_at + STALL_DURATION_MIN);
+                tokio::time::timeout_at(deadline, join_task(handle)).await.ok()
+            }
+            None => Some(join_task(handle).await),
+        };
+        let now = self.clock.start.elapsed();
+        let Some((mut device, actions, expirations)) = result else {
+            return self.outputs.update_statuses(now);
+        };
+        self.outputs.add_outputs(std::iter::from_fn(|| device.poll_output()), expirations, now);
+        (self.device, self.task) = (Some(device), None);
         self.perform_actions(actions);
     }
 
@@ -252,8 +318,8 @@ impl Driver {
     }
 }
 
-async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+async fn join_task<T>(handle: &mut JoinHandle<T>) -> T {
+    match handle.await.map_err(|error| error.try_into_panic()) {
         Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and is about to drop this task.

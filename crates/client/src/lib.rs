@@ -4,6 +4,8 @@ mod client;
 mod connector;
 mod dispatch;
 mod driver;
+mod events;
+mod expiry;
 mod options;
 mod system_network;
 mod timing;
@@ -13,6 +15,7 @@ pub mod typed;
 pub use client::*;
 pub use connector::*;
 pub use driver::{Driver, Input};
+pub use events::Events;
 #[cfg(feature = "simulator")]
 pub use muster_device::LightSets;
 pub use muster_device::{

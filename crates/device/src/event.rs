@@ -158,6 +158,23 @@ pub enum QueryStatus {
     },
 }
 
+/// When a result stops being current, unless a node confirms it first.
+#[derive(Clone, Copy, Debug)]
+pub struct Expiration {
+    /// A monotonic time.
+    pub deadline: std::time::Duration,
+    pub confirmed_at_ms: u64,
+}
+
+impl Expiration {
+    pub fn get_status(&self, now: std::time::Duration) -> QueryStatus {
+        match now < self.deadline {
+            true => QueryStatus::Current,
+            false => QueryStatus::Stale { confirmed_at_ms: self.confirmed_at_ms },
+        }
+    }
+}
+
 /// A result and the one that it replaces.
 #[derive(Clone, Debug)]
 pub struct ResultChange {

@@ -66,10 +66,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         if !has_input && adapter.get_unanswered_count() == 0 {
             break false;
         }
+        let accepts_request = has_input && !driver.is_busy();
         tokio::select! {
             () = &mut termination => break true,
             input = driver.wait_for_input() => driver.handle_input(input).await,
-            line = lines.next_segment(), if has_input => match line? {
+            line = lines.next_segment(), if accepts_request => match line? {
                 None => has_input = false,
                 Some(line) if line.trim_ascii().is_empty() => {}
                 Some(line) => match adapter.parse_request(&line) {

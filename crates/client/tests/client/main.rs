@@ -16,6 +16,15 @@ fn create_options(directory: &tempfile::TempDir) -> Options {
     options
 }
 
+/// Returns the options that open the copy of a store with rows and rejections.
+fn copy_fixture(directory: &tempfile::TempDir) -> Options {
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/../device/tests/fixtures/0.1.0");
+    for name in ["store", "store-confirmed"] {
+        std::fs::copy(format!("{fixture}/{name}"), directory.path().join(name)).unwrap();
+    }
+    Options { token: None, catalog: None, ..create_options(directory) }
+}
+
 async fn delete_note(client: &Client) -> Result<u64, Error> {
     client.mutate("delete_note", json!({"note_id": "00000000-0000-0000-0000-000000000001"})).await
 }
@@ -90,15 +99,41 @@ async fn a_getter_finds_its_column_by_name_and_type() {
     }
 
     let directory = tempfile::tempdir().unwrap();
-    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/../device/tests/fixtures/0.1.0");
-    for name in ["store", "store-confirmed"] {
-        std::fs::copy(format!("{fixture}/{name}"), directory.path().join(name)).unwrap();
-    }
-    let options = Options { token: None, catalog: None, ..create_options(&directory) };
-    let client = Client::open(options).await.unwrap();
+    let client = Client::open(copy_fixture(&directory)).await.unwrap();
     let row = client.subscribe_to(&MyItems {}).await.unwrap().get_rows().remove(0);
     assert_eq!(row.get_column::<i64>("id", "integer"), Ok(3));
     assert_eq!(row.get_column::<String>("title", "text"), Ok("renamed".into()));
     assert_eq!(row.get_column::<String>("title", "uuid"), Err(ColumnError::Unknown));
     assert_eq!(row.get_column::<i64>("site_id", "integer"), Err(ColumnError::Unknown));
+}
+
+#[tokio::test]
+async fn a_reader_that_is_far_behind_gets_every_rejection_and_the_newest_state() {
+    /// Unsigned, with the fixture's claims.
+    const FIXTURE_TOKEN: &str = "e30.eyJzdWIiOiIxIiwib3duZXJfaWQiOjEsInRlYW1faWQiOjF9.c2ln";
+    let directory = tempfile::tempdir().unwrap();
+    let (client, mut events) = Client::open_with_events(copy_fixture(&directory)).await.unwrap();
+    let _items = client.subscribe("my_items", json!({})).await.unwrap();
+    // Each call changes the connection's status. Without a token, nothing is dialled.
+    for index in 0..66_000 {
+        client.set_online(index % 2 == 0).await.unwrap();
+    }
+    // Signing in repeats the fixture's rejections.
+    client.sign_out().await.unwrap();
+    client.set_token(FIXTURE_TOKEN).await.unwrap();
+    client.close().await;
+
+    let (mut rejected_ids, mut row_counts, mut connections) = (Vec::new(), Vec::new(), Vec::new());
+    while let Ok(event) = events.receive_event().await {
+        match event {
+            Event::Rejection(report) => rejected_ids.push(report.mutation_id),
+            Event::Notification(changes) => row_counts.push(changes[0].result.row_count),
+            Event::Connection(status) => connections.push(status),
+            _ => {}
+        }
+    }
+    assert_eq!(rejected_ids, [2, 3, 2, 3]);
+    assert_eq!(row_counts, [4, 0, 0]);
+    assert_eq!(connections.last(), Some(&muster_client::ConnectionStatus::Offline));
+    assert!(connections.len() < 1000);
 }

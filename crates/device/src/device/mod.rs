@@ -5,7 +5,7 @@ mod connection;
 mod requests;
 mod writes;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use muster_plan::Catalog;
@@ -214,7 +214,12 @@ impl Device {
     /// The wall-clock time of the last confirmation of each subscribed query that is current. With
     /// it, an application in another thread can end that status while the device does not run.
     pub fn list_confirmation_times(&mut self) -> Vec<(crate::QueryId, u64)> {
-        self.queries.list_confirmation_times()
+        self.list_expirations().into_iter().map(|(id, own)| (id, own.confirmed_at_ms)).collect()
+    }
+
+    /// The same for a driver that shares the device's monotonic clock.
+    pub fn list_expirations(&mut self) -> BTreeMap<crate::QueryId, crate::Expiration> {
+        self.queries.list_expirations()
     }
 
     /// Makes room for a file that the driver needs to save a write. Returns whether it freed any.

@@ -1,5 +1,6 @@
 //! Makes the working pages of a large set its confirmed membership.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +13,11 @@ use crate::query::{Confirmed, PreparedSet};
 use crate::sets::{SetError, ShownSet};
 use crate::store::{CheckpointRecord, Verdicts};
 use crate::write_log::WriteLog;
-use crate::{AppliedCheckpoint, Event, MutationId, QueryId, QueryStatus};
+use crate::{AppliedCheckpoint, Event, Expiration, MutationId, QueryId, QueryStatus};
 
 impl Queries {
     /// When a node last confirmed each subscribed query that is current.
-    pub fn list_confirmation_times(&mut self) -> Vec<(QueryId, u64)> {
+    pub fn list_expirations(&mut self) -> BTreeMap<QueryId, Expiration> {
         let subscribed = self.by_id.iter().filter(|(_, query)| query.subscriber_count > 0);
         let current =
             subscribed.filter(|(_, query)| self.get_query_status(query) == QueryStatus::Current);
@@ -24,7 +25,11 @@ impl Queries {
         // The time is that of the status that the query has once it expires.
         let now = std::mem::replace(&mut self.now.monotonic, Duration::MAX);
         let get_time = |id| match self.get_query_status(&self.by_id[&id]) {
-            QueryStatus::Stale { confirmed_at_ms } => Some((id, confirmed_at_ms)),
+            QueryStatus::Stale { confirmed_at_ms } => {
+                let source_ids = self.by_id[&id].list_input_ids().into_iter().chain([id]);
+                let deadline = source_ids.filter_map(|own| self.by_id[&own].current_until).min()?;
+                Some((id, Expiration { deadline, confirmed_at_ms }))
+            }
             _ => None,
         };
         let times = ids.into_iter().filter_map(get_time).collect();

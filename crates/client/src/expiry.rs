@@ -1,0 +1,88 @@
+//! Ends the status `Current` outside the device, which cannot while it waits for its disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_device::{Expiration, Output, Response};
+
+use crate::{Event, QueryId, QueryResult, QueryStatus, ResultChange, RowPage};
+
+/// A device's outputs, in which no result is `Current` after its deadline. Every `now` is a
+/// monotonic time.
+#[derive(Default)]
+pub(crate) struct ExpiringOutputs {
+    outputs: VecDeque<Output>,
+    expirations: BTreeMap<QueryId, Expiration>,
+    /// The results that are `Current` for the device, as the application has them.
+    results: BTreeMap<QueryId, Arc<QueryResult>>,
+}
+
+impl ExpiringOutputs {
+    /// `expirations` is the device's state after it has produced `outputs`.
+    pub fn add_outputs(
+        &mut self,
+        outputs: impl Iterator<Item = Output>,
+        expirations: BTreeMap<QueryId, Expiration>,
+        now: Duration,
+    ) {
+        self.expirations.extend(&expirations);
+        for mut output in outputs {
+            match &mut output {
+                Output::Event(Event::Notification(changes)) => {
+                    for ResultChange { result, previous } in changes {
+                        let shown = self.results.remove(&result.query_id);
+                        if result.status == QueryStatus::Current {
+                            self.expire_result(result, now);
+                            self.results.insert(result.query_id, result.clone());
+                        }
+                        *previous = previous.take().map(|own| shown.unwrap_or(own));
+                    }
+                }
+                Output::Response(Ok(
+                    Response::Subscribed { result, .. } | Response::Rows(RowPage { result, .. }),
+                )) => self.expire_result(result, now),
+                _ => {}
+            }
+            self.outputs.push_back(output);
+        }
+        self.results.retain(|id, _| expirations.contains_key(id));
+        self.expirations = expirations;
+        self.update_statuses(now);
+    }
+
+    fn expire_result(&self, result: &mut Arc<QueryResult>, now: Duration) {
+        if let Some(expiration) = self.expirations.get(&result.query_id)
+            && result.status == QueryStatus::Current
+            && expiration.deadline <= now
+        {
+            Arc::make_mut(result).status = expiration.get_status(now);
+        }
+    }
+
+    /// Also restores `Current` if a confirmation arrived before the device noticed the deadline.
+    pub fn update_statuses(&mut self, now: Duration) {
+        let mut changes = Vec::new();
+        for (id, result) in &mut self.results {
+            let status = self.expirations[id].get_status(now);
+            if result.status != status {
+                let previous = Some(result.clone());
+                Arc::make_mut(result).status = status;
+                changes.push(ResultChange { result: result.clone(), previous });
+            }
+        }
+        if !changes.is_empty() {
+            self.outputs.push_back(Output::Event(Event::Notification(changes)));
+        }
+    }
+
+    /// When to call [`Self::update_statuses`].
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let current = self.results.values().filter(|own| own.status == QueryStatus::Current);
+        current.map(|own| self.expirations[&own.query_id].deadline).min()
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+}
