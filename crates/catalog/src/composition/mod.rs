@@ -70,6 +70,12 @@ pub(crate) fn may_need_composition(select: &Select) -> bool {
     has_form && !select.items.is_empty()
 }
 
+/// Whether `select`, whose names are qualified, reads one table by a unique key.
+pub(crate) fn has_one_row_at_most(schema: &Schema, select: &Select) -> bool {
+    select.from.iter().all(|item| schema.find_table(&item.name).is_some())
+        && joins::Joins::new(schema, select).has_one_row_at_most()
+}
+
 /// Returns the query and the queries of its parts, whose ids are not assigned yet.
 pub(crate) fn compile_composed_query<'a>(
     schema: &'a Schema,

@@ -6,6 +6,7 @@ mod hashing;
 mod index_usage;
 mod output;
 mod policies;
+mod policy_subqueries;
 mod sources;
 
 use muster_plan::{

@@ -5,6 +5,7 @@
 
 use muster_plan::{Parameter, QualifiedName, Type};
 
+use super::policy_subqueries::rewrite_scalar_subqueries;
 use crate::annotations::{REPLACES_POLICIES, format_table_name};
 use crate::binder::Relation;
 use crate::definition::ParsedDefinition;
@@ -138,13 +139,20 @@ impl Rewriter<'_> {
                 )
             })?;
             self.adapt_node(&mut node, table, &relation.alias, line);
+            rewrite_scalar_subqueries(self.schema, &mut node);
+            if node.contains(|kind| matches!(kind, NodeKind::ScalarSubquery(_))) {
+                let message = format!(
+                    "a policy of {} has a scalar subquery, so a device would receive the rows that it hides",
+                    table.name
+                );
+                return Err(refuse(
+                    message,
+                    "use EXISTS or IN in the policy, or select one column by a unique key there; or ",
+                ));
+            }
             if policy.is_permissive { &mut permissive } else { &mut restrictive }.push(node);
         }
-        // The device evaluates a condition with a scalar subquery, on rows that it has already received.
-        let is_scalar_subquery = |kind: &NodeKind| matches!(kind, NodeKind::ScalarSubquery(_));
-        let needs_device =
-            permissive.iter().chain(&restrictive).any(|own| own.contains(is_scalar_subquery));
-        if self.applied.claims.len() > claim_count && !needs_device {
+        if self.applied.claims.len() > claim_count {
             self.definition.policy_tables.push(table.name.clone());
         }
         let any_permissive = match permissive.len() {

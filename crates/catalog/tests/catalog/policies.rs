@@ -41,6 +41,21 @@ const SCHEMA: &str = "
     ALTER TABLE members ENABLE ROW LEVEL SECURITY; ALTER TABLE teams ENABLE ROW LEVEL SECURITY;
     ALTER TABLE documents ENABLE ROW LEVEL SECURITY; ALTER TABLE invoices ENABLE ROW LEVEL SECURITY;
     ALTER TABLE checked ENABLE ROW LEVEL SECURITY; ALTER TABLE cyclic ENABLE ROW LEVEL SECURITY;
+    CREATE TABLE profiles (id uuid PRIMARY KEY, team_id int, rank varchar, is_banned boolean, teams int[]);
+    INSERT INTO profiles VALUES (make_id(0), 1, 'user', NULL, '{2}'), (make_id(1), 2, 'user', false, '{3, NULL}'),
+                                (make_id(2), NULL, 'admin', false, NULL);
+    CREATE TABLE boards (id int PRIMARY KEY, team_id int);
+    CREATE TABLE drafts (id int PRIMARY KEY, team_id int);
+    CREATE TABLE sheets (id int PRIMARY KEY, team_id int);
+    INSERT INTO boards SELECT n, nullif(n % 5, 0) FROM generate_series(1, 10) AS n;
+    CREATE POLICY team ON boards USING (team_id = (SELECT team_id FROM profiles WHERE id = auth.uid() LIMIT 1));
+    CREATE POLICY rank ON boards USING ((SELECT rank FROM profiles WHERE id = auth.uid()) IN ('admin', 'owner'));
+    CREATE POLICY teams ON boards USING (team_id = ANY ((SELECT teams FROM profiles WHERE id = auth.uid())::int[])
+        AND NOT (SELECT is_banned FROM profiles WHERE id = auth.uid()));
+    CREATE POLICY many_rows ON drafts USING (team_id = (SELECT team_id FROM members WHERE user_id = auth.uid() LIMIT 1));
+    CREATE POLICY missing_row ON sheets USING ((SELECT team_id FROM profiles WHERE id = auth.uid()) IS NULL);
+    ALTER TABLE boards ENABLE ROW LEVEL SECURITY; ALTER TABLE drafts ENABLE ROW LEVEL SECURITY;
+    ALTER TABLE sheets ENABLE ROW LEVEL SECURITY;
     GRANT USAGE ON SCHEMA auth TO member; GRANT SELECT ON ALL TABLES IN SCHEMA public TO member";
 
 /// Each returns integers, in a total order.
@@ -52,6 +67,8 @@ const QUERIES: &[&str] = &[
     "SELECT id FROM teams WHERE NOT EXISTS (SELECT FROM members WHERE team_id = teams.id) ORDER BY id",
     "SELECT id FROM teams WHERE id IN (SELECT team_id FROM documents WHERE id < 9) ORDER BY id",
     "SELECT id FROM invoices ORDER BY id",
+    "SELECT id FROM boards ORDER BY id",
+    "SELECT d.id, b.team_id FROM documents d JOIN boards b ON b.id = d.id ORDER BY d.id",
 ];
 
 #[tokio::test]
@@ -91,6 +108,8 @@ async fn queries_with_policies_equal_postgresql_and_other_policies_are_refused()
     for (role, sql, expected) in [
         ("member", "SELECT id FROM checked", "is_allowed"),
         ("member", "SELECT id FROM cyclic", "are recursive"),
+        ("member", "-- inputs: all\nSELECT id FROM drafts WHERE id = :auth_id", "scalar subquery"),
+        ("member", "-- inputs: all\nSELECT id FROM sheets WHERE id = :auth_id", "scalar subquery"),
         ("visitor", "SELECT id FROM documents", "let the role visitor read"),
         ("membr", "SELECT id FROM teams", "let the role membr read"),
     ] {

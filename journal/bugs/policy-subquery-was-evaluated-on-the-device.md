@@ -1,0 +1,16 @@
+# A policy's scalar subquery was evaluated on the device
+
+Found by the independent test of the operator's tools, by a model.
+
+**How it showed.** With a policy such as `(SELECT is_admin FROM profiles WHERE ...)`, `-- inputs:` and any other
+restriction of the table, the store had the rows that the policy hides.
+
+**Cause.** A condition with a scalar subquery runs on the device. `policy-exempted-too-many-tables.md` only withheld the
+table's exemption from the access check, which another claim then satisfied.
+
+**Fix.** A lookup of one column by a unique key becomes `EXISTS`, where a missing row cannot make the condition true, so
+the node applies it. Any other scalar subquery in a policy is refused.
+
+**Cost.** None at run time. Such a query gets a new plan, and no longer needs `-- inputs:`.
+
+**Tests.** `restricted_table_evaluates_policy_on_device.py`; `policies.rs` compares the rewrites with PostgreSQL.
