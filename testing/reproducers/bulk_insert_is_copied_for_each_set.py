@@ -9,9 +9,10 @@ Control: the inserted rows belong to another tenant.
 import time
 
 from harness import require_promise, run_reproducer
-from stress_support import get_peak_memory_mb, poll_until
+from stress_support import INPUT_FACTOR, get_peak_memory_mb, limit_memory, poll_until
 
 SET_COUNT = 60
+LAST_ID = 20_000 + 50_000 * INPUT_FACTOR
 LIMITS = {"view_memory_mb": 256, "set_memory_mb": 128, "push_memory_mb": 32}
 FORMULA_MB = (LIMITS["view_memory_mb"] + LIMITS["set_memory_mb"] + 1.5 * LIMITS["push_memory_mb"] + 2) * 4 / 3 + 1024
 SCHEMA = """
@@ -25,13 +26,14 @@ def check(cluster, has_trigger):
     cluster.start_database(SCHEMA)
     cluster.deploy_application(QUERIES, {})
     node = cluster.start_node(partition_count=2, **LIMITS)
+    limit_memory(node.process, FORMULA_MB)
     for index in range(SET_COUNT):
         device = cluster.open_device(token=cluster.create_token(1, f"user{index}"), options=["--result-row-count-max", "100"])
         device.subscribe("readings_since", start_id=index)
         device.wait_for_status("readings_since", "current")
         device.stop()
     initial_mb = get_peak_memory_mb(node.process)
-    cluster.run_sql(f"INSERT INTO readings SELECT n, {1 if has_trigger else 2}, repeat(md5(n::text), 32) FROM generate_series(20001, 70000) n")
+    cluster.run_sql(f"INSERT INTO readings SELECT n, {1 if has_trigger else 2}, repeat(md5(n::text), 32) FROM generate_series(20001, {LAST_ID}) n")
     poll_until(lambda: get_peak_memory_mb(node.process) > FORMULA_MB, 20)
     time.sleep(3)
     peak_mb = get_peak_memory_mb(node.process)

@@ -10,9 +10,9 @@ import signal
 import time
 
 from harness import require_promise, run_reproducer, wait_until
-from stress_support import get_peak_memory_mb
+from stress_support import INPUT_FACTOR, get_peak_memory_mb, limit_memory
 
-ROW_COUNT = 3000
+ROW_COUNT = 3000 * INPUT_FACTOR
 LIMITS = {"view_memory_mb": 256, "set_memory_mb": 128, "push_memory_mb": 32}
 FORMULA_MB = (LIMITS["view_memory_mb"] + LIMITS["set_memory_mb"] + 1.5 * LIMITS["push_memory_mb"] + 2) * 4 / 3 + 1024
 SCHEMA = f"""
@@ -27,6 +27,7 @@ def check(cluster, has_trigger):
     cluster.start_database(SCHEMA)
     cluster.deploy_application(QUERIES, {})
     relay_node = cluster.start_node(partition_count=2, **LIMITS)
+    limit_memory(relay_node.process, FORMULA_MB)
     device = cluster.open_device("newest")
     second_node = cluster.start_node(partition_count=2, **LIMITS)
     cluster.wait_for_value("SELECT count(*) FROM pg_replication_slots WHERE active", 1)
@@ -34,7 +35,7 @@ def check(cluster, has_trigger):
     if has_trigger:
         second_node.process.send_signal(signal.SIGSTOP)
     cluster.run_sql("".join(f"UPDATE attachments SET is_archived = true WHERE id / 100 = {index};" for index in range(ROW_COUNT // 100)))
-    wait_until(lambda: not device.find_difference("newest"), "the list has the last update", 90)
+    wait_until(lambda: not device.find_difference("newest"), "the list has the last update", 90 * INPUT_FACTOR)
     peak_mb = get_peak_memory_mb(relay_node.process)
     detail = f"the relay node's peak memory is {peak_mb} MB; the formula gives {FORMULA_MB:.0f} MB"
     require_promise(peak_mb <= FORMULA_MB, detail)

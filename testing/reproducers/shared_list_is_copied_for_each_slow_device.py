@@ -6,9 +6,9 @@ Control: the same devices reconnect, and only two open the list.
 """
 
 from harness import TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, require_promise, run_reproducer
-from stress_support import get_peak_memory_mb, poll_until
+from stress_support import INPUT_FACTOR, get_peak_memory_mb, limit_memory, poll_until
 
-DEVICE_COUNT = 80
+DEVICE_COUNT = 80 * INPUT_FACTOR
 LIMITS = {"view_memory_mb": 256, "set_memory_mb": 128, "push_memory_mb": 32}
 FORMULA_MB = (LIMITS["view_memory_mb"] + LIMITS["set_memory_mb"] + 1.5 * LIMITS["push_memory_mb"] + 3) * 4 / 3 + 1024
 SCHEMA = TICKET_SCHEMA + """
@@ -24,6 +24,7 @@ def check(cluster, has_trigger):
     cluster.start_database(SCHEMA)
     cluster.deploy_application(QUERIES, TICKET_MUTATIONS)
     node = cluster.start_node(partition_count=2, **LIMITS)
+    limit_memory(node.process, FORMULA_MB)
     devices = [cluster.open_device("next_tickets", token=cluster.create_token(1, f"user{index}")) for index in range(DEVICE_COUNT)]
     for device in devices:
         device.set_online(False)
