@@ -9,12 +9,19 @@ enough, because any outage ends one.
 
 **Cost.** Such a path takes about 15 s at first, and one more timeout every 10 minutes if the device reconnects.
 
-**Limit.** If only the device's datagrams are lost, the node's keep arriving for a while, so each connection lasts
-longer. An idle device had not fallen back after 90 s.
-`an_idle_device_replaces_a_connection_that_loses_only_upstream_traffic` is expected to fail. It shows on a simulated
-clock that unanswered heartbeats end no connection. With real QUIC, a stall of a busy machine could cause the fallback.
+**Loss in one direction.** If only the device's datagrams were lost, the node's kept arriving until its timeout of 60 s,
+and an idle device had not fallen back after 90 s. The device now closes a connection on which data arrives although its
+own has had no QUIC acknowledgement for 10 s, and falls back at once. An idle device sends a heartbeat every 15 s.
 
-**Test.** `quic_falls_back_if_udp_is_lost_after_every_handshake`.
+**Rejected.** A timeout for unanswered heartbeats, which an earlier test on a simulated clock expected. A node stops
+reading a connection while its queues are full, so every device of an overloaded node would have reconnected. QUIC
+acknowledges data that the node has not read. That test now uses real QUIC, and also requires the fallback.
+
+**Failed attempt.** Counting the received ACK frames. The node repeats its old ones in every packet. The check now watches
+the estimate of the round trip, which only a new acknowledgement changes.
+
+**Tests.** `quic_falls_back_if_udp_is_lost_after_every_handshake` and
+`an_idle_device_replaces_a_connection_that_loses_only_upstream_traffic`.
 
 A related lead was no bug: `last_error` names an expired certificate, a wrong name and an unknown issuer.
 `last_error_names_an_untrusted_certificate` checks the last on all three transports.

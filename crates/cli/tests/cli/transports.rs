@@ -39,6 +39,8 @@ struct Settings {
     delays_tcp: bool,
     drops_udp: bool,
     drops_udp_after_handshake: bool,
+    /// After the handshake. Unlike the other settings, it also applies to open sockets.
+    drops_outgoing_udp: bool,
     drops_answers: bool,
     proxy_port: Option<u16>,
 }
@@ -105,8 +107,10 @@ impl DatagramSocket for Socket {
         if self.settings.drops_udp || self.address != *self.network.address.borrow() {
             return Ok(());
         }
+        let is_lossy = self.settings.drops_udp_after_handshake
+            || self.network.settings.lock().unwrap().drops_outgoing_udp;
         // Only the datagrams of the handshake have a long header.
-        if self.settings.drops_udp_after_handshake && datagram[0] < 0x80 {
+        if is_lossy && datagram[0] < 0x80 {
             return Ok(());
         }
         self.network.packets.lock().unwrap().push(datagram.to_vec());
@@ -372,6 +376,18 @@ fn quic_falls_back_if_udp_is_lost_after_every_handshake() {
     });
     device.wait_for_verdicts();
     assert_eq!(cluster.run_sql(NOTE_COUNT_SQL), "2");
+}
+
+#[test]
+fn an_idle_device_replaces_a_connection_that_loses_only_upstream_traffic() {
+    let mut cluster = Cluster::start(0);
+    cluster.add_tls_node();
+    let device = Device::start(&cluster, Transport::Quic);
+    device.network.settings.lock().unwrap().drops_outgoing_udp = true;
+    wait_until("the device is current over TCP", || {
+        device.client.get_connection_timing().transport == Transport::Tls
+            && device.notes.get_result().status == QueryStatus::Current
+    });
 }
 
 #[test]

@@ -60,11 +60,12 @@ impl Task {
             None => connection.open_bi().await?,
         };
         let migration = self.start_migration(endpoint, host.to_owned(), port);
-        let monitor =
-            SilenceMonitor { network: self.network.clone(), read_time: self.read_time.clone() };
+        let mut monitor =
+            SilenceMonitor::new(self.network.clone(), self.read_time.clone(), connection);
         // The closure owns both, so that they end with the stream.
         let receiver = InspectReader::new(receiver, move |_: &[u8]| {
-            let _owned = (&migration, &monitor);
+            let _owned = &migration;
+            monitor.record_read();
         });
         Ok(Box::new(self.record_read_times(tokio::io::join(receiver, sender))))
     }

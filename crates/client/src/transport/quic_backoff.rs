@@ -12,6 +12,8 @@ use super::{Network, ReadTime};
 const SILENCE_DURATION_MIN: Duration = Duration::from_millis(2500);
 /// Any outage ends one connection in silence.
 const SILENT_CONNECTION_COUNT_MAX: u32 = 2;
+/// A node's transport acknowledges data at once, even if the node is too busy to read it.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 const BACKOFF_DURATION: Duration = Duration::from_secs(600);
 
 /// How many consecutive QUIC connections have ended in silence, and when the last one did.
@@ -28,14 +30,56 @@ impl QuicBackoff {
 
 /// Dropping it records the end of a QUIC connection.
 pub(super) struct SilenceMonitor {
-    pub network: Arc<Network>,
-    pub read_time: Arc<ReadTime>,
+    network: Arc<Network>,
+    read_time: Arc<ReadTime>,
+    connection: quinn::Connection,
+    /// At the first read after the last acknowledgement.
+    acknowledged_stats: quinn::ConnectionStats,
+    /// The first read at which later data had no acknowledgement.
+    unacknowledged_at: Option<Instant>,
+    is_upstream_lost: bool,
+}
+
+impl SilenceMonitor {
+    pub fn new(
+        network: Arc<Network>,
+        read_time: Arc<ReadTime>,
+        connection: quinn::Connection,
+    ) -> Self {
+        let (acknowledged_stats, unacknowledged_at, is_upstream_lost) = Default::default();
+        Self {
+            network,
+            read_time,
+            connection,
+            acknowledged_stats,
+            unacknowledged_at,
+            is_upstream_lost,
+        }
+    }
+
+    /// Closes the connection if the node's datagrams keep arriving, and the device's do not.
+    pub fn record_read(&mut self) {
+        let stats = self.connection.stats();
+        // A node repeats old acknowledgements in every packet. Only a new one changes this estimate.
+        if stats.path.rtt != self.acknowledged_stats.path.rtt {
+            (self.acknowledged_stats, self.unacknowledged_at) = (stats, None);
+        } else if stats.frame_tx.stream > self.acknowledged_stats.frame_tx.stream
+            && self.unacknowledged_at.get_or_insert_with(Instant::now).elapsed()
+                >= ACKNOWLEDGEMENT_TIMEOUT
+        {
+            self.is_upstream_lost = true;
+            self.connection.close(0u8.into(), b"no acknowledgement");
+        }
+    }
 }
 
 impl Drop for SilenceMonitor {
     fn drop(&mut self) {
         let mut state = self.network.quic_backoff.0.lock().unwrap_or_else(PoisonError::into_inner);
         let is_silent = self.read_time.get_instant().elapsed() >= SILENCE_DURATION_MIN;
-        *state = is_silent.then(|| (state.map_or(1, |(count, _)| count + 1), Instant::now()));
+        *state = match self.is_upstream_lost {
+            true => Some((SILENT_CONNECTION_COUNT_MAX, Instant::now())),
+            false => is_silent.then(|| (state.map_or(1, |(count, _)| count + 1), Instant::now())),
+        };
     }
 }

@@ -123,26 +123,6 @@ fn a_network_change_keeps_a_connection_that_works_and_replaces_a_silent_one_soon
     assert_eq!(script.links, [(id + 1, "ws://a".into())]);
 }
 
-/// QUIC falls back to TCP only after connections have ended. The node's own timeout is 60 s.
-#[test]
-#[should_panic(expected = "the connection is still open")]
-fn an_idle_device_replaces_a_connection_that_loses_only_upstream_traffic() {
-    let mut script = Script::start(&[("stock", &[])]);
-    let id = script.links[0].0;
-    for _ in 0..29 {
-        // A node that received the device's heartbeats would also send `ClockReading`.
-        script.receive(ServerMessage::Heartbeat);
-        script.advance_time(SECOND * 2);
-        if script.links.iter().all(|link| link.0 != id) {
-            return;
-        }
-    }
-    let heartbeats =
-        script.sent.iter().filter(|own| matches!(own, ClientMessage::Heartbeat { .. }));
-    assert!(heartbeats.count() >= 3);
-    panic!("the connection is still open after 58 s of unanswered heartbeats");
-}
-
 #[test]
 fn a_silent_node_makes_results_stale_and_is_replaced() {
     let mut script = Script::start(&[("stock", &[])]);
