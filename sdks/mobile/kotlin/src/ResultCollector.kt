@@ -42,9 +42,9 @@ internal class ResultCollector<R>(private val query: Query<R>, val subscription:
         }
     }
 
-    /** Returns the function that sends the changed result. */
+    /** Returns the function that sends the changed result. An exception of `createRow` ends only this flow. */
     fun prepareResult(change: CoreChange): () -> Unit {
-        val result = applyChange(query, rows, change)
+        val result = runCatching { applyChange(query, rows, change) }.getOrElse { error -> return { results.close(error) } }
         rows = result.rows
         return { results.trySend(result) }
     }
@@ -66,7 +66,8 @@ private class CollectorGroup {
                 val changes = callCore { takeChanges(collectors.map { it.subscription }) }
                 collectors.zip(changes) { collector, change -> change?.let(collector::prepareResult) }
             }
-            senders.forEach { it?.invoke() }
+            // An immediate dispatcher would resume each collector inside its send. This event loop queues them.
+            withContext(Dispatchers.Unconfined) { senders.forEach { it?.invoke() } }
         }
     }
 }
