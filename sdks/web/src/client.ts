@@ -441,6 +441,10 @@ export class Client {
       query.queryId = result?.queryId;
       if (result) this.setResult(query, replaceRows(query.result.rows, result));
       if (!error) return;
+      // The token lacks a claim that it had when the rows were confirmed.
+      if (error.code === 'invalid_arguments' && query.result.rows.length > 0) {
+        this.setResult(query, HIDDEN_RESULT);
+      }
       this.failQuery(query, error);
       if (this.lifetime.signal.aborted) return;
       if (this.queries.get(JSON.stringify(query.target)) !== query) return;
