@@ -231,6 +231,11 @@ impl Query {
         self.composed.as_ref().filter(|_| self.confirmed.is_none())
     }
 
+    /// Whether a node sends it a large set.
+    pub fn is_following_set(&self) -> bool {
+        self.working_set.is_some() && self.subscription.is_some()
+    }
+
     pub fn is_derived(&self) -> bool {
         self.target.as_ref().is_some_and(|target| target.plan.parent.is_some())
     }

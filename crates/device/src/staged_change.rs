@@ -21,6 +21,11 @@ impl StagedChange {
         Self { is_replacement, entries: BTreeMap::new(), digest, is_exhaustive }
     }
 
+    /// The bytes of the new entries.
+    pub fn get_size(&self) -> usize {
+        self.entries.values().flatten().map(Bytes::len).sum()
+    }
+
     pub fn to_entries_change(&self) -> EntriesChange {
         let (entries, is_exhaustive) =
             (self.entries.values().flatten().cloned().collect(), self.is_exhaustive);

@@ -13,7 +13,7 @@ use crate::error::ReceiveError;
 use crate::query::{Confirmed, Query};
 use crate::sets::ShownSet;
 use crate::staged_change::StagedChange;
-use crate::store::{CheckpointRecord, QueryWrite, RecordId, ReserveShare};
+use crate::store::{CheckpointRecord, QueryWrite, RecordId};
 use crate::write_log::WriteLog;
 use crate::{AppliedCheckpoint, Error, Event, MutationId, QueryId, Time};
 
@@ -198,13 +198,27 @@ impl Queries {
             query.subscription.iter_mut().for_each(|own| own.is_overdue = true);
         }
         staged.query_ids.retain(|&id| !self.extend_window(id, staged.watermark));
-        if let Err(error) = self.store_checkpoint(log, staged) {
-            self.fail_link(error.to_string(), Duration::ZERO);
-            self.recover_confirmed_store(&error);
-            if error == Error::StoreFull {
-                self.free_reserved_space(log, ReserveShare::Lists);
+        let get_size = |id: &QueryId| Some((self.by_id.get(id)?.get_staged()?.get_size(), *id));
+        let (sizes, watermark) =
+            (BTreeSet::from_iter(staged.query_ids.iter().filter_map(get_size)), staged.watermark);
+        match self.store_checkpoint(log, staged) {
+            // Only a new connection repeats verdicts that were not stored.
+            Err(Error::StoreFull) => {
+                let has_verdicts = log.get_verdicts().verified_id == watermark;
+                let largest_id = sizes.last().filter(|_| has_verdicts).map(|own| own.1);
+                self.recover_full_checkpoint(
+                    log,
+                    sizes.iter().map(|own| own.1).collect(),
+                    largest_id,
+                )
             }
-        } else if log.needs_new_connection() {
+            Err(error) => {
+                self.fail_link(error.to_string(), Duration::ZERO);
+                self.recover_confirmed_store(&error);
+            }
+            Ok(()) => {}
+        }
+        if self.connection.is_some() && log.needs_new_connection() {
             self.close_link();
         }
     }

@@ -3,21 +3,21 @@
 use std::time::Duration;
 
 use super::{Effect, Queries};
-use crate::Error;
+use crate::query::Query;
 use crate::store::{EvictionScope, ReserveShare};
 use crate::write_log::WriteLog;
+use crate::{Error, QueryId};
 
 /// Each attempt makes the node send a set's manifest again.
 const DOWNLOAD_BACKOFF_MAX: Duration = Duration::from_secs(60);
+/// A list must settle within 30 s once the disk has space.
+const LIST_BACKOFF_MAX: Duration = Duration::from_secs(20);
+const FULL_DISK_MESSAGE: &str = "the disk of the device is full";
 
 impl Queries {
     /// One step of filling the reserve. A large set is not written until the reserve is full.
     pub(super) fn advance_reserve(&mut self) -> Result<bool, Error> {
-        let is_following_set = || {
-            self.by_id
-                .values()
-                .any(|query| query.working_set.is_some() && query.subscription.is_some())
-        };
+        let is_following_set = || self.by_id.values().any(Query::is_following_set);
         if self.reserve.is_full() || !(self.is_reserve_due || is_following_set()) {
             return Ok(false);
         }
@@ -104,12 +104,44 @@ impl Queries {
         while self.reserve.add_block().is_ok_and(|is_added| is_added) {}
     }
 
+    /// A checkpoint of `query_ids` did not fit. Its largest change is that of `largest_id`, which
+    /// waits if nothing can give way, so that the other lists continue.
+    pub(super) fn recover_full_checkpoint(
+        &mut self,
+        log: &mut WriteLog,
+        query_ids: Vec<QueryId>,
+        largest_id: Option<QueryId>,
+    ) {
+        let file_size = self.store.get_file_size().ok();
+        let has_freed_space = self.free_reserved_space(log, ReserveShare::Lists);
+        let Some(id) = largest_id.filter(|id| self.by_id.contains_key(id)) else {
+            return self.fail_link(Error::StoreFull.to_string(), Duration::ZERO);
+        };
+        // The node assumes that the device has stored the changes of all of them.
+        for id in query_ids {
+            if self.by_id.contains_key(&id) {
+                self.end_subscription(id);
+            }
+        }
+        self.effects.push_back(Effect::Error(Error::StoreFull.to_string()));
+        // Only an eviction is certain progress: the reserve and the WALs free the same space repeatedly.
+        if self.store.get_file_size().ok() < file_size {
+            return;
+        }
+        self.schedule_retry(id, Duration::ZERO, LIST_BACKOFF_MAX);
+        if !has_freed_space && !self.is_eviction_deferred {
+            self.get_query(id).error = Some(FULL_DISK_MESSAGE.into());
+        }
+    }
+
     /// A task on a large set did not fit. The sets wait for space, and the lists continue.
     pub(super) fn pause_sets(&mut self, log: &mut WriteLog) {
-        let followed = self.by_id.iter().filter(|(_, query)| query.working_set.is_some());
+        let followed = self.by_id.iter().filter(|(_, query)| query.is_following_set());
         let ids: Vec<_> = followed.map(|(&id, _)| id).collect();
         // A download that gave way to its own next page would never end.
         let scope = match self.reserve.is_full() {
+            // Only the reserve or an index lacks space, and a closed set may be the next one shown.
+            _ if ids.is_empty() => EvictionScope::FreePages,
             true => EvictionScope::ClosedSets,
             false => EvictionScope::UnfinishedDownloads,
         };
@@ -124,7 +156,7 @@ impl Queries {
         for id in ids {
             self.end_subscription(id);
             if !is_evicted {
-                self.get_query(id).error = Some("the disk of the device is full".into());
+                self.get_query(id).error = Some(FULL_DISK_MESSAGE.into());
                 self.schedule_retry(id, Duration::from_secs(1), DOWNLOAD_BACKOFF_MAX);
             }
         }

@@ -19,6 +19,8 @@ const VACUUMED_PAGE_COUNT_MAX: u32 = 64;
 /// How much an eviction may delete. Each scope includes the earlier ones.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) enum EvictionScope {
+    /// No row, only space that is already unused.
+    FreePages = -1,
     ClosedSets = 0,
     UnfinishedDownloads = 1,
     /// Also the sets that are shown, and then the lists that maintenance has found closed.
@@ -47,7 +49,7 @@ impl ConfirmedStore {
         open_keys: &[&str],
         scope: EvictionScope,
     ) -> Result<Vec<Victim>, Error> {
-        let values = (encode_json(&open_keys), scope as u8);
+        let values = (encode_json(&open_keys), scope as i8);
         let list_ids = |sql| -> rusqlite::Result<Vec<i64>> {
             self.connection.prepare(sql)?.query_map(values.clone(), |row| row.get(0))?.collect()
         };
@@ -99,7 +101,7 @@ impl ConfirmedStore {
         }
     }
 
-    fn get_file_size(&self) -> Result<u64, Error> {
+    pub fn get_file_size(&self) -> Result<u64, Error> {
         let sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
         Ok(self.connection.query_row(sql, [], |row| row.get(0))?)
     }
