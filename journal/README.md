@@ -19,4 +19,4 @@ and "I" is a model. "By reading" means that a model inferred the statement from 
 | Writes | [Throughput](push-throughput.md), [verdicts](write-verdicts.md), [epochs](epoch-fence.md), [restores](restores.md) |
 | PostgreSQL | [Change stream](change-stream.md), [failover](database-failover.md), [schema changes](schema-changes.md), [rolling upgrade](rolling-upgrade.md) |
 | Test tools | [Fleet simulator](simulator.md), [many machines](many-machines.md), [seeding](seeding.md), [local clusters](local-clusters.md), [checker](checker.md), [its speed](checker-speed.md), [deterministic simulation](simulation.md), [promise check](promise-check.md), [the test run](test-run.md) |
-| Findings | [Fault tests](fault-tests.md), [stricter checks](strict-checks.md), [stricter simulation](strict-simulation.md), [what the checks may accept](check-review.md), [their exemptions](check-exemptions.md), [caveats](caveats.md), [costs that remain](remaining-costs.md), [outside check](outside-check.md), [the code against its dependencies' manuals](documentation-check.md) |
+| Findings | [Fault tests](fault-tests.md), [stricter checks](strict-checks.md), [stricter simulation](strict-simulation.md), [what the checks may accept](check-review.md), [their exemptions](check-exemptions.md), [caveats](caveats.md), [costs that remain](remaining-costs.md), [memory under a cap](memory-under-a-cap.md), [outside check](outside-check.md), [the code against its dependencies' manuals](documentation-check.md) |

@@ -9,4 +9,6 @@ trigger's `RAISE NOTICE` at the default level.
 
 **Fix.** Libraries log only warnings and errors, whatever `MUSTER_LOG` says.
 
+**Cost.** Libraries' debug logs are no longer available.
+
 **Test.** `debug_log_contains_rows.py`.

@@ -7,4 +7,6 @@ adding files. The failure was ignored, and the shell that cleans up after a cras
 
 **Fix.** The removal is repeated while it finds new files, for up to two minutes.
 
+**Cost.** An interrupt can take two minutes to end the simulator.
+
 **Test.** `directory_is_removed_while_files_are_still_being_added`. The run on several machines was not repeated.

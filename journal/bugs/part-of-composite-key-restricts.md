@@ -16,4 +16,4 @@ holds only for columns that are not a row's `id`.
 
 **Cost.** None at run time. Such definitions are refused, and deployed ones are suspended: `deployed-definitions-escape-a-stricter-check.md`.
 
-**Tests.** `part_of_composite_key_restricts.py`, `part_of_composite_key_in_join.py`, `access_proofs.rs`, and the generated definitions of `tenant_isolation.rs`.
+**Tests.** `part_of_composite_key_restricts.py`, `part_of_composite_key_in_join.py`, `access_proofs.rs`, and the generated definitions of `tenant_isolation.rs`, which fails when it is built into 5416902.

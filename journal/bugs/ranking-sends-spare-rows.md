@@ -9,6 +9,9 @@
 **Fix.** None. The ranking and "my open jobs, top 50" are the same SQL with other names. Without spare rows by default, every such list would shrink offline, and
 refusing both until they have `-- spare rows:` breaks nearly every application. `-- spare rows: 0` is the remedy for a ranking.
 
+Sending none while no deployed mutation writes the query's tables was worked out as far as `with_spare_counts`, and not built. An application update that adds the first
+such mutation, and is first used offline, would find its lists stored without spare rows, so they would shrink, which the manual promises that they do not.
+
 **Cost.** None.
 
 **Tests.** `ranking_sends_spare_rows.py` is expected to fail.

@@ -6,4 +6,6 @@
 
 **Fix.** Both waits also wait for the signal. After it, the last lines get 2 s to find a reader.
 
+**Cost.** Lines that nobody reads within those 2 s are dropped.
+
 **Test.** `unread_output_blocks_termination.py`.

@@ -9,4 +9,6 @@ Found by an independent test, by a model.
 **Fix.** Each poll completes with an error the URL's empty replies that no task of this process works on. That also
 covers a reply that could not be written.
 
+**Cost.** Not measured; it adds work only to the poll for requests.
+
 **Test.** `verify_waits_for_restarted_node.py`.

@@ -109,10 +109,18 @@ impl Database {
         self.inner.primary.borrow().database_id
     }
 
-    /// Opens a connection to the server that the change stream follows.
+    /// The host and port of the server that the change stream follows.
+    pub fn get_primary_address(&self) -> String {
+        self.inner.primary.borrow().endpoint.to_string()
+    }
+
+    /// Opens a connection to the server that the change stream follows, unless it is now a standby.
     pub async fn connect(&self) -> Result<Client, Error> {
         let endpoint = self.inner.primary.borrow().endpoint.clone();
-        Ok(self.inner.connector.open(&endpoint).await?.into_client())
+        let candidate = self.inner.connector.probe(&endpoint).await?;
+        let candidate =
+            candidate.ok_or_else(|| Error::NoPrimary(format!("{endpoint} is a standby")))?;
+        Ok(candidate.connection.into_client())
     }
 
     /// The deployed catalogs, oldest first. The value changes within a second of a deployment.

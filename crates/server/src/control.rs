@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_postgres::Client;
+use muster_postgres::{Client, Database};
 use tokio_postgres::Row;
 use tokio_postgres::types::{ToSql, Type};
 
@@ -42,15 +42,27 @@ pub(crate) async fn retry_until_available<T, F: Future<Output = Result<T, Server
     }
 }
 
+enum Target {
+    /// Whichever host of this URL is the primary.
+    Url(String),
+    /// The server that the node's change stream follows. Another host may be a deposed primary.
+    Followed(Database),
+}
+
 pub(crate) struct ControlConnection {
-    url: String,
+    target: Target,
     durability: Durability,
-    client: tokio::sync::Mutex<Option<Arc<Client>>>,
+    /// With the URL or the address at which it was opened.
+    client: tokio::sync::Mutex<Option<(String, Arc<Client>)>>,
 }
 
 impl ControlConnection {
     pub fn new(url: &str, durability: Durability) -> Self {
-        Self { url: url.to_owned(), durability, client: None.into() }
+        Self { target: Target::Url(url.to_owned()), durability, client: None.into() }
+    }
+
+    pub fn follow_stream(database: &Database, durability: Durability) -> Self {
+        Self { target: Target::Followed(database.clone()), durability, client: None.into() }
     }
 
     /// Concurrent calls are pipelined, and each is a transaction of its own.
@@ -76,15 +88,24 @@ impl ControlConnection {
 
     async fn get_client(&self) -> Result<Arc<Client>, ServerError> {
         let mut cached = self.client.lock().await;
-        if let Some(client) = cached.as_ref().filter(|client| !client.is_closed()) {
+        let address = match &self.target {
+            Target::Url(url) => url.clone(),
+            Target::Followed(database) => database.get_primary_address(),
+        };
+        if let Some((_, client)) =
+            cached.as_ref().filter(|(own, client)| *own == address && !client.is_closed())
+        {
             return Ok(client.clone());
         }
-        let client = muster_postgres::connect(&self.url).await?;
+        let client = match &self.target {
+            Target::Url(url) => muster_postgres::connect(url).await?,
+            Target::Followed(database) => database.connect().await?,
+        };
         let commit_mode = match self.durability {
             Durability::Disposable => "off",
             Durability::Replicated => "on",
         };
         client.batch_execute(&format!("{SETTINGS} SET synchronous_commit = {commit_mode}")).await?;
-        Ok(cached.insert(client.into()).clone())
+        Ok(cached.insert((address, client.into())).1.clone())
     }
 }

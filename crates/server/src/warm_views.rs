@@ -67,7 +67,7 @@ pub(crate) async fn wait_for_peer_prefetches(node: &Node) -> Result<(), ServerEr
 
 pub(crate) async fn keep_views_warm(node: Arc<Node>) {
     let mut exchange = HintExchange {
-        connection: ControlConnection::new(&node.config.database_url, Durability::Disposable),
+        connection: ControlConnection::follow_stream(&node.database, Durability::Disposable),
         node,
         reset_count: None,
         epoch: None,

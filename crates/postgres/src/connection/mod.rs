@@ -8,6 +8,7 @@ mod password_file;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -29,7 +30,9 @@ use self::parameters::Parameters;
 use crate::error::{Error, run_with_timeout};
 
 /// How long the other hosts may take to answer after one has claimed to be the primary.
-const PROBE_GRACE_PERIOD: Duration = Duration::from_millis(250);
+const PROBE_GRACE_PERIOD: Duration = Duration::from_secs(3);
+/// The same, if that primary has the newest timeline that is known.
+const KNOWN_TIMELINE_GRACE_PERIOD: Duration = Duration::from_millis(250);
 const STANDBY_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const APPLICATION_NAME: &str = "muster";
 /// A pooler refuses or drops this startup option. Muster's session settings and prepared statements
@@ -68,6 +71,8 @@ pub(crate) struct Candidate {
 pub(crate) struct Connector {
     configuration: Configuration,
     pub endpoints: Vec<Endpoint>,
+    /// That of the last primary that was chosen, or a higher one that a probe has seen since. 0 at first.
+    newest_timeline: AtomicU32,
 }
 
 impl Connector {
@@ -76,7 +81,8 @@ impl Connector {
         let parse = || {
             let parameters = Parameters::parse(url, |name| std::env::var(name).ok())?;
             let configuration = Configuration::new(&parameters, std::env::home_dir().as_deref())?;
-            Ok(Self { endpoints: configuration.list_endpoints(&parameters)?, configuration })
+            let endpoints = configuration.list_endpoints(&parameters)?;
+            Ok(Self { endpoints, configuration, newest_timeline: AtomicU32::new(0) })
         };
         parse().map_err(Error::InvalidUrl)
     }
@@ -153,6 +159,7 @@ impl Connector {
         };
         let mut probes: FuturesUnordered<_> =
             (0..self.endpoints.len()).map(|index| probe_after(index, Duration::ZERO)).collect();
+        let known_timeline = self.newest_timeline.load(Ordering::Relaxed);
         let mut best: Option<Candidate> = None;
         let mut answers = BTreeMap::new();
         let mut deadline = Instant::now() + 3 * self.configuration.connect_timeout;
@@ -163,7 +170,11 @@ impl Connector {
             let endpoint = &self.endpoints[index];
             let answer = match result {
                 Ok(Some(candidate)) => {
-                    deadline = deadline.min(Instant::now() + PROBE_GRACE_PERIOD);
+                    let grace_period = match (1..=candidate.timeline).contains(&known_timeline) {
+                        true => KNOWN_TIMELINE_GRACE_PERIOD,
+                        false => PROBE_GRACE_PERIOD,
+                    };
+                    deadline = deadline.min(Instant::now() + grace_period);
                     if best.as_ref().is_none_or(|best| candidate.timeline > best.timeline) {
                         best = Some(candidate);
                     }
@@ -178,7 +189,8 @@ impl Connector {
             };
             answers.insert(index, answer);
         }
-        best.ok_or_else(|| Error::NoPrimary(Vec::from_iter(answers.into_values()).join("; ")))
+        best.inspect(|own| self.newest_timeline.store(own.timeline, Ordering::Relaxed))
+            .ok_or_else(|| Error::NoPrimary(Vec::from_iter(answers.into_values()).join("; ")))
     }
 
     /// Returns `None` for a standby.
@@ -194,6 +206,7 @@ impl Connector {
             return Err(create_pooler_error(endpoint));
         }
         let timeline: Option<u32> = row.get(1);
+        self.newest_timeline.fetch_max(timeline.unwrap_or_default(), Ordering::Relaxed);
         Ok(timeline.map(|timeline| Candidate { endpoint: endpoint.clone(), timeline, connection }))
     }
 
