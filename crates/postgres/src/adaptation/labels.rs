@@ -93,7 +93,7 @@ fn list_columns(plan: &QueryPlan, enum_name: &QualifiedName) -> Vec<(QualifiedNa
     columns.map(|(table, column)| (table.name.clone(), column.name.clone())).collect()
 }
 
-fn list_block_exprs(block: &Block) -> Vec<&Expr> {
+pub(super) fn list_block_exprs(block: &Block) -> Vec<&Expr> {
     let mut exprs =
         Vec::from_iter(block.columns.iter().chain(&block.filter).chain(&block.distinct));
     exprs.extend(block.order.iter().map(|own| &own.expr));

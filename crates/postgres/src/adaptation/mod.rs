@@ -2,21 +2,24 @@
 
 mod collations;
 mod composed;
+mod earlier_plans;
 mod labels;
-mod left_joins;
 mod plans;
 mod policies;
 mod retyping;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use muster_plan::{Catalog, CompiledPolicies, DefinitionId, QualifiedName, QueryPlan, Type};
 use tokio::sync::watch;
 use tokio_postgres::Client;
 use tokio_postgres::types::Json;
 
 use self::collations::{CollationRequirement, CompiledCollation};
+pub(crate) use self::earlier_plans::COMPILER_VERSION;
+use self::earlier_plans::ReferenceCatalogs;
 use self::labels::LabelRequirement;
 use self::plans::DeviceColumns;
 use self::policies::Declarations;
@@ -39,7 +42,7 @@ pub(crate) struct Deployments {
 }
 
 impl Deployments {
-    /// Loads what has changed.
+    /// Loads what has changed, and logs each query that now fails because an earlier release compiled it.
     pub async fn refresh(&self, client: &Client) -> Result<(), Error> {
         let row = client.query_typed_one(VERSION_SQL, &[]).await?;
         let (deployed_ids, version): (Vec<&[u8]>, String) = (row.get(0), row.get(1));
@@ -47,10 +50,15 @@ impl Deployments {
         let is_current = catalogs.iter().map(|catalog| &catalog.id.0[..]).eq(deployed_ids);
         if !is_current {
             catalogs = load_catalogs(client).await?;
+            let references = ReferenceCatalogs::load(client, &catalogs).await?;
+            references.mark_literal_claims(client, &mut catalogs).await?;
         }
         if !is_current || self.adaptations.borrow().version != version {
             let mut adaptations = Adaptations::load(client, &catalogs, version).await?;
             adaptations.add_earlier_ids(&self.adaptations.borrow());
+            for problem in adaptations.warnings.difference(&self.adaptations.borrow().warnings) {
+                tracing::warn!("an old version of a query fails: {problem}");
+            }
             self.adaptations.send_replace(adaptations.into());
         }
         // Second, so that the fetches of a new catalog's queries find their requirements.
@@ -82,8 +90,10 @@ pub struct Adaptations {
     /// By the id of a deployed query: those of every catalog.
     device_columns: HashMap<DefinitionId, DeviceColumns>,
     enum_types: Vec<Type>,
-    /// The adapted queries that fail with [`left_joins::PROBLEM`].
-    miscompiled_ids: HashSet<DefinitionId>,
+    /// By the id of an adapted query: why [`earlier_plans`] fails it.
+    problems: HashMap<DefinitionId, String>,
+    /// The problems of the queries that are not retired.
+    warnings: BTreeSet<String>,
 }
 
 impl Adaptations {
@@ -109,6 +119,8 @@ impl Adaptations {
         let retired = client.query_one(sql, &[]).await?;
         let retired_ids: Vec<&[u8]> = retired.get(0);
         let declarations = policies::list_declarations(catalogs, &retired_ids);
+        let references = ReferenceCatalogs::load(client, catalogs).await?;
+        let get_facts = |name: &QualifiedName| Some(&tables.get(name)?.1);
         let mut adaptations = Self { version, declarations, ..Self::default() };
         for catalog in catalogs {
             for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
@@ -131,18 +143,20 @@ impl Adaptations {
                     adaptations.labels.entry(plan.id).or_default().extend(requirements);
                 }
             }
-            let Some(adapted) =
-                plans::adapt_catalog(catalog, &enum_types, &adaptations.device_columns, |name| {
-                    Some(&tables.get(name)?.1)
-                })
+            let problems = references.find_problems(catalog, &get_facts);
+            let columns = &adaptations.device_columns;
+            let Some(adapted) = plans::adapt_catalog(catalog, &problems, &enum_types, columns, get_facts)
             else {
                 continue;
             };
             let pairs = catalog.queries.iter().zip(&adapted.queries);
             for (deployed, plan) in pairs.filter(|(deployed, plan)| deployed.id != plan.id) {
                 adaptations.queries.insert(plan.id, (deployed.id, plan.clone()));
-                let is_miscompiled = plans::is_miscompiled(catalog, deployed);
-                adaptations.miscompiled_ids.extend(is_miscompiled.then_some(plan.id));
+                let Some(problem) = problems.get(plan.get_definition_name()) else { continue };
+                adaptations.problems.insert(plan.id, problem.clone());
+                if row.get(2) && !retired_ids.contains(&&deployed.id.0[..]) {
+                    adaptations.warnings.insert(problem.clone());
+                }
             }
             adaptations.catalogs.insert(catalog.id, adapted.into());
         }
@@ -154,7 +168,7 @@ impl Adaptations {
         self.earlier_ids.clone_from(&previous.earlier_ids);
         self.earlier_ids
             .extend(previous.queries.iter().map(|(id, (deployed, _))| (*id, *deployed)));
-        self.miscompiled_ids.extend(&previous.miscompiled_ids);
+        self.problems.extend(previous.problems.clone());
     }
 
     /// The version and the facts of table `name` when this was loaded.
@@ -201,10 +215,7 @@ impl Adaptations {
         check_source(plan, index, facts, self.find_declaration(plan, index).is_some())
             .and_then(|()| collations.try_for_each(|collation| collation.check(name, facts)))
             .and_then(|()| labels.try_for_each(|label| label.check(name, facts, &self.enum_types)))
-            .and_then(|()| match self.miscompiled_ids.contains(&plan.id) {
-                true => Err(left_joins::PROBLEM.into()),
-                false => Ok(()),
-            })
+            .and_then(|()| self.problems.get(&plan.id).cloned().map_or(Ok(()), Err))
             .map_err(|problem| Error::UnsupportedTable { table: name.to_string(), problem })?;
         if plans::is_outdated(plan, self.device_columns.get(&deployed_id), name, facts) {
             Err(Error::OutdatedPlan)

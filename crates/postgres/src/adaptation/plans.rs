@@ -13,7 +13,7 @@ use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::composed::{Widening, Widenings, widen_query};
-use super::left_joins;
+use super::earlier_plans::Problems;
 use super::retyping::{Retyper, TypeChange};
 use crate::schema::TableFacts;
 
@@ -36,16 +36,20 @@ struct Adaptation {
 /// Returns `None` if every plan of `catalog` is correct as it is. Its queries keep their order.
 pub(super) fn adapt_catalog<'a>(
     catalog: &Catalog,
+    problems: &Problems,
     enum_types: &[Type],
     device_columns: &HashMap<DefinitionId, DeviceColumns>,
     get_facts: impl Fn(&QualifiedName) -> Option<&'a TableFacts>,
 ) -> Option<Catalog> {
     let mut parents = HashMap::<DefinitionId, Adaptation>::default();
     for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
-        parents.insert(
-            plan.id,
-            adapt_query(plan, enum_types, device_columns.get(&plan.id), &get_facts),
-        );
+        let mut adaptation = adapt_query(plan, enum_types, device_columns.get(&plan.id), &get_facts);
+        // A right query of another catalog can have the same plan, so it fails under an id of its own.
+        if let Some(problem) = problems.get(plan.get_definition_name()) {
+            let adapted = adaptation.plan.get_or_insert_with(|| QueryPlan::clone(plan));
+            adapted.id = compute_id(&(adapted.id, problem));
+        }
+        parents.insert(plan.id, adaptation);
     }
     let adapt = |plan: &Arc<QueryPlan>| {
         let parent = &parents[&plan.parent.unwrap_or(plan.id)];
@@ -55,11 +59,7 @@ pub(super) fn adapt_catalog<'a>(
         };
         adapted.map_or_else(|| plan.clone(), Arc::new)
     };
-    let mut queries: Vec<_> = catalog.queries.iter().map(adapt).collect();
-    // Its parts can be those of the right plan too, so they fail under ids of their own.
-    for plan in queries.iter_mut().filter(|plan| is_miscompiled(catalog, plan)) {
-        Arc::make_mut(plan).id = compute_id(&(plan.id, left_joins::PROBLEM));
-    }
+    let queries: Vec<_> = catalog.queries.iter().map(adapt).collect();
     let composed_queries = Vec::from_iter(catalog.composed_queries.iter().map(|query| {
         Arc::new(adapt_composed_query(query, |name| {
             let plan = catalog.find_query(name).expect("a part is in its catalog");
@@ -79,12 +79,6 @@ pub(super) fn adapt_catalog<'a>(
         composed_queries,
         ..catalog.clone()
     })
-}
-
-/// Whether `plan` is a part of a composed query of `catalog` that must not be served.
-pub(super) fn is_miscompiled(catalog: &Catalog, plan: &QueryPlan) -> bool {
-    let query = catalog.find_composed_query(plan.get_definition_name());
-    query.is_some_and(|own| left_joins::is_miscompiled(catalog, own))
 }
 
 /// `find_part` returns the deployed plan with a name, and its adaptation.

@@ -11,6 +11,7 @@ use super::{
     BEGIN_SQL, OWNERSHIP_SQL, PUBLICATION_SQL, RECORD_SQL, change_schema, create_migration_sql,
     migrate_with_subscribers, read_version,
 };
+use crate::adaptation::{COMPILER_VERSION, Deployments};
 use crate::error::Error;
 use crate::procedures::{create_push_sql, create_push_upgrade_sql};
 use crate::sql::has_sql_expression;
@@ -48,7 +49,8 @@ pub async fn deploy_with_decisions(
             "this role cannot create event triggers, so nodes poll for DDL every second"
         );
     }
-    Ok(())
+    // It warns of the old queries that nodes will fail.
+    Deployments::default().refresh(client).await
 }
 
 /// The script that does what [`deploy_with_decisions`] would, for an administrator to review and run.
@@ -109,11 +111,12 @@ fn create_catalog_sql(
     decisions: &[(DefinitionId, Decision)],
 ) -> String {
     format!(
-        "{}\n{}{}INSERT INTO muster.catalogs (id, deployment, deployed_at, content)\n\
-         SELECT decode('{:016x}', 'hex'), coalesce(max(deployment), 0) + 1, now(), {}\n\
+        "{}\n{}{}INSERT INTO muster.catalogs (id, deployment, deployed_at, compiler_version, content)\n\
+         SELECT decode('{:016x}', 'hex'), coalesce(max(deployment), 0) + 1, now(), {COMPILER_VERSION}, {}\n\
          FROM muster.catalogs\n\
          ON CONFLICT (id) DO UPDATE SET deployment = excluded.deployment, deployed_at = now(),\n    \
-             collations = excluded.collations, search_path = excluded.search_path;\n\
+             collations = excluded.collations, search_path = excluded.search_path,\n    \
+             compiler_version = excluded.compiler_version;\n\
          SELECT muster.accept_load(), muster.record_policy_texts();\n\
          SELECT muster.advance_clock() WHERE EXISTS (SELECT FROM muster.clock WHERE instant = '-infinity');\n\n{OWNERSHIP_SQL}\n{RECORD_SQL}",
         create_push_sql(catalog),

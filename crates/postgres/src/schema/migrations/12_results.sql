@@ -1,3 +1,6 @@
+-- NULL for the catalogs of earlier releases, some of whose plans do not mean what their SQL does.
+ALTER TABLE muster.catalogs ADD compiler_version integer;
+
 -- Search paths ------------------------------------------------------------------------------------
 
 -- The schemas in which the deployment resolved names. The nodes call its functions with them.

@@ -1,0 +1,177 @@
+//! The ambiguous expressions of a plan.
+
+use muster_plan::{Expr, Function, QueryPlan, SqlCall, TemplatePart, Type, Value, rewrite_leaves};
+
+use super::Construct;
+
+pub(super) const ROW_TEXT: &str = "the JSON text of a row or of an array";
+
+pub(super) fn list_ambiguities(plan: &QueryPlan) -> Vec<Construct> {
+    let mut constructs = Vec::new();
+    let conditions = plan.sources.iter().flat_map(|own| own.filter.iter().chain(&own.residual));
+    let fields = plan.fields.iter().map(|field| (&field.expr, Some(&field.name)));
+    for (root, name) in conditions.map(|own| (own, None)).chain(fields) {
+        root.visit(&mut |expr| {
+            let is_condition = || (name.is_none() && expr == root) || is_condition_in(root, expr);
+            if let Some(description) = describe_ambiguity(plan, expr, is_condition)
+                && !is_generated(plan, expr)
+            {
+                let name = name.filter(|own| !plan.is_part() && !own.starts_with('#'));
+                let fingerprint = format!("{name:?} {}", format_fingerprint(plan, expr));
+                constructs.push(Construct { description, fingerprint });
+            }
+        });
+    }
+    constructs
+}
+
+/// Whether `expr` is part of a generated column. PostgreSQL has printed that with all its parentheses
+/// and casts, and each fetch checks its type.
+pub(super) fn is_generated(plan: &QueryPlan, expr: &Expr) -> bool {
+    plan.generated_columns.iter().any(|column| column.expr.contains(|own| own == expr))
+}
+
+/// See [`Construct::fingerprint`].
+pub(super) fn format_fingerprint(plan: &QueryPlan, expr: &Expr) -> String {
+    let mut expr = expr.clone();
+    rewrite_leaves(&mut expr, &mut |leaf| {
+        let name = match leaf {
+            Expr::Column(own) => {
+                let table = &plan.sources[own.source].table;
+                format!("{}.{}", table.name, table.columns[own.column].name)
+            }
+            Expr::Parameter(index) => plan.parameters[*index].get_sql_name(),
+            Expr::Exists(source) => plan.sources[*source].table.name.to_string(),
+            _ => return,
+        };
+        *leaf = Expr::Literal(Value::Text(name.into()), Type::Bytes);
+    });
+    format!("{expr:?}")
+}
+
+fn describe_ambiguity(
+    plan: &QueryPlan,
+    expr: &Expr,
+    is_condition: impl Fn() -> bool,
+) -> Option<&'static str> {
+    let has_operator = |own: &Expr, name: &str| find_operator(own).is_some_and(|own| own.0 == name);
+    let is_regrouped = match find_operator(expr) {
+        Some(("-", [operand])) => has_operator(operand, "^"),
+        Some(("+" | "-", [left, _])) => ends_with_prefix_operator(left),
+        // PostgreSQL's grouping gives a text, so it has refused that SQL as a condition.
+        Some(("~" | "~*" | "!~" | "!~*", [_, right])) => {
+            has_operator(right, "||") && !is_condition()
+        }
+        _ => false,
+    };
+    let has_type = |call: &SqlCall, predicate: fn(&Type) -> bool| {
+        iter_typed_arguments(call).any(|(_, own)| predicate(own.get_scalar_type()))
+    };
+    Some(match expr {
+        _ if is_regrouped => "the precedence of two operators",
+        _ if reads_json_text(expr) && expr.contains(is_json_object) => ROW_TEXT,
+        _ if may_merge_columns(plan, expr) => "a USING column that has two types",
+        Expr::Sql(call)
+            if &*call.name == SqlCall::CAST
+                && ["character(1)", "bit(1)"].iter().any(|own| has_template_text(call, own)) =>
+        {
+            "a cast to \"char\" or \"bit\""
+        }
+        Expr::Sql(call)
+            if has_type(call, |own| matches!(own, Type::Char(_)))
+                && has_type(call, |own| matches!(own, Type::Text(_)))
+                && !["concat", "format", "json"].iter().any(|own| call.name.starts_with(own)) =>
+        {
+            "a char(n) beside a varchar"
+        }
+        _ => return None,
+    })
+}
+
+/// The arguments that are not constants in the template.
+pub(super) fn iter_typed_arguments(call: &SqlCall) -> impl Iterator<Item = (&Expr, &Type)> {
+    call.template.iter().filter_map(|part| match *part {
+        TemplatePart::Argument(index) => Some((&call.arguments[index], &call.argument_types[index])),
+        TemplatePart::Text(_) => None,
+    })
+}
+
+pub(super) fn has_template_text(call: &SqlCall, expected: &str) -> bool {
+    call.template.iter().any(|own| matches!(own, TemplatePart::Text(text) if text.contains(expected)))
+}
+
+/// Whether the result of `expr` depends on the whitespace in a `json` operand.
+pub(super) fn reads_json_text(expr: &Expr) -> bool {
+    let (operand_types, result_type) = match expr {
+        Expr::Cast { from, to, .. } => (std::slice::from_ref(from), to),
+        Expr::Sql(call) => (call.argument_types.as_slice(), &call.result_type),
+        _ => return false,
+    };
+    operand_types.iter().any(|own| *own.get_scalar_type() == Type::Json)
+        && !matches!(result_type.get_scalar_type(), Type::Json | Type::Jsonb)
+}
+
+/// The release built the JSON of a whole row with this function.
+pub(super) fn is_json_object(expr: &Expr) -> bool {
+    matches!(expr, Expr::Sql(call) if &*call.name == "json_build_object")
+}
+
+/// The name and the operands of the operator below the casts of `expr`. The name is empty for a
+/// built-in operator that no ambiguity depends on.
+fn find_operator(expr: &Expr) -> Option<(&str, &[Expr])> {
+    match expr {
+        Expr::Cast { operand, .. } => find_operator(operand),
+        Expr::Sql(call) if !call.name.contains(char::is_alphanumeric) => {
+            Some((&call.name, &call.arguments))
+        }
+        Expr::Call { function, arguments, .. } => match function {
+            Function::Add => Some(("+", arguments)),
+            Function::Subtract | Function::Negate => Some(("-", arguments)),
+            Function::Concatenate => Some(("||", arguments)),
+            Function::Multiply | Function::Divide | Function::Modulo => Some(("", arguments)),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// Whether the text of `expr` can end with the operand of an operator such as `@`, which in
+/// PostgreSQL also takes a following sum.
+fn ends_with_prefix_operator(expr: &Expr) -> bool {
+    match find_operator(expr) {
+        Some((name, [_])) if name != "+" && name != "-" => true,
+        Some((_, [.., last])) => ends_with_prefix_operator(last),
+        _ => false,
+    }
+}
+
+/// Whether the operation of `root` that has `expr` as an operand requires it to be boolean.
+fn is_condition_in(root: &Expr, expr: &Expr) -> bool {
+    let is_own = |operand: &Expr| std::ptr::eq(operand, expr);
+    root.contains(|parent| match parent {
+        Expr::Not(operand) => is_own(operand),
+        Expr::And(operands) | Expr::Or(operands) => operands.iter().any(is_own),
+        Expr::Case { branches, .. } => branches.iter().any(|(condition, _)| is_own(condition)),
+        _ => false,
+    })
+}
+
+/// Whether `expr` equates two columns of one name, and the plan also reads the one that it converts.
+fn may_merge_columns(plan: &QueryPlan, expr: &Expr) -> bool {
+    let (left, right) = match expr {
+        Expr::Sql(call) if &*call.name == "=" => (&call.arguments[0], &call.arguments[1]),
+        _ => match expr.iter_equal_sides().next() {
+            Some((Expr::Cast { operand, .. }, Expr::Cast { operand: right, .. })) => {
+                (&**operand, &**right)
+            }
+            Some((Expr::Cast { operand, .. }, right)) => (&**operand, right),
+            _ => return false,
+        },
+    };
+    let (Expr::Column(first), Expr::Column(second)) = (left, right) else { return false };
+    let [first, second] =
+        [first, second].map(|own| &plan.sources[own.source].table.columns[own.column]);
+    first.name == second.name
+        && first.value_type.strip_modifier() != second.value_type.strip_modifier()
+        && plan.iter_expressions().any(|root| root != expr && root.contains(|own| own == left))
+}

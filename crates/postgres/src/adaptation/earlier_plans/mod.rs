@@ -1,0 +1,128 @@
+//! Finds the queries that release 5416902 may have compiled to another meaning than their SQL has.
+//!
+//! A catalog has no SQL, and most wrong plans are the right ones for other SQL. Such an *ambiguous*
+//! construct is served only if a deployment with today's compiler has it in a query of the same name.
+//! A construct that the release *omitted* shows only in such a deployment.
+
+mod blocks;
+mod expressions;
+mod left_joins;
+mod omissions;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use muster_plan::{Catalog, DefinitionId, Parameter, QualifiedName, QueryPlan, quote_literal};
+use tokio_postgres::Client;
+
+use crate::error::Error;
+use crate::schema::TableFacts;
+
+/// The value of `muster.catalogs.compiler_version` for the catalogs that this version deploys.
+pub(crate) const COMPILER_VERSION: i32 = 1;
+
+/// A part of a query's plans.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Construct {
+    /// A noun phrase for the error message.
+    description: &'static str,
+    /// It does not depend on the numbering of sources, columns and parameters.
+    fingerprint: String,
+}
+
+/// Why a query must fail, by the name of its definition.
+pub(super) type Problems = BTreeMap<String, String>;
+
+/// The catalogs that today's compiler has deployed, oldest first.
+pub(super) struct ReferenceCatalogs(Vec<Arc<Catalog>>);
+
+impl ReferenceCatalogs {
+    pub async fn load(client: &Client, catalogs: &[Arc<Catalog>]) -> Result<Self, Error> {
+        let sql = "SELECT ARRAY(SELECT id FROM muster.catalogs WHERE compiler_version >= $1)";
+        let row = client.query_one(sql, &[&COMPILER_VERSION]).await?;
+        let ids: Vec<&[u8]> = row.get(0);
+        Ok(Self(catalogs.iter().filter(|own| ids.contains(&&own.id.0[..])).cloned().collect()))
+    }
+
+    fn has_catalog(&self, id: DefinitionId) -> bool {
+        self.0.iter().any(|own| own.id == id)
+    }
+
+    pub fn find_problems<'a>(
+        &self,
+        catalog: &Catalog,
+        get_facts: &impl Fn(&QualifiedName) -> Option<&'a TableFacts>,
+    ) -> Problems {
+        let mut problems = Problems::new();
+        if self.has_catalog(catalog.id) {
+            return problems;
+        }
+        let plans = catalog.queries.iter().map(|plan| (plan.get_definition_name(), plan));
+        for (name, plan) in BTreeMap::from_iter(plans) {
+            let confirmed =
+                BTreeSet::from_iter(self.0.iter().flat_map(|own| list_ambiguities(own, name)));
+            let ambiguity =
+                list_ambiguities(catalog, name).into_iter().find(|own| !confirmed.contains(own));
+            let description = ambiguity.map(|own| own.description).or_else(|| {
+                let reference = self.0.iter().find(|own| own.has_query(name))?;
+                omissions::find_omission(catalog, reference, name, get_facts)
+            });
+            let Some(description) = description else { continue };
+            // A node never sees a derived query, so its parent fails.
+            let parent = catalog.queries.iter().find(|own| Some(own.id) == plan.parent);
+            let problem = format!(
+                "an earlier version of Muster may have miscompiled {description} in the query \
+                 {name}; run muster deploy with its SQL, and upgrade the application if this remains"
+            );
+            problems.insert(parent.map_or(name, |own| &own.name).into(), problem);
+        }
+        problems
+    }
+
+    /// Sets [`Parameter::has_literal_dots`] in the other `catalogs`, whose plans lack it.
+    pub async fn mark_literal_claims(
+        &self,
+        client: &Client,
+        catalogs: &mut [Arc<Catalog>],
+    ) -> Result<(), Error> {
+        let sql = "SELECT schema_name, table_name, unnest(conditions) FROM muster.policy_texts";
+        let policies = client.query(sql, &[]).await?;
+        let is_literal = |catalog: &Catalog, plan: &QueryPlan, claim: &Parameter| {
+            let name = plan.get_definition_name();
+            let literals = [claim.name.to_string(), format!("request.jwt.claim.{}", claim.name)];
+            let is_in_policy = policies.iter().any(|row| {
+                let table = QualifiedName::new(row.get(0), row.get(1));
+                literals.iter().any(|own| row.get::<_, &str>(2).contains(&quote_literal(own)))
+                    && (catalog.iter_parts(name))
+                        .flat_map(|part| catalog.iter_secured_tables(&part.name, &table))
+                        .any(|own| own.compiled.is_some())
+            });
+            // The query's own SQL can read the token as a policy does.
+            let reference = self.0.iter().find_map(|own| own.iter_parts(name).next());
+            let mut parameters = reference.iter().flat_map(|own| &own.parameters);
+            is_in_policy || parameters.any(|own| own.has_literal_dots && own.name == claim.name)
+        };
+        for catalog in catalogs.iter_mut().filter(|own| !self.has_catalog(own.id)) {
+            let original = catalog.clone();
+            for (plan_index, plan) in original.queries.iter().enumerate() {
+                for (index, own) in plan.parameters.iter().enumerate() {
+                    if own.is_claim && own.name.contains('.') && is_literal(&original, plan, own) {
+                        let plan = Arc::make_mut(&mut Arc::make_mut(catalog).queries[plan_index]);
+                        plan.parameters[index].has_literal_dots = true;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The ambiguous constructs of the query `name`.
+fn list_ambiguities(catalog: &Catalog, name: &str) -> Vec<Construct> {
+    let plans = catalog.iter_parts(name);
+    let mut constructs = Vec::from_iter(plans.flat_map(|own| expressions::list_ambiguities(own)));
+    if let Some(query) = catalog.find_composed_query(name) {
+        constructs.extend(blocks::list_ambiguities(catalog, query));
+    }
+    constructs
+}

@@ -1,0 +1,109 @@
+//! The constructs that release 5416902 left out of a plan without a trace.
+
+use std::collections::BTreeSet;
+
+use muster_plan::{Catalog, Column, Expr, GroupValue, Output, QualifiedName, QueryPlan, SqlCall, Type};
+
+use super::Construct;
+use super::expressions::{format_fingerprint, has_template_text, is_generated, iter_typed_arguments};
+use crate::schema::TableFacts;
+
+/// Describes a construct that the query `name` has in `reference`, and lacks in `catalog`.
+pub(super) fn find_omission<'a>(
+    catalog: &Catalog,
+    reference: &Catalog,
+    name: &str,
+    get_facts: &impl Fn(&QualifiedName) -> Option<&'a TableFacts>,
+) -> Option<&'static str> {
+    let get_column_facts =
+        |table: &QualifiedName, column: &Column| get_facts(table)?.columns.get(&column.name);
+    let sources = catalog.queries.iter().flat_map(|plan| &plan.sources);
+    let planned = sources.flat_map(|own| own.table.columns.iter().map(|column| (&own.table.name, column)));
+    let (mut widened, mut nullable) = (Vec::new(), Vec::new());
+    for (table, column) in planned {
+        let Some(facts) = get_column_facts(table, column) else { continue };
+        if facts.type_description.to_type() != column.value_type {
+            widened.push((table, &column.name, &column.value_type));
+        }
+        if facts.is_nullable && !column.is_nullable {
+            nullable.push((table, &column.name));
+        }
+    }
+    let list_constructs = |catalog: &Catalog| {
+        let mut constructs = BTreeSet::new();
+        for plan in catalog.iter_parts(name) {
+            let mut add_construct = |expr: &Expr| {
+                if let Expr::Cast { operand, to, .. } = expr
+                    && !to.get_scalar_type().is_integer()
+                    && let Some((table, column)) = find_column(catalog, plan, operand)
+                    && widened.contains(&(table, &column.name, to))
+                {
+                    let description = "a cast of a column that has since been widened";
+                    let fingerprint = format_fingerprint(plan, operand);
+                    constructs.insert(Construct { description, fingerprint });
+                } else if let Some(description) = describe_call(expr) {
+                    let fingerprint = format_fingerprint(plan, expr);
+                    constructs.insert(Construct { description, fingerprint });
+                }
+            };
+            for root in plan.iter_expressions() {
+                root.visit(&mut |expr| if !is_generated(plan, expr) { add_construct(expr) });
+            }
+            for operand in list_counted_values(plan).into_iter().filter(|_| plan.parent.is_some()) {
+                let column = find_column(catalog, plan, operand);
+                if column.is_some_and(|(table, own)| nullable.contains(&(table, &own.name))) {
+                    let description = "the count of a column that can now be NULL";
+                    let fingerprint = format_fingerprint(plan, operand);
+                    constructs.insert(Construct { description, fingerprint });
+                }
+            }
+        }
+        constructs
+    };
+    list_constructs(reference).difference(&list_constructs(catalog)).next().map(|own| own.description)
+}
+
+fn describe_call(expr: &Expr) -> Option<&'static str> {
+    use Type::{Interval, Time, Timestamp, TimestampTz};
+    let Expr::Sql(call) = expr else { return None };
+    let is_text_constant = |own| matches!(own, (&Expr::Literal(..), &Type::Text(_)));
+    // Only a name that is not built in is qualified.
+    if &*call.name == SqlCall::CAST
+        && matches!(call.result_type.get_scalar_type(), Interval | Time | Timestamp | TimestampTz)
+        && has_template_text(call, ".")
+    {
+        return Some("a cast to a domain with a time precision");
+    }
+    (call.argument_types.iter().any(Type::is_citext) && iter_typed_arguments(call).any(is_text_constant))
+        .then_some("a subquery's text beside a citext")
+}
+
+/// The column of a table that `expr` consists of, also through the parent of a derived `plan`.
+fn find_column<'a>(
+    catalog: &'a Catalog,
+    plan: &'a QueryPlan,
+    expr: &Expr,
+) -> Option<(&'a QualifiedName, &'a Column)> {
+    let Expr::Column(own) = expr else { return None };
+    let table = &plan.sources[own.source].table;
+    match catalog.queries.iter().find(|other| Some(other.id) == plan.parent) {
+        Some(parent) => find_column(catalog, parent, &parent.fields[own.column].expr),
+        None => Some((&table.name, &table.columns[own.column])),
+    }
+}
+
+/// The argument of each `count(value)` of `plan` that tests it for NULL.
+fn list_counted_values(plan: &QueryPlan) -> Vec<&Expr> {
+    let Output::Groups { columns, .. } = &plan.output else { return Vec::new() };
+    let values = columns.iter().filter_map(|column| {
+        let GroupValue::CountIf(index) = column.value else { return None };
+        let condition = match &plan.fields[index].expr {
+            Expr::And(operands) => operands.first()?,
+            other => other,
+        };
+        let Expr::Not(test) = condition else { return None };
+        let Expr::IsNull(value) = &**test else { return None };
+        Some(&**value)
+    });
+    values.collect()
+}
