@@ -1,4 +1,4 @@
-"""A CASE whose condition is an aggregate does not protect a cast, so the query fails where PostgreSQL has a result.
+"""A CASE whose condition is an aggregate protects a cast, and the query fails once the cast is needed.
 
 Control: every code is a number.
 """
@@ -16,6 +16,11 @@ def check(cluster, has_trigger):
     device = start_device(cluster, "user1", owner_id=1)
     result = fetch_result(device, "numbers")
     require_promise(result["rows"] == device.get_expected_rows("numbers"), f"PostgreSQL has a row, and the status is {result['status']}")
+    if has_trigger:
+        cluster.run_sql("INSERT INTO items VALUES (2, 1, 'x')")
+        device.wait_for_status("numbers", "error")
+        cluster.run_sql("UPDATE items SET code = '7'")
+        device.wait_until_settled()
 
 
-run_reproducer(check, known_failure="PostgreSQL has a row, and the status is error")
+run_reproducer(check)

@@ -30,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise(result["status"] == "current", f"muster check and muster deploy succeed, and {result.get('message')}")
 
 
-run_reproducer(check, known_failure="is suspended until it is deployed again")
+run_reproducer(check)

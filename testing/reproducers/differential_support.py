@@ -161,11 +161,21 @@ def deploy_accepted_queries(cluster, statements):
     return queries, refusals
 
 
-def compare_queries(cluster, statements, seed, round_count, refusal_count_max=0):
+def start_filled_database(cluster, generator=None, initdb_options=()):
+    generator = generator or random.Random(1)
+    cluster.start_database(SCHEMA, initdb_options, timezone="America/New_York", jit="off")
+    cluster.run_sql("".join(create_insert(generator, table, key) for table, count in KEY_COUNTS.items() for key in range(1, count)))
+
+
+def run_query(session, sql):
+    """`session` has run RUN_QUERY_SQL."""
+    return parse_json(session.run_sql(f"SELECT pg_temp.run_query({format_literal(sql.lstrip('!'))})"))
+
+
+def compare_queries(cluster, statements, seed, round_count, refusal_count_max=0, initdb_options=()):
     """Requires PostgreSQL's result for each of `statements` in each round. The order counts if a statement starts with "!"."""
     generator = random.Random(seed)
-    cluster.start_database(SCHEMA, timezone="America/New_York", jit="off")
-    cluster.run_sql("".join(create_insert(generator, table, key) for table, count in KEY_COUNTS.items() for key in range(1, count)))
+    start_filled_database(cluster, generator, initdb_options)
     queries, refusals = deploy_accepted_queries(cluster, statements)
     require_promise(len(refusals) <= refusal_count_max, f"muster check refused {len(refusals)} queries: " + "\n".join(refusals))
     cluster.start_node(has_proxy=False, audit_interval_ms=0)
@@ -178,7 +188,7 @@ def compare_queries(cluster, statements, seed, round_count, refusal_count_max=0)
     session = cluster.database.open_session()
     session.run_sql(RUN_QUERY_SQL)
     for round_index in range(round_count):
-        expected = {name: parse_json(session.run_sql(f"SELECT pg_temp.run_query({format_literal(sql.lstrip('!'))})")) for name, sql in queries.items()}
+        expected = {name: run_query(session, sql) for name, sql in queries.items()}
         errors = [f"{queries[name]}: {rows}" for name, rows in expected.items() if isinstance(rows, str)]
         assert not errors, errors
         deadline = time.monotonic() + SETTLE_TIMEOUT_S

@@ -32,4 +32,4 @@ def check(cluster, has_trigger):
                     "the result shows the pseudonym, and the store contains members.legal_name")
 
 
-run_reproducer(check, known_failure="the store contains members.legal_name")
+run_reproducer(check)

@@ -1,12 +1,11 @@
-"""A query that the last release compiled wrongly, such as `-a ^ 2`, stays `current` and wrong until it is deployed again.
-
-A catalog has no SQL, and that plan is the right one for `-(a ^ 2)`, so a node cannot recognize it.
+"""A query that the last release compiled wrongly, such as `-a ^ 2`, is never `current` and wrong.
 
 Control: the new version deploys the query.
 """
 
 import os
 
+from access_support import fetch_result
 from database_support import require_no_wrong_current_result
 from harness import run_command, run_reproducer
 
@@ -21,9 +20,8 @@ def check(cluster, has_trigger):
     run_command(program, "deploy", cluster.write_application(QUERIES, {}), "--database-url", cluster.database.url)
     cluster.start_node()
     device = cluster.open_device()
-    device.subscribe("squares")
-    device.wait_for_status("squares", "current")
+    assert fetch_result(device, "squares")["status"] == "current" or has_trigger
     require_no_wrong_current_result(device, delay_s=0)
 
 
-run_reproducer(check, known_failure="squares is current")
+run_reproducer(check)

@@ -30,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise(rows == ([] if has_trigger else [{"id": 1}]), f"the list is {rows}")
 
 
-run_reproducer(check, known_failure="the list is [{'id': 1}]")
+run_reproducer(check)

@@ -1,4 +1,4 @@
-"""A column of `USING` has the type of its left table, and not the common type of both.
+"""A column of `USING` has the common type of its two sides.
 
 Control: the query names the right table's column.
 """
@@ -17,7 +17,7 @@ INSERT INTO rates VALUES (1, 3);
 def check(cluster, has_trigger):
     column = "hours" if has_trigger else "rates.hours"
     sql = f"SELECT id, ({column} / 2)::text AS half FROM jobs JOIN rates USING (owner_id, hours) WHERE owner_id = :auth_owner_id"
-    return check_queries(cluster, SCHEMA, {"halves": sql}, has_trigger)
+    return check_queries(cluster, SCHEMA, {"halves": sql}, has_trigger=False, is_error_allowed=False)
 
 
-run_reproducer(check, known_failure="halves is current")
+run_reproducer(check)

@@ -32,6 +32,17 @@ pub(crate) fn contains_subquery(expr: &Expr) -> bool {
     expr.contains(|inner| matches!(inner, Expr::Exists(_)))
 }
 
+/// The value of `expr` without the check that raises its deferred error, if it has one.
+pub(crate) fn strip_error_check(expr: &Expr) -> &Expr {
+    if let Expr::Case { branches, .. } = expr
+        && let [(Expr::Case { branches, .. }, value)] = branches.as_slice()
+        && branches.iter().any(|(_, result)| *result == Expr::create_failure())
+    {
+        return value;
+    }
+    expr
+}
+
 /// Whether `expr` depends on anything but parameters and literals.
 pub(crate) fn reads_rows(expr: &Expr) -> bool {
     expr.contains(|inner| matches!(inner, Expr::Column(_) | Expr::Exists(_)))

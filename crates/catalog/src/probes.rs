@@ -5,9 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use muster_plan::{
-    EnumType, Expr, OtherType, QualifiedName, QueryPlan, TemplatePart, Type, quote_literal,
-};
+use muster_plan::{EnumType, OtherType, QualifiedName, Type, quote_literal};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{Kind, Type as PostgresType};
 use tokio_postgres::{Client, Error};
@@ -29,17 +27,6 @@ const BODY_SQL: &str = "
         FROM regexp_matches(tree, ':(?:op)?funcid (\\d+)', 'g') AS id
         JOIN pg_proc AS f ON f.oid = id[1]::oid WHERE provolatile <> 'i') AS calls (mutable_names)
     WHERE p.oid = 'pg_temp.muster_probe'::regproc";
-
-/// An application's function or operator in the SQL `$1` that is no longer immutable: with the
-/// argument types `$2`, or in all its overloads.
-const MUTABLE_CALL_SQL: &str = "
-    SELECT min(proname::text) FROM (
-        SELECT format('%s.%I(', pronamespace::regnamespace, proname), oid FROM pg_proc WHERE oid >= 16384
-        UNION ALL SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname), oprcode FROM pg_operator WHERE oid >= 16384
-    ) AS calls (sql, oid) JOIN pg_proc USING (oid)
-    WHERE strpos($1, sql) > 0 AND coalesce(probin, '') NOT LIKE '%/unaccent' GROUP BY sql
-    HAVING bool_and(provolatile <> 'i')
-        OR bool_or(provolatile <> 'i' AND proargtypes::text = array_to_string($2::text[]::regtype[]::oid[], ' '))";
 
 /// The answer for one expression, whose arguments are `$1`, `$2` and so on.
 #[derive(Clone, Debug)]
@@ -201,45 +188,11 @@ async fn probe_expression(client: &Client, sql: &str) -> Result<Answer, Error> {
     }))
 }
 
-/// Describes a delegated call of `plan` that is no longer the compiled one, as after its function was
-/// created again. A cast to the old result type would round its values, and nodes do not follow the
-/// tables that a function reads.
-pub async fn find_changed_call(client: &Client, plan: &QueryPlan) -> Result<Option<String>, Error> {
-    let mut calls = BTreeMap::new();
-    for root in plan.iter_expressions() {
-        root.visit(&mut |expr| {
-            let Expr::Sql(call) = expr else { return };
-            let parts = call.template.iter().map(|part| match part {
-                TemplatePart::Text(text) => text.clone(),
-                TemplatePart::Argument(index) => {
-                    format!("(CAST(NULL AS {}))", call.argument_types[*index].to_sql())
-                }
-            });
-            calls.insert(String::from_iter(parts), call.clone());
-        });
-    }
-    // Only a name that is not built in is qualified.
-    for (sql, call) in calls.into_iter().filter(|(sql, _)| sql.contains('.')) {
-        let statement = client.prepare(&format!("SELECT {sql}")).await?;
-        if convert_type(statement.columns()[0].type_()).to_sql() != call.result_type.to_sql() {
-            return Ok(Some(format!("{} has another result type than the query", call.name)));
-        }
-        // A constant is part of the template, so the types may not be those of all arguments.
-        let types = (sql.split(',').count() == call.argument_types.len())
-            .then(|| Vec::from_iter(call.argument_types.iter().map(Type::to_sql)));
-        let parameters = [(&sql as _, PostgresType::TEXT), (&types as _, PostgresType::TEXT_ARRAY)];
-        if let Some(row) = client.query_typed(MUTABLE_CALL_SQL, &parameters).await?.first() {
-            return Ok(Some(format!("{} is no longer IMMUTABLE", row.get::<_, &str>(0))));
-        }
-    }
-    Ok(None)
-}
-
 fn get_name(value_type: &PostgresType) -> QualifiedName {
     QualifiedName::new(value_type.schema(), value_type.name())
 }
 
-fn convert_type(value_type: &PostgresType) -> Type {
+pub(crate) fn convert_type(value_type: &PostgresType) -> Type {
     let name = get_name(value_type);
     match (Type::from_oid(value_type.oid(), -1), value_type.kind()) {
         (Some(known), _) => known,

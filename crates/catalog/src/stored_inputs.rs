@@ -1,25 +1,27 @@
 //! Finds the parts of stored composed queries that need `-- inputs:` now, and did not in release 5416902.
 //!
-//! That release counted a value as shown by the result even if it is a later operand of `coalesce`, or
-//! comes from an uncorrelated subquery.
+//! That release counted a value as shown by the result even if it is a later operand of `coalesce`,
+//! comes from an uncorrelated subquery, or is needed only where a one-to-many LEFT JOIN has no partner.
 
 use muster_plan::{
     AggregateFunction, Block, BlockInput, Catalog, ComposedQuery, DefinitionId, Expr, Function,
     QueryPlan,
 };
 
+use crate::expr_tree::{collect_columns, strip_error_check};
 use crate::schema::CLOCK_TABLE;
 use crate::stored::list_parts;
+use crate::unmatched_values::list_unmatched_columns;
 
 /// Returns the query of each such part, with the reason.
 pub(crate) fn find_undeclared_inputs(catalog: &Catalog) -> Vec<(DefinitionId, String)> {
     let mut problems = Vec::new();
     for query in &catalog.composed_queries {
         let outputs = (0..query.block.columns.len()).map(|index| (index, false));
-        for (part, field) in list_hidden_fields(query, &query.block, outputs.collect()) {
-            let names = query.parts[part].queries.iter();
+        for field in list_hidden_fields(query, &query.block, outputs.collect()) {
+            let names = query.parts[field.part].queries.iter();
             for plan in names.filter_map(|(name, _)| catalog.find_query(name)) {
-                problems.extend(list_column_names(plan, field).into_iter().map(|name| {
+                problems.extend(list_column_names(plan, &field).into_iter().map(|name| {
                     (plan.id, format!("it sends values of {name} that its result may leave out"))
                 }));
             }
@@ -28,27 +30,40 @@ pub(crate) fn find_undeclared_inputs(catalog: &Catalog) -> Vec<(DefinitionId, St
     problems
 }
 
-fn list_column_names(plan: &QueryPlan, field: usize) -> Vec<String> {
-    let mut names = Vec::new();
-    plan.fields[field].expr.visit(&mut |expr| {
-        let Expr::Column(column) = expr else { return };
-        let table = &plan.sources[column.source].table;
-        if table.name != CLOCK_TABLE.name {
-            names.push(format!("{}.{}", table.name, table.columns[column.column].name));
-        }
-    });
-    names
+/// A field of a part whose values the result can leave out.
+struct HiddenField<'a> {
+    part: usize,
+    index: usize,
+    /// If only the partners of a LEFT JOIN hide it, that join's parent columns.
+    parent_columns: Option<&'a [usize]>,
+}
+
+fn list_column_names(plan: &QueryPlan, field: &HiddenField) -> Vec<String> {
+    let columns = match field.parent_columns {
+        Some(own) => list_unmatched_columns(plan, own, field.index),
+        None => collect_columns(&plan.fields[field.index].expr),
+    };
+    let columns = columns.into_iter().map(|own| (&plan.sources[own.source].table, own.column));
+    let columns = columns.filter(|(table, _)| table.name != CLOCK_TABLE.name);
+    columns.map(|(table, index)| format!("{}.{}", table.name, table.columns[index].name)).collect()
+}
+
+/// The field `index` of each part of `input` that has the parents of a LEFT JOIN.
+fn list_unmatched_fields(input: &BlockInput, index: usize) -> Vec<HiddenField<'_>> {
+    let BlockInput::LeftJoin { matched, parents, parent_columns, .. } = input else { return Vec::new() };
+    let own = list_parts(parents).into_iter().map(|part| HiddenField { part, index, parent_columns: Some(parent_columns) });
+    own.chain([matched, parents].into_iter().flat_map(|side| list_unmatched_fields(side, index))).collect()
 }
 
 /// The index of a column that counted as shown, and whether the result can leave out its values.
 type ShownColumn = (usize, bool);
 
-/// Returns `(part, field)` for each value that reaches one of `outputs` of `block`, and can be left out.
-fn list_hidden_fields(
+/// Returns each field that reaches one of `outputs` of `block`, and can be left out.
+fn list_hidden_fields<'a>(
     query: &ComposedQuery,
-    block: &Block,
+    block: &'a Block,
     outputs: Vec<ShownColumn>,
-) -> Vec<(usize, usize)> {
+) -> Vec<HiddenField<'a>> {
     // These clauses have always needed the annotation for every input.
     if block.filter.is_some() || block.grouping.as_ref().is_some_and(|own| own.having.is_some()) {
         return Vec::new();
@@ -74,7 +89,11 @@ fn list_hidden_fields(
     } else if let parts @ [first, ..] = list_parts(&block.input).as_slice() {
         let first = &query.parts[*first];
         for (index, is_hidden) in take_columns(first.columns.len() + first.ranked_columns.len()) {
-            fields.extend(parts.iter().filter(|_| is_hidden).map(|&part| (part, index)));
+            if is_hidden {
+                fields.extend(parts.iter().map(|&part| HiddenField { part, index, parent_columns: None }));
+            } else if index < first.columns.len() {
+                fields.extend(list_unmatched_fields(&block.input, index));
+            }
         }
     }
     for own in block.subqueries.iter().map(|own| &own.block) {
@@ -91,7 +110,7 @@ fn list_hidden_fields(
 /// The columns of the input and the subqueries of `block` that `expr` passes on unchanged.
 fn list_shown_columns(block: &Block, expr: &Expr, is_hidden: bool) -> Vec<ShownColumn> {
     use AggregateFunction::{Array, Count, Json, Text};
-    let operands: Vec<(&Expr, bool)> = match expr {
+    let operands: Vec<(&Expr, bool)> = match strip_error_check(expr) {
         Expr::Call { function: Function::Coalesce, arguments: operands, .. } => {
             operands.iter().enumerate().map(|(index, own)| (own, is_hidden || index > 0)).collect()
         }
@@ -105,6 +124,7 @@ fn list_shown_columns(block: &Block, expr: &Expr, is_hidden: bool) -> Vec<ShownC
             arguments.chain(&aggregate.filter).map(|own| (own, is_hidden)).collect()
         }
         Expr::Cast { operand, .. } => vec![(operand, is_hidden)],
+        own @ Expr::Case { otherwise, .. } if own.catches_errors() => vec![(otherwise, is_hidden)],
         _ => Vec::new(),
     };
     operands

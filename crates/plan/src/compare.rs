@@ -162,6 +162,37 @@ pub fn encode_sort_key_with(
     Ok(())
 }
 
+/// Appends bytes in PostgreSQL's order of `jsonb` under the collation `"C"`, which differs only for
+/// a whole document that is an empty array.
+pub fn encode_jsonb_sort_key(document: &str, output: &mut Vec<u8>) {
+    Jsonb::parse(document).iter().for_each(|own| write_jsonb(own, output));
+}
+
+fn write_jsonb(document: &Jsonb, output: &mut Vec<u8>) {
+    match document {
+        Jsonb::Null => output.push(0),
+        Jsonb::String(text) => output.extend([&[1], text.as_bytes(), &[0]].concat()),
+        Jsonb::Number(number) => {
+            output.push(2);
+            write_numeric(number, output);
+        }
+        Jsonb::Bool(value) => output.extend([3, (*value).into()]),
+        Jsonb::Array(elements) => {
+            output.push(4);
+            output.extend((elements.len() as u32).to_be_bytes());
+            elements.iter().for_each(|own| write_jsonb(own, output));
+        }
+        Jsonb::Object(members) => {
+            output.push(5);
+            output.extend((members.len() as u32).to_be_bytes());
+            for (key, member) in members {
+                output.extend(key.bytes().chain([0]));
+                write_jsonb(member, output);
+            }
+        }
+    }
+}
+
 fn invert_bytes(bytes: &mut [u8]) {
     bytes.iter_mut().for_each(|byte| *byte = !*byte);
 }

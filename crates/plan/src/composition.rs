@@ -100,7 +100,7 @@ pub struct Grouping {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Aggregate {
     pub function: AggregateFunction,
-    /// The value, and for [`AggregateFunction::Text`] the separator. A sum's has `result_type`.
+    /// The value, and the separator before each one that is not NULL. A sum's has `result_type`.
     pub arguments: Vec<Expr>,
     pub result_type: Type,
     pub filter: Option<Expr>,

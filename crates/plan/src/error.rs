@@ -107,3 +107,9 @@ pub enum CatalogError {
     #[error("the catalog has format version {0}, expected {expected}", expected = crate::Catalog::FORMAT_VERSION)]
     UnsupportedVersion(u32),
 }
+
+impl EvaluationError {
+    /// An error that was deferred, and whose cause was not kept.
+    pub const FAILED_OPERATION: Self =
+        Self::InvalidArgument("division by zero, an overflow, or an invalid operand of a cast or function");
+}

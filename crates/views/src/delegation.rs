@@ -33,9 +33,12 @@ impl DelegatedParts {
         let ranked_values = plan.list_ranked_values();
         for root in plan.iter_expressions().chain(ranked_values.iter().map(|own| &own.expr)) {
             root.visit(&mut |expr| {
-                let parts = expr.split_operation();
-                operations
-                    .extend(parts.map(|(own, operands)| (expr.clone(), own.into(), operands)));
+                let Some((mut operation, operands)) = expr.split_operation() else { return };
+                if let Operation::Evaluate { catches_errors, .. } = &mut operation {
+                    let is_handler = |own: &Expr| own.catches_errors() && own.contains(|inner| inner == expr);
+                    *catches_errors = plan.fields.iter().any(|field| field.expr.contains(is_handler));
+                }
+                operations.push((expr.clone(), operation.into(), operands));
             });
         }
         let ranked_values: Vec<_> = (ranked_values.into_iter())
@@ -119,8 +122,10 @@ impl Delegation {
         let index = index.ok_or(EvaluationError::Unpredictable)?;
         let operands = self.parts.operations[index].2.iter().map(|own| own.evaluate(scope));
         let operands: Vec<Value> = operands.collect::<Result<_, _>>()?;
-        if let Some(result) = self.results[index].get(&operands) {
-            return Ok(result.clone());
+        match self.results[index].get(&operands) {
+            Some(Value::Unknown) => return Err(EvaluationError::FAILED_OPERATION),
+            Some(result) => return Ok(result.clone()),
+            None => {}
         }
         if !operands.contains(&Value::Unknown) {
             self.misses.borrow_mut().push(Miss::Result(index, operands));

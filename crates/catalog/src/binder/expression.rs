@@ -117,7 +117,7 @@ impl Binder<'_> {
                 let arguments = self.bind_list(arguments)?;
                 match self.bind_clock_call(name, &arguments, line) {
                     Some(typed) => Ok(typed),
-                    None => self.bind_call(name, arguments, line),
+                    None => self.bind_any_call(name, arguments, line),
                 }
             }
             NodeKind::Exists(select) => self.bind_exists(Vec::new(), select, polarity),

@@ -9,6 +9,7 @@ mod collation;
 mod delegation;
 mod expression;
 mod from;
+mod internal_calls;
 mod subquery;
 mod writes;
 
@@ -18,6 +19,7 @@ use muster_plan::{ColumnRef, Expr, Type, Value};
 
 pub(crate) use collation::{CollationUse, Derivation};
 pub(crate) use from::check_table_is_streamed;
+pub(crate) use internal_calls::{FAILURE, JSON_ROW, NULL_ON_ERROR};
 use subquery::Polarity;
 pub(crate) use writes::replace_excluded;
 
@@ -185,7 +187,7 @@ impl<'a> Binder<'a> {
             }
             Expr::Compare { left, right, .. } => self.is_nullable(left) || self.is_nullable(right),
             Expr::Case { branches, otherwise } => {
-                self.is_nullable(otherwise)
+                expr.catches_errors() || self.is_nullable(otherwise)
                     || branches.iter().any(|(_, result)| self.is_nullable(result))
             }
             Expr::Call { function: muster_plan::Function::Coalesce, arguments, .. } => {

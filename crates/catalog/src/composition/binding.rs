@@ -9,6 +9,7 @@ use super::Composer;
 use super::lowering::{LoweredBlock, format_aggregate_column, format_subquery_column};
 use crate::binder::{Binder, CollationUse, Mode, Typed};
 use crate::diagnostic::{Problem, Result};
+use crate::expr_tree::strip_error_check;
 use crate::schema::{ColumnSchema, TableSchema};
 use crate::syntax::{self, FromItem, Node, OrderItem};
 
@@ -24,7 +25,7 @@ pub(super) struct RowLayout {
 
 impl RowLayout {
     fn find_rank(&self, expr: &Expr) -> Option<Expr> {
-        let &Expr::Column(ColumnRef { source, column }) = expr else { return None };
+        let &Expr::Column(ColumnRef { source, column }) = strip_error_check(expr) else { return None };
         Some(Expr::Column(ColumnRef { source, column: (*self.ranks.get(column)?)? }))
     }
 }
@@ -263,18 +264,22 @@ impl<'a> Composer<'_, 'a> {
             self.bind_keys(layout, &own.arguments)?;
         }
         // Such an aggregate sorts by its argument before the conversion to JSON.
-        for item in own.order_by.iter().filter(|_| own.is_distinct && own.name.starts_with("json"))
-        {
+        let is_converted = own.is_distinct && own.name.starts_with("json") && !own.is_order_implied;
+        for item in own.order_by.iter().filter(|_| is_converted) {
             self.bind_node(layout, &item.node, check_distinct_json)?;
         }
         let separator =
             self.bind_optional(layout, &own.arguments.get(1).cloned(), &Type::Text(None))?;
+        let order = match own.is_order_implied {
+            true => own.order_by.chunks(1).map_while(|item| self.bind_order(layout, item).ok()).flatten().collect(),
+            false => self.bind_order(layout, &own.order_by)?,
+        };
         let aggregate = Aggregate {
             function,
             arguments: [argument].into_iter().chain(separator).collect(),
             result_type: column.value_type.clone().expect("an aggregate has a type"),
             filter: self.bind_optional(layout, &own.filter, &Type::Bool)?,
-            order: self.bind_order(layout, &own.order_by)?,
+            order,
             is_distinct: own.is_distinct,
         };
         Ok((aggregate, column))

@@ -6,12 +6,14 @@
 
 use muster_plan::CompareOperator;
 
-use crate::syntax::{Node, NodeKind, Select};
+use crate::binder::{FAILURE, NULL_ON_ERROR};
+use crate::syntax::{Aggregate, Node, NodeKind, Select};
 
 /// What becomes of an input that can fail and that a condition may skip.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum GuardMode {
-    /// As in `Parts`, but a subquery is guarded too, and the device reports a division by zero.
+    /// As in `Parts`, but a subquery is guarded too, and an error that the device's own
+    /// conditions may skip is deferred to the device.
     Device,
     /// The parts evaluate it under those of the conditions that they can evaluate.
     Parts,
@@ -115,49 +117,64 @@ pub(super) fn split_condition(condition: &Node) -> Vec<Node> {
     alternatives.iter().flat_map(split_condition).collect()
 }
 
-/// The conditions under which `node` divides by a value of the row that is zero. None of them does so
-/// itself, if those before it are not true.
-pub(super) fn list_zero_divisions(node: &Node) -> Vec<Node> {
-    let create_node = |kind| Node { kind, line: node.line };
-    let (mut conditions, mut skip_lists) = (Vec::new(), list_skip_conditions(node).into_iter());
-    for operand in node.clone().get_parts_mut().0 {
-        let skip_conditions = skip_lists.next().unwrap_or_default();
-        let divisions = list_zero_divisions(operand).into_iter();
-        conditions.extend(divisions.map(|own| add_guards(&own, skip_conditions.iter().cloned())));
-    }
-    if let NodeKind::Call(name, operands) = &node.kind
-        && let ("/" | "%" | "mod" | "div", [dividend, divisor]) = (name.as_str(), &operands[..])
-        && !divisor.list_aliases().is_empty()
-    {
-        let zero = create_node(NodeKind::Number("0".into())).into();
-        let is_zero = NodeKind::Compare(CompareOperator::Equal, divisor.clone().into(), zero);
-        let is_null = (!dividend.list_aliases().is_empty())
-            .then(|| create_node(NodeKind::IsNull(dividend.clone().into())));
-        conditions.push(add_guards(&create_node(is_zero), is_null.into_iter()));
-    }
-    conditions
+/// `value`, or NULL if it fails.
+pub(super) fn catch_errors(value: &Node) -> Node {
+    Node { kind: NodeKind::Call(NULL_ON_ERROR.into(), vec![value.clone()]), line: value.line }
 }
 
-/// 0 if one of `failures` is true, and otherwise 1.
-pub(super) fn create_validity_flag(failures: &[Node], line: usize) -> Node {
-    let create_number = |digits: &str| Node { kind: NodeKind::Number(digits.into()), line };
-    let branches = failures.iter().map(|own| (own.clone(), create_number("0"))).collect();
-    let otherwise = Some(create_number("1").into());
-    Node { kind: NodeKind::Case { operand: None, branches, otherwise }, line }
+/// The condition that `value` fails.
+pub(super) fn create_failure_test(value: &Node) -> Node {
+    let is_null = |own: Node| Node { kind: NodeKind::IsNull(own.into()), line: value.line };
+    is_null(catch_errors(&is_null(value.clone())))
 }
 
-/// `CASE WHEN 1 / flag = 1 THEN value END`, which divides by zero where the guarded `value` would have.
-pub(super) fn require_validity(value: Node, flag: Node) -> NodeKind {
+/// Like [`catch_errors`] and [`create_failure_test`], for a subquery's item, which can have aggregates.
+pub(super) fn catch_item_errors(item: &Node) -> [Node; 2] {
+    fn catch_in_aggregates(node: &mut Node, tests: &mut Vec<Node>) {
+        match &mut node.kind {
+            NodeKind::Aggregate(own) if can_fail(&own.arguments[0]) => {
+                let test = Aggregate {
+                    name: "bool_or".into(),
+                    arguments: vec![create_failure_test(&own.arguments[0])],
+                    is_distinct: false,
+                    filter: own.filter.clone(),
+                    order_by: Vec::new(),
+                    is_order_implied: false,
+                };
+                tests.push(Node { kind: NodeKind::Aggregate(test.into()), line: node.line });
+                own.arguments[0] = catch_errors(&own.arguments[0]);
+            }
+            _ => node.get_parts_mut().0.into_iter().for_each(|own| catch_in_aggregates(own, tests)),
+        }
+    }
+    let (mut item, mut tests) = (item.clone(), Vec::new());
+    catch_in_aggregates(&mut item, &mut tests);
+    tests.push(create_failure_test(&item));
+    [catch_errors(&item), Node { kind: NodeKind::Or(tests), line: item.line }]
+}
+
+/// `value`, or an error if `has_failed` is true.
+pub(super) fn require_validity(value: Node, has_failed: Node) -> NodeKind {
     let line = value.line;
     let create_node = |kind| Node { kind, line };
-    let one = create_node(NodeKind::Number("1".into()));
-    let quotient = create_node(NodeKind::Call("/".into(), vec![one.clone(), flag]));
-    let is_valid = NodeKind::Compare(CompareOperator::Equal, quotient.into(), one.into());
-    NodeKind::Case {
+    let is_valid = NodeKind::Case {
         operand: None,
-        branches: vec![(create_node(is_valid), value)],
-        otherwise: None,
+        branches: vec![(has_failed, create_node(NodeKind::Call(FAILURE.into(), Vec::new())))],
+        otherwise: Some(create_node(NodeKind::Bool(true)).into()),
+    };
+    NodeKind::Case { operand: None, branches: vec![(create_node(is_valid), value)], otherwise: None }
+}
+
+/// The `value` of a result of [`require_validity`], and any other node as it is.
+pub(super) fn strip_validity_check(node: &Node) -> &Node {
+    let is_failure = |kind: &NodeKind| matches!(kind, NodeKind::Call(name, _) if name == FAILURE);
+    if let NodeKind::Case { branches, .. } = &node.kind
+        && let [(Node { kind: NodeKind::Case { branches, .. }, .. }, value)] = branches.as_slice()
+        && is_failure(&branches[0].1.kind)
+    {
+        return value;
     }
+    node
 }
 
 /// `value`, or NULL if one of `skip_conditions` is true.

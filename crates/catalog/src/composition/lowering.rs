@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use super::guards::{
-    GuardMode, add_guards, can_fail, create_not_true, create_validity_flag, guard_subquery,
-    list_skip_conditions, list_zero_divisions, require_validity, split_condition,
+    GuardMode, add_guards, can_fail, catch_errors, catch_item_errors, create_failure_test, create_not_true, guard_subquery, list_skip_conditions, require_validity, split_condition, strip_validity_check,
 };
 use super::joins::{Joins, OuterRows, reads_tables, take_device_condition};
+use super::json::complete_aggregate;
+use crate::binder::JSON_ROW;
 use crate::diagnostic::{Problem, Result};
 use crate::schema::Schema;
 use crate::syntax::{Aggregate, Node, NodeKind, OrderItem, Select, SelectItem, Window};
@@ -91,6 +92,7 @@ impl<'a> LoweredBlock<'a> {
             guard_mode,
         };
         let mut lowerer = Lowerer {
+            schema,
             condition_columns: None,
             block,
             subqueries: Vec::new(),
@@ -156,7 +158,7 @@ impl<'a> LoweredBlock<'a> {
     }
 
     pub fn mark_ranked(&mut self, node: &Node) {
-        self.find_input(node).into_iter().for_each(|index| self.inputs[index].is_ranked = true);
+        self.find_input(strip_validity_check(node)).into_iter().for_each(|index| self.inputs[index].is_ranked = true);
     }
 
     fn add_subquery(
@@ -180,6 +182,7 @@ impl<'a> LoweredBlock<'a> {
 }
 
 struct Lowerer<'a> {
+    schema: &'a Schema,
     block: LoweredBlock<'a>,
     /// Those that differ only in their select list are one, with whether each item is selected.
     subqueries: Vec<(Select, Vec<bool>)>,
@@ -234,12 +237,11 @@ impl Lowerer<'_> {
                 ));
             }
             NodeKind::ScalarSubquery(select) if self.has_rows => {
-                let is_guarded = needs_guard
-                    && self.block.guard_mode == GuardMode::Device
-                    && reads_tables(node, &self.block.joins.from);
-                let guards = Vec::from_iter(self.skip_conditions.iter().flat_map(split_condition));
-                let guards = guards.iter().filter(|own| is_guarded && is_input(own));
-                self.add_subquery_column(&guard_subquery(select, guards), is_selected)
+                if needs_guard && self.block.guard_mode == GuardMode::Device {
+                    node.kind = self.add_guarded_subquery(node, select, is_selected);
+                    return Ok(());
+                }
+                self.add_subquery_column(select, is_selected)
             }
             kind if self.has_rows
                 && is_input(node)
@@ -279,27 +281,41 @@ impl Lowerer<'_> {
 
     /// Makes an input of `node`, which can fail, and returns the expression that reads it.
     fn add_guarded_input(&mut self, node: &Node, is_selected: bool) -> NodeKind {
-        let (mut guards, device_conditions): (Vec<_>, Vec<_>) =
+        let (guards, device_conditions): (Vec<_>, Vec<_>) =
             self.skip_conditions.iter().flat_map(split_condition).partition(is_row_value);
-        let mut failures = Vec::new();
-        if !device_conditions.is_empty() && self.block.guard_mode == GuardMode::Device {
-            failures = list_zero_divisions(node);
-            let protect = |own: Node| list_zero_divisions(&own).into_iter().chain([own]);
-            guards = guards.into_iter().flat_map(protect).collect();
-        }
         // The guards would show more about the row than the value does.
         let is_selected = is_selected && !guards.iter().any(is_input);
-        let mut add_input = |value: Node| {
-            let guarded = add_guards(&value, guards.iter().cloned());
-            let index = self.block.add_input(&guarded, is_selected);
+        let mut group_keys = self.block.select.group_by.iter().map(Node::format_fingerprint);
+        let is_always_evaluated = self.row_guard.is_none() && group_keys.any(|own| own == node.format_fingerprint());
+        let is_deferred = self.block.guard_mode == GuardMode::Device && !device_conditions.is_empty() && !is_always_evaluated;
+        let mut add_input = |value: &Node| {
+            let index = self.block.add_input(value, is_selected);
             let name = self.block.inputs[index].name.clone();
             Node { kind: NodeKind::Column(vec![name]), line: node.line }
         };
-        let value = add_input(add_guards(node, failures.iter().cloned()));
-        match failures.is_empty() {
-            true => value.kind,
-            false => require_validity(value, add_input(create_validity_flag(&failures, node.line))),
+        let value = add_guards(node, guards.into_iter());
+        match is_deferred {
+            true => require_validity(add_input(&catch_errors(&value)), add_input(&create_failure_test(&value))),
+            false => add_input(&value).kind,
         }
+    }
+
+    /// Adds the scalar subquery `node`, which can fail, and returns the expression that reads it.
+    fn add_guarded_subquery(&mut self, node: &Node, select: &Select, is_selected: bool) -> NodeKind {
+        let is_correlated = reads_tables(node, &self.block.joins.from);
+        let conditions = self.skip_conditions.iter().flat_map(split_condition);
+        let (guards, device_conditions): (Vec<_>, Vec<_>) = conditions.partition(|own| is_correlated && is_input(own));
+        let (item, select) = (select.list_values()[0], guard_subquery(select, guards.iter()));
+        let mut add_column = |item: Node| {
+            let items = vec![SelectItem::Expression { node: item, alias: None }];
+            let name = self.add_subquery_column(&Select { items, ..select.clone() }, is_selected);
+            Node { kind: NodeKind::Column(vec![name]), line: node.line }
+        };
+        if device_conditions.is_empty() || !can_fail(item) {
+            return add_column(item.clone()).kind;
+        }
+        let [value, has_failed] = catch_item_errors(item).map(add_column);
+        require_validity(value, has_failed)
     }
 
     /// An aggregate or a window function reads every row that passes WHERE, whatever is around it.
@@ -338,14 +354,14 @@ impl Lowerer<'_> {
             }
         }
         window.partition_by.iter_mut().try_for_each(|own| self.lower_node(own, false))?;
-        self.lower_order(&mut window.order_by)?;
+        self.lower_order(&mut window.order_by, false)?;
         self.block.windows.push((window, line));
         Ok(format_window_column(self.block.windows.len() - 1))
     }
 
-    fn lower_order(&mut self, items: &mut [OrderItem]) -> Result<()> {
+    fn lower_order(&mut self, items: &mut [OrderItem], is_selected: bool) -> Result<()> {
         for item in items {
-            self.lower_node(&mut item.node, false)?;
+            self.lower_node(&mut item.node, is_selected)?;
             self.block.mark_ranked(&item.node);
         }
         Ok(())
@@ -360,7 +376,11 @@ impl Lowerer<'_> {
                 "move it to the enclosing query",
             ));
         }
-        let mut aggregate = normalize_aggregate(node);
+        let mut node = node.clone();
+        if let NodeKind::Aggregate(own) = &mut node.kind {
+            complete_aggregate(self.schema, &self.block.joins.from, own);
+        }
+        let mut aggregate = normalize_aggregate(&node);
         let is_count = matches!(node.kind, NodeKind::Count { .. });
         let has_rows = std::mem::replace(&mut self.has_rows, true);
         // As for any count, a device may know how many rows there are and which of them pass a FILTER.
@@ -378,7 +398,7 @@ impl Lowerer<'_> {
             .arguments
             .iter_mut()
             .try_for_each(|own| self.lower_node(own, is_collected || is_count))?;
-        self.lower_order(&mut aggregate.order_by)?;
+        self.lower_order(&mut aggregate.order_by, is_collected && aggregate.is_order_implied)?;
         self.has_rows = has_rows;
         Ok(aggregate)
     }
@@ -447,6 +467,7 @@ fn normalize_aggregate(node: &Node) -> Aggregate {
                 is_distinct: false,
                 filter,
                 order_by: Vec::new(),
+                is_order_implied: false,
             };
         }
         _ => unreachable!("the caller has matched an aggregate"),
@@ -463,7 +484,7 @@ fn normalize_aggregate(node: &Node) -> Aggregate {
         None => value,
     };
     let is_extreme = ["min", "max", "bool_and", "every", "bool_or"].contains(&name);
-    let is_object = json_type.is_some_and(|own| matches!(&argument.kind, NodeKind::Call(name, _) if *name == format!("{own}_build_object")));
+    let is_object = json_type.is_some_and(|own| matches!(&argument.kind, NodeKind::Call(name, _) if *name == format!("{own}_build_object") || name == JSON_ROW));
     // PostgreSQL finds distinct values by sorting them, and applications rely on that order.
     if is_extreme
         || (aggregate.is_distinct

@@ -1,7 +1,7 @@
 //! Compiles a SELECT with aggregates, children, paging or the time to a [`ComposedQuery`].
 //!
-//! The stages are `names` with `flattening`, `clock`, `lowering` with `guards` (what parts select), `parts` with
-//! `joins` (ordinary queries) or `branches`, and `binding` with `windows` (what the device computes).
+//! The stages are `names` with `flattening` and `using`, `clock`, `lowering` with `guards` and `json` (what
+//! parts select), `parts` with `joins` (ordinary queries) or `branches`, and `binding` with `windows` (what the device computes).
 
 mod binding;
 mod branches;
@@ -9,9 +9,12 @@ mod clock;
 mod flattening;
 mod guards;
 mod joins;
+mod json;
 mod lowering;
 mod names;
 mod parts;
+mod types;
+mod using;
 mod windows;
 
 use muster_plan::{BlockInput, Column, ComposedQuery, Part, Type};
@@ -19,7 +22,7 @@ use muster_plan::{BlockInput, Column, ComposedQuery, Part, Type};
 use self::binding::BoundBlock;
 use self::guards::GuardMode;
 use self::lowering::LoweredBlock;
-pub(crate) use self::names::qualify_names;
+pub(crate) use self::names::{has_converted_using_column, qualify_names};
 use crate::access::References;
 use crate::annotations::SPARE_ROWS;
 use crate::binder::Relation;

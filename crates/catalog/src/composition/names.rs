@@ -1,12 +1,16 @@
 //! Gives every table of a statement its own alias, and qualifies every column with one. A clause
 //! then means the same in whichever part it is moved to.
 
+use muster_plan::Type;
+
 use super::flattening::{FlatFrom, move_grouped_subquery};
-use crate::binder::{Relation, create_missing_column_problem};
+use super::types::infer_type;
+use super::using;
+use crate::binder::{JSON_ROW, Relation, create_missing_column_problem};
 use crate::diagnostic::{Problem, Result};
 use crate::schema::Schema;
 use crate::syntax::{
-    FromItem, FromSubquery, JoinConstraint, Node, NodeKind, Select, SelectItem, TypeName,
+    FromItem, FromSubquery, JoinConstraint, Node, NodeKind, OrderItem, Select, SelectItem,
     infer_name,
 };
 
@@ -19,15 +23,26 @@ pub(crate) fn qualify_names<'a>(
     schema: &'a Schema,
     select: &mut Select,
 ) -> Result<Vec<Relation<'a>>> {
+    Ok(run_qualifier(schema, select)?.relations)
+}
+
+/// Whether `select` has a USING column that is not simply the left one. Only [`qualify_names`] converts it.
+pub(crate) fn has_converted_using_column(schema: &Schema, select: &Select) -> bool {
+    run_qualifier(schema, &mut select.clone()).is_ok_and(|own| own.has_converted_column)
+}
+
+fn run_qualifier<'a>(schema: &'a Schema, select: &mut Select) -> Result<Qualifier<'a>> {
     let mut qualifier = Qualifier {
         schema,
         relations: Vec::new(),
         aliases: Vec::new(),
         levels: Vec::new(),
         copied_node_count: 0,
+        has_converted_column: false,
     };
     qualifier.qualify_select(select)?;
-    Ok(qualifier.relations)
+    qualifier.has_converted_column |= using::resolve_select(select);
+    Ok(qualifier)
 }
 
 /// The names that one item of FROM makes visible.
@@ -49,6 +64,8 @@ struct Qualifier<'a> {
     /// The outermost query level is first.
     levels: Vec<Vec<Scope>>,
     copied_node_count: usize,
+    /// See [`has_converted_using_column`].
+    has_converted_column: bool,
 }
 
 impl Qualifier<'_> {
@@ -72,7 +89,7 @@ impl Qualifier<'_> {
     fn qualify_from(&mut self, mut items: Vec<FromItem>) -> Result<FlatFrom> {
         let is_moved = move_grouped_subquery(&mut items);
         let mut from = FlatFrom::new(&items);
-        for mut item in items {
+        for (index, mut item) in items.into_iter().enumerate() {
             let alias = item.get_alias().to_owned();
             let mut unique_alias = alias.clone();
             while self.aliases.contains(&unique_alias) {
@@ -84,6 +101,7 @@ impl Qualifier<'_> {
                 Some(subquery) => self.qualify_subquery(subquery, &unique_alias, item.line)?,
                 None => self.add_relation(&item)?,
             };
+            let (is_left_join, line) = (item.is_left_join, item.line);
             self.add_scope(
                 Scope { alias, columns, merged_columns: Vec::new(), marker },
                 &mut item,
@@ -97,11 +115,48 @@ impl Qualifier<'_> {
                     .for_each(|(own, value)| own.1 = value);
                 scope.marker = replacement.marker;
             }
+            self.convert_using_columns(is_left_join, is_moved && index == 1, line)?;
         }
         if is_moved {
             self.get_level().swap(0, 1);
         }
         Ok(from)
+    }
+
+    /// Gives the USING columns of the last item their common types. With `is_swapped`, that item was
+    /// the left side of its join.
+    fn convert_using_columns(&mut self, is_left_join: bool, is_swapped: bool, line: usize) -> Result<()> {
+        let scope = self.get_level().last().expect("the scope was added");
+        let (alias, mut columns) = (scope.alias.clone(), Vec::new());
+        for name in scope.merged_columns.clone() {
+            let left = self.find_column(std::slice::from_ref(&name), line)?;
+            let right = self.find_column(&[alias.clone(), name.clone()], line)?;
+            let sides = if is_swapped { [right, left] } else { [left, right] };
+            let [Some(left), Some(right)] = sides.map(|own| Some((own.clone(), self.find_type(own)?))) else {
+                continue;
+            };
+            let original = (is_swapped && !using::are_interchangeable(&left.1, &right.1)).then(|| left.0.clone());
+            if let Some(value) = using::merge_columns(left, right, is_left_join).or(original) {
+                self.has_converted_column |= !using::is_widened_integer(&value);
+                self.get_level().iter_mut().for_each(|own| own.merged_columns.push(name.clone()));
+                columns.push((name, value));
+            }
+        }
+        if !columns.is_empty() {
+            let (alias, marker) = (format!("{alias} using"), Node { kind: NodeKind::Bool(true), line });
+            self.get_level().push(Scope { alias, columns, merged_columns: Vec::new(), marker });
+        }
+        Ok(())
+    }
+
+    fn find_type(&self, node: &Node) -> Option<Type> {
+        let from = Vec::from_iter(self.relations.iter().map(|Relation { table, alias, line, .. }| {
+            let name = vec![table.name.schema.to_string(), table.name.name.to_string()];
+            FromItem::new(*line, name, Some(alias.clone()))
+        }));
+        let mut node = node.clone();
+        using::resolve_widened_integers(&mut node, true);
+        infer_type(self.schema, &from, &node)
     }
 
     fn get_level(&mut self) -> &mut Vec<Scope> {
@@ -146,12 +201,7 @@ impl Qualifier<'_> {
                 if let SelectItem::Expression { node, .. } = item
                     && matches!(node.kind, NodeKind::String(_))
                 {
-                    let text = TypeName {
-                        name: vec!["text".into()],
-                        modifiers: Vec::new(),
-                        is_array: false,
-                    };
-                    node.kind = NodeKind::Cast(node.clone().into(), text);
+                    *node = node.clone().cast_to(&Type::Text(None));
                 }
             }
         }
@@ -312,9 +362,22 @@ impl Qualifier<'_> {
             ]
         });
         let builder =
-            if function.contains("jsonb") { "jsonb_build_object" } else { "json_build_object" };
+            if function.contains("jsonb") { "jsonb_build_object" } else { JSON_ROW };
         arguments[0].kind = NodeKind::Call(builder.into(), members.collect());
         *function = function.replace("row_", "");
+        // PostgreSQL finds the distinct rows by sorting them by their columns.
+        if let NodeKind::Aggregate(own) = &mut node.kind
+            && own.is_distinct
+            && own.order_by.is_empty()
+            && matches!(scope.marker.kind, NodeKind::Bool(_))
+        {
+            own.is_order_implied = true;
+            own.order_by.extend(scope.columns.iter().map(|(name, _)| OrderItem {
+                node: Node::from_column(&scope.alias, name, line),
+                is_descending: false,
+                nulls_first: false,
+            }));
+        }
         Some(scope.marker.clone())
     }
 

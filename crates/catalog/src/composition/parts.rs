@@ -1,6 +1,6 @@
 //! Compiles the parts of a block.
 
-use muster_plan::{BlockInput, PART_SEPARATOR, Part};
+use muster_plan::{BlockInput, PART_SEPARATOR, Part, QueryPlan};
 
 use super::Composer;
 use super::joins::{Joins, reads_tables};
@@ -10,6 +10,7 @@ use crate::diagnostic::{Problem, Result};
 use crate::query::compile_select;
 use crate::schema::ColumnSchema;
 use crate::syntax::{FromItem, Node, NodeKind, OrderItem, Select, SelectItem};
+use crate::unmatched_values::list_unmatched_columns;
 
 /// With a LIMIT that is not constant, a device uses the first of these that has enough rows.
 const LIMITS: [Option<u32>; 5] = [Some(25), Some(100), Some(500), Some(5000), None];
@@ -133,6 +134,22 @@ impl<'a> Composer<'_, 'a> {
         })
     }
 
+    /// Refuses to send what `plan`, a part with the parents of a LEFT JOIN, computes for a missing child.
+    fn check_unmatched_values(&self, plan: &QueryPlan, block: &LoweredBlock, parent_columns: &[usize]) -> Result<()> {
+        for (index, input) in block.inputs.iter().enumerate() {
+            for column in list_unmatched_columns(plan, parent_columns, index) {
+                let (table, aliases) = (&plan.sources[column.source].table, input.node.list_aliases());
+                let relations = self.relations.iter().filter(|own| own.table.name == table.name && aliases.contains(&own.alias));
+                for relation in relations {
+                    let name = &table.columns[column.column].name;
+                    let column = Node::from_column(&relation.alias, name, input.node.line);
+                    self.require_input(&column, "also for the rows that the LEFT JOIN matches")?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn require_input(&self, column: &Node, reason: &str) -> Result<()> {
         let (NodeKind::Column(name), annotations) = (&column.kind, &self.definition.annotations)
         else {
@@ -189,6 +206,7 @@ impl<'a> Composer<'_, 'a> {
             }
         };
         let mut rows = self.compile_branch(matched, block, window)?;
+        let first_parent_query = self.queries.len();
         let parents = self.compile_branch(parents, block, window)?;
         let mut parent_columns = Vec::new();
         for (index, input) in block.inputs.iter().enumerate() {
@@ -205,6 +223,9 @@ impl<'a> Composer<'_, 'a> {
             {
                 rows.mixed_inputs.push(index);
             }
+        }
+        for query in &self.queries[first_parent_query..] {
+            self.check_unmatched_values(&query.plan, block, &parent_columns)?;
         }
         rows.mixed_inputs.extend(parents.mixed_inputs);
         rows.input = BlockInput::LeftJoin {

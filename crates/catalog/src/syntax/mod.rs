@@ -91,6 +91,8 @@ pub(crate) struct Aggregate {
     pub is_distinct: bool,
     pub filter: Option<Node>,
     pub order_by: Vec<OrderItem>,
+    /// The SQL has no `order_by`, which follows from DISTINCT. A device may use only its first items.
+    pub is_order_implied: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use super::{DEPTH_MAX, JoinConstraint, Node, NodeKind, Select, SelectItem};
+use muster_plan::Type;
+
+use super::{DEPTH_MAX, JoinConstraint, Node, NodeKind, Select, SelectItem, TypeName};
 use crate::diagnostic::{Problem, Result};
 
 impl NodeKind {
@@ -66,6 +68,14 @@ impl Node {
         let branches =
             vec![(create_node(NodeKind::IsNull(marker.into())), create_node(NodeKind::Null))];
         create_node(NodeKind::Case { operand: None, branches, otherwise: Some(self.into()) })
+    }
+
+    /// `value_type` is built in, and has no modifier.
+    pub fn cast_to(self, value_type: &Type) -> Self {
+        let name = vec![value_type.get_scalar_type().to_sql()];
+        let (is_array, line) = (matches!(value_type, Type::Array(_)), self.line);
+        let type_name = TypeName { name, modifiers: Vec::new(), is_array };
+        Self { kind: NodeKind::Cast(self.into(), type_name), line }
     }
 
     pub fn from_column(alias: &str, column: &str, line: usize) -> Self {

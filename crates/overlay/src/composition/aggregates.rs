@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use muster_plan::{
-    Aggregate, AggregateFunction, Collation, Expr, Function, RowScope, Type, Value, cast_value,
+    Aggregate, AggregateFunction, Collation, Expr, Function, RowScope, Type, Value, cast_value, encode_jsonb_sort_key,
 };
 
 use super::Result;
@@ -47,7 +47,11 @@ pub(super) fn read_input(
     if is_unknown(&cell.value) || (cell.value == Value::Null && !keeps_nulls) {
         return Ok((None, is_uncertain));
     }
-    let (sort_key, is_order_uncertain) = tuple.encode_value_order(&aggregate.order, parameters)?;
+    let (mut sort_key, is_order_uncertain) = tuple.encode_value_order(&aggregate.order, parameters)?;
+    // PostgreSQL finds distinct values by sorting them, and `order` cannot have a document.
+    if let (Value::Json(document), true) = (&cell.value, aggregate.is_distinct) {
+        encode_jsonb_sort_key(document, &mut sort_key);
+    }
     let separator = evaluate(aggregate.arguments.get(1))?.map(|cell| cell.value.into());
     Ok((Some(Input { sort_key, value: cell.value, separator }), is_uncertain || is_order_uncertain))
 }
@@ -162,8 +166,16 @@ impl Accumulator {
                 Value::Text(texts.collect::<String>().into())
             }
             AggregateFunction::Json => {
-                let elements = iter_values().map(|own| format_text(own).unwrap_or("null".into()));
-                Value::Json(format!("[{}]", Vec::from_iter(elements).join(", ")).into())
+                let mut text = String::from("[");
+                for (index, (value, separator)) in self.inputs.iter_values(group_key).enumerate() {
+                    text += match separator.as_deref() {
+                        _ if index == 0 => "",
+                        Some(Value::Text(own)) if *value != Value::Null => own,
+                        _ => ", ",
+                    };
+                    text += format_text(value).as_deref().unwrap_or("null");
+                }
+                Value::Json((text + "]").into())
             }
             AggregateFunction::Sum | AggregateFunction::Average => {
                 self.compute_sum(group_key, 0, &create_addition(&aggregate.result_type))?

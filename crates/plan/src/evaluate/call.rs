@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::{ValueResult, arithmetic, collections, datetime, text};
 use crate::compare::{compare_values, is_equal};
-use crate::{Collation, Expr, Function, Scope, Type, Value};
+use crate::{Collation, EvaluationError, Expr, Function, Scope, Type, Value};
 
 pub fn evaluate_call(
     function: Function,
@@ -27,6 +27,8 @@ pub fn evaluate_call(
         return Ok(Value::Unknown);
     }
     match (function, values.as_slice()) {
+        // See `Expr::create_failure`.
+        (Function::Divide, []) => Err(EvaluationError::FAILED_OPERATION),
         (Function::MakeArray, _) => Ok(Value::Array(values.into_iter().collect())),
         (Function::NullIf, [left, right]) => {
             Ok(if is_equal(left, right)? { Value::Null } else { left.clone() })

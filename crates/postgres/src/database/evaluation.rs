@@ -50,7 +50,7 @@ impl Evaluator {
     ) -> Result<Vec<Value>, FetchError> {
         let operation = async move |session: &mut DatabaseSession, turn: &Turn| {
             turn.set_time_slice(ROW_TIME_SLICE * request.rows.len() as u32);
-            let result = run_statement(session, &request).await;
+            let result = run_request(session, &request).await;
             // The rest of a pipeline would still run.
             session.is_reusable &= result.is_ok() || request.operation.to_row_sql().is_none();
             finish_statement(session, result)
@@ -59,9 +59,35 @@ impl Evaluator {
     }
 }
 
-async fn run_statement(
+/// If the operation catches errors, this halves the rows of a failed statement until one remains.
+async fn run_request(
     session: &mut DatabaseSession,
     EvaluationRequest { operation, rows, .. }: &EvaluationRequest,
+) -> Result<Vec<Value>, Error> {
+    /// Data exceptions, the constraints of domains, and what a function raises.
+    const ROW_ERROR_CLASSES: [&str; 3] = ["22", "23", "P0"];
+    let is_caught = |error: &Error| {
+        matches!(**operation, Operation::Evaluate { catches_errors: true, .. })
+            && error.get_code().is_some_and(|own| ROW_ERROR_CLASSES.contains(&&own.code()[..2]))
+    };
+    let (mut results, mut batches) = (Vec::with_capacity(rows.len()), vec![rows.as_slice()]);
+    while let Some(batch) = batches.pop() {
+        match run_statement(session, operation, batch).await {
+            Err(error) if is_caught(&error) && batch.len() == 1 => results.push(Value::Unknown),
+            Err(error) if is_caught(&error) && batch.len() > 1 => {
+                let (first, second) = batch.split_at(batch.len() / 2);
+                batches.extend([second, first]);
+            }
+            result => results.extend(result?),
+        }
+    }
+    Ok(results)
+}
+
+async fn run_statement(
+    session: &mut DatabaseSession,
+    operation: &Operation,
+    rows: &[Vec<Value>],
 ) -> Result<Vec<Value>, Error> {
     if let Some(sql) = operation.to_row_sql() {
         return run_row_statements(session, &sql, operation, rows).await;
@@ -70,7 +96,7 @@ async fn run_statement(
         rows.iter().map(|row| row[index].to_postgres_text(value_type)).collect::<Vec<_>>()
     });
     let arrays: Vec<_> = arrays.collect();
-    let statement = match &**operation {
+    let statement = match operation {
         Operation::Rank(own) if !is_user_collation(own) => {
             session.prepare(&operation.to_sql()).await?
         }

@@ -48,7 +48,7 @@ pub struct OutdatedDefinition {
     pub is_query: bool,
     /// Why it is suspended, if it is.
     pub suspension: Option<String>,
-    /// The annotations of the new version allow exactly what it is suspended for.
+    /// The annotations of the new version allow all that it is suspended for.
     pub is_exempted: bool,
 }
 
@@ -182,6 +182,8 @@ impl DefinitionStates {
                 true => catalog.iter_parts(name).map(|own| own.id).collect(),
                 false => catalog.find_mutation(name).iter().map(|own| own.id).collect(),
             };
+            let exempted = new_ids.iter().filter_map(|own| exemptions.get(own));
+            let exempted = Vec::from_iter(exempted.flat_map(|own| own.split("; ")));
             OutdatedDefinition {
                 id,
                 name: name.into(),
@@ -189,8 +191,7 @@ impl DefinitionStates {
                 is_kept: self.decisions.contains_key(&id),
                 is_query,
                 suspension: suspension.cloned(),
-                is_exempted: suspension.is_some()
-                    && new_ids.iter().any(|own| exemptions.get(own) == suspension),
+                is_exempted: suspension.is_some_and(|own| own.split("; ").all(|reason| exempted.contains(&reason))),
             }
         };
         Ok(outdated.into_iter().map(describe).collect())
