@@ -22,7 +22,7 @@ def create_using_join():
     left, right = choose([("i", "n"), ("i", "m"), ("k", "f"), ("m", "n"), ("n", "m"), ("k", "b"), ("i", "r"), ("n", "i")])
     value = choose(["(z / 4)::text", "z::text", "(z * 1000000000)::numeric", "coalesce(z, 1)::text"])
     join = f"(SELECT id, g_id, {left} AS z FROM p) a {choose(['', 'LEFT '])}JOIN (SELECT id AS g_id, {right} AS z FROM g) b USING (g_id, z)"
-    return choose([f"SELECT id, {value} AS y FROM {join}", f"SELECT id, sum(z / 4)::text AS y FROM {join} GROUP BY id"])
+    return choose([f"SELECT id, {value} AS y FROM {join}", f"SELECT id, sum(z / 4)::numeric AS y FROM {join} GROUP BY id"])
 
 
 def create_row_text():

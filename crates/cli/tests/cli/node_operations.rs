@@ -11,10 +11,9 @@ const JOBS: &str = "my_open_jobs_by_priority";
 fn create_hidden_update(table: &str, assignment: &str) -> String {
     format!(
         "BEGIN;
-         SET LOCAL muster.is_handling_ddl = on;
-         ALTER PUBLICATION muster SET (publish = 'insert');
+         UPDATE pg_publication_rel SET prrelid = 0 WHERE prrelid = '{table}'::regclass;
          UPDATE {table} SET {assignment};
-         ALTER PUBLICATION muster SET (publish = 'insert, update, delete, truncate');
+         UPDATE pg_publication_rel SET prrelid = '{table}'::regclass WHERE prrelid = 0;
          COMMIT"
     )
 }

@@ -64,11 +64,11 @@ async fn run_request(
     session: &mut DatabaseSession,
     EvaluationRequest { operation, rows, .. }: &EvaluationRequest,
 ) -> Result<Vec<Value>, Error> {
-    /// Data exceptions, the constraints of domains, and what a function raises.
-    const ROW_ERROR_CLASSES: [&str; 3] = ["22", "23", "P0"];
+    /// Invalid values, the constraints of domains, and what functions and extensions raise.
+    const ROW_ERROR_PREFIXES: [&str; 8] = ["22", "23", "2F", "38", "42601", "54", "P0", "XX000"];
     let is_caught = |error: &Error| {
         matches!(**operation, Operation::Evaluate { catches_errors: true, .. })
-            && error.get_code().is_some_and(|own| ROW_ERROR_CLASSES.contains(&&own.code()[..2]))
+            && error.get_code().is_some_and(|own| ROW_ERROR_PREFIXES.iter().any(|prefix| own.code().starts_with(prefix)))
     };
     let (mut results, mut batches) = (Vec::with_capacity(rows.len()), vec![rows.as_slice()]);
     while let Some(batch) = batches.pop() {

@@ -8,7 +8,7 @@ use crate::error::{Error, run_with_timeout};
 use crate::pool::CONTROL_TIMEOUT;
 use crate::schema::TypeDescription;
 
-/// The partitioned tables, and relation `$1` itself if it is published under its own name.
+/// The partitioned tables, and relation `$1` itself if it is published or has been renamed.
 /// `member_ids` can be a second old, so a root must also be an ancestor of the relation now.
 const TABLES_SQL: &str = "
     SELECT schema_name, table_name,
@@ -17,6 +17,9 @@ const TABLES_SQL: &str = "
     FROM muster.tables JOIN pg_namespace AS n ON nspname = schema_name::name
     JOIN pg_class AS c ON (relnamespace, relname) = (n.oid, table_name::name)
     WHERE relkind = 'p'
+    UNION ALL
+    SELECT schema_name, table_name, 'renamed' FROM muster.tables
+    WHERE member_ids = ARRAY[$1] AND (schema_name, table_name) <> ($2, $3)
     UNION ALL
     SELECT $2, $3, 'itself'
     WHERE EXISTS (SELECT FROM muster.tables WHERE (schema_name, table_name) = ($2, $3))
@@ -27,7 +30,7 @@ const TABLES_SQL: &str = "
 pub(super) enum Owner {
     Table(QualifiedName),
     /// The relation is or was a partition of one of these, and `muster.tables` does not list it. It
-    /// could be detached again without a trace, so its rows must not reach a view.
+    /// could be detached again without a trace, so its rows must not reach a view. Or it has had these names.
     AnyOf(Vec<QualifiedName>),
 }
 
@@ -62,6 +65,10 @@ pub(super) async fn resolve_owner(
     let rows = run_with_timeout("reading a partition's table", CONTROL_TIMEOUT, query).await?;
     let get_name = |row: &tokio_postgres::Row| QualifiedName::new(row.get(0), row.get(1));
     let find_row = |role| rows.iter().find(|row| row.get::<_, &str>("role") == role);
+    // The rename may be undone before the next poll, in a session without the event triggers.
+    if find_row("renamed").is_some() {
+        return Ok(Owner::AnyOf(rows.iter().map(get_name).chain([name.clone()]).collect()));
+    }
     Ok(match find_row("root").or_else(|| find_row("itself")) {
         Some(row) => Owner::Table(get_name(row)),
         None => Owner::AnyOf(rows.iter().map(get_name).collect()),

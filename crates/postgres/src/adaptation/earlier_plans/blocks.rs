@@ -1,8 +1,8 @@
 //! The ambiguous constructs in what a device computes for a composed query.
 
 use muster_plan::{
-    Aggregate, AggregateFunction, Block, BlockInput, Catalog, Collation, ComposedQuery, Expr, Function,
-    QueryPlan, RowScope, Type, Value, WindowFunction,
+    Aggregate, AggregateFunction, Block, BlockInput, Catalog, ComposedQuery, Expr, Function,
+    QueryPlan, RowScope, SqlCall, Type, Value, WindowFunction,
 };
 
 use super::expressions::{ROW_TEXT, format_fingerprint, is_json_object, reads_json_text};
@@ -164,12 +164,17 @@ fn is_array_default(expr: &Expr) -> bool {
     matches!(&arguments[..], [_, Expr::Literal(Value::Array(own), _)] if own.is_empty())
 }
 
-/// The collation of each operation in `root` that has one, or `None` if its result is always NULL.
-fn list_collations(root: &Expr) -> Vec<Option<Collation>> {
+/// The collation of each operation in `root`, or `None` if that cannot affect its result.
+fn list_collations(root: &Expr) -> Vec<Option<String>> {
+    let has_value = |own: &Expr| own.evaluate(&RowScope { row: &[], parameters: &[] }) != Ok(Value::Null);
     let mut collations = Vec::new();
-    root.visit(&mut |expr| {
-        let has_value = || expr.evaluate(&RowScope { row: &[], parameters: &[] }) != Ok(Value::Null);
-        collations.extend(expr.get_collation().map(|own| has_value().then(|| own.clone())));
+    root.visit(&mut |expr| match expr {
+        Expr::Sql(call) => {
+            let only_copies = ["json", "concat", "format", SqlCall::CAST].iter().any(|own| call.name.contains(own));
+            let has_effect = !only_copies && call.arguments.iter().all(has_value);
+            collations.push(has_effect.then(|| format!("{:?}", call.template)));
+        }
+        _ => collations.extend(expr.get_collation().map(|own| has_value(expr).then(|| own.to_sql()))),
     });
     collations
 }

@@ -12,8 +12,15 @@ pub(super) fn list_ambiguities(plan: &QueryPlan) -> Vec<Construct> {
     let fields = plan.fields.iter().map(|field| (&field.expr, Some(&field.name)));
     for (root, name) in conditions.map(|own| (own, None)).chain(fields) {
         root.visit(&mut |expr| {
+            if let Some(column) = find_converted_column(plan, expr) {
+                let readers = plan.iter_expressions().filter(|own| *own != expr && own.contains(|leaf| leaf == column));
+                constructs.extend(readers.map(|own| Construct {
+                    description: "a USING column that has two types",
+                    fingerprint: format_fingerprint(plan, own),
+                }));
+            }
             let is_condition = || (name.is_none() && expr == root) || is_condition_in(root, expr);
-            if let Some(description) = describe_ambiguity(plan, expr, is_condition)
+            if let Some(description) = describe_ambiguity(expr, is_condition)
                 && !is_generated(plan, expr)
             {
                 let name = name.filter(|own| !plan.is_part() && !own.starts_with('#'));
@@ -50,7 +57,6 @@ pub(super) fn format_fingerprint(plan: &QueryPlan, expr: &Expr) -> String {
 }
 
 fn describe_ambiguity(
-    plan: &QueryPlan,
     expr: &Expr,
     is_condition: impl Fn() -> bool,
 ) -> Option<&'static str> {
@@ -70,7 +76,6 @@ fn describe_ambiguity(
     Some(match expr {
         _ if is_regrouped => "the precedence of two operators",
         _ if reads_json_text(expr) && expr.contains(is_json_object) => ROW_TEXT,
-        _ if may_merge_columns(plan, expr) => "a USING column that has two types",
         Expr::Sql(call)
             if &*call.name == SqlCall::CAST
                 && ["character(1)", "bit(1)"].iter().any(|own| has_template_text(call, own)) =>
@@ -156,8 +161,8 @@ fn is_condition_in(root: &Expr, expr: &Expr) -> bool {
     })
 }
 
-/// Whether `expr` equates two columns of one name, and the plan also reads the one that it converts.
-fn may_merge_columns(plan: &QueryPlan, expr: &Expr) -> bool {
+/// If `expr` equates columns of two tables and converts the left one, that column.
+fn find_converted_column<'a>(plan: &QueryPlan, expr: &'a Expr) -> Option<&'a Expr> {
     let (left, right) = match expr {
         Expr::Sql(call) if &*call.name == "=" => (&call.arguments[0], &call.arguments[1]),
         _ => match expr.iter_equal_sides().next() {
@@ -165,13 +170,10 @@ fn may_merge_columns(plan: &QueryPlan, expr: &Expr) -> bool {
                 (&**operand, &**right)
             }
             Some((Expr::Cast { operand, .. }, right)) => (&**operand, right),
-            _ => return false,
+            _ => return None,
         },
     };
-    let (Expr::Column(first), Expr::Column(second)) = (left, right) else { return false };
-    let [first, second] =
-        [first, second].map(|own| &plan.sources[own.source].table.columns[own.column]);
-    first.name == second.name
-        && first.value_type.strip_modifier() != second.value_type.strip_modifier()
-        && plan.iter_expressions().any(|root| root != expr && root.contains(|own| own == left))
+    let (Expr::Column(first), Expr::Column(second)) = (left, right) else { return None };
+    let types = [first, second].map(|own| plan.sources[own.source].table.columns[own.column].value_type.strip_modifier());
+    (first.source != second.source && types[0] != types[1]).then_some(left)
 }

@@ -58,12 +58,11 @@ collations AS NOT MATERIALIZED (
         FROM pg_database AS d WHERE datname = current_database() OFFSET 0) AS settings (s))
 SELECT t.schema_name, t.table_name, storage.member_ids, all_facts AS facts,
     encode(sha256(convert_to(concat_ws(';', all_facts, storage.version, columns.version, triggers.history,
-        privileges.version, publication.oid, publication.history,
+        privileges.version, publication.oid, publication.history, columns.history,
         CASE WHEN has_calls THEN (SELECT version FROM functions) END,
         -- A query can name a collation that no column has.
         (SELECT sum(hashtext(concat_ws(' ', oid, collname, collnamespace, collversion))) FROM pg_collation WHERE oid >= 16384),
-        CASE WHEN NOT triggers.are_enabled THEN concat_ws(';', storage.history, columns.history,
-            keys.history,
+        CASE WHEN NOT triggers.are_enabled THEN concat_ws(';', storage.history, keys.history,
             (SELECT xmin FROM pg_namespace WHERE oid = root.relnamespace)) END), 'UTF8')),
         'hex') AS version,
     CASE
