@@ -11,7 +11,8 @@ aggregate in it.
 **Fix.** Result names and the position 1 are resolved first. A subquery with an aggregate becomes an array of its one
 value, and a window function is refused.
 
-**Deployed plans.** A catalog has no SQL, and the wrong plan is the right one for other SQL. It stays until the
-application is deployed again.
+**Deployed plans.** They [fail](released-plans-stayed-wrong.md).
+
+**Cost.** Such queries get new plans. None is expected at run time, because only the compiler changes.
 
 **Tests.** `array_subquery_rewrite.py`; `rewritten_queries_match.py`.

@@ -17,7 +17,6 @@ Evaluating on the device [leaked the operands](guard-sent-masked-column.md), and
 
 **Deployed plans.** They fail as before, which is never a wrong result, until the application is deployed again.
 
-**Cost.** Such queries get other plans, and their devices get the operands, which `-- inputs:` already had to allow. A
-delegated function that only an aggregate or a subquery protects can still fail its query.
+**Cost.** Such queries get other plans.
 
 **Tests.** `case_guard_ignored.py`; `rewritten_queries_match.py`.

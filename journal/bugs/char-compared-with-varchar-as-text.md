@@ -6,9 +6,9 @@ Found by the independent test of SQL, by a model.
 
 **Cause.** The compiler has one type for `text` and `varchar`, and told PostgreSQL that the operand was `text`.
 
-**Fix.** Beside a `char(n)`, a delegated call gets the declared type. A deployed plan cannot be told from one with a
-cast to `text`, so it changes with the next deployment.
+**Fix.** Beside a `char(n)`, a delegated call gets the declared type. So does an application's overloaded function. The type
+also passes through `CASE`, `coalesce`, `ARRAY[...]` and generated columns. Deployed plans [fail](released-plans-stayed-wrong.md).
 
 **Cost.** None.
 
-**Tests.** `char_compares_with_varchar_as_text.py`.
+**Tests.** `char_compares_with_varchar_as_text.py`; `char_compares_with_varchar_array_as_text.py`.

@@ -10,4 +10,6 @@ with another zone emptied "today" for a second.
 **Fix.** The function reads the database's setting, and a node reconnects when that is reset. A deployment only starts a
 clock that has never run.
 
+**Cost.** One more catalog lookup per node and second. Not measured.
+
 **Tests.** `changed_database_time_zone.py`; `deploy_sets_clock_in_own_time_zone.py`.

@@ -17,7 +17,7 @@ whose equal values can have different JSON.
 before it runs, and it would not reach deployed plans.
 
 **Deployed plans.** They are right after the migration, which takes the path from the push function. A deployed
-`jsonb_agg(DISTINCT)` of `citext` stays as it is until its SQL is changed.
+`jsonb_agg(DISTINCT)` of `citext` fails until its SQL is changed.
 
 **Cost.** One more pipelined statement per evaluation, and one more round trip per fetch with a call. Not measured.
 

@@ -10,11 +10,12 @@ condition. It wrongly assumed that `-- inputs:` already allowed the operands. A 
 `quantity <> 0 AND (subquery)`.
 
 **Fix.** A part evaluates the expression, under each piece of the conditions that reads only the row. If only the device
-knows whether a division is needed, the part sends NULL and a flag for a zero divisor, and the device divides by the flag.
+knows whether the value is needed, the part sends NULL and a flag for a row on which it fails, and the device raises the error if it
+reads that value. The first flag tested only for a zero divisor, because PostgreSQL 15 has no expression that tests a cast. But the node
+evaluates a part's fields, so it can catch any error. For a delegated call, it halves a failed statement's rows until it has the failing ones.
 
-**Cost.** A cast, a function or an overflow that only an aggregate or a subquery protects fails its query, as in 5416902.
-That is open: PostgreSQL 15 has no expression that tests a cast, and a part's row has no value for an error. Sending the
-operand was the attempt that leaked.
+**Cost.** One more boolean per such value and row. A delegated call costs up to two statements per distinct operand if many fail,
+and PostgreSQL logs each failure. The deferred error does not name its exact cause. Nodes of 5416902 fail such a query as before.
 
 **Tests.** `guarded_expression_sends_masked_column.py`, `partial_guard_ignored_for_delegated_call.py`,
-`division_guarded_by_aggregate.py`; `aggregate_guard_ignored_for_cast.py` is expected to fail.
+`division_guarded_by_aggregate.py`, `aggregate_guard_ignored_for_cast.py`, `converted_values_match.py`.

@@ -12,6 +12,9 @@ had its rows with the old label, or not at all.
 After a gap in the publication, its queries fail until they have ended. The decoder invalidates a table at once for a
 label that its enum lacks.
 
+A deployment that binds a mutation holds a writer's lock, so a poll could count it as one and invalidate the table twice. A test
+failed once in that way, by reading. The deployment now records the states before that transaction.
+
 **Rejected.** Failing the queries for every kind of DDL. A long transaction would then stop lists after a harmless
 migration.
 

@@ -11,7 +11,8 @@ cast to `"char"` was one to `char(1)`.
 operator directly after `LIKE`, `BETWEEN` or `IS DISTINCT FROM` that the parser applies to the whole condition is
 refused.
 
-**Deployed plans.** The wrong plan is the right one for the SQL with other parentheses, so it stays until the
-application is deployed again.
+**Deployed plans.** They [fail](released-plans-stayed-wrong.md).
+
+**Cost.** Such queries get new plans. None is expected at run time, because only the compiler changes.
 
 **Tests.** `operator_precedence.py`; `rewritten_queries_match.py`.

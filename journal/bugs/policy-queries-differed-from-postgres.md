@@ -13,12 +13,9 @@ was checked only at the deployment. Claims are flattened to dotted names before 
 grants its table. Each fetch checks the volatility of the application's functions and operators. A policy's parameter with a
 dot is marked, and refuses a nested claim.
 
-**Limits.** A plan of 5416902 does not say which claims a policy reads, so it reads the nested one until it is retired. A
-read-only fetch cannot create the function that shows which overload a call resolves to. With an implicit cast among
-the arguments, it fails only if no overload is immutable.
+Later fixes cover [the plans of 5416902](released-plans-stayed-wrong.md) and [overloads](redefined-overload-stayed-served.md).
 
 **Cost.** One more round trip per application call and fetch. A query whose policy reads a claim with a dot gets a new id.
 
 **Tests.** `policy_table_needs_schema_usage.py`, `shared_policy_refused_beside_own_rows.py`,
 `redefined_policy_function_ignores_table.py`, `policy_reads_nested_claim.py`.
-Expected to fail: `released_policy_reads_nested_claim.py`, `redefined_overload_stays_served.py`.

@@ -11,5 +11,8 @@ rows.
 
 **Cost.** None.
 
-**Tests.** `retired_unsafe_query_is_resumed.py`. `declared_inputs_stay_suspended.py` is expected to fail: there, a safe
-version needs its name to be resumed. No fix was tried for that.
+**Tests.** `retired_unsafe_query_is_resumed.py`.
+
+**A related regression.** A safe `coalesce` of a subquery and a division stayed suspended after it was deployed again. Its new plan
+guards the division, which hid the reason for the suspension. The check now sees through that guard, and resumes a version whose
+reasons are all among those of the new one. The test is `declared_inputs_stay_suspended.py`.

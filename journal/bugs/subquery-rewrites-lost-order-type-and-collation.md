@@ -10,6 +10,8 @@ query. The NULL in place of a child's column had no collation.
 
 **Fix.** Such a window gets the subquery's order, the string is cast to text, and the NULL has its column's collation.
 
-**Deployed plans.** They stay until the application is deployed again.
+**Deployed plans.** They [fail](released-plans-stayed-wrong.md).
+
+**Cost.** Such queries get new plans. None is expected at run time, because only the compiler changes.
 
 **Tests.** `rewritten_queries_match.py`.

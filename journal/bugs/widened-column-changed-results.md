@@ -15,8 +15,8 @@ keeps its type for installed applications. The compiler keeps such a cast, and a
 A parent or part is adapted together with the queries that a device computes from it. Its new rows would otherwise arrive
 up to two seconds before their plans, and overflow or divide as the old type does.
 
-**Deployed plans.** Composed plans are adapted. The dropped cast and the count left no trace, so they stay until the
-application is deployed again.
+**Deployed plans.** Composed plans are adapted. The dropped cast and the count left no trace, so they
+[fail](released-plans-stayed-wrong.md) once the application is deployed again.
 
 **Cost.** A redundant cast to `real`, `varchar(n)` or `numeric(p, s)` now keeps its column from being a join's link, as
 any other cast does.

@@ -61,7 +61,8 @@ pub async fn find_changed_call(client: &Client, plan: &QueryPlan) -> Result<Opti
         let mut name = find_mutable_routine(client, &list_calls(&sql)).await?;
         if &*call.name == muster_plan::SqlCall::CAST && name.is_none() {
             let types = vec![call.argument_types[0].to_sql(), call.result_type.to_sql()];
-            let rows = client.query_typed(MUTABLE_CAST_SQL, &[(&types, PostgresType::TEXT_ARRAY)]).await?;
+            let rows =
+                client.query_typed(MUTABLE_CAST_SQL, &[(&types, PostgresType::TEXT_ARRAY)]).await?;
             name = rows.first().map(|row| row.get(0));
         }
         if let Some(name) = name {
@@ -79,12 +80,14 @@ async fn find_mutable_routine(client: &Client, calls: &[Call]) -> Result<Option<
     let names = Vec::from_iter(calls.iter().map(|call| &call.name));
     let routines = client.query_typed(ROUTINES_SQL, &[(&names, PostgresType::TEXT_ARRAY)]).await?;
     for call in calls {
-        let overloads = routines.iter().filter(|row| (row.get(1), row.get(2)) == (&*call.schema, &*call.name));
+        let overloads =
+            routines.iter().filter(|row| (row.get(1), row.get(2)) == (&*call.schema, &*call.name));
         let (immutable, mutable): (Vec<_>, Vec<_>) = overloads.partition(|row| row.get(3));
         if mutable.is_empty() {
             continue;
         }
-        let types = call.arguments.iter().map(|own| format!("pg_typeof((SELECT {own} WHERE false))"));
+        let types =
+            call.arguments.iter().map(|own| format!("pg_typeof((SELECT {own} WHERE false))"));
         let sql = format!("SELECT ARRAY[{}]::oid[]", Vec::from_iter(types).join(", "));
         let types: Vec<u32> = client.query_typed_one(&sql, &[]).await?.get(0);
         if immutable.iter().any(|row| row.get::<_, Vec<u32>>(4) == types) {
@@ -93,7 +96,8 @@ async fn find_mutable_routine(client: &Client, calls: &[Call]) -> Result<Option<
         let candidate = mutable.iter().find(|row| {
             let (parameters, is_variadic): (Vec<u32>, bool) = (row.get(4), row.get(5));
             let counts = parameters.len() - row.get::<_, i32>(6) as usize..=parameters.len();
-            let has_types = parameters.iter().zip(&types).all(|(own, actual)| *own == 0 || own == actual);
+            let has_types =
+                parameters.iter().zip(&types).all(|(own, actual)| *own == 0 || own == actual);
             immutable.is_empty() || is_variadic || (counts.contains(&types.len()) && has_types)
         });
         if let Some(row) = candidate {
@@ -116,27 +120,40 @@ fn list_calls(sql: &str) -> Vec<Call> {
     for (index, (token, range)) in tokens.iter().enumerate() {
         match token {
             Token::LParen | Token::LBracket => {
-                groups.push(Group { first_index: index, separators: vec![range.clone()], operator: None });
+                groups.push(Group {
+                    first_index: index,
+                    separators: vec![range.clone()],
+                    operator: None,
+                });
             }
-            Token::Comma => groups.last_mut().into_iter().for_each(|own| own.separators.push(range.clone())),
+            Token::Comma => {
+                groups.last_mut().into_iter().for_each(|own| own.separators.push(range.clone()))
+            }
             Token::RParen | Token::RBracket => {
-                let Some(Group { first_index, mut separators, operator }) = groups.pop() else { continue };
+                let Some(Group { first_index, mut separators, operator }) = groups.pop() else {
+                    continue;
+                };
                 separators.push(range.clone());
                 let name = match (&tokens[..first_index], &tokens[first_index + 1..index]) {
-                    ([.., (schema, _), (Token::Period, _), (name, _)], _) => read_name(schema).zip(read_name(name)),
+                    ([.., (schema, _), (Token::Period, _), (name, _)], _) => {
+                        read_name(schema).zip(read_name(name))
+                    }
                     ([.., (word, start)], [(schema, _), (Token::Period, period), ..])
                         if read_name(word).is_some_and(|own| own == "operator") =>
                     {
                         if let Some(outer) = groups.last_mut() {
-                            outer.operator = read_name(schema).zip(Some(sql[period.end..range.start].into()));
+                            outer.operator =
+                                read_name(schema).zip(Some(sql[period.end..range.start].into()));
                             outer.separators.push(start.start..range.end);
                         }
                         None
                     }
                     _ => operator,
                 };
-                let arguments = separators.windows(2).map(|pair| sql[pair[0].end..pair[1].start].trim());
-                let arguments = arguments.filter(|own| !own.is_empty()).map(convert_argument).collect();
+                let arguments =
+                    separators.windows(2).map(|pair| sql[pair[0].end..pair[1].start].trim());
+                let arguments =
+                    arguments.filter(|own| !own.is_empty()).map(convert_argument).collect();
                 calls.extend(name.map(|(schema, name)| Call { schema, name, arguments }));
             }
             _ => {}

@@ -13,7 +13,9 @@ use serde_json::json;
 
 use crate::access::References;
 use crate::annotations::Annotations;
-use crate::composition::{compile_composed_query, has_converted_using_column, may_need_composition, qualify_names};
+use crate::composition::{
+    compile_composed_query, has_converted_using_column, may_need_composition, qualify_names,
+};
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Diagnostic, Problem, Result, Severity};
 use crate::mutation::{CompiledMutation, check_parameter_types, compile_mutation, parse_mutation};
@@ -259,7 +261,9 @@ impl<'a> Compiler<'a> {
                 Some(&self.queries[index].1),
                 &mut References::default(),
             ),
-            None if select.has_from_subquery() || has_converted_using_column(self.schema, select) => {
+            None if select.has_from_subquery()
+                || has_converted_using_column(self.schema, select) =>
+            {
                 let (mut definition, mut select) = (definition.clone(), select.clone());
                 qualify_names(self.schema, &mut select)?;
                 // The text also names WITH queries, and the tables of those that nothing reads.

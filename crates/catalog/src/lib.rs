@@ -55,3 +55,4 @@ pub use statement_text::{
     StatementNames, create_forwarding_select, has_wildcard, list_statement_names,
 };
 pub use stored::{find_unsafe_definitions, require_guarded_rows};
+pub use stored_inputs::is_tested_on_device;

@@ -11,6 +11,7 @@ use muster_plan::{
 use crate::expr_tree::{collect_columns, strip_error_check};
 use crate::schema::CLOCK_TABLE;
 use crate::stored::list_parts;
+use crate::syntax::{NodeKind, parse_expression};
 use crate::unmatched_values::list_unmatched_columns;
 
 /// Returns the query of each such part, with the reason.
@@ -28,6 +29,13 @@ pub(crate) fn find_undeclared_inputs(catalog: &Catalog) -> Vec<(DefinitionId, St
         }
     }
     problems
+}
+
+/// Whether release 5416902 left the policy `condition` to the device, because it has a scalar subquery.
+pub fn is_tested_on_device(condition: &str) -> bool {
+    let reads_table =
+        |kind: &NodeKind| matches!(kind, NodeKind::ScalarSubquery(own) if !own.from.is_empty());
+    parse_expression(condition).is_some_and(|node| node.contains(reads_table))
 }
 
 /// A field of a part whose values the result can leave out.
@@ -50,9 +58,16 @@ fn list_column_names(plan: &QueryPlan, field: &HiddenField) -> Vec<String> {
 
 /// The field `index` of each part of `input` that has the parents of a LEFT JOIN.
 fn list_unmatched_fields(input: &BlockInput, index: usize) -> Vec<HiddenField<'_>> {
-    let BlockInput::LeftJoin { matched, parents, parent_columns, .. } = input else { return Vec::new() };
-    let own = list_parts(parents).into_iter().map(|part| HiddenField { part, index, parent_columns: Some(parent_columns) });
-    own.chain([matched, parents].into_iter().flat_map(|side| list_unmatched_fields(side, index))).collect()
+    let BlockInput::LeftJoin { matched, parents, parent_columns, .. } = input else {
+        return Vec::new();
+    };
+    let own = list_parts(parents).into_iter().map(|part| HiddenField {
+        part,
+        index,
+        parent_columns: Some(parent_columns),
+    });
+    own.chain([matched, parents].into_iter().flat_map(|side| list_unmatched_fields(side, index)))
+        .collect()
 }
 
 /// The index of a column that counted as shown, and whether the result can leave out its values.
@@ -90,7 +105,11 @@ fn list_hidden_fields<'a>(
         let first = &query.parts[*first];
         for (index, is_hidden) in take_columns(first.columns.len() + first.ranked_columns.len()) {
             if is_hidden {
-                fields.extend(parts.iter().map(|&part| HiddenField { part, index, parent_columns: None }));
+                fields.extend(parts.iter().map(|&part| HiddenField {
+                    part,
+                    index,
+                    parent_columns: None,
+                }));
             } else if index < first.columns.len() {
                 fields.extend(list_unmatched_fields(&block.input, index));
             }

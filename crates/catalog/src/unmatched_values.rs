@@ -60,10 +60,10 @@ fn fold_constants(expr: &mut Expr) {
                 *expr = (**otherwise).clone();
             }
         }
-        Expr::Sql(call) if is_strict(call) => {
-            if call.arguments.iter().any(|own| matches!(own, Expr::Literal(Value::Null, _))) {
-                *expr = create_constant(Value::Null);
-            }
+        Expr::Sql(call)
+            if is_strict(call) && call.arguments.contains(&create_constant(Value::Null)) =>
+        {
+            *expr = create_constant(Value::Null);
         }
         _ => {}
     }
@@ -86,7 +86,15 @@ fn is_never_true(condition: &Expr) -> bool {
 /// Whether a NULL argument is known to make the result NULL.
 fn is_strict(call: &SqlCall) -> bool {
     const NAMES: [&str; 9] = [
-        SqlCall::CAST, SqlCall::OUTPUT, "to_json", "to_jsonb", "extract", "date_trunc", "timezone", "age", "to_char",
+        SqlCall::CAST,
+        SqlCall::OUTPUT,
+        "to_json",
+        "to_jsonb",
+        "extract",
+        "date_trunc",
+        "timezone",
+        "age",
+        "to_char",
     ];
     let is_operator = !call.name.contains(char::is_alphanumeric) && &*call.name != "||";
     is_operator || NAMES.contains(&&*call.name)

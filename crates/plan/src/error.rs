@@ -110,6 +110,7 @@ pub enum CatalogError {
 
 impl EvaluationError {
     /// An error that was deferred, and whose cause was not kept.
-    pub const FAILED_OPERATION: Self =
-        Self::InvalidArgument("division by zero, an overflow, or an invalid operand of a cast or function");
+    pub const FAILED_OPERATION: Self = Self::InvalidArgument(
+        "division by zero, an overflow, or an invalid operand of a cast or function",
+    );
 }

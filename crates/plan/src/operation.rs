@@ -80,7 +80,10 @@ impl Expr {
         };
         let (operands, operand_types) = slots.into_iter().enumerate().map(replace_slot).unzip();
         let result_type = result_type.strip_modifier();
-        Some((Operation::Evaluate { expr, operand_types, result_type, catches_errors: false }, operands))
+        Some((
+            Operation::Evaluate { expr, operand_types, result_type, catches_errors: false },
+            operands,
+        ))
     }
 }
 
@@ -119,7 +122,9 @@ impl Operation {
     /// If an operand is opaque, a statement that takes the operands of one row, and returns its result.
     /// An opaque operand is in PostgreSQL's binary format, and any other is text.
     pub fn to_row_sql(&self) -> Option<String> {
-        let Operation::Evaluate { expr, operand_types, result_type, .. } = self else { return None };
+        let Operation::Evaluate { expr, operand_types, result_type, .. } = self else {
+            return None;
+        };
         let columns = operand_types.iter().enumerate().map(|(index, value_type)| {
             let value_type = if value_type.is_opaque() { value_type } else { &Type::Text(None) };
             format!("${}::{} AS a{index}", index + 1, value_type.to_sql())

@@ -13,8 +13,12 @@ pub fn rewrite_leaves(expr: &mut Expr, rewrite: &mut impl FnMut(&mut Expr)) {
 impl Expr {
     pub fn list_operands_mut(&mut self) -> Vec<&mut Expr> {
         match self {
-            Expr::Literal(..) | Expr::Parameter(_) | Expr::Column(_) | Expr::Exists(_) => Vec::new(),
-            Expr::Not(operand) | Expr::IsNull(operand) | Expr::Cast { operand, .. } => vec![operand],
+            Expr::Literal(..) | Expr::Parameter(_) | Expr::Column(_) | Expr::Exists(_) => {
+                Vec::new()
+            }
+            Expr::Not(operand) | Expr::IsNull(operand) | Expr::Cast { operand, .. } => {
+                vec![operand]
+            }
             Expr::And(operands) | Expr::Or(operands) | Expr::Call { arguments: operands, .. } => {
                 operands.iter_mut().collect()
             }
@@ -23,7 +27,8 @@ impl Expr {
             }
             Expr::Sql(call) => call.arguments.iter_mut().collect(),
             Expr::Case { branches, otherwise } => {
-                let branches = branches.iter_mut().flat_map(|(condition, result)| [condition, result]);
+                let branches =
+                    branches.iter_mut().flat_map(|(condition, result)| [condition, result]);
                 branches.chain([&mut **otherwise]).collect()
             }
         }

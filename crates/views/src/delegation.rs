@@ -35,8 +35,10 @@ impl DelegatedParts {
             root.visit(&mut |expr| {
                 let Some((mut operation, operands)) = expr.split_operation() else { return };
                 if let Operation::Evaluate { catches_errors, .. } = &mut operation {
-                    let is_handler = |own: &Expr| own.catches_errors() && own.contains(|inner| inner == expr);
-                    *catches_errors = plan.fields.iter().any(|field| field.expr.contains(is_handler));
+                    let is_handler =
+                        |own: &Expr| own.catches_errors() && own.contains(|inner| inner == expr);
+                    *catches_errors =
+                        plan.fields.iter().any(|field| field.expr.contains(is_handler));
                 }
                 operations.push((expr.clone(), operation.into(), operands));
             });

@@ -75,6 +75,7 @@ impl Binder<'_> {
         let mut numbered_indexes = Vec::new();
         let mut types = arguments.iter().filter_map(|own| own.value_type.as_ref());
         let has_char = types.any(|own| matches!(own.get_scalar_type(), Type::Char(_)));
+        let is_overloaded = self.schema.iter_routines(name).nth(1).is_some();
         let mut format_operand = |(index, argument): (usize, &Typed)| {
             if let (None, Expr::Literal(value, value_type)) = (&argument.value_type, &argument.expr)
             {
@@ -85,14 +86,18 @@ impl Binder<'_> {
             numbered_indexes.push(index);
             let placeholder = format!("${}", numbered_indexes.len());
             let Some(value_type) = &argument.value_type else { return placeholder };
-            let mut type_sql = value_type.strip_modifier().to_sql();
-            if has_char
-                && (argument.is_varchar
-                    || matches!(value_type.get_scalar_type(), Type::Text(Some(_))))
-            {
-                type_sql = type_sql.replace("text", "varchar");
-            }
-            let operand = format!("CAST({placeholder} AS {type_sql})");
+            let type_sql = value_type.strip_modifier().to_sql();
+            let varchar_sql = type_sql.replace("text", "varchar");
+            let is_varchar =
+                argument.is_varchar || matches!(value_type.get_scalar_type(), Type::Text(Some(_)));
+            let operand = match is_varchar {
+                // A node supplies a text, so only a cast in the template keeps the overload.
+                true if is_overloaded => {
+                    format!("CAST(CAST({placeholder} AS {type_sql}) AS {varchar_sql})")
+                }
+                true if has_char => format!("CAST({placeholder} AS {varchar_sql})"),
+                _ => format!("CAST({placeholder} AS {type_sql})"),
+            };
             match (&argument.collation, &derivation) {
                 (Derivation::Default, _) | (_, Derivation::Indeterminate) => operand,
                 _ => format!("({operand} COLLATE {})", derivation.get_name().to_sql()),
@@ -187,6 +192,7 @@ impl Binder<'_> {
         self.generated_columns.insert(column, expr.clone());
         Ok(Typed {
             collation: Derivation::from_name(schema.collation.as_ref()),
+            is_varchar: schema.type_name.starts_with("character varying"),
             ..Typed::new(expr, value_type, line)
         })
     }

@@ -324,7 +324,7 @@ impl Binder<'_> {
     }
 
     fn create_array(&mut self, items: Vec<Typed>, element: &Type, line: usize) -> Result<Typed> {
-        let collation = Derivation::combine(&items);
+        let (collation, is_varchar) = (Derivation::combine(&items), has_varchar_type(&items));
         let arguments = items.into_iter().map(|item| self.coerce(item, element));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;
         let array_type = Type::Array(Arc::new(element.clone()));
@@ -341,7 +341,7 @@ impl Binder<'_> {
                 collation: Collation::C,
             },
         };
-        Ok(Typed { collation, ..Typed::new(expr, array_type, line) })
+        Ok(Typed { collation, is_varchar, ..Typed::new(expr, array_type, line) })
     }
 
     fn bind_cast(&mut self, operand: &Node, type_name: &TypeName, line: usize) -> Result<Typed> {
@@ -458,10 +458,12 @@ impl Binder<'_> {
         if arguments.iter().any(Typed::is_unknown) && !has_common_type {
             return Ok(Typed::create_unknown(line));
         }
+        let is_varchar = has_common_type && has_varchar_type(&arguments);
         let is_native = name == "||" || !arguments.iter().any(Typed::has_foreign_type);
         let Some(signature) = resolve_function(name, &types).filter(|_| is_native) else {
             if self.can_delegate() && !CLOCK_FUNCTIONS.contains(&name) {
-                return self.delegate_call(name, arguments, line);
+                let typed = self.delegate_call(name, arguments, line)?;
+                return Ok(Typed { is_varchar: typed.is_varchar || is_varchar, ..typed });
             }
             return Err(create_function_problem(name, &arguments, line));
         };
@@ -470,7 +472,6 @@ impl Binder<'_> {
             return self.create_array(arguments, element, line);
         }
         let derivation = Derivation::combine(&arguments);
-        let is_varchar = has_common_type && has_varchar_type(&arguments);
         let arguments = arguments.into_iter().zip(&signature.argument_types);
         let arguments = arguments.map(|(argument, target)| self.coerce(argument, target));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;

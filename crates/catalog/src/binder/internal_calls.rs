@@ -38,10 +38,11 @@ impl Binder<'_> {
             _ => serde_json::Value::Null,
         }));
         self.delegate("json_build_object", arguments, line, |operands| {
-            let members = keys.iter().zip(operands.iter().skip(1).step_by(2)).map(|(key, value)| {
-                let key = quote_literal(&format!("{key}:"));
-                format!("{key} || coalesce(CAST(to_json({value}) AS text), 'null')")
-            });
+            let members =
+                keys.iter().zip(operands.iter().skip(1).step_by(2)).map(|(key, value)| {
+                    let key = quote_literal(&format!("{key}:"));
+                    format!("{key} || coalesce(CAST(to_json({value}) AS text), 'null')")
+                });
             let members = Vec::from_iter(members).join(", ");
             format!("CAST('{{' || array_to_string(ARRAY[{members}], ',') || '}}' AS json)")
         })

@@ -187,7 +187,8 @@ impl<'a> Binder<'a> {
             }
             Expr::Compare { left, right, .. } => self.is_nullable(left) || self.is_nullable(right),
             Expr::Case { branches, otherwise } => {
-                expr.catches_errors() || self.is_nullable(otherwise)
+                expr.catches_errors()
+                    || self.is_nullable(otherwise)
                     || branches.iter().any(|(_, result)| self.is_nullable(result))
             }
             Expr::Call { function: muster_plan::Function::Coalesce, arguments, .. } => {

@@ -25,7 +25,9 @@ pub(super) struct RowLayout {
 
 impl RowLayout {
     fn find_rank(&self, expr: &Expr) -> Option<Expr> {
-        let &Expr::Column(ColumnRef { source, column }) = strip_error_check(expr) else { return None };
+        let &Expr::Column(ColumnRef { source, column }) = strip_error_check(expr) else {
+            return None;
+        };
         Some(Expr::Column(ColumnRef { source, column: (*self.ranks.get(column)?)? }))
     }
 }
@@ -271,7 +273,12 @@ impl<'a> Composer<'_, 'a> {
         let separator =
             self.bind_optional(layout, &own.arguments.get(1).cloned(), &Type::Text(None))?;
         let order = match own.is_order_implied {
-            true => own.order_by.chunks(1).map_while(|item| self.bind_order(layout, item).ok()).flatten().collect(),
+            true => own
+                .order_by
+                .chunks(1)
+                .map_while(|item| self.bind_order(layout, item).ok())
+                .flatten()
+                .collect(),
             false => self.bind_order(layout, &own.order_by)?,
         };
         let aggregate = Aggregate {

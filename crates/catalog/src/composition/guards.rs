@@ -162,7 +162,11 @@ pub(super) fn require_validity(value: Node, has_failed: Node) -> NodeKind {
         branches: vec![(has_failed, create_node(NodeKind::Call(FAILURE.into(), Vec::new())))],
         otherwise: Some(create_node(NodeKind::Bool(true)).into()),
     };
-    NodeKind::Case { operand: None, branches: vec![(create_node(is_valid), value)], otherwise: None }
+    NodeKind::Case {
+        operand: None,
+        branches: vec![(create_node(is_valid), value)],
+        otherwise: None,
+    }
 }
 
 /// The `value` of a result of [`require_validity`], and any other node as it is.

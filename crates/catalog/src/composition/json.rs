@@ -20,7 +20,8 @@ pub(super) fn complete_aggregate(schema: &Schema, from: &[FromItem], aggregate: 
         aggregate.arguments.push(Node { kind, line: argument.line });
     }
     if aggregate.is_order_implied {
-        let is_sortable = |item: &&OrderItem| find_type(&item.node).is_some_and(|own| own.is_sortable());
+        let is_sortable =
+            |item: &&OrderItem| find_type(&item.node).is_some_and(|own| own.is_sortable());
         aggregate.order_by = aggregate.order_by.iter().take_while(is_sortable).cloned().collect();
     } else if aggregate.name == "jsonb_agg"
         && aggregate.is_distinct
@@ -61,7 +62,8 @@ fn list_members(node: &Node) -> Option<Vec<&Node>> {
     });
     let members: BTreeMap<_, _> = members.collect::<Option<_>>()?;
     let values = members.into_values().flat_map(|own| list_members(own).unwrap_or(vec![own]));
-    (name == "jsonb_build_object").then(|| values.filter(|own| !own.list_aliases().is_empty()).collect())
+    (name == "jsonb_build_object")
+        .then(|| values.filter(|own| !own.list_aliases().is_empty()).collect())
 }
 
 /// A value that sorts as the `jsonb` of `member` does. Returns `None` unless that is a scalar.

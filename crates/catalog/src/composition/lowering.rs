@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::guards::{
-    GuardMode, add_guards, can_fail, catch_errors, catch_item_errors, create_failure_test, create_not_true, guard_subquery, list_skip_conditions, require_validity, split_condition, strip_validity_check,
+    GuardMode, add_guards, can_fail, catch_errors, catch_item_errors, create_failure_test,
+    create_not_true, guard_subquery, list_skip_conditions, require_validity, split_condition,
+    strip_validity_check,
 };
 use super::joins::{Joins, OuterRows, reads_tables, take_device_condition};
 use super::json::complete_aggregate;
@@ -158,7 +160,9 @@ impl<'a> LoweredBlock<'a> {
     }
 
     pub fn mark_ranked(&mut self, node: &Node) {
-        self.find_input(strip_validity_check(node)).into_iter().for_each(|index| self.inputs[index].is_ranked = true);
+        self.find_input(strip_validity_check(node))
+            .into_iter()
+            .for_each(|index| self.inputs[index].is_ranked = true);
     }
 
     fn add_subquery(
@@ -286,8 +290,11 @@ impl Lowerer<'_> {
         // The guards would show more about the row than the value does.
         let is_selected = is_selected && !guards.iter().any(is_input);
         let mut group_keys = self.block.select.group_by.iter().map(Node::format_fingerprint);
-        let is_always_evaluated = self.row_guard.is_none() && group_keys.any(|own| own == node.format_fingerprint());
-        let is_deferred = self.block.guard_mode == GuardMode::Device && !device_conditions.is_empty() && !is_always_evaluated;
+        let is_always_evaluated =
+            self.row_guard.is_none() && group_keys.any(|own| own == node.format_fingerprint());
+        let is_deferred = self.block.guard_mode == GuardMode::Device
+            && !device_conditions.is_empty()
+            && !is_always_evaluated;
         let mut add_input = |value: &Node| {
             let index = self.block.add_input(value, is_selected);
             let name = self.block.inputs[index].name.clone();
@@ -295,16 +302,25 @@ impl Lowerer<'_> {
         };
         let value = add_guards(node, guards.into_iter());
         match is_deferred {
-            true => require_validity(add_input(&catch_errors(&value)), add_input(&create_failure_test(&value))),
+            true => require_validity(
+                add_input(&catch_errors(&value)),
+                add_input(&create_failure_test(&value)),
+            ),
             false => add_input(&value).kind,
         }
     }
 
     /// Adds the scalar subquery `node`, which can fail, and returns the expression that reads it.
-    fn add_guarded_subquery(&mut self, node: &Node, select: &Select, is_selected: bool) -> NodeKind {
+    fn add_guarded_subquery(
+        &mut self,
+        node: &Node,
+        select: &Select,
+        is_selected: bool,
+    ) -> NodeKind {
         let is_correlated = reads_tables(node, &self.block.joins.from);
         let conditions = self.skip_conditions.iter().flat_map(split_condition);
-        let (guards, device_conditions): (Vec<_>, Vec<_>) = conditions.partition(|own| is_correlated && is_input(own));
+        let (guards, device_conditions): (Vec<_>, Vec<_>) =
+            conditions.partition(|own| is_correlated && is_input(own));
         let (item, select) = (select.list_values()[0], guard_subquery(select, guards.iter()));
         let mut add_column = |item: Node| {
             let items = vec![SelectItem::Expression { node: item, alias: None }];

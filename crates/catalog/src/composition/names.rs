@@ -125,17 +125,25 @@ impl Qualifier<'_> {
 
     /// Gives the USING columns of the last item their common types. With `is_swapped`, that item was
     /// the left side of its join.
-    fn convert_using_columns(&mut self, is_left_join: bool, is_swapped: bool, line: usize) -> Result<()> {
+    fn convert_using_columns(
+        &mut self,
+        is_left_join: bool,
+        is_swapped: bool,
+        line: usize,
+    ) -> Result<()> {
         let scope = self.get_level().last().expect("the scope was added");
         let (alias, mut columns) = (scope.alias.clone(), Vec::new());
         for name in scope.merged_columns.clone() {
             let left = self.find_column(std::slice::from_ref(&name), line)?;
             let right = self.find_column(&[alias.clone(), name.clone()], line)?;
             let sides = if is_swapped { [right, left] } else { [left, right] };
-            let [Some(left), Some(right)] = sides.map(|own| Some((own.clone(), self.find_type(own)?))) else {
+            let [Some(left), Some(right)] =
+                sides.map(|own| Some((own.clone(), self.find_type(own)?)))
+            else {
                 continue;
             };
-            let original = (is_swapped && !using::are_interchangeable(&left.1, &right.1)).then(|| left.0.clone());
+            let original = (is_swapped && !using::are_interchangeable(&left.1, &right.1))
+                .then(|| left.0.clone());
             if let Some(value) = using::merge_columns(left, right, is_left_join).or(original) {
                 self.has_converted_column |= !using::is_widened_integer(&value);
                 self.get_level().iter_mut().for_each(|own| own.merged_columns.push(name.clone()));
@@ -143,17 +151,19 @@ impl Qualifier<'_> {
             }
         }
         if !columns.is_empty() {
-            let (alias, marker) = (format!("{alias} using"), Node { kind: NodeKind::Bool(true), line });
+            let (alias, marker) =
+                (format!("{alias} using"), Node { kind: NodeKind::Bool(true), line });
             self.get_level().push(Scope { alias, columns, merged_columns: Vec::new(), marker });
         }
         Ok(())
     }
 
     fn find_type(&self, node: &Node) -> Option<Type> {
-        let from = Vec::from_iter(self.relations.iter().map(|Relation { table, alias, line, .. }| {
-            let name = vec![table.name.schema.to_string(), table.name.name.to_string()];
-            FromItem::new(*line, name, Some(alias.clone()))
-        }));
+        let from =
+            Vec::from_iter(self.relations.iter().map(|Relation { table, alias, line, .. }| {
+                let name = vec![table.name.schema.to_string(), table.name.name.to_string()];
+                FromItem::new(*line, name, Some(alias.clone()))
+            }));
         let mut node = node.clone();
         using::resolve_widened_integers(&mut node, true);
         infer_type(self.schema, &from, &node)
@@ -361,8 +371,7 @@ impl Qualifier<'_> {
                 Node::from_column(&scope.alias, name, line),
             ]
         });
-        let builder =
-            if function.contains("jsonb") { "jsonb_build_object" } else { JSON_ROW };
+        let builder = if function.contains("jsonb") { "jsonb_build_object" } else { JSON_ROW };
         arguments[0].kind = NodeKind::Call(builder.into(), members.collect());
         *function = function.replace("row_", "");
         // PostgreSQL finds the distinct rows by sorting them by their columns.

@@ -135,11 +135,20 @@ impl<'a> Composer<'_, 'a> {
     }
 
     /// Refuses to send what `plan`, a part with the parents of a LEFT JOIN, computes for a missing child.
-    fn check_unmatched_values(&self, plan: &QueryPlan, block: &LoweredBlock, parent_columns: &[usize]) -> Result<()> {
+    fn check_unmatched_values(
+        &self,
+        plan: &QueryPlan,
+        block: &LoweredBlock,
+        parent_columns: &[usize],
+    ) -> Result<()> {
         for (index, input) in block.inputs.iter().enumerate() {
             for column in list_unmatched_columns(plan, parent_columns, index) {
-                let (table, aliases) = (&plan.sources[column.source].table, input.node.list_aliases());
-                let relations = self.relations.iter().filter(|own| own.table.name == table.name && aliases.contains(&own.alias));
+                let (table, aliases) =
+                    (&plan.sources[column.source].table, input.node.list_aliases());
+                let relations = self
+                    .relations
+                    .iter()
+                    .filter(|own| own.table.name == table.name && aliases.contains(&own.alias));
                 for relation in relations {
                     let name = &table.columns[column.column].name;
                     let column = Node::from_column(&relation.alias, name, input.node.line);

@@ -27,7 +27,8 @@ pub(super) fn infer_type(schema: &Schema, from: &[FromItem], node: &Node) -> Opt
         }
     });
     let mut binder = Binder::new(schema, Mode::Query, None, vec![None; parameter_count]);
-    let tables = items.iter().map(|own| FromItem::new(own.line, own.name.clone(), own.alias.clone()));
+    let tables =
+        items.iter().map(|own| FromItem::new(own.line, own.name.clone(), own.alias.clone()));
     binder.open_block(&Vec::from_iter(tables), None).ok()?;
     binder.bind(node).ok()?.value_type
 }

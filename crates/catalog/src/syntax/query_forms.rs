@@ -58,7 +58,15 @@ impl Converter {
         )?;
         let filter = self.convert_optional(function.filter.as_deref())?;
         Ok(Some(NodeKind::Aggregate(
-            Aggregate { name: name.into(), arguments, is_distinct, filter, order_by, is_order_implied: false }.into(),
+            Aggregate {
+                name: name.into(),
+                arguments,
+                is_distinct,
+                filter,
+                order_by,
+                is_order_implied: false,
+            }
+            .into(),
         )))
     }
 
@@ -106,8 +114,15 @@ impl Converter {
         }
         let (name, is_distinct) = ("array_agg".into(), std::mem::take(&mut select.is_distinct));
         node.kind = NodeKind::Aggregate(
-            Aggregate { name, arguments: vec![node.clone()], is_distinct, filter: None, order_by, is_order_implied: false }
-                .into(),
+            Aggregate {
+                name,
+                arguments: vec![node.clone()],
+                is_distinct,
+                filter: None,
+                order_by,
+                is_order_implied: false,
+            }
+            .into(),
         );
         let operands = [NodeKind::ScalarSubquery(select.into()), NodeKind::String("{}".into())];
         Ok(NodeKind::Call(

@@ -4,7 +4,8 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use muster_plan::{
-    Aggregate, AggregateFunction, Collation, Expr, Function, RowScope, Type, Value, cast_value, encode_jsonb_sort_key,
+    Aggregate, AggregateFunction, Collation, Expr, Function, RowScope, Type, Value, cast_value,
+    encode_jsonb_sort_key,
 };
 
 use super::Result;
@@ -47,7 +48,8 @@ pub(super) fn read_input(
     if is_unknown(&cell.value) || (cell.value == Value::Null && !keeps_nulls) {
         return Ok((None, is_uncertain));
     }
-    let (mut sort_key, is_order_uncertain) = tuple.encode_value_order(&aggregate.order, parameters)?;
+    let (mut sort_key, is_order_uncertain) =
+        tuple.encode_value_order(&aggregate.order, parameters)?;
     // PostgreSQL finds distinct values by sorting them, and `order` cannot have a document.
     if let (Value::Json(document), true) = (&cell.value, aggregate.is_distinct) {
         encode_jsonb_sort_key(document, &mut sort_key);

@@ -114,10 +114,14 @@ impl Expr {
                 }
             }
             Expr::Cast { operand, from, to } => cast_value(operand.evaluate(scope)?, from, to),
-            Expr::Case { otherwise, .. } if self.catches_errors() => match otherwise.evaluate(scope) {
-                Err(error @ (EvaluationError::Unpredictable | EvaluationError::TypeMismatch)) => Err(error),
-                result => Ok(result.unwrap_or(Value::Null)),
-            },
+            Expr::Case { otherwise, .. } if self.catches_errors() => {
+                match otherwise.evaluate(scope) {
+                    Err(
+                        error @ (EvaluationError::Unpredictable | EvaluationError::TypeMismatch),
+                    ) => Err(error),
+                    result => Ok(result.unwrap_or(Value::Null)),
+                }
+            }
             Expr::Case { branches, otherwise } => {
                 for (condition, result) in branches {
                     match condition.evaluate(scope)? {

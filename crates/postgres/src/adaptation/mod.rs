@@ -51,7 +51,7 @@ impl Deployments {
         if !is_current {
             catalogs = load_catalogs(client).await?;
             let references = ReferenceCatalogs::load(client, &catalogs).await?;
-            references.mark_literal_claims(client, &mut catalogs).await?;
+            references.mark_literal_claims(&mut catalogs);
         }
         if !is_current || self.adaptations.borrow().version != version {
             let mut adaptations = Adaptations::load(client, &catalogs, version).await?;
@@ -90,7 +90,7 @@ pub struct Adaptations {
     /// By the id of a deployed query: those of every catalog.
     device_columns: HashMap<DefinitionId, DeviceColumns>,
     enum_types: Vec<Type>,
-    /// By the id of an adapted query: why [`earlier_plans`] fails it.
+    /// By the id of a query: why [`earlier_plans`] fails it.
     problems: HashMap<DefinitionId, String>,
     /// The problems of the queries that are not retired.
     warnings: BTreeSet<String>,
@@ -145,7 +145,8 @@ impl Adaptations {
             }
             let problems = references.find_problems(catalog, &get_facts);
             let columns = &adaptations.device_columns;
-            let Some(adapted) = plans::adapt_catalog(catalog, &problems, &enum_types, columns, get_facts)
+            let Some(adapted) =
+                plans::adapt_catalog(catalog, &problems, &enum_types, columns, get_facts)
             else {
                 continue;
             };
@@ -154,6 +155,9 @@ impl Adaptations {
                 adaptations.queries.insert(plan.id, (deployed.id, plan.clone()));
                 let Some(problem) = problems.get(plan.get_definition_name()) else { continue };
                 adaptations.problems.insert(plan.id, problem.clone());
+                if references.sends_hidden_rows(catalog, deployed) {
+                    adaptations.problems.insert(deployed.id, problem.clone());
+                }
                 if row.get(2) && !retired_ids.contains(&&deployed.id.0[..]) {
                     adaptations.warnings.insert(problem.clone());
                 }
@@ -168,7 +172,8 @@ impl Adaptations {
         self.earlier_ids.clone_from(&previous.earlier_ids);
         self.earlier_ids
             .extend(previous.queries.iter().map(|(id, (deployed, _))| (*id, *deployed)));
-        self.problems.extend(previous.problems.clone());
+        let problems = previous.problems.clone().into_iter();
+        self.problems.extend(problems.filter(|(id, _)| self.earlier_ids.contains_key(id)));
     }
 
     /// The version and the facts of table `name` when this was loaded.

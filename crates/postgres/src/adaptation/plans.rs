@@ -43,7 +43,8 @@ pub(super) fn adapt_catalog<'a>(
 ) -> Option<Catalog> {
     let mut parents = HashMap::<DefinitionId, Adaptation>::default();
     for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
-        let mut adaptation = adapt_query(plan, enum_types, device_columns.get(&plan.id), &get_facts);
+        let mut adaptation =
+            adapt_query(plan, enum_types, device_columns.get(&plan.id), &get_facts);
         // A right query of another catalog can have the same plan, so it fails under an id of its own.
         if let Some(problem) = problems.get(plan.get_definition_name()) {
             let adapted = adaptation.plan.get_or_insert_with(|| QueryPlan::clone(plan));

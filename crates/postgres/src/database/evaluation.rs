@@ -68,7 +68,9 @@ async fn run_request(
     const ROW_ERROR_PREFIXES: [&str; 8] = ["22", "23", "2F", "38", "42601", "54", "P0", "XX000"];
     let is_caught = |error: &Error| {
         matches!(**operation, Operation::Evaluate { catches_errors: true, .. })
-            && error.get_code().is_some_and(|own| ROW_ERROR_PREFIXES.iter().any(|prefix| own.code().starts_with(prefix)))
+            && error.get_code().is_some_and(|own| {
+                ROW_ERROR_PREFIXES.iter().any(|prefix| own.code().starts_with(prefix))
+            })
     };
     let (mut results, mut batches) = (Vec::with_capacity(rows.len()), vec![rows.as_slice()]);
     while let Some(batch) = batches.pop() {

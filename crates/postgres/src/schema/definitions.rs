@@ -191,7 +191,8 @@ impl DefinitionStates {
                 is_kept: self.decisions.contains_key(&id),
                 is_query,
                 suspension: suspension.cloned(),
-                is_exempted: suspension.is_some_and(|own| own.split("; ").all(|reason| exempted.contains(&reason))),
+                is_exempted: suspension
+                    .is_some_and(|own| own.split("; ").all(|reason| exempted.contains(&reason))),
             }
         };
         Ok(outdated.into_iter().map(describe).collect())

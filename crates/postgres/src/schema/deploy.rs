@@ -37,6 +37,8 @@ pub async fn deploy_with_decisions(
     for table in tables.chunks(1) {
         change_schema(client, |_| create_publishing_sql(table)).await?;
     }
+    // A node's poll would take the next transaction for an open writer, and invalidate the tables again.
+    change_schema(client, |_| RECORD_SQL.to_owned()).await?;
     let states = DefinitionStates::load(client).await?;
     change_schema(client, |_| create_catalog_sql(catalog, &states, decisions)).await?;
     let sql = "SELECT WHERE to_regproc('muster.handle_truncation') IS NOT NULL";

@@ -5,9 +5,9 @@ use muster_plan::{
     QueryPlan, RowScope, SqlCall, Type, Value, WindowFunction,
 };
 
+use super::Construct;
 use super::expressions::{ROW_TEXT, format_fingerprint, is_json_object, reads_json_text};
 use super::left_joins::{find_matched_part, reads_null_child};
-use super::Construct;
 use crate::adaptation::labels::list_block_exprs;
 
 struct Inspector<'a> {
@@ -29,6 +29,13 @@ pub(super) fn list_ambiguities(catalog: &Catalog, query: &ComposedQuery) -> Vec<
         }
     }
     inspector.constructs
+}
+
+/// Whether `block` or a block inside it has both a subquery and a condition for the device.
+pub(super) fn has_subquery_filter(block: &Block) -> bool {
+    (block.filter.is_some() && !block.subqueries.is_empty())
+        || block.subqueries.iter().any(|own| has_subquery_filter(&own.block))
+        || matches!(&block.input, BlockInput::Union(own) if own.iter().any(has_subquery_filter))
 }
 
 impl<'a> Inspector<'a> {
@@ -90,7 +97,8 @@ impl<'a> Inspector<'a> {
             BlockInput::Part(_) | BlockInput::EmptyRow => {}
             BlockInput::Union(branches) => branches.iter().for_each(|own| self.inspect_block(own)),
             BlockInput::LeftJoin { matched, parents, parent_columns, .. } => {
-                if let Some((matched, parents)) = self.find_plan(matched).zip(self.find_plan(parents))
+                if let Some((matched, parents)) =
+                    self.find_plan(matched).zip(self.find_plan(parents))
                 {
                     self.inspect_left_join(matched, parents, parent_columns);
                 }
@@ -106,7 +114,8 @@ impl<'a> Inspector<'a> {
         }
         let pairs = matched.fields.iter().zip(&parents.fields);
         for (matched, own) in pairs.take(parents.get_output_columns().len()) {
-            let mut pairs = list_collations(&matched.expr).into_iter().zip(list_collations(&own.expr));
+            let mut pairs =
+                list_collations(&matched.expr).into_iter().zip(list_collations(&own.expr));
             if pairs.any(|(expected, actual)| actual.is_some() && actual != expected) {
                 let fingerprint = format_fingerprint(parents, &own.expr);
                 self.add_construct("the collation of a row without a partner", fingerprint);
@@ -117,12 +126,10 @@ impl<'a> Inspector<'a> {
     fn inspect_array_subquery(&mut self, block: &Block) {
         let Some(grouping) = &block.grouping else { return };
         let aggregates = grouping.aggregates.iter();
-        let aggregates =
-            aggregates.filter(|own| own.function == AggregateFunction::Array && own.filter.is_none());
+        let aggregates = aggregates
+            .filter(|own| own.function == AggregateFunction::Array && own.filter.is_none());
         for Aggregate { arguments, order, .. } in aggregates {
-            let is_aggregate = |expr: &Expr| {
-                matches!(expr, Expr::Column(own) if own.column >= grouping.input_column_count)
-            };
+            let is_aggregate = |expr: &Expr| matches!(expr, Expr::Column(own) if own.column >= grouping.input_column_count);
             let value = self.format_field(block, &arguments[0]);
             let keys = Vec::from_iter(order.iter().map(|own| self.format_field(block, &own.expr)));
             if arguments[0].contains(is_aggregate) || keys.iter().any(|key| *key != value) {
@@ -139,11 +146,14 @@ impl<'a> Inspector<'a> {
                 matches!(own, Expr::Sql(call) if call.name.starts_with("to_json") && predicate(&call.argument_types[0]))
             })
         };
-        let mut sort_fields = aggregate.order.iter().filter_map(|own| self.find_field(block, &own.expr));
+        let mut sort_fields =
+            aggregate.order.iter().filter_map(|own| self.find_field(block, &own.expr));
         let has_equal_values =
             converts_type(|own| own.is_citext() || *own.get_scalar_type() == Type::Interval)
                 || sort_fields.any(|(plan, index)| {
-                    plan.order.iter().any(|key| key.index == index && !key.collation.is_deterministic())
+                    plan.order
+                        .iter()
+                        .any(|key| key.index == index && !key.collation.is_deterministic())
                 });
         let fingerprint = format_fingerprint(plan, field);
         if aggregate.is_distinct && has_equal_values {
@@ -166,15 +176,20 @@ fn is_array_default(expr: &Expr) -> bool {
 
 /// The collation of each operation in `root`, or `None` if that cannot affect its result.
 fn list_collations(root: &Expr) -> Vec<Option<String>> {
-    let has_value = |own: &Expr| own.evaluate(&RowScope { row: &[], parameters: &[] }) != Ok(Value::Null);
+    let has_value =
+        |own: &Expr| own.evaluate(&RowScope { row: &[], parameters: &[] }) != Ok(Value::Null);
     let mut collations = Vec::new();
     root.visit(&mut |expr| match expr {
         Expr::Sql(call) => {
-            let only_copies = ["json", "concat", "format", SqlCall::CAST].iter().any(|own| call.name.contains(own));
+            let only_copies = ["json", "concat", "format", SqlCall::CAST]
+                .iter()
+                .any(|own| call.name.contains(own));
             let has_effect = !only_copies && call.arguments.iter().all(has_value);
             collations.push(has_effect.then(|| format!("{:?}", call.template)));
         }
-        _ => collations.extend(expr.get_collation().map(|own| has_value(expr).then(|| own.to_sql()))),
+        _ => {
+            collations.extend(expr.get_collation().map(|own| has_value(expr).then(|| own.to_sql())))
+        }
     });
     collations
 }

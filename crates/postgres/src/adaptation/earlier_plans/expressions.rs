@@ -13,7 +13,9 @@ pub(super) fn list_ambiguities(plan: &QueryPlan) -> Vec<Construct> {
     for (root, name) in conditions.map(|own| (own, None)).chain(fields) {
         root.visit(&mut |expr| {
             if let Some(column) = find_converted_column(plan, expr) {
-                let readers = plan.iter_expressions().filter(|own| *own != expr && own.contains(|leaf| leaf == column));
+                let readers = plan
+                    .iter_expressions()
+                    .filter(|own| *own != expr && own.contains(|leaf| leaf == column));
                 constructs.extend(readers.map(|own| Construct {
                     description: "a USING column that has two types",
                     fingerprint: format_fingerprint(plan, own),
@@ -56,10 +58,7 @@ pub(super) fn format_fingerprint(plan: &QueryPlan, expr: &Expr) -> String {
     format!("{expr:?}")
 }
 
-fn describe_ambiguity(
-    expr: &Expr,
-    is_condition: impl Fn() -> bool,
-) -> Option<&'static str> {
+fn describe_ambiguity(expr: &Expr, is_condition: impl Fn() -> bool) -> Option<&'static str> {
     let has_operator = |own: &Expr, name: &str| find_operator(own).is_some_and(|own| own.0 == name);
     let is_regrouped = match find_operator(expr) {
         Some(("-", [operand])) => has_operator(operand, "^"),
@@ -96,13 +95,17 @@ fn describe_ambiguity(
 /// The arguments that are not constants in the template.
 pub(super) fn iter_typed_arguments(call: &SqlCall) -> impl Iterator<Item = (&Expr, &Type)> {
     call.template.iter().filter_map(|part| match *part {
-        TemplatePart::Argument(index) => Some((&call.arguments[index], &call.argument_types[index])),
+        TemplatePart::Argument(index) => {
+            Some((&call.arguments[index], &call.argument_types[index]))
+        }
         TemplatePart::Text(_) => None,
     })
 }
 
 pub(super) fn has_template_text(call: &SqlCall, expected: &str) -> bool {
-    call.template.iter().any(|own| matches!(own, TemplatePart::Text(text) if text.contains(expected)))
+    call.template
+        .iter()
+        .any(|own| matches!(own, TemplatePart::Text(text) if text.contains(expected)))
 }
 
 /// Whether the result of `expr` depends on the whitespace in a `json` operand.
@@ -174,6 +177,7 @@ fn find_converted_column<'a>(plan: &QueryPlan, expr: &'a Expr) -> Option<&'a Exp
         },
     };
     let (Expr::Column(first), Expr::Column(second)) = (left, right) else { return None };
-    let types = [first, second].map(|own| plan.sources[own.source].table.columns[own.column].value_type.strip_modifier());
+    let types = [first, second]
+        .map(|own| plan.sources[own.source].table.columns[own.column].value_type.strip_modifier());
     (first.source != second.source && types[0] != types[1]).then_some(left)
 }

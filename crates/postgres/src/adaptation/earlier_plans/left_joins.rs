@@ -6,11 +6,16 @@ use std::collections::BTreeSet;
 use muster_plan::{BlockInput, Expr, LinkKind, QueryPlan, Source, Value};
 
 /// `columns` are those that a row of the part `matched` takes from the part `parents`.
-pub(super) fn reads_null_child(matched: &QueryPlan, parents: &QueryPlan, columns: &[usize]) -> bool {
+pub(super) fn reads_null_child(
+    matched: &QueryPlan,
+    parents: &QueryPlan,
+    columns: &[usize],
+) -> bool {
     let sources = list_dependent_sources(matched, parents);
     let column_count = parents.get_output_columns().len();
     let fields = columns.iter().filter(|&&own| own < column_count);
-    let mut exprs = fields.map(|&own| &parents.fields[own].expr).chain(&parents.sources[0].residual);
+    let mut exprs =
+        fields.map(|&own| &parents.fields[own].expr).chain(&parents.sources[0].residual);
     !columns.is_empty() && exprs.any(|own| reads_sources(own, &sources))
 }
 

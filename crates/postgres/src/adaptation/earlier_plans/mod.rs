@@ -12,6 +12,7 @@ mod omissions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use muster_catalog::is_tested_on_device;
 use muster_plan::{Catalog, DefinitionId, Parameter, QualifiedName, QueryPlan, quote_literal};
 use tokio_postgres::Client;
 
@@ -33,19 +34,52 @@ struct Construct {
 /// Why a query must fail, by the name of its definition.
 pub(super) type Problems = BTreeMap<String, String>;
 
-/// The catalogs that today's compiler has deployed, oldest first.
-pub(super) struct ReferenceCatalogs(Vec<Arc<Catalog>>);
+/// What the database knows about the SQL behind the plans of earlier releases.
+pub(super) struct ReferenceCatalogs {
+    /// Those that today's compiler has deployed, oldest first.
+    catalogs: Vec<Arc<Catalog>>,
+    /// The table and the condition of each policy that a deployment or the migration has recorded.
+    policies: Vec<(QualifiedName, String)>,
+}
 
 impl ReferenceCatalogs {
     pub async fn load(client: &Client, catalogs: &[Arc<Catalog>]) -> Result<Self, Error> {
         let sql = "SELECT ARRAY(SELECT id FROM muster.catalogs WHERE compiler_version >= $1)";
         let row = client.query_one(sql, &[&COMPILER_VERSION]).await?;
         let ids: Vec<&[u8]> = row.get(0);
-        Ok(Self(catalogs.iter().filter(|own| ids.contains(&&own.id.0[..])).cloned().collect()))
+        let catalogs =
+            catalogs.iter().filter(|own| ids.contains(&&own.id.0[..])).cloned().collect();
+        let sql =
+            "SELECT DISTINCT schema_name, table_name, unnest(conditions) FROM muster.policy_texts";
+        let rows = client.query(sql, &[]).await?;
+        let policies =
+            rows.iter().map(|row| (QualifiedName::new(row.get(0), row.get(1)), row.get(2)));
+        Ok(Self { catalogs, policies: policies.collect() })
+    }
+
+    /// The conditions of the policies that are compiled into the query `name`.
+    fn iter_policies(&self, catalog: &Catalog, name: &str) -> impl Iterator<Item = &String> {
+        self.policies.iter().filter_map(move |(table, condition)| {
+            let parts = catalog.iter_parts(name);
+            let mut secured = parts.flat_map(|part| catalog.iter_secured_tables(&part.name, table));
+            secured.any(|own| own.compiled.is_some()).then_some(condition)
+        })
+    }
+
+    /// Whether the device tests a policy of the query `name`, on rows that it has already received.
+    fn has_policy_on_device(&self, catalog: &Catalog, name: &str) -> bool {
+        catalog.find_composed_query(name).is_some_and(|own| blocks::has_subquery_filter(&own.block))
+            && self.iter_policies(catalog, name).any(|own| is_tested_on_device(own))
+    }
+
+    /// Whether `plan` must also fail for a device that ignores the adapted catalog.
+    pub fn sends_hidden_rows(&self, catalog: &Catalog, plan: &QueryPlan) -> bool {
+        self.has_policy_on_device(catalog, plan.get_definition_name())
+            && self.catalogs.iter().flat_map(|own| &own.queries).all(|own| own.id != plan.id)
     }
 
     fn has_catalog(&self, id: DefinitionId) -> bool {
-        self.0.iter().any(|own| own.id == id)
+        self.catalogs.iter().any(|own| own.id == id)
     }
 
     pub fn find_problems<'a>(
@@ -59,12 +93,16 @@ impl ReferenceCatalogs {
         }
         let plans = catalog.queries.iter().map(|plan| (plan.get_definition_name(), plan));
         for (name, plan) in BTreeMap::from_iter(plans) {
-            let confirmed =
-                BTreeSet::from_iter(self.0.iter().flat_map(|own| list_ambiguities(own, name)));
+            let confirmed = BTreeSet::from_iter(
+                self.catalogs.iter().flat_map(|own| list_ambiguities(own, name)),
+            );
             let ambiguity =
                 list_ambiguities(catalog, name).into_iter().find(|own| !confirmed.contains(own));
-            let description = ambiguity.map(|own| own.description).or_else(|| {
-                let reference = self.0.iter().find(|own| own.has_query(name))?;
+            let policy = self
+                .has_policy_on_device(catalog, name)
+                .then_some("a policy with a scalar subquery");
+            let description = policy.or(ambiguity.map(|own| own.description)).or_else(|| {
+                let reference = self.catalogs.iter().find(|own| own.has_query(name))?;
                 omissions::find_omission(catalog, reference, name, get_facts)
             });
             let Some(description) = description else { continue };
@@ -80,25 +118,15 @@ impl ReferenceCatalogs {
     }
 
     /// Sets [`Parameter::has_literal_dots`] in the other `catalogs`, whose plans lack it.
-    pub async fn mark_literal_claims(
-        &self,
-        client: &Client,
-        catalogs: &mut [Arc<Catalog>],
-    ) -> Result<(), Error> {
-        let sql = "SELECT schema_name, table_name, unnest(conditions) FROM muster.policy_texts";
-        let policies = client.query(sql, &[]).await?;
+    pub fn mark_literal_claims(&self, catalogs: &mut [Arc<Catalog>]) {
         let is_literal = |catalog: &Catalog, plan: &QueryPlan, claim: &Parameter| {
             let name = plan.get_definition_name();
             let literals = [claim.name.to_string(), format!("request.jwt.claim.{}", claim.name)];
-            let is_in_policy = policies.iter().any(|row| {
-                let table = QualifiedName::new(row.get(0), row.get(1));
-                literals.iter().any(|own| row.get::<_, &str>(2).contains(&quote_literal(own)))
-                    && (catalog.iter_parts(name))
-                        .flat_map(|part| catalog.iter_secured_tables(&part.name, &table))
-                        .any(|own| own.compiled.is_some())
+            let is_in_policy = self.iter_policies(catalog, name).any(|condition| {
+                literals.iter().any(|own| condition.contains(&quote_literal(own)))
             });
             // The query's own SQL can read the token as a policy does.
-            let reference = self.0.iter().find_map(|own| own.iter_parts(name).next());
+            let reference = self.catalogs.iter().find_map(|own| own.iter_parts(name).next());
             let mut parameters = reference.iter().flat_map(|own| &own.parameters);
             is_in_policy || parameters.any(|own| own.has_literal_dots && own.name == claim.name)
         };
@@ -113,7 +141,6 @@ impl ReferenceCatalogs {
                 }
             }
         }
-        Ok(())
     }
 }
 

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use muster_plan::{Catalog, Column, Expr, GroupValue, Output, QualifiedName, QueryPlan, SqlCall, Type};
+use muster_plan::{
+    Catalog, Column, Expr, GroupValue, Output, QualifiedName, QueryPlan, SqlCall, Type,
+};
 
 use super::Construct;
-use super::expressions::{format_fingerprint, has_template_text, is_generated, iter_typed_arguments};
+use super::expressions::{
+    format_fingerprint, has_template_text, is_generated, iter_typed_arguments,
+};
 use crate::schema::TableFacts;
 
 /// Describes a construct that the query `name` has in `reference`, and lacks in `catalog`.
@@ -18,7 +22,8 @@ pub(super) fn find_omission<'a>(
     let get_column_facts =
         |table: &QualifiedName, column: &Column| get_facts(table)?.columns.get(&column.name);
     let sources = catalog.queries.iter().flat_map(|plan| &plan.sources);
-    let planned = sources.flat_map(|own| own.table.columns.iter().map(|column| (&own.table.name, column)));
+    let planned =
+        sources.flat_map(|own| own.table.columns.iter().map(|column| (&own.table.name, column)));
     let (mut widened, mut nullable) = (Vec::new(), Vec::new());
     for (table, column) in planned {
         let Some(facts) = get_column_facts(table, column) else { continue };
@@ -47,7 +52,11 @@ pub(super) fn find_omission<'a>(
                 }
             };
             for root in plan.iter_expressions() {
-                root.visit(&mut |expr| if !is_generated(plan, expr) { add_construct(expr) });
+                root.visit(&mut |expr| {
+                    if !is_generated(plan, expr) {
+                        add_construct(expr)
+                    }
+                });
             }
             for operand in list_counted_values(plan).into_iter().filter(|_| plan.parent.is_some()) {
                 let column = find_column(catalog, plan, operand);
@@ -60,7 +69,10 @@ pub(super) fn find_omission<'a>(
         }
         constructs
     };
-    list_constructs(reference).difference(&list_constructs(catalog)).next().map(|own| own.description)
+    list_constructs(reference)
+        .difference(&list_constructs(catalog))
+        .next()
+        .map(|own| own.description)
 }
 
 fn describe_call(expr: &Expr) -> Option<&'static str> {
@@ -74,8 +86,12 @@ fn describe_call(expr: &Expr) -> Option<&'static str> {
     {
         return Some("a cast to a domain with a time precision");
     }
-    (call.argument_types.iter().any(Type::is_citext) && iter_typed_arguments(call).any(is_text_constant))
-        .then_some("a subquery's text beside a citext")
+    if has_template_text(call, ".") && has_template_text(call, ")::character varying") {
+        return Some("the overload of a function for a varchar");
+    }
+    (call.argument_types.iter().any(Type::is_citext)
+        && iter_typed_arguments(call).any(is_text_constant))
+    .then_some("a subquery's text beside a citext")
 }
 
 /// The column of a table that `expr` consists of, also through the parent of a derived `plan`.

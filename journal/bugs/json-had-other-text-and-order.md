@@ -1,0 +1,19 @@
+# The JSON of rows had another text, and distinct objects another order
+
+Found by the independent test of SQL, by a model.
+
+**How it showed.** `row_to_json(t)::text` had spaces. `jsonb_agg(DISTINCT jsonb_build_object(...))` was not sorted.
+
+**Cause.** A row was built with `json_build_object`. A device had no order of `jsonb`.
+
+**Fix.** PostgreSQL joins the row's members without spaces, and `json_agg` puts its line break between rows and between
+arrays. A device sorts distinct documents as PostgreSQL does under `"C"`, which also reaches deployed plans. Under another
+database collation, the plan first sorts by the object's scalar members, with ranks. Distinct whole rows sort by their columns.
+
+**Limits.** Under such a collation, strings from the first array or document member on, and those of a plan of 5416902, are
+compared by bytes. SQL does not define this order, and the manual says so.
+
+**Cost.** A query with `json_agg(t)`, `to_json(t)` or `row_to_json(t)` gets a new plan, so its deployment needs `--keep-old`.
+Under a linguistic collation, the members of distinct objects are sent twice.
+
+**Tests.** `row_json_text_has_other_spaces.py`; `distinct_objects_have_other_order.py`; `converted_values_match.py`.
