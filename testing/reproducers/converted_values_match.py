@@ -50,8 +50,8 @@ def create_deferred_error():
     return choose([f"SELECT p.k, CASE WHEN sum(p.k) > 0 THEN {value} END AS z FROM p GROUP BY p.k",
                    f"!SELECT p.k, {value} AS z FROM p GROUP BY p.k HAVING max(p.k) > 0 ORDER BY concat({value}, 'a'), p.k",
                    f"SELECT p.id, {value} AS z FROM p WHERE (SELECT max(o.k) FROM p o WHERE o.id = p.id) > 0",
-                   f"SELECT o.id, CASE WHEN (SELECT max(k) FROM p WHERE p.id = o.id) > 0 THEN (SELECT {choose(['', 'sum'])}({value}) "
-                   "FROM p WHERE p.id = o.id) END AS z FROM p o"])
+                   (f"SELECT o.id, CASE WHEN (SELECT max(k) FROM p WHERE p.id = o.id) > 0 THEN (SELECT {choose(['', 'sum'])}({value}) "
+                    "FROM p WHERE p.id = o.id) END AS z FROM p o")])
 
 
 STATEMENTS = [create_query() for create_query in (create_using_join, create_row_text, create_distinct_objects, create_deferred_error)

@@ -20,8 +20,8 @@ SWAP_LABELS_SQL = "; ".join(f"ALTER TYPE state RENAME VALUE '{old}' TO '{new}'" 
 MIGRATIONS = [
     "ALTER TABLE jobs DETACH PARTITION all_jobs; DELETE FROM all_jobs WHERE id = 1; ALTER TABLE jobs ATTACH PARTITION all_jobs DEFAULT",
     "ALTER PUBLICATION muster DROP TABLE jobs; DELETE FROM jobs WHERE id = 2; ALTER PUBLICATION muster ADD TABLE jobs",
-    "ALTER PUBLICATION muster SET (publish = 'insert'); DELETE FROM jobs WHERE id = 3; "
-    "ALTER PUBLICATION muster SET (publish = 'insert, update, delete, truncate')",
+    ("ALTER PUBLICATION muster SET (publish = 'insert'); DELETE FROM jobs WHERE id = 3; "
+     "ALTER PUBLICATION muster SET (publish = 'insert, update, delete, truncate')"),
     "ALTER TABLE all_jobs REPLICA IDENTITY DEFAULT; DELETE FROM jobs WHERE id = 4; ALTER TABLE all_jobs REPLICA IDENTITY FULL",
     "ALTER TABLE jobs RENAME TO tasks; DELETE FROM tasks WHERE id = 5; ALTER TABLE tasks RENAME TO jobs",
     "ALTER SCHEMA public RENAME TO other; DELETE FROM other.jobs WHERE id = 6; ALTER SCHEMA other RENAME TO public",
