@@ -45,9 +45,6 @@ GUARDS = [
     "EXISTS (WITH u AS (SELECT :seen::int AS x) SELECT FROM u WHERE x = revision)",
     "EXISTS (SELECT FROM generate_series(revision, :seen::int))",
     "NOT EXISTS (SELECT FROM generate_series(1, revision) OFFSET :seen::int)",
-]
-# Nothing shows which rows these read, so they may also reject the edits of the second note.
-TABLE_WIDE_GUARDS = [
     "EXISTS (SELECT FROM latest{n} WHERE note_id = :id AND number = :seen::int)",
     "EXISTS (SELECT FROM counted{n} WHERE note_id = :id AND total = :seen::int)",
     "EXISTS (WITH u AS (SELECT * FROM notes{n}) SELECT FROM u WHERE u.id = :id AND u.revision = :seen::int)",
@@ -58,7 +55,7 @@ TABLE_WIDE_GUARDS = [
 
 
 def check(cluster, has_trigger):
-    guards = dict(enumerate(GUARDS + TABLE_WIDE_GUARDS))
+    guards = dict(enumerate(GUARDS))
     cluster.start("".join(SCHEMA.format(n=n) for n in guards), {},
                   {f"edit{n}": EDIT_SQL.format(n=n, guard=guard.format(n=n)) for n, guard in guards.items()})
     device = cluster.open_device(options=["--catalog", cluster.export_catalog()])
@@ -74,8 +71,7 @@ def check(cluster, has_trigger):
     problems = []
     for n, guard in guards.items():
         bodies = cluster.run_sql(f"SELECT body FROM notes{n} ORDER BY id").splitlines()
-        is_second_required = not has_trigger or guard in GUARDS
-        if bodies[0] != ("other writer" if has_trigger else "edit 2") or (is_second_required and bodies[1] != "edit 2"):
+        if bodies[0] != ("other writer" if has_trigger else "edit 2") or bodies[1] != "edit 2":
             problems.append(f"{bodies} with {guard}")
     require_promise(not problems, f"{len(problems)} of {len(guards)} guards left wrong notes: " + "; ".join(problems))
 

@@ -32,4 +32,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT note FROM items WHERE id = 2") == "checked", "the independent write was rejected")
 
 
-run_reproducer(check, known_failure="the independent write was rejected")
+run_reproducer(check)

@@ -19,4 +19,4 @@ def check(cluster, has_trigger):
     check_second_edit(cluster, f"-- access: public\n{EDIT_SQL} EXISTS (SELECT FROM live_notes AS n WHERE n.id = :id AND n.revision = :seen)")
 
 
-run_reproducer(check, known_failure="the second edit overwrote the other writer")
+run_reproducer(check)

@@ -135,7 +135,7 @@ impl<'a> Compiler<'a> {
             let names = Vec::from_iter(
                 plan.statements
                     .iter()
-                    .flat_map(|own| own.generated_columns.iter().chain(&own.indirect_relations)),
+                    .flat_map(|own| own.generated_columns.iter().chain(own.indirect_relations.iter().flatten())),
             );
             if !names.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, names)).to_string().as_bytes()));
@@ -345,7 +345,7 @@ impl<'a> Compiler<'a> {
         for statement in &mut identity.statements {
             statement.predictions.clear();
             statement.generated_columns.clear();
-            statement.indirect_relations.clear();
+            statement.indirect_relations = None;
         }
         mutation.plan.id = compute_id(&identity, source.line)?;
         self.add_statements(MUTATIONS_FILE, &definition, &mutation.plan.parameters, "");

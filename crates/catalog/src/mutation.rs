@@ -106,8 +106,10 @@ pub(crate) fn compile_mutation<'a>(
     for statement in &mut statements {
         let names =
             statement.create_outline(&parameters).relations.into_iter().map(|own| own.table_name);
-        statement.indirect_relations =
-            names.filter(|own| is_indirect_relation(schema, own)).collect();
+        let (indirect, direct): (Vec<_>, Vec<_>) = names.partition(|own| is_indirect_relation(schema, own));
+        if !indirect.is_empty() || direct.iter().any(|own| statement.may_read_indirectly(own)) {
+            statement.indirect_relations = Some(indirect);
+        }
     }
     let relations: Vec<_> = writes.iter().flat_map(|own| &own.statement.relations).collect();
     definition.check_annotations(&relations)?;

@@ -41,9 +41,10 @@ pub struct Statement {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub generated_columns: Vec<Name>,
     /// The views, partitions and parent tables that it reads, whose rows are written under another
-    /// name. The id does not cover them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub indirect_relations: Vec<Name>,
+    /// name. The id does not cover them. It is `None` if the statement reads only the tables of
+    /// `rows` and none is such, or if release 5416902 or an earlier one has compiled it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub indirect_relations: Option<Vec<Name>>,
     /// `None` for exactly one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub row_count: Option<RowCount>,
@@ -72,6 +73,14 @@ pub struct Conflict {
 }
 
 impl Statement {
+    /// Whether the relation `name` may show rows that are written under another name.
+    pub fn may_read_indirectly(&self, name: &Name) -> bool {
+        match &self.indirect_relations {
+            Some(names) => names.contains(name),
+            None => self.rows.iter().all(|own| own.table.name.name != *name),
+        }
+    }
+
     pub fn get_table(&self) -> Option<&Table> {
         self.rows.first().map(|target| &target.table)
     }

@@ -65,6 +65,10 @@ pub struct GuardedRelation {
     pub schema_name: Option<Name>,
     /// The name as the statement writes it.
     pub table_sql: String,
+    /// Where that is in [`Statement::sql`], if a subquery can replace it. It is not the target or a WITH query.
+    pub name_range: Option<Range<usize>>,
+    /// Otherwise `alias` is the table's name.
+    pub has_alias: bool,
     /// The names in conditions on an argument. Those that are columns of the table are compared with it.
     pub compared_columns: Vec<Name>,
     /// Like `compared_columns`, for comparisons through a derived table or an aggregate.
@@ -355,7 +359,11 @@ impl Reader<'_> {
             Some(target) => Some(target.name.schema.clone()),
             None => (last > start).then(|| self.get_name(last - 2)).flatten(),
         };
+        let is_source = !self.outline.relations.is_empty() || self.statement.action == Action::Call;
+        let is_replaceable = is_source && start == range.start && !self.is_at(last + 1, &["*"]) && (last > start || !self.may_name_with_query(&table_name));
         self.outline.relations.push(GuardedRelation {
+            name_range: is_replaceable.then(|| self.ranges[start].start..self.ranges[last].end),
+            has_alias: alias.is_some(),
             table_sql: table_sql.into(),
             schema_name,
             alias: alias.unwrap_or_else(|| table_name.clone()),
@@ -363,6 +371,15 @@ impl Reader<'_> {
             ..Default::default()
         });
         end
+    }
+
+    fn may_name_with_query(&self, name: &Name) -> bool {
+        (1..self.tokens.len()).any(|own| {
+            self.get_name(own).as_ref() == Some(name)
+                && self.is_at(own - 1, &["with", "recursive", ","])
+                && (self.is_at(own + 1, &["("])
+                    || self.tokens.get(own + 2).is_some_and(|next| next.is_any(&["(", "not", "materialized"])))
+        })
     }
 
     fn list_parameters(

@@ -1,9 +1,16 @@
 //! What pushes and checkpoints say about mutations, beyond their calls and verdicts.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Position, StreamCursor, StreamId};
+
+/// The first eight bytes of the stream id of [`Dependency::from_shown_rows`].
+const SHOWN_ROWS_PREFIX: u128 = 1;
+/// The most bytes of one mutation's encoded rows.
+const SHOWN_ROWS_SIZE_MAX: usize = 4 << 10;
 
 /// The mutation at `index` of a push is rejected if the earlier one at `cursor` is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +32,50 @@ impl Dependency {
         let epoch = u64::try_from(u128::from_be_bytes(self.cursor.stream_id.0)).ok()?;
         Some(Position { epoch, lsn: self.cursor.sequence })
     }
+
+    /// Says that the device predicted the mutation at `index` for `rows`. Each result has 16 bytes of their
+    /// encoding under a reserved stream id, which the nodes of earlier versions ignore too.
+    pub fn from_shown_rows(index: u32, rows: &[ShownRow]) -> Vec<Self> {
+        let bytes = postcard::to_allocvec(rows).ok();
+        let mut bytes = bytes.filter(|own| !rows.is_empty() && own.len() <= SHOWN_ROWS_SIZE_MAX).unwrap_or_default();
+        bytes.resize(bytes.len().next_multiple_of(16), 0);
+        let create_part = |chunk: &[u8; 16]| {
+            let content = u128::from_be_bytes(*chunk);
+            let stream_id = StreamId((SHOWN_ROWS_PREFIX << 64 | content >> 64).to_be_bytes());
+            Self { index, cursor: StreamCursor { stream_id, sequence: content as u64 } }
+        };
+        bytes.as_chunks().0.iter().map(create_part).collect()
+    }
+
+    /// The arguments of each call of [`Self::from_shown_rows`] that has created some of `dependencies`.
+    pub fn iter_shown_rows(dependencies: &[Self]) -> impl Iterator<Item = (u32, Vec<ShownRow>)> {
+        dependencies.chunk_by(|left, right| left.index == right.index).filter_map(|parts| {
+            let bytes = parts.iter().filter_map(Self::get_shown_bytes).flatten();
+            let rows = postcard::from_bytes(&Vec::from_iter(bytes.take(SHOWN_ROWS_SIZE_MAX))).ok()?;
+            Some((parts[0].index, rows))
+        })
+    }
+
+    fn get_shown_bytes(&self) -> Option<[u8; 16]> {
+        let id = u128::from_be_bytes(self.cursor.stream_id.0);
+        (id >> 64 == SHOWN_ROWS_PREFIX).then(|| (id << 64 | u128::from(self.cursor.sequence)).to_be_bytes())
+    }
+
+    /// Whether `cursor` is that of a mutation, and has no reserved stream id.
+    pub fn names_mutation(&self) -> bool {
+        self.get_position().is_none() && self.get_shown_bytes().is_none()
+    }
+}
+
+/// An existing row as a device showed it when it predicted a mutation that changes it. If the mutation is
+/// rejected, a guard that reads only other rows does not depend on it. Values are in PostgreSQL's text format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShownRow {
+    /// As SQL, with its schema.
+    pub table: String,
+    /// The primary key. It is empty if the statement's arguments give it.
+    pub predicted_key: BTreeMap<String, String>,
+    pub values: BTreeMap<String, String>,
 }
 
 /// Consecutive mutations that were made under other claims than those of the connection's token.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use muster_plan::Value;
 use muster_postgres::{Conditions, DecisionTime, EffectCheck, KnownState, Mutation, PushRequest};
 use muster_protocol::{
-    ErrorCode, Position, Push, PushedMutation, Receipt, StreamCursor, WireError,
+    Dependency, ErrorCode, Position, Push, PushedMutation, Receipt, StreamCursor, WireError,
 };
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -108,6 +108,7 @@ pub(crate) fn bind_push(
                     dependencies,
                     recorded_parameters,
                     recorded_claims: None,
+ shown_rows: Vec::new(),
                     first_decision,
                     effect,
                     known_state,
@@ -118,13 +119,18 @@ pub(crate) fn bind_push(
     for dependency in push
         .dependencies
         .iter()
-        .filter(|own| (own.index as usize) < mutations.len() && own.get_position().is_none())
+        .filter(|own| (own.index as usize) < mutations.len() && own.names_mutation())
     {
         conditions
             .entry(dependency.index as usize)
             .or_default()
             .dependencies
             .push(dependency.cursor);
+    }
+    for (index, rows) in Dependency::iter_shown_rows(&push.dependencies) {
+        if (index as usize) < mutations.len() {
+            conditions.entry(index as usize).or_default().shown_rows = rows;
+        }
     }
     node.record_usage(mutations.iter().filter_map(|mutation| match mutation {
         Mutation::Run { plan, .. } => Some(plan.id),

@@ -80,7 +80,7 @@ impl BoundStatement<'_> {
             assignments: Vec::new(),
             predictions: Vec::new(),
             generated_columns: Vec::new(),
-            indirect_relations: Vec::new(),
+            indirect_relations: None,
             row_count,
             filter: None,
             conflict: None,

@@ -15,8 +15,8 @@ use crate::MutationId;
 
 /// The number of latest writers with which a new mutation is compared.
 const SEARCHED_WRITER_COUNT_MAX: usize = 512;
-/// From this many rejected dependencies on, `muster.list_rejected_statements` takes each for a write
-/// of every row, so further ones of the same column add nothing.
+/// From this many rejected dependencies on, `muster.describe_rejections` adds all later rejections
+/// of the device, so further ones of the same column add nothing.
 const LISTED_REJECTION_COUNT_MAX: usize = 128;
 
 pub(super) struct Writer {
@@ -44,6 +44,8 @@ impl Writer {
 pub(super) struct ColumnLog {
     pub writers: Vec<Writer>,
     readers: Vec<Reader>,
+    /// A guard reads the column in rows that only the server can tell.
+    has_keyless_reader: bool,
 }
 
 /// A mutation that depends on writers that it does not list.
@@ -67,6 +69,7 @@ impl ColumnLog {
         rejected_ids: &BTreeSet<MutationId>,
         earlier_ids: &mut Vec<MutationId>,
     ) -> Option<MutationId> {
+        self.has_keyless_reader |= selector.key.is_none();
         let (mut writer_count, mut listed_count) = (self.writers.len(), 0);
         for writer in self.writers.iter().rev().take(SEARCHED_WRITER_COUNT_MAX) {
             if selector.may_overlap(&writer.selector, updated_columns) {
@@ -93,6 +96,13 @@ impl ColumnLog {
         earlier_ids.extend(reader.list_rejections(&self.writers, indexes, updated_columns));
         self.readers.push(reader);
         Some(last_id)
+    }
+
+    /// The existing rows that mutation `id` writes, if the server may have to compare them with those of a guard.
+    pub fn iter_compared_rows(&self, id: MutationId) -> impl Iterator<Item = &RowSelector> {
+        let writers = if self.has_keyless_reader { &self.writers[..] } else { &[] };
+        let writers = writers[writers.partition_point(|own| own.id < id)..].iter();
+        writers.take_while(move |own| own.id == id).filter(|own| !own.is_insert).map(|own| &*own.selector)
     }
 
     /// Makes the mutations after `watermark` list the writers among `rejected_ids`, and returns each

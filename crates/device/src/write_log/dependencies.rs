@@ -16,6 +16,7 @@ use muster_plan::{
     Action, DefinitionId, Expr, MutationPlan, Name, Operand, ROW_SET, RowCount, StatementOutline,
     Table, Value,
 };
+use muster_protocol::ShownRow;
 
 use super::column_logs::{ColumnLog, Writer};
 use super::row_selectors::{Call, RowKey, RowSelector, is_relation_of};
@@ -90,7 +91,7 @@ impl Dependencies {
             relations.filter(|(_, own)| own.compared_columns.len() + own.indirect_columns.len() > 0)
         {
             // Only the server knows which values it shows.
-            let is_indirect = call.statement.indirect_relations.contains(&relation.table_name);
+            let is_indirect = call.statement.may_read_indirectly(&relation.table_name);
             for (table_index, table) in tables.iter().enumerate() {
                 if is_indirect {
                     reads.push((table_index, None, Arc::default()));
@@ -277,6 +278,18 @@ impl Dependencies {
     ) -> impl Iterator<Item = MutationId> {
         let earlier_ids = self.by_mutation.get(&id).into_iter().flatten().copied();
         earlier_ids.filter(move |own| *own > watermark || self.rejected_ids.contains(own))
+    }
+
+    /// The rows with which the server tells whether a guard depends on mutation `id`.
+    pub fn list_shown_rows(&self, id: MutationId) -> Vec<ShownRow> {
+        let mut rows = Vec::new();
+        for TableWriters { table, logs, .. } in &self.tables {
+            for selector in logs.values().flat_map(|own| own.iter_compared_rows(id)) {
+                let row = selector.describe_row(table).filter(|own| !rows.contains(own));
+                rows.extend(row);
+            }
+        }
+        rows
     }
 
     pub fn clear_mutations(&mut self) {

@@ -1,12 +1,17 @@
 //! What a device knows about the rows that a statement reads or writes in one table.
 
+use std::collections::BTreeMap;
+
 use muster_overlay::{Mutation, MutationImages};
 use muster_plan::{
     Action, Column, Expr, GuardedRelation, Name, QualifiedName, RowScope, Statement,
-    StatementOutline, Table, Value, encode_equality_key,
+    StatementOutline, Table, Type, Value, encode_equality_key,
 };
+use muster_protocol::ShownRow;
 
 const JOIN_DEPTH_MAX: usize = 3;
+/// A longer text is unlikely to select rows.
+const SHOWN_VALUE_SIZE_MAX: usize = 128;
 
 /// The encoding of a primary key.
 pub(super) type RowKey = Vec<u8>;
@@ -53,6 +58,22 @@ impl RowSelector {
         self.key == other.key
             && self.predicted_keys == other.predicted_keys
             && values.filter(is_constant).eq(other_values.filter(is_constant))
+    }
+
+    /// The only row, with its short values.
+    pub fn describe_row(&self, table: &Table) -> Option<ShownRow> {
+        self.key.as_ref()?;
+        let mut values = BTreeMap::new();
+        // The value of an image precedes that of a condition. No text of a selector's value depends on its type.
+        for own in self.values.iter().rev().filter(|own| own.is_exact) {
+            values.insert(own.column.to_string(), own.value.to_postgres_text(&Type::Text(None))?);
+        }
+        values.retain(|_, text| text.len() <= SHOWN_VALUE_SIZE_MAX);
+        let key = table.key.iter().filter(|_| self.is_key_predicted).map(|&own| {
+            let name = &*table.columns[own].name;
+            Some((name.to_owned(), values.get(name)?.clone()))
+        });
+        Some(ShownRow { table: table.name.to_sql(), predicted_key: key.collect::<Option<_>>()?, values })
     }
 
     fn get_keys(&self) -> &[RowKey] {

@@ -99,7 +99,7 @@ fn make_writes(script: &mut Script, calls: &str) {
 /// `(sequence, the sequence that it rests on)` of each dependency.
 fn list_dependencies(pushes: &[Push]) -> Vec<(u64, u64)> {
     let dependencies = pushes.iter().flat_map(|push| {
-        (push.dependencies.iter().filter(|own| own.get_position().is_none()))
+        (push.dependencies.iter().filter(|own| own.names_mutation()))
             .map(|own| (push.first_sequence + u64::from(own.index), own.cursor.sequence))
     });
     dependencies.collect()

@@ -344,6 +344,7 @@ impl Reader<'_> {
         let (first_relation, is_with) =
             (self.outline.relations.len(), self.is_at(range.start, &["with"]));
         let outer_has_unknown_form = std::mem::replace(&mut self.has_unknown_form, is_with);
+        let name_count = operands.names.len();
         for branch in self.split_top(range.clone(), SET_OPERATORS) {
             // The queries of WITH, or a branch in parentheses.
             let select = self.find_top(branch.clone(), &["select"]);
@@ -355,6 +356,13 @@ impl Reader<'_> {
             if select < branch.end {
                 self.read_subquery(select..branch.end, context, operands);
             }
+        }
+        // A copy of one of its FROM clauses could not name the WITH queries.
+        for operand in operands.names[name_count..].iter_mut().filter(|_| is_with) {
+            (operand.rows, operand.subquery_ranges) = (OperandRows::Any, Vec::new());
+            // `read_row_set` adds the columns of the outer relations.
+            operand.relations.retain(|&own| own >= first_relation);
+            operand.outer_relations.clear();
         }
         self.read_row_set(&range, first_relation, context.visible, operands);
         if std::mem::replace(&mut self.has_unknown_form, outer_has_unknown_form)

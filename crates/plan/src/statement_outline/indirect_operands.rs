@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::conditions::{Context, Operands, SET_OPERATORS};
 use super::{JOIN_KEYWORDS, Operand, OperandRows, ROW_SET, Reader};
-use crate::Name;
+use crate::{Action, Name};
 
 /// With these, a row of a subquery's result depends on other rows of its tables.
 const ROW_SET_KEYWORDS: &[&str] = &["distinct", "group", "limit", "offset", "fetch"];
@@ -145,10 +145,20 @@ impl Reader<'_> {
             let names = self.list_names(subquery.clone()).into_iter();
             let is_column =
                 |name: &Name| visible.iter().all(|&own| self.outline.relations[own].alias != *name);
-            let names = names
-                .filter(is_column)
-                .map(|own| create_operand(own, visible.to_vec(), OperandRows::Any));
-            operands.indirect_names.extend(names);
+            // Of the target, a subquery can read only the current row.
+            let get_alias = |index: usize| &self.outline.relations[index].alias;
+            let (target, others): (Vec<_>, Vec<_>) = visible.iter().partition(|&&index| {
+                index == 0
+                    && self.statement.action != Action::Call
+                    && visible.iter().all(|&own| own == 0 || get_alias(own) != get_alias(0))
+            });
+            for name in names.filter(is_column) {
+                for (relations, rows) in [(&target, OperandRows::Current), (&others, OperandRows::Any)] {
+                    if !relations.is_empty() {
+                        operands.indirect_names.push(create_operand(name.clone(), relations.clone(), rows));
+                    }
+                }
+            }
             for (index, relation) in
                 self.outline.relations.iter_mut().enumerate().skip(first_relation)
             {

@@ -41,7 +41,7 @@ DECLARE
     outdated_ids bigint[];
     has_new_rejections boolean := true;
     dependent_index integer;
-    rejected_write jsonb;
+    rejected_writes jsonb;
     error_context text;
     error_schema text;
     error_table text;
@@ -223,11 +223,11 @@ BEGIN
     -- mutations, so only a single mutation at the start of a run is ever rejected.
     WHILE mutation_index <= mutation_count LOOP
         IF has_new_rejections AND cardinality(dependent_indexes) > 0 THEN
-            FOR dependent_index, rejected_write IN
-                SELECT index, jsonb_build_object('mutation', r.mutation, 'arguments', r.arguments)
+            FOR dependent_index, rejected_writes IN
+                SELECT index, muster.describe_rejections(array_agg(rejection))
                 FROM unnest(dependent_indexes, dependency_stream_ids, dependency_sequences)
                      AS dependency (index, stream_id, sequence),
-                     LATERAL (SELECT * FROM muster.rejections AS r
+                     LATERAL (SELECT r AS rejection FROM muster.rejections AS r
                               WHERE r.subject = subjects[push_indexes[index]]
                                 AND r.device_id = device_ids[push_indexes[index]]
                                 AND (r.stream_id, r.sequence) = (dependency.stream_id, dependency.sequence)
@@ -235,13 +235,14 @@ BEGIN
                 WHERE index >= mutation_index AND mutation_ids[index] IS NOT NULL AND codes[index] IS NULL
                   -- After the first time, only the mutation before this one has been rejected.
                   AND (mutation_index = 1 OR dependency.sequence = mutation_sequences[mutation_index - 1])
+                GROUP BY index
             LOOP
                 IF (SELECT statements -> 0 -> 'trial' <> 'null' FROM muster.mutations
                     WHERE id = mutation_ids[dependent_index])
                 THEN
                     checks[dependent_index] := coalesce(checks[dependent_index], '{}')::jsonb || jsonb_build_object(
                         'rejected_writes',
-                        coalesce(checks[dependent_index]::jsonb -> 'rejected_writes', '[]') || rejected_write);
+                        coalesce(checks[dependent_index]::jsonb -> 'rejected_writes', '[]') || rejected_writes);
                 ELSE
                     codes[dependent_index] := 'dependency_rejected';
                     reasons[dependent_index] := 'the write rests on a value of an earlier write that was rejected';
@@ -336,12 +337,13 @@ BEGIN
         END IF;
         CONTINUE WHEN rejection_code IS NULL;
         INSERT INTO muster.rejections
-            (subject, device_id, stream_id, sequence, code, reason, detail, mutation, arguments)
+            (subject, device_id, stream_id, sequence, code, reason, detail, mutation, arguments, shown_rows)
         SELECT subjects[push_index], device_ids[push_index], stream_ids[push_index],
                mutation_sequences[mutation_index], rejection_code, rejection_reason, rejection_detail, m.name,
                jsonb_object(m.parameter_names, arguments[
                    argument_offsets[mutation_index] + 1 :
-                   argument_offsets[mutation_index] + cardinality(m.parameter_names)])
+                   argument_offsets[mutation_index] + cardinality(m.parameter_names)]),
+               checks[mutation_index]::jsonb -> 'shown_rows'
         FROM (SELECT push_indexes[mutation_index] AS push_index) AS push
         LEFT JOIN muster.mutations AS m ON m.id = mutation_ids[mutation_index];
         mutation_index := mutation_index + 1;

@@ -59,6 +59,8 @@ BEGIN
             WHEN own ? 'number' THEN muster.format_argument(own, arguments[(own ->> 'number')::integer])
             WHEN own ? 'is_column_list' THEN coalesce(column_list, '')
             WHEN own ? 'assumed_comparison' THEN (assumptions -> 'true_comparisons' ? (own ->> 'assumed_comparison'))::text
+            WHEN own ? 'traced_columns' THEN muster.format_trial_relation(own, assumptions)
+            WHEN muster.is_traced(own, assumptions) THEN 'false'
             WHEN own -> 'open_comparison' = 'null' AND assumptions -> 'keeps_equalities' = 'true' THEN 'false'
             ELSE coalesce(muster.format_written_test(own, arguments, assumptions -> 'rejected_statements'), 'false')
         END, '' ORDER BY position), '') || (part ->> 'suffix')

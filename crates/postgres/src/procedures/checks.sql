@@ -10,6 +10,8 @@
 --   keys                the key of each statement's target
 --   rejected_writes     the rejections that it rests on, unless a trial shows that it is independent
 --   assumptions         those of such a trial
+--   tracing             further assumptions, with which such trials are traced (read_tracing.sql)
+--   shown_rows          the rows for which its device predicted it, which its rejection records
 
 CREATE OR REPLACE FUNCTION muster.run_statements(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb)
@@ -110,6 +112,7 @@ CREATE OR REPLACE FUNCTION muster.run_after_trials(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
+    rejections jsonb := checks -> 'rejected_writes';
     own_arguments text[];
     trial record;
     outcome jsonb;
@@ -131,7 +134,8 @@ BEGIN
         WHERE id = mutation_id;
     END IF;
     FOR trial IN
-        SELECT true AS is_dependency, own_arguments AS arguments, checks || jsonb_build_object('assumptions', own) AS checks
+        SELECT true AS is_dependency, own_arguments AS arguments, checks || jsonb_build_object(
+            'assumptions', own || coalesce(checks -> 'tracing', '{}')) AS checks
         FROM muster.list_assumptions(mutation_id, own_arguments, checks -> 'rejected_writes') AS own
         UNION ALL
         SELECT false, ARRAY(SELECT jsonb_array_elements_text(checks -> 'recorded_arguments')),
@@ -183,6 +187,12 @@ BEGIN
         outcomes[failed_index] := outcome || jsonb_build_object('unstable_names', unstable_names::text);
     END LOOP;
     IF outcome -> 'is_dependency' = 'true' THEN
+        IF no_row_reason IS NULL AND NOT checks ? 'tracing' AND (
+            SELECT statements @? '$[*].trial.**.uses[*] ? (@.is_traceable == true)' FROM muster.mutations WHERE id = mutation_id)
+        THEN
+            RETURN muster.run_after_trials(mutation_id, arguments, argument_offset, checks || jsonb_build_object(
+                'rejected_writes', rejections, 'tracing', jsonb_build_object('rejected_rows', muster.list_rejected_rows(rejections))));
+        END IF;
         RAISE 'the write rests on a value of an earlier write that was rejected' USING ERRCODE = 'MU004';
     END IF;
     RAISE 'the claims have changed since the write was made, and it would not have the same effect'

@@ -30,32 +30,76 @@ BEGIN
     HAVING bool_and(statement -> 'inserted' ? attname AND (number IS NULL OR argument IS NOT NULL OR indnullsnotdistinct));
 END $$;
 
--- The `table`, the known columns of a `key`, and the `written` columns of each statement of
--- `rejections`. A rejection names its mutation, so each version with those parameters counts. Without
--- one, the object is empty and stands for any value. A device lists at most 128 rejected writers of a
--- column, so that many stand for every row. Inserts and deletes also write `*`, which rows the table has.
+-- Each statement of `rejections`, with its arguments and the row for which the device predicted it. A rejection
+-- names its mutation, so each version with those parameters counts. Without one, the statement is NULL.
+CREATE OR REPLACE FUNCTION muster.list_rejected_calls(rejections jsonb)
+RETURNS TABLE (code text, statement jsonb, arguments text[], shown_row jsonb) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY
+    WITH definitions AS MATERIALIZED (
+        SELECT name, parameter_names, own - '{trial, uses, names, inputs}'::text[] AS part
+        FROM muster.mutations LEFT JOIN jsonb_array_elements(statements) AS own ON true
+        WHERE name IN (SELECT jsonb_array_elements(rejections) ->> 'mutation'))
+    SELECT rejection ->> 'code', part, own, (
+        SELECT shown FROM jsonb_array_elements(nullif(rejection -> 'shown_rows', 'null')) AS shown
+        WHERE shown -> 'table' = part -> 'table' AND CASE
+            WHEN shown -> 'predicted_key' <> '{}' THEN part -> 'key' = 'null' AND part ->> 'action' <> 'Insert'
+            ELSE part -> 'has_unknown_targets' = 'false' AND shown -> 'values' @> muster.create_key(part, own) END
+        LIMIT 1)
+    FROM jsonb_array_elements(rejections) AS rejection
+    LEFT JOIN definitions ON name = rejection ->> 'mutation' AND rejection -> 'arguments' ?& parameter_names,
+    LATERAL (SELECT ARRAY(SELECT rejection -> 'arguments' ->> own_name FROM unnest(parameter_names) AS own_name)) AS a (own);
+END $$;
+
+-- The `table`, the known columns of a `key`, and the `written` columns of each statement of `rejections`. An empty
+-- object stands for any value. Inserts and deletes also write `*`, which rows the table has. A statement without a key
+-- stands for the row for which it was predicted, and for those that have the values of its equalities now.
 CREATE OR REPLACE FUNCTION muster.list_rejected_statements(rejections jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (
         SELECT jsonb_agg(DISTINCT jsonb_strip_nulls(jsonb_build_object(
             'table', statement -> 'table', 'key', key, 'is_approximate', is_approximate,
-            'inserted', CASE WHEN statement -> 'has_conflict_clause' = 'false'
-                THEN muster.create_key(jsonb_build_object('key', statement -> 'inserted'), own) END,
+            'inserted', CASE WHEN statement -> 'has_conflict_clause' = 'false' AND statement ->> 'action' = 'Insert' AND code <> '23505'
+                THEN muster.create_key(jsonb_build_object('key', statement -> 'inserted'), arguments) END,
             'written', CASE WHEN is_row_set THEN '["*"]' ELSE statement -> 'written' END)))
-        FROM jsonb_array_elements(rejections) AS rejection
-        LEFT JOIN muster.mutations ON name = rejection ->> 'mutation' AND rejection -> 'arguments' ?& parameter_names
-        LEFT JOIN jsonb_array_elements(statements) AS statement ON true,
-        LATERAL (SELECT ARRAY(SELECT rejection -> 'arguments' ->> own_name FROM unnest(parameter_names) AS own_name)) AS a (own),
-        LATERAL (
+        FROM muster.list_rejected_calls(rejections), LATERAL (
             SELECT NULL::jsonb, false, true WHERE statement ->> 'action' IN ('Insert', 'Delete')
             UNION ALL
-            SELECT NULL, false, false WHERE jsonb_array_length(rejections) >= 128
-            UNION ALL
-            SELECT muster.create_key(statement, own), false, false
+            SELECT coalesce(shown_row -> 'predicted_key', '{}') || muster.create_key(statement, arguments), false, false
             WHERE (statement ->> 'action' = 'Insert' AND statement -> 'key' = 'null') IS NOT TRUE
             UNION ALL
-            SELECT muster.list_unique_keys(statement, own), true, false) AS k (key, is_approximate, is_row_set));
+            SELECT muster.create_key(jsonb_build_object('key', statement -> 'equalities'), arguments), true, false
+            WHERE shown_row -> 'predicted_key' <> '{}'
+            UNION ALL
+            SELECT muster.list_unique_keys(statement, arguments), true, false
+            WHERE statement ->> 'action' = 'Insert') AS k (key, is_approximate, is_row_set));
 END $$;
+
+-- The `rejected_writes` of a mutation whose rejected dependencies are `listed`. A device lists only the first 128
+-- rejected writers of a column, so that many stand for all its rejections since, and too many of those for any value.
+CREATE OR REPLACE FUNCTION muster.describe_rejections(listed muster.rejections[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF cardinality(listed) >= 128 THEN
+        listed := ARRAY(
+            SELECT own FROM muster.rejections AS own
+            LEFT JOIN (SELECT stream_id, min(sequence) AS first_sequence FROM unnest(listed) GROUP BY 1) AS streams USING (stream_id)
+            WHERE (subject, device_id) = (listed[1].subject, listed[1].device_id)
+              -- The margin is for the clock of another primary.
+              AND (sequence >= first_sequence OR rejected_at >= (
+                  SELECT min(other.rejected_at) - interval '1 hour' FROM unnest(listed) AS other WHERE other.stream_id <> own.stream_id))
+            LIMIT greatest(cardinality(listed), 2000));
+        IF cardinality(listed) >= 2000 THEN
+            RETURN '[{}]';
+        END IF;
+    END IF;
+    RETURN (SELECT jsonb_agg(jsonb_build_object('code', code, 'mutation', mutation, 'arguments', arguments, 'shown_rows', shown_rows))
+            FROM unnest(listed));
+END $$;
+
+-- Whether a rejected statement or row writes the column, which is NULL for the whole row.
+CREATE OR REPLACE FUNCTION muster.writes_column(statement jsonb, table_id oid, column_name text) RETURNS boolean LANGUAGE sql STABLE
+RETURN coalesce(statement -> 'written' ? column_name, statement -> 'written' <> '["*"]', true)
+    AND (to_regclass(statement ->> 'table') = table_id) IS NOT FALSE;
 
 -- The query of a view's pg_node_tree, or each branch of its set operation. `origins` has for each column the `table`
 -- and the `number` of the column that it shows, or null if it is computed or depends on other rows.
@@ -135,6 +179,15 @@ BEGIN
             AND (column_names ? CASE WHEN key_names IS NULL THEN attname ELSE key_names ->> attname END) IS NOT TRUE));
 END $$;
 
+-- False only if no row of the table has the values of `key`.
+CREATE OR REPLACE FUNCTION muster.may_have_row(table_id regclass, key jsonb, OUT is_found boolean) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE %s)', table_id, coalesce(
+        (SELECT string_agg(format('%I = %L', own.key, value), ' AND ') FROM jsonb_each_text(key) AS own), 'true')) INTO is_found;
+EXCEPTION WHEN data_exception OR syntax_error_or_access_rule_violation THEN
+    is_found := true;
+END $$;
+
 -- The condition that a rejected statement would have written the column of `column_use` in the
 -- current row, or with `is_any_row` in any. NULL if that holds for no row.
 CREATE OR REPLACE FUNCTION muster.format_written_test(column_use jsonb, arguments text[], rejected_statements jsonb)
@@ -142,7 +195,10 @@ RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
     relation_id oid := to_regclass(column_use ->> 'table');
 BEGIN
-    IF muster.has_unique_key(relation_id, nullif(column_use -> 'equated_columns', 'null')) THEN
+    -- A name that is no relation's is that of a WITH query, whose tables have their own tests.
+    IF relation_id IS NULL AND column_use -> 'is_traceable' = 'false'
+        OR muster.has_unique_key(relation_id, nullif(column_use -> 'equated_columns', 'null'))
+    THEN
         RETURN NULL;
     END IF;
     RETURN (
@@ -152,15 +208,16 @@ BEGIN
                       THEN '(%1$I.%2$I = %3$L OR lower(btrim(%1$I.%2$I::text)) = lower(btrim(%3$L)))'
                       ELSE '%I.%I = %L' END,
                  column_use ->> 'alias', coalesce(key_names ->> key, key), value), ' AND ')
-             -- A view without the key shows an inserted row with its inserted values.
-             FROM (SELECT key_names IS NOT NULL AND NOT key_names ?| ARRAY(SELECT jsonb_object_keys(statement -> 'key'))) AS v (lacks_key),
+             -- A view without the key shows an inserted row with its inserted values, unless another row has its key.
+             FROM (SELECT CASE WHEN statement ? 'inserted' AND column_use -> 'is_any_row' = 'false'
+                                AND NOT key_names ?| ARRAY(SELECT jsonb_object_keys(statement -> 'key'))
+                               THEN NOT muster.may_have_row(table_id, statement -> 'key') END OFFSET 0) AS v (lacks_key),
                   jsonb_each_text(statement -> CASE WHEN lacks_key THEN 'inserted' ELSE 'key' END)
              WHERE column_use -> 'is_any_row' = 'false' AND (key_names ? key) IS NOT FALSE), 'true'), ' OR ') || ') IS TRUE)'
         -- The table's own name stands for its whole row.
         FROM muster.list_column_origins(relation_id, nullif(column_use ->> 'written_column', column_use ->> 'alias')),
              jsonb_array_elements(rejected_statements) AS statement
-        WHERE coalesce(statement -> 'written' ? origin_name, statement -> 'written' <> '["*"]', true)
-          AND (to_regclass(statement ->> 'table') = table_id) IS NOT FALSE
+        WHERE muster.writes_column(statement, table_id, origin_name)
           AND NOT EXISTS (
               SELECT FROM jsonb_array_elements_text(column_use -> 'inner_tables') AS inner_table, pg_attribute
               WHERE attrelid = to_regclass(inner_table) AND attname = (column_use ->> 'written_column')::name)

@@ -1,5 +1,6 @@
 //! Describes a mutation's statements to the SQL that classifies errors and checks conditions.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use muster_catalog::{
@@ -8,7 +9,7 @@ use muster_catalog::{
 };
 use muster_plan::{
     Action, ArgumentComparison, Expr, MutationPlan, Operand, OperandRows, Parameter, ParameterUse,
-    PolicyRole, Statement, StatementOutline, Type, Value,
+    PolicyRole, Statement, StatementOutline, Type, Value, quote_identifier,
 };
 use serde_json::{Value as Json, json};
 
@@ -64,6 +65,17 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "required": Vec::from_iter(columns().filter(|own| !own.is_nullable).map(|own| &own.name)),
     });
     description["inserted"] = describe_inserted_values(statement, &outline);
+    description["generated"] = json!(statement.generated_columns);
+    let arguments = statement.assignments.iter().filter_map(|(column, expr)| match expr {
+        Expr::Parameter(index) => Some((&*table?.columns[*column].name, index + 1)),
+        _ => None,
+    });
+    description["inserted_arguments"] = arguments.collect();
+    let equalities = outline.relations.iter().take(1).flat_map(|own| &own.approximate_equalities);
+    description["equalities"] = equalities
+        .filter(|(name, _)| !outline.updated_columns.contains(name) && !statement.generated_columns.contains(name) && columns().any(|own| own.name == *name))
+        .map(|(name, index)| (&**name, index + 1))
+        .collect();
     description["inputs"] = describe_inputs(plan, statement, &outline);
     description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);
@@ -170,6 +182,7 @@ struct Template<'a> {
     /// The comparisons whose results a trial can replace.
     comparisons: &'a [ArgumentComparison],
     statement_index: usize,
+    has_role: bool,
     /// What each placeholder stands for. It keeps its number when a guard is copied.
     uses: Vec<Json>,
     /// The parameter of each of the outline's uses, which are the first placeholders.
@@ -190,7 +203,8 @@ impl<'a> Template<'a> {
             })
             .unzip();
         let statement @ Statement { sql, .. } = &plan.statements[statement_index];
-        let mut template = Self { sql, outline, comparisons, statement_index, uses, parameters };
+        let has_role = plan.policy_role.is_some();
+        let mut template = Self { sql, outline, comparisons, statement_index, has_role, uses, parameters };
         let Some(source) = find_counted_source(statement, outline) else {
             let text = template.format_range(0..sql.len(), comparisons.len());
             let mut description = template.describe_text(&text);
@@ -230,9 +244,19 @@ impl<'a> Template<'a> {
                 + &self.format_range(end..range.end, index);
         }
         let mut sql = self.sql[..range.end].to_owned();
-        let uses = self.outline.parameter_uses.iter().enumerate().rev();
-        for (index, usage) in uses.filter(|(_, own)| contains(&own.range)) {
-            sql.replace_range(usage.range.clone(), &format!("${}", index + 1));
+        let uses = self.outline.parameter_uses.iter().zip(1..);
+        let uses = uses.filter(|(own, _)| contains(&own.range));
+        let mut replacements = Vec::from_iter(uses.map(|(own, number)| (own.range.clone(), format!("${number}"))));
+        for (index, relation) in self.outline.relations.iter().enumerate() {
+            let names = BTreeSet::from_iter(self.iter_operands(index).map(|own| &own.name));
+            let Some(name_range) = relation.name_range.clone().filter(|own| contains(own) && !names.is_empty()) else { continue };
+            let placeholder = self.add_relation_use(index, json!({"traced_columns": names, "has_role": self.has_role}));
+            let alias = if relation.has_alias { String::new() } else { format!(" as {}", quote_identifier(&relation.alias)) };
+            replacements.push((name_range, placeholder + &alias));
+        }
+        replacements.sort_by_key(|(own, _)| own.start);
+        for (own, text) in replacements.into_iter().rev() {
+            sql.replace_range(own, &text);
         }
         if let Some((position, _)) = self.outline.omitted_list.filter(|_| range.start == 0) {
             sql.insert_str(position, &(self.add_use(json!({"is_column_list": true})) + " "));
@@ -253,13 +277,11 @@ impl<'a> Template<'a> {
                 let equated = guarded.approximate_equalities.iter().map(|(own, _)| own);
                 let equated =
                     Vec::from_iter(equated.chain(guarded.joins.iter().map(|(own, ..)| own)));
-                let test = self.add_use(json!({
+                let test = self.add_relation_use(relation, json!({
                     "is_any_row": *rows != OperandRows::Current || guarded.is_hidden,
                     "equated_columns": (*rows == OperandRows::AnyUnlessUnique).then_some(equated),
                     "written_column": name,
-                    "table": self.outline.relations[relation].table_sql,
                     "inner_tables": Vec::from_iter(inner.map(|&own| &self.outline.relations[own].table_sql)),
-                    "alias": self.outline.relations[relation].alias,
                     "optional_number": comparison.optional_parameter.map(|own| own + 1),
                     "open_comparison": comparison.result_if_different.is_none().then_some(&id),
                 }));
@@ -281,6 +303,23 @@ impl<'a> Template<'a> {
                 format!(" case when {is_written} then {result} else {condition} end ")
             }
         }
+    }
+
+    /// The operands that may be columns of the relation at `index`.
+    fn iter_operands(&self, index: usize) -> impl Iterator<Item = &'a Operand> + use<'a> {
+        let operands = self.comparisons.iter().flat_map(|own| &own.operands);
+        operands.filter(move |own| own.relations.contains(&index) || own.outer_relations.contains(&index))
+    }
+
+    /// Like [`Self::add_use`], for a use of the relation at `index`.
+    fn add_relation_use(&mut self, index: usize, mut usage: Json) -> String {
+        let relation = &self.outline.relations[index];
+        let reads_other_rows = relation.is_hidden || self.iter_operands(index).any(|own| own.rows != OperandRows::Current);
+        usage["table"] = json!(relation.table_sql);
+        usage["alias"] = json!(relation.alias);
+        usage["is_traceable"] = relation.name_range.is_some().into();
+        usage["reads_other_rows"] = reads_other_rows.into();
+        self.add_use(usage)
     }
 
     /// Returns the placeholder.

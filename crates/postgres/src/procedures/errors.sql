@@ -61,7 +61,7 @@ BEGIN
     END IF;
     IF code IS NOT NULL THEN
         code := coalesce(substring(lower(regexp_replace(context, '\n[^\n]*PL/pgSQL.*', ''))
-                                   FROM '^[^\n"\u00ab\u00bb]*["\u00ab\u00bb]\s?((?:insert|update|merge|with)\M.*)'), code);
+                                   FROM '^[^\n"\u00ab\u00bb]*["\u00ab\u00bb]\s*((?:insert|update|merge|with)\M.*)'), code);
     END IF;
     SELECT own INTO statement FROM jsonb_array_elements(statements) AS own
     WHERE code IS NULL AND own ->> 'action' <> 'Delete'
@@ -72,7 +72,10 @@ BEGIN
         WHERE indrelid = failed.oid AND relname = failed_constraint::name AND indexprs IS NULL;
     END IF;
     IF statement IS NULL AND state = '23502' THEN
-        RETURN muster.has_word(code, failed_column)
+        -- A domain's error names no table, and muster.has_failing_default has excluded the defaults.
+        RETURN failed_table = '' OR muster.has_word(code, failed_column)
+            -- The action SET NULL or SET DEFAULT of a foreign key.
+            OR split_part(context, E'\n', 1) ~ 'UPDATE ONLY .* = (NULL|DEFAULT)' AND strpos(context, '"' || failed_column || '" = ') > 0
             -- An insert without a column list.
             OR code ~* '\minsert\s+into\s+[\w."]+(\s+as\s+[\w"]+)?[\s(]+(values|select|overriding|with|table)\M'
             AND schema_record -> 'required' -> (
@@ -119,7 +122,7 @@ BEGIN
         -- A BEFORE ROW trigger may have computed the values from the mutation's.
         ELSE is_validated AND EXISTS (
             SELECT FROM pg_trigger WHERE tgrelid = failed.oid AND tgtype & 3 = 3
-            AND tgtype & CASE statement ->> 'action' WHEN 'Insert' THEN 4 ELSE 16 END <> 0)
+            AND tgtype & CASE WHEN statement ->> 'action' <> 'Insert' THEN 16 WHEN statement -> 'updated' = '[]' THEN 4 ELSE 4 | 16 END <> 0)
     END;
 END $$;
 

@@ -144,6 +144,7 @@ fn create_functions_sql<'a>(
     sql + include_str!("error_causes.sql")
         + include_str!("errors.sql")
         + include_str!("dependencies.sql")
+        + include_str!("read_tracing.sql")
         + include_str!("argument_types.sql")
         + include_str!("targets.sql")
         + include_str!("effects.sql")

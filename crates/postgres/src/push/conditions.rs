@@ -1,7 +1,7 @@
 //! What must hold for a mutation to be applied, beyond its own guard.
 
 use muster_plan::{MutationPlan, RowScope, Statement, Value};
-use muster_protocol::{Position, StreamCursor};
+use muster_protocol::{Position, ShownRow, StreamCursor};
 use serde_json::json;
 
 use crate::sql::escape_nul;
@@ -10,6 +10,8 @@ use crate::sql::escape_nul;
 pub struct Conditions {
     /// Earlier mutations of the device, none of which may be rejected.
     pub dependencies: Vec<StreamCursor>,
+    /// What its rejection records for the trials of the mutations that depend on it.
+    pub shown_rows: Vec<ShownRow>,
     /// The parameters as the device recorded them, if their claims are not those that run. The
     /// mutation must have the same effect with both.
     pub recorded_parameters: Option<Vec<Value>>,
@@ -64,9 +66,15 @@ impl Conditions {
         parameters: &[Value],
     ) -> Option<String> {
         let mut checks = match self.can_run_in_set() {
-            true => self.known_state.map(|_| json!({}))?,
+            true if self.known_state.is_none() && self.shown_rows.is_empty() => return None,
+            true => json!({}),
             false => json!({"keys": list_target_keys(plan, parameters)}),
         };
+        // jsonb cannot hold a NUL character.
+        let shown_rows = json!(self.shown_rows);
+        if !self.shown_rows.is_empty() && !shown_rows.to_string().contains("\\u0000") {
+            checks["shown_rows"] = shown_rows;
+        }
         if let Some(values) = &self.recorded_parameters {
             let texts = plan.parameters.iter().zip(values).map(|(parameter, value)| {
                 value.to_postgres_text(&parameter.value_type).as_deref().map(escape_nul)

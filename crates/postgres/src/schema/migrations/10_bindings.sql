@@ -1,6 +1,9 @@
 -- What the names of each mutation meant at its deployment. muster.bind_mutations fills both columns.
 ALTER TABLE muster.mutations ADD search_path text, ADD bindings jsonb;
 
+-- The rows for which the device predicted the write, if the guard of a later write may read them.
+ALTER TABLE muster.rejections ADD shown_rows jsonb;
+
 -- The push functions are created again after the migrations.
 DO $$
 DECLARE
