@@ -8,7 +8,7 @@
 **Cause:** A statement without a key counted only as a writer of the rows in its images, which signing out erases, and depended on every increment of the column and on nothing else. Tables were keyed without their schema.
 
 **Fix:** Two statements have the same row unless their keys, equalities or images prove otherwise (`row_selectors.rs`). `column_logs.rs` lists at most 64 writers, defers the write until older ones have
-verdicts, and then lists at most 128 rejected ones, which the server takes for every row. Dependencies count towards the size of a push. On the server, a rejected insert stands for each row with one of its unique keys.
+verdicts, and then lists at most 128 rejected ones, to which the server adds the device's later rejections. Dependencies count towards the size of a push. On the server, a rejected insert stands for each row with one of its unique keys.
 
 Storing the dependencies before the images are erased was dropped: it cannot reach a store that has already signed out. A first version took every row among the images for a match, but they also hold the candidates that failed the filter. It also let the last guarded edit stand for earlier ones after
 a write had changed the column that had kept their rows apart.

@@ -24,16 +24,20 @@ access, and one rejected edit would then have rejected every later one.
 has its own origins, and the keys of `DISTINCT ON` keep theirs. If a view lacks a rejected insert's key, the inserted
 values identify its row (`union_view_guard_rejects_independent_write.py`).
 
-An insert whose values come from a `SELECT`, an update and a delete still stand for every row of such a view, so it rejects
-writes that 5416902 applied.
+Those values missed the row that already had the key of a duplicate, which another independent test found
+(`join_view_guard_misses_rejected_insert.py`). They now count only if no row has the key. For the other rejections of
+independent writes, see [their own page](view-guard-rejected-independent-write.md).
 
-**Limits.** The dependency is the device's, so it needs the new SDK, and for a view a write that was made with a catalog of
-this release. What a function reads by itself is still not seen, as the manual says.
+A catalog of 5416902 lists no views. A device now takes each relation of such a plan for a view, unless the plan has its
+table, so these backlogs have the cost below too.
+
+**Limits.** The dependency is the device's, so it needs the new SDK. What a function reads by itself is still not seen, as
+the manual says.
 
 **Cost.** Where nothing identifies the rows, an independent write is rejected and reported. A backlog whose guard reads a
 view is pushed in groups of about 64 writes, and after a rejection each of them has a trial. 500 such writes settled in
-3.8 s, and in 10.6 s after one rejection. After 150 rejections all were rejected, in 41 s. That is one run each, with a
+3.8 s, and in 10.6 s after one rejection. That is one run each, with a
 test build on 32 cores at a load of about 150.
 
-**Tests.** `indirect_guard_dependency.py`; `counted_rows_guard_dependency.py`; `view_guard_has_no_dependency.py`.
-Expected to fail: `view_guard_rejects_independent_write.py`; `released_catalog_lacks_view_dependency.py`.
+**Tests.** `indirect_guard_dependency.py`; `counted_rows_guard_dependency.py`; `view_guard_has_no_dependency.py`;
+`released_catalog_lacks_view_dependency.py`.

@@ -1,6 +1,6 @@
-"""After an edit that names its row by a UNIQUE column is rejected, a valid write whose guard reads another row of that table is `dependency_rejected`.
+"""Regression test: after an edit that names its row by a UNIQUE column is rejected, a valid write whose guard reads another row of that table is `dependency_rejected`.
 
-The device lacks the row that links the guard to that table, and the server does not know which row the rejected edit meant.
+The device lacks the row that links the guard to that table. The other writer gives the edited row's number to a new row.
 Control: the rejected edit names its row by the primary key.
 """
 
@@ -25,7 +25,7 @@ def check(cluster, has_trigger):
     device.run_mutation("revise", key=1, revision=1)
     device.run_mutation("annotate", id=1, revision=2)
     device.run_mutation("annotate", id=2, revision=1)
-    cluster.run_sql("UPDATE orders SET revision = 2 WHERE id = 1")
+    cluster.run_sql("UPDATE orders SET revision = 2, number = 9 WHERE id = 1; INSERT INTO orders VALUES (3, 1, 1, 7)")
     device.set_online(True)
     device.wait_until_settled()
     assert cluster.run_sql("SELECT note IS NULL FROM items WHERE id = 1") == "t", "the dependent write was applied"

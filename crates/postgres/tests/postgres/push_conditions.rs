@@ -263,7 +263,7 @@ async fn replay_needs_only_the_printed_privileges_and_orders_deletes_and_inserts
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn full_list_of_rejected_dependencies_stands_for_every_row() {
+async fn full_list_of_rejected_dependencies_stands_for_all_later_rejections() {
     let schema = format!("{SCHEMA} INSERT INTO items (id, owner, quantity) VALUES (1000, 1, 5)");
     let mutations = "
 -- name: revise
@@ -276,13 +276,19 @@ UPDATE items SET owner = owner + 1 WHERE quantity = :quantity;";
     let node = fixture.start_node().await;
     let revise = |id| create_mutation(&fixture.catalog, "revise", &[("id", id)]);
     let mut request = create_push(1, 1, (1..=128).map(revise).collect());
-    for dependency_count in [127, 128] {
+    for dependency_count in [128, 0, 127, 128] {
+        if dependency_count == 0 {
+            let Mutation::Run { plan, parameters } = revise(1000) else { unreachable!() };
+            let (code, call) = ("discarded".to_owned(), Some((plan, parameters)));
+            request.mutations.push(Mutation::Reject { code, reason: String::new(), call });
+            continue;
+        }
         let cursors = (1..=dependency_count).map(|sequence| create_cursor(1, sequence));
         request.conditions.entry(request.mutations.len()).or_default().dependencies =
             cursors.collect();
         request.mutations.push(create_mutation(&fixture.catalog, "reassign", &[("quantity", 5)]));
     }
-    assert_eq!(node.database.push(request).await, PushOutcome::Committed(create_cursor(1, 130)));
+    assert_eq!(node.database.push(request).await, PushOutcome::Committed(create_cursor(1, 132)));
     let verdicts = fixture.run_sql(&format!("{VERDICTS_SQL} WHERE sequence > 128"));
-    assert_eq!(verdicts, "130:dependency_rejected");
+    assert_eq!(verdicts, "130:discarded 132:dependency_rejected");
 }
