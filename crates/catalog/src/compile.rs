@@ -132,11 +132,9 @@ impl<'a> Compiler<'a> {
             if !predictions.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, predictions)).to_string().as_bytes()));
             }
-            let names = Vec::from_iter(
-                plan.statements
-                    .iter()
-                    .flat_map(|own| own.generated_columns.iter().chain(own.indirect_relations.iter().flatten())),
-            );
+            let names = Vec::from_iter(plan.statements.iter().flat_map(|own| {
+                own.generated_columns.iter().chain(own.indirect_relations.iter().flatten())
+            }));
             if !names.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, names)).to_string().as_bytes()));
             }

@@ -106,7 +106,8 @@ pub(crate) fn compile_mutation<'a>(
     for statement in &mut statements {
         let names =
             statement.create_outline(&parameters).relations.into_iter().map(|own| own.table_name);
-        let (indirect, direct): (Vec<_>, Vec<_>) = names.partition(|own| is_indirect_relation(schema, own));
+        let (indirect, direct): (Vec<_>, Vec<_>) =
+            names.partition(|own| is_indirect_relation(schema, own));
         if !indirect.is_empty() || direct.iter().any(|own| statement.may_read_indirectly(own)) {
             statement.indirect_relations = Some(indirect);
         }

@@ -360,7 +360,10 @@ impl Reader<'_> {
             None => (last > start).then(|| self.get_name(last - 2)).flatten(),
         };
         let is_source = !self.outline.relations.is_empty() || self.statement.action == Action::Call;
-        let is_replaceable = is_source && start == range.start && !self.is_at(last + 1, &["*"]) && (last > start || !self.may_name_with_query(&table_name));
+        let is_replaceable = is_source
+            && start == range.start
+            && !self.is_at(last + 1, &["*"])
+            && (last > start || !self.may_name_with_query(&table_name));
         self.outline.relations.push(GuardedRelation {
             name_range: is_replaceable.then(|| self.ranges[start].start..self.ranges[last].end),
             has_alias: alias.is_some(),
@@ -378,7 +381,10 @@ impl Reader<'_> {
             self.get_name(own).as_ref() == Some(name)
                 && self.is_at(own - 1, &["with", "recursive", ","])
                 && (self.is_at(own + 1, &["("])
-                    || self.tokens.get(own + 2).is_some_and(|next| next.is_any(&["(", "not", "materialized"])))
+                    || self
+                        .tokens
+                        .get(own + 2)
+                        .is_some_and(|next| next.is_any(&["(", "not", "materialized"])))
         })
     }
 

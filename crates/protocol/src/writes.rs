@@ -37,7 +37,9 @@ impl Dependency {
     /// encoding under a reserved stream id, which the nodes of earlier versions ignore too.
     pub fn from_shown_rows(index: u32, rows: &[ShownRow]) -> Vec<Self> {
         let bytes = postcard::to_allocvec(rows).ok();
-        let mut bytes = bytes.filter(|own| !rows.is_empty() && own.len() <= SHOWN_ROWS_SIZE_MAX).unwrap_or_default();
+        let mut bytes = bytes
+            .filter(|own| !rows.is_empty() && own.len() <= SHOWN_ROWS_SIZE_MAX)
+            .unwrap_or_default();
         bytes.resize(bytes.len().next_multiple_of(16), 0);
         let create_part = |chunk: &[u8; 16]| {
             let content = u128::from_be_bytes(*chunk);
@@ -51,14 +53,16 @@ impl Dependency {
     pub fn iter_shown_rows(dependencies: &[Self]) -> impl Iterator<Item = (u32, Vec<ShownRow>)> {
         dependencies.chunk_by(|left, right| left.index == right.index).filter_map(|parts| {
             let bytes = parts.iter().filter_map(Self::get_shown_bytes).flatten();
-            let rows = postcard::from_bytes(&Vec::from_iter(bytes.take(SHOWN_ROWS_SIZE_MAX))).ok()?;
+            let rows =
+                postcard::from_bytes(&Vec::from_iter(bytes.take(SHOWN_ROWS_SIZE_MAX))).ok()?;
             Some((parts[0].index, rows))
         })
     }
 
     fn get_shown_bytes(&self) -> Option<[u8; 16]> {
         let id = u128::from_be_bytes(self.cursor.stream_id.0);
-        (id >> 64 == SHOWN_ROWS_PREFIX).then(|| (id << 64 | u128::from(self.cursor.sequence)).to_be_bytes())
+        (id >> 64 == SHOWN_ROWS_PREFIX)
+            .then(|| (id << 64 | u128::from(self.cursor.sequence)).to_be_bytes())
     }
 
     /// Whether `cursor` is that of a mutation, and has no reserved stream id.

@@ -108,7 +108,7 @@ pub(crate) fn bind_push(
                     dependencies,
                     recorded_parameters,
                     recorded_claims: None,
- shown_rows: Vec::new(),
+                    shown_rows: Vec::new(),
                     first_decision,
                     effect,
                     known_state,

@@ -102,7 +102,10 @@ impl ColumnLog {
     pub fn iter_compared_rows(&self, id: MutationId) -> impl Iterator<Item = &RowSelector> {
         let writers = if self.has_keyless_reader { &self.writers[..] } else { &[] };
         let writers = writers[writers.partition_point(|own| own.id < id)..].iter();
-        writers.take_while(move |own| own.id == id).filter(|own| !own.is_insert).map(|own| &*own.selector)
+        writers
+            .take_while(move |own| own.id == id)
+            .filter(|own| !own.is_insert)
+            .map(|own| &*own.selector)
     }
 
     /// Makes the mutations after `watermark` list the writers among `rejected_ids`, and returns each

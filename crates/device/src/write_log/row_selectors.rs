@@ -73,7 +73,11 @@ impl RowSelector {
             let name = &*table.columns[own].name;
             Some((name.to_owned(), values.get(name)?.clone()))
         });
-        Some(ShownRow { table: table.name.to_sql(), predicted_key: key.collect::<Option<_>>()?, values })
+        Some(ShownRow {
+            table: table.name.to_sql(),
+            predicted_key: key.collect::<Option<_>>()?,
+            values,
+        })
     }
 
     fn get_keys(&self) -> &[RowKey] {

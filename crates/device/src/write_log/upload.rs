@@ -158,7 +158,8 @@ impl WriteLog {
                 .iter_open(id, verified_id)
                 .map(|own| self.streams.get_cursor(own));
             dependencies.extend(cursors.map(|cursor| Dependency { index, cursor }));
-            dependencies.extend(Dependency::from_shown_rows(index, &self.dependencies.list_shown_rows(id)));
+            dependencies
+                .extend(Dependency::from_shown_rows(index, &self.dependencies.list_shown_rows(id)));
         }
         let ids = first_id..first_id + mutations.len() as u64;
         let positions = self.queue.load_shown_positions(first_id..=ids.end - 1)?.into_iter();

@@ -153,9 +153,15 @@ impl Reader<'_> {
                     && visible.iter().all(|&own| own == 0 || get_alias(own) != get_alias(0))
             });
             for name in names.filter(is_column) {
-                for (relations, rows) in [(&target, OperandRows::Current), (&others, OperandRows::Any)] {
+                for (relations, rows) in
+                    [(&target, OperandRows::Current), (&others, OperandRows::Any)]
+                {
                     if !relations.is_empty() {
-                        operands.indirect_names.push(create_operand(name.clone(), relations.clone(), rows));
+                        operands.indirect_names.push(create_operand(
+                            name.clone(),
+                            relations.clone(),
+                            rows,
+                        ));
                     }
                 }
             }

@@ -73,7 +73,11 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     description["inserted_arguments"] = arguments.collect();
     let equalities = outline.relations.iter().take(1).flat_map(|own| &own.approximate_equalities);
     description["equalities"] = equalities
-        .filter(|(name, _)| !outline.updated_columns.contains(name) && !statement.generated_columns.contains(name) && columns().any(|own| own.name == *name))
+        .filter(|(name, _)| {
+            !outline.updated_columns.contains(name)
+                && !statement.generated_columns.contains(name)
+                && columns().any(|own| own.name == *name)
+        })
         .map(|(name, index)| (&**name, index + 1))
         .collect();
     description["inputs"] = describe_inputs(plan, statement, &outline);
@@ -204,7 +208,8 @@ impl<'a> Template<'a> {
             .unzip();
         let statement @ Statement { sql, .. } = &plan.statements[statement_index];
         let has_role = plan.policy_role.is_some();
-        let mut template = Self { sql, outline, comparisons, statement_index, has_role, uses, parameters };
+        let mut template =
+            Self { sql, outline, comparisons, statement_index, has_role, uses, parameters };
         let Some(source) = find_counted_source(statement, outline) else {
             let text = template.format_range(0..sql.len(), comparisons.len());
             let mut description = template.describe_text(&text);
@@ -246,12 +251,24 @@ impl<'a> Template<'a> {
         let mut sql = self.sql[..range.end].to_owned();
         let uses = self.outline.parameter_uses.iter().zip(1..);
         let uses = uses.filter(|(own, _)| contains(&own.range));
-        let mut replacements = Vec::from_iter(uses.map(|(own, number)| (own.range.clone(), format!("${number}"))));
+        let mut replacements =
+            Vec::from_iter(uses.map(|(own, number)| (own.range.clone(), format!("${number}"))));
         for (index, relation) in self.outline.relations.iter().enumerate() {
             let names = BTreeSet::from_iter(self.iter_operands(index).map(|own| &own.name));
-            let Some(name_range) = relation.name_range.clone().filter(|own| contains(own) && !names.is_empty()) else { continue };
-            let placeholder = self.add_relation_use(index, json!({"traced_columns": names, "has_role": self.has_role}));
-            let alias = if relation.has_alias { String::new() } else { format!(" as {}", quote_identifier(&relation.alias)) };
+            let Some(name_range) =
+                relation.name_range.clone().filter(|own| contains(own) && !names.is_empty())
+            else {
+                continue;
+            };
+            let placeholder = self.add_relation_use(
+                index,
+                json!({"traced_columns": names, "has_role": self.has_role}),
+            );
+            let alias = if relation.has_alias {
+                String::new()
+            } else {
+                format!(" as {}", quote_identifier(&relation.alias))
+            };
             replacements.push((name_range, placeholder + &alias));
         }
         replacements.sort_by_key(|(own, _)| own.start);
@@ -308,13 +325,16 @@ impl<'a> Template<'a> {
     /// The operands that may be columns of the relation at `index`.
     fn iter_operands(&self, index: usize) -> impl Iterator<Item = &'a Operand> + use<'a> {
         let operands = self.comparisons.iter().flat_map(|own| &own.operands);
-        operands.filter(move |own| own.relations.contains(&index) || own.outer_relations.contains(&index))
+        operands.filter(move |own| {
+            own.relations.contains(&index) || own.outer_relations.contains(&index)
+        })
     }
 
     /// Like [`Self::add_use`], for a use of the relation at `index`.
     fn add_relation_use(&mut self, index: usize, mut usage: Json) -> String {
         let relation = &self.outline.relations[index];
-        let reads_other_rows = relation.is_hidden || self.iter_operands(index).any(|own| own.rows != OperandRows::Current);
+        let reads_other_rows = relation.is_hidden
+            || self.iter_operands(index).any(|own| own.rows != OperandRows::Current);
         usage["table"] = json!(relation.table_sql);
         usage["alias"] = json!(relation.alias);
         usage["is_traceable"] = relation.name_range.is_some().into();

@@ -277,6 +277,8 @@ UPDATE items SET owner = owner + 1 WHERE quantity = :quantity;";
     let revise = |id| create_mutation(&fixture.catalog, "revise", &[("id", id)]);
     let mut request = create_push(1, 1, (1..=128).map(revise).collect());
     for dependency_count in [128, 0, 127, 128] {
+        // A device omits only writes that have their verdicts.
+        node.database.push(request.clone()).await;
         if dependency_count == 0 {
             let Mutation::Run { plan, parameters } = revise(1000) else { unreachable!() };
             let (code, call) = ("discarded".to_owned(), Some((plan, parameters)));
