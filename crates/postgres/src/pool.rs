@@ -22,7 +22,6 @@ const STATEMENT_COUNT_MAX: usize = 1024;
 /// Settings that the SQL of this crate depends on, whatever the database's defaults are. Only
 /// pushes wait for the standbys: such a wait has no timeout, and the gate does it for barriers.
 const SESSION_SETTINGS: &str = "
-    SET default_transaction_isolation = 'read committed';
     SET search_path = pg_catalog, pg_temp;
     SET standard_conforming_strings = on;
     SET array_nulls = on;

@@ -12,7 +12,6 @@ use crate::ServerError;
 const TIMEOUT: Duration = Duration::from_secs(5);
 const START_STEP_TIMEOUT: Duration = Duration::from_secs(30);
 const SETTINGS: &str = "
-    SET default_transaction_isolation = 'read committed';
     SET idle_session_timeout = 0;
     SET statement_timeout = '4s';
     SET jit = off;";

@@ -38,6 +38,8 @@ const APPLICATION_NAME: &str = "muster";
 /// A pooler refuses or drops this startup option. Muster's session settings and prepared statements
 /// would stay on the pooler's connections, where the application would get them.
 const DIRECT_OPTION: &str = "-c muster.is_direct=on";
+/// Muster's statements assume this level, and a standby refuses every statement under `serializable`.
+const ISOLATION_OPTION: &str = r"-c default_transaction_isolation=read\ committed";
 
 /// Connects to the primary among the hosts of `url`.
 pub async fn connect(url: &str) -> Result<Client, Error> {
@@ -128,7 +130,7 @@ impl Connector {
         let mut config = tokio_postgres::Config::new();
         // `open` has negotiated TLS, with the same code as the replication connection.
         config.ssl_mode(SslMode::Disable).user(user).dbname(database);
-        config.options(format!("{options} {DIRECT_OPTION}"));
+        config.options(format!("{options} {DIRECT_OPTION} {ISOLATION_OPTION}"));
         config.application_name(application_name.as_deref().unwrap_or(APPLICATION_NAME));
         if let Some(password) = self.configuration.get_password(endpoint) {
             config.password(password);

@@ -2,20 +2,20 @@
 
 mod description;
 mod returned_keys;
+mod upgrade;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use muster_catalog::{create_set_statement, load_schema, order_guards, require_guarded_rows};
+use muster_catalog::{create_set_statement, order_guards};
 use muster_plan::{
     Action, Catalog, MutationPlan, Parameter, RowCount, Statement, Type, quote_literal,
 };
-use tokio_postgres::Client;
 
 use self::description::{
     create_counted_select, describe_role, describe_statement, find_counted_source,
 };
 use self::returned_keys::create_hashing_sql;
-use crate::error::Error;
+pub(crate) use self::upgrade::{create_push_upgrade_sql, create_row_count_sql};
 use crate::sql::join;
 
 /// Undoes `muster.assume_role`, or a trigger's `SET ROLE`. The role may not use the `muster` schema, so
@@ -36,111 +36,61 @@ pub(crate) fn get_mutation_id(plan: &MutationPlan) -> i64 {
 /// The SQL that creates a function for each mutation of `catalog`, and the functions that call
 /// those of every deployed catalog.
 pub(crate) fn create_push_sql(catalog: &Catalog) -> String {
-    create_functions_sql(catalog.mutations.iter().map(|plan| &**plan), true)
+    let plans = catalog.mutations.iter();
+    let plans_sql =
+        String::from_iter(plans.clone().map(|plan| create_plan_sql(plan, PlanOrigin::Compiled)));
+    create_functions_sql(&plans_sql, plans.map(|plan| get_mutation_id(plan)))
 }
 
-/// The SQL that follows a migration, and creates the functions of every deployed catalog again with
-/// the `search_path` of their deployment. The `muster` schema may have any version. `next_catalog` is
-/// about to be deployed.
-pub(crate) async fn create_push_upgrade_sql(
-    client: &Client,
-    next_catalog: Option<&Catalog>,
-) -> Result<String, Error> {
-    let sql = "SELECT substring(setting FROM '^search_path=(.*)') FROM pg_proc, unnest(proconfig) AS setting
-        WHERE pronamespace = to_regnamespace('muster') AND proname = 'apply_pushes'
-          AND setting LIKE 'search_path=%'";
-    let Some(row) = client.query_typed_opt(sql, &[]).await? else { return Ok(String::new()) };
-    let mut catalogs = Vec::new();
-    for row in client.query_typed("SELECT content FROM muster.catalogs", &[]).await? {
-        let catalog = Catalog::from_json(row.get::<_, &str>(0).as_bytes());
-        catalogs.push(catalog.map_err(|error| Error::InvalidCatalog(error.to_string()))?);
-    }
-    let plans = catalogs.iter().flat_map(|catalog| &catalog.mutations);
-    let mut plans = BTreeMap::from_iter(plans.map(|plan| (plan.id, MutationPlan::clone(plan))));
-    let (schema, current_ids) = (load_schema(client).await?, load_current_ids(client).await?);
-    for plan in plans.values_mut().filter(|own| !current_ids.contains(&own.id.0[..])) {
-        let deployed = plan.statements.clone();
-        require_guarded_rows(&schema, plan);
-        // "-- rows: any" also counts for the earlier versions of its mutation, which nobody can annotate.
-        let Some(next) = next_catalog.and_then(|own| own.find_mutation(&plan.name)) else {
-            continue;
-        };
-        for (statement, deployed) in plan.statements.iter_mut().zip(deployed) {
-            if allows_any_row_count(next, statement) {
-                *statement = deployed;
-            }
+#[derive(Clone, Copy)]
+enum PlanOrigin<'a> {
+    /// It was compiled for the schema as it is now.
+    Compiled,
+    /// A write waits if one of the statements `undecided_numbers` affects no row.
+    Stored { undecided_numbers: &'a [usize] },
+}
+
+/// The SQL that creates the functions of `plan`, and its row in `muster.mutations`.
+fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
+    let (column_lists, undecided_numbers) = match origin {
+        PlanOrigin::Compiled => ("excluded.column_lists", &[][..]),
+        PlanOrigin::Stored { undecided_numbers } => {
+            ("coalesce(mutations.column_lists, excluded.column_lists)", undecided_numbers)
         }
-    }
-    Ok(format!(
-        "SELECT set_config('muster.search_path', current_setting('search_path'), true);\n\
-         SELECT set_config('search_path', {}, true);\n\
-         DROP FUNCTION muster.apply_pushes;\n\n{}\n\
-         SELECT set_config('search_path', current_setting('muster.search_path'), true);\n",
-        quote_literal(row.get(0)),
-        create_functions_sql(plans.values(), false)
-    ))
-}
-
-/// Whether the counterparts of `earlier` in `plan` may affect any number of rows. They are the
-/// statements with its text, or else those with its action and table.
-fn allows_any_row_count(plan: &MutationPlan, earlier: &Statement) -> bool {
-    let get_target =
-        |own: &Statement| (own.action, own.get_table().map(|table| table.name.clone()));
-    let mut counterparts =
-        Vec::from_iter(plan.statements.iter().filter(|own| own.sql == earlier.sql));
-    if counterparts.is_empty() {
-        counterparts
-            .extend(plan.statements.iter().filter(|own| get_target(own) == get_target(earlier)));
-    }
-    !counterparts.is_empty() && counterparts.iter().all(|own| own.row_count == Some(RowCount::Any))
-}
-
-/// The ids of the definitions that a release after 5416902 has compiled.
-async fn load_current_ids(client: &Client) -> Result<BTreeSet<Vec<u8>>, Error> {
-    let sql = "SELECT FROM pg_attribute WHERE attrelid = to_regclass('muster.definitions') AND attname = 'check_version'";
-    if client.query_typed_opt(sql, &[]).await?.is_none() {
-        return Ok(BTreeSet::new());
-    }
-    let sql = "SELECT id FROM muster.definitions WHERE check_version IS NOT NULL";
-    Ok(client.query_typed(sql, &[]).await?.iter().map(|row| row.get(0)).collect())
-}
-
-/// `is_compiled` says that the plans were compiled for the schema as it is now.
-fn create_functions_sql<'a>(
-    plans: impl Iterator<Item = &'a MutationPlan>,
-    is_compiled: bool,
-) -> String {
-    let column_lists = match is_compiled {
-        true => "excluded.column_lists",
-        false => "coalesce(mutations.column_lists, excluded.column_lists)",
     };
-    let mut sql = SEARCH_PATH_SQL.to_owned() + include_str!("independence.sql");
-    let mut compiled_ids = Vec::new();
-    for plan in plans {
-        let id = get_mutation_id(plan);
-        compiled_ids.extend(is_compiled.then_some(id));
-        let statements = (0..plan.statements.len()).map(|index| describe_statement(plan, index));
-        let statements = quote_literal(&serde_json::Value::from_iter(statements).to_string());
-        let plan = &move_enum_casts(plan);
-        let function_name = format!("muster.mutation_{id:016x}");
-        let arguments = join(plan.parameters.iter().zip(1..), |(parameter, number)| {
-            let value_type = parameter.value_type.strip_modifier().to_sql();
-            format!("arguments[argument_offset + {number}]::{value_type}")
-        });
-        let names = join(&plan.parameters, |parameter| quote_literal(&parameter.get_sql_name()));
-        sql += &format!(
-            "{};\nINSERT INTO muster.mutations (id, name, parameter_names, call_sql, statements, column_lists)\n\
-             SELECT '{id}', {}, ARRAY[{names}]::text[], {}, own, muster.format_column_lists(own)\n\
-             FROM CAST({statements} AS jsonb) AS own\n\
-             ON CONFLICT (id) DO UPDATE \
-             SET call_sql = excluded.call_sql, statements = excluded.statements, \
-             column_lists = {column_lists};\n\n",
-            create_mutation_function(plan, &function_name),
-            quote_literal(&plan.name),
-            quote_literal(&format!("{function_name}({arguments})")),
-        );
-        sql.extend(create_set_function(plan, &format!("muster.mutation_set_{id:016x}")));
+    let id = get_mutation_id(plan);
+    let statements = (0..plan.statements.len()).map(|index| describe_statement(plan, index));
+    let statements = quote_literal(&serde_json::Value::from_iter(statements).to_string());
+    let plan = &move_enum_casts(plan);
+    let function_name = format!("muster.mutation_{id:016x}");
+    let arguments = join(plan.parameters.iter().zip(1..), |(parameter, number)| {
+        let value_type = parameter.value_type.strip_modifier().to_sql();
+        format!("arguments[argument_offset + {number}]::{value_type}")
+    });
+    let names = join(&plan.parameters, |parameter| quote_literal(&parameter.get_sql_name()));
+    let mut sql = create_mutation_function(plan, &function_name, undecided_numbers) + ";\n";
+    sql.extend(create_set_function(plan, &format!("muster.mutation_set_{id:016x}")));
+    if let PlanOrigin::Stored { .. } = origin {
+        // If the type of a parameter has been moved or dropped, the mutation's writes wait.
+        let block =
+            format!("BEGIN {sql} EXCEPTION WHEN undefined_object OR invalid_schema_name THEN END");
+        sql = format!("DO {};\n", quote_literal(&block));
     }
+    format!(
+        "{sql}INSERT INTO muster.mutations (id, name, parameter_names, call_sql, statements, column_lists)\n\
+         SELECT '{id}', {}, ARRAY[{names}]::text[], {}, own, muster.format_column_lists(own)\n\
+         FROM CAST({statements} AS jsonb) AS own\n\
+         ON CONFLICT (id) DO UPDATE \
+         SET call_sql = excluded.call_sql, statements = excluded.statements, \
+         column_lists = {column_lists};\n\n",
+        quote_literal(&plan.name),
+        quote_literal(&format!("{function_name}({arguments})")),
+    )
+}
+
+/// `plans_sql` comes from [`create_plan_sql`], and `compiled_ids` are its plans of [`PlanOrigin::Compiled`].
+fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = i64>) -> String {
+    let sql = SEARCH_PATH_SQL.to_owned() + include_str!("independence.sql") + plans_sql;
     sql + include_str!("error_causes.sql")
         + include_str!("errors.sql")
         + include_str!("dependencies.sql")
@@ -190,7 +140,11 @@ fn move_enum_casts(plan: &MutationPlan) -> MutationPlan {
 /// returns NULL, or why the caller must roll it back if a statement affected no row. It does not
 /// raise that error, because PL/pgSQL evaluates each expression that an error has interrupted
 /// through the whole executor until the transaction ends.
-fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String {
+fn create_mutation_function(
+    plan: &MutationPlan,
+    function_name: &str,
+    undecided_numbers: &[usize],
+) -> String {
     let mut body =
         "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_hash bigint; muster_keys jsonb; muster_role text := current_setting('role');\nBEGIN\n".to_owned();
     if let Some(role) = &plan.policy_role {
@@ -205,6 +159,17 @@ fn create_mutation_function(plan: &MutationPlan, function_name: &str) -> String 
             Some(branch_sql) => format!("{branch_sql}ELSE\n{counting_sql}END IF;\n"),
             None => counting_sql,
         };
+        if undecided_numbers.contains(&number) {
+            let message = quote_literal(&format!(
+                "statement {number} of {} found no row, and the upgrade has yet to decide whether it needs one; run muster deploy",
+                plan.name
+            ));
+            body += &format!(
+                "IF muster_row_count = 0 THEN \
+                     RAISE object_in_use USING MESSAGE = {message}, CONSTRAINT = 'muster_wait'; \
+                 END IF;\n"
+            );
+        }
         let refused_count = match statement.row_count {
             None => "<> 1",
             Some(RowCount::AtLeastOne) => "= 0",

@@ -8,12 +8,12 @@ use tokio_postgres::{Client, Row};
 
 use super::definitions::{Decision, DefinitionStates, create_states_sql};
 use super::{
-    BEGIN_SQL, OWNERSHIP_SQL, PUBLICATION_SQL, RECORD_SQL, change_schema, create_migration_sql,
-    migrate_with_subscribers, read_version,
+    BEGIN_SQL, MIGRATIONS, OWNERSHIP_SQL, PUBLICATION_SQL, RECORD_SQL, change_schema,
+    create_migration_sql, migrate_with_subscribers, read_version,
 };
 use crate::adaptation::{COMPILER_VERSION, Deployments};
 use crate::error::Error;
-use crate::procedures::{create_push_sql, create_push_upgrade_sql};
+use crate::procedures::{create_push_sql, create_push_upgrade_sql, create_row_count_sql};
 use crate::sql::has_sql_expression;
 
 /// Migrates and publishes the tables of `catalog`, then stores it as the newest and creates its push
@@ -40,7 +40,9 @@ pub async fn deploy_with_decisions(
     // A node's poll would take the next transaction for an open writer, and invalidate the tables again.
     change_schema(client, |_| RECORD_SQL.to_owned()).await?;
     let states = DefinitionStates::load(client).await?;
-    change_schema(client, |_| create_catalog_sql(catalog, &states, decisions)).await?;
+    let sql = create_row_count_sql(client, catalog).await?
+        + &create_catalog_sql(catalog, &states, decisions);
+    change_schema(client, |_| sql.clone()).await?;
     let sql = "SELECT WHERE to_regproc('muster.handle_truncation') IS NOT NULL";
     if client.query_opt(sql, &[]).await?.is_some() {
         tracing::warn!("nodes of version 0.1.0 are running; replace them, and then deploy again");
@@ -62,12 +64,14 @@ pub async fn create_deployment_sql(
     catalog: &Catalog,
     decisions: &[(DefinitionId, Decision)],
 ) -> Result<String, Error> {
+    let upgrade_sql = match read_version(client).await? {
+        version if version == MIGRATIONS.len() => create_row_count_sql(client, catalog).await?,
+        version => {
+            create_migration_sql(version, &create_push_upgrade_sql(client, Some(catalog)).await?)
+        }
+    };
     Ok(format!(
-        "BEGIN;\n{BEGIN_SQL}\n{}\n{PUBLICATION_SQL}\n{}\n{}\nCOMMIT;\n",
-        create_migration_sql(
-            read_version(client).await?,
-            &create_push_upgrade_sql(client, Some(catalog)).await?
-        ),
+        "BEGIN;\n{BEGIN_SQL}\n{upgrade_sql}\n{PUBLICATION_SQL}\n{}\n{}\nCOMMIT;\n",
         create_publishing_sql(&list_table_arguments(client, catalog).await?),
         create_catalog_sql(catalog, &DefinitionStates::load(client).await?, decisions)
     ))

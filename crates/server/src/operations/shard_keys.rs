@@ -26,8 +26,7 @@ pub struct ShardKey {
 async fn connect_shards(urls: &[String]) -> Result<Vec<Client>, ServerError> {
     try_join_all(urls.iter().map(async |url| {
         let client = connect(url).await?;
-        let sql =
-            "SET default_transaction_isolation = 'read committed'; SET synchronous_commit = on";
+        let sql = "SET synchronous_commit = on";
         client.batch_execute(sql).await?;
         Ok(client)
     }))
