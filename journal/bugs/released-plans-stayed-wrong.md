@@ -12,7 +12,8 @@ have miscompiled, and fails the query unless today's compiler has produced the s
 upgrade starts with `muster deploy`, so right queries are confirmed before a new node serves them. A pattern that
 PostgreSQL would have refused without parentheses, such as `WHERE t ~ ('^' || :prefix)`, needs no confirmation.
 
-Five constructs left no trace: a cast to a domain with a time precision, a subquery's string beside a `citext`, the `varchar`
+Six constructs left no trace: a subquery's `COLLATE` that overrode another collation,
+a cast to a domain with a time precision, a subquery's string beside a `citext`, the `varchar`
 overload of a function, a cast to the own type of a column that is later widened, and a derived `count(column)` after `DROP NOT NULL`. The old query fails once
 the first new deployment of its name has one.
 
@@ -25,12 +26,12 @@ share, and `--keep-old=NAME` would serve the wrong plan again. Regrouping the pl
 **Wrong guesses.** That a `USING` column has one name in both tables: a subquery can rename it. That the join's equality
 identifies the construct: the right plan has it too, and so confirmed the wrong one.
 
-**Still open.** If nodes are upgraded without a deployment, the five constructs stay wrong until one. No fix is possible short
+**Still open.** If nodes are upgraded without a deployment, the six constructs stay wrong until one. No fix is possible short
 of failing every old query that reads such a column: `released_plan_omits_cast.py` shows that the release gives the same
 catalog with and without the cast. The last two constructs fail with a node's next poll after the DDL, not at its commit.
 
 **Cost.** A right query with such a construct fails if nodes are upgraded without a deployment, or if only an older version
-of the application has it. Deploying that version's SQL again resumes it. If the first new deployment adds one of the five
+of the application has it. Deploying that version's SQL again resumes it. If the first new deployment adds one of the six
 constructs to a query, its old version fails. If it adds the parentheses that the old plan assumed, that plan is served.
 
 **Tests.** `released_plans_fail_or_match.py`, `released_plan_keeps_wrong_precedence.py`, `released_plan_ignores_altered_column.py`,

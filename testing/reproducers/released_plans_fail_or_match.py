@@ -25,6 +25,8 @@ WRONG_STATEMENTS = [
                    f"ARRAY(SELECT c.k AS i {CHILDREN} ORDER BY i)"),
     "SELECT id FROM p WHERE @ i - 5 > 1",
     "SELECT sum(-i ^ 2) AS z FROM p",
+    "SELECT id, v IN ('a'::char(3), 'b'::char(3)) AS z FROM p",
+    "SELECT n FROM p UNION ALL SELECT r FROM c UNION ALL SELECT f FROM g",
     "SELECT row_to_json(s)::text AS z FROM (SELECT id, t FROM p) s",
     "SELECT json_agg(s ORDER BY id)::text AS z FROM (SELECT id, t FROM p) s",
     "SELECT json_agg(ia ORDER BY id)::text AS z FROM p",
@@ -36,7 +38,9 @@ WRONG_STATEMENTS = [
 ]
 REFUSED_STATEMENTS = ["SELECT jsonb_agg(DISTINCT ci) AS z FROM p", "SELECT jsonb_agg(DISTINCT iv) AS z FROM p"]
 # Their plans show nothing of what is missing.
-INCOMPLETE_STATEMENTS = ["SELECT id, ts::seconds AS z FROM p", "SELECT id, z = ci AS y FROM (SELECT id, ci, 'a' AS z FROM p) s"]
+INCOMPLETE_STATEMENTS = ["SELECT id, ts::seconds AS z FROM p", "SELECT id, z = ci AS y FROM (SELECT id, ci, 'a' AS z FROM p) s",
+                         "SELECT id, ci IN ('a'::text, 'b') AS z FROM p",
+                         'SELECT id, z < u COLLATE "en-x-icu" AS y FROM (SELECT id, t COLLATE "C" AS z, u FROM p) s']
 AMBIGUOUS_STATEMENTS = select_values("-(i ^ 2) + 0", "(@ i) - 5", "t ~ ('a' || 'b')", "t::char(1)", "ch = t", "json_build_object('a', i)::text",
                                      f"ARRAY(SELECT c.k {CHILDREN} ORDER BY c.id)")
 RIGHT_STATEMENTS = [

@@ -72,6 +72,15 @@ STATEMENTS += [
     "SELECT p.id, upper(coalesce(c.u, 'é')) AS z FROM p LEFT JOIN c ON c.p_id = p.id AND c.k = 1",
     "SELECT id, CASE WHEN k = 0 THEN 0 ELSE (SELECT sum(c.i / p.k) FROM c WHERE c.p_id = p.id) END AS z FROM p",
     "SELECT id, CASE WHEN k <> 0 THEN (SELECT g.id / p.k FROM g WHERE g.id = p.g_id) END AS z FROM p",
+    "SELECT id, v IN ('a'::char(3), 'b'::char(3)) AS z, ch IN ('a '::text, 'b') AS y, ci IN ('a'::text, 'b') AS x FROM p",
+    "SELECT id FROM p WHERE ci IN (SELECT 'a' FROM c WHERE c.p_id = p.id)",
+    "SELECT string_agg(t, (10 / k)::text ORDER BY id) FILTER (WHERE k <> 0) AS z, json_agg(DISTINCT u) AS y FROM c",
+    "SELECT n FROM p UNION ALL SELECT r FROM c UNION ALL SELECT f FROM g",
+    'SELECT id, z < u COLLATE "en-x-icu" AS y, w < u AS x FROM (SELECT id, t COLLATE "C" AS z, t COLLATE "default" AS w, u FROM p) s',
+    "SELECT p.id, coalesce(c.v, 'a ') = p.ch AS z FROM p LEFT JOIN c ON c.p_id = p.id AND c.k = 1",
+    "SELECT id, CASE WHEN (SELECT count(*) FROM c WHERE p_id = p.id) = 1 THEN (SELECT k FROM c WHERE p_id = p.id) END AS z FROM p",
+    "SELECT id, CASE WHEN id < 0 THEN (SELECT k FROM c WHERE p_id = p.id) END AS z FROM p",
+    "SELECT id * 2000000000 AS z, y FROM (SELECT b AS id, count(*) AS y FROM c GROUP BY b) s JOIN p USING (id)",
 ]
 
 

@@ -108,7 +108,7 @@ impl Binder<'_> {
         self.find_collation(&derivation.get_name()).is_some_and(|own| own.is_deterministic)
     }
 
-    fn has_nondeterministic_column(&self) -> bool {
+    pub(super) fn has_nondeterministic_column(&self) -> bool {
         let columns = self.relations.iter().flat_map(|relation| &relation.table.columns);
         let mut names = columns.filter_map(|column| column.collation.as_ref());
         names.any(|name| self.find_collation(name).is_some_and(|own| !own.is_deterministic))

@@ -97,6 +97,7 @@ impl Binder<'_> {
             NodeKind::Null => create_literal(Value::Null),
             NodeKind::TypedNull(own, collation) => Ok(Typed {
                 collation: Derivation::from_name(collation.as_ref()),
+                is_varchar: matches!(own.get_scalar_type(), Type::Text(Some(_))),
                 ..Typed::new(Expr::Literal(Value::Null, own.clone()), own.clone(), line)
             }),
             NodeKind::String(text) => create_literal(Value::Text(text.as_str().into())),
@@ -314,6 +315,9 @@ impl Binder<'_> {
                     array,
                 )?);
             }
+            None if constants.len() > 1 && self.can_delegate() => {
+                others.extend(self.unify_strings(&left, constants)?)
+            }
             _ => others.append(&mut constants),
         }
         for item in others {
@@ -321,6 +325,25 @@ impl Binder<'_> {
             alternatives.push(self.compare(CompareOperator::Equal, left, item)?);
         }
         Ok(if alternatives.len() == 1 { alternatives.remove(0) } else { Expr::Or(alternatives) })
+    }
+
+    /// Gives the `items` of IN their common type with `operand`, if that is `text` or `char(n)`.
+    fn unify_strings(&mut self, operand: &Typed, items: Vec<Typed>) -> Result<Vec<Typed>> {
+        // The first type wins, but a citext gives way to a text.
+        let types = [operand].into_iter().chain(&items).filter_map(|own| own.value_type.clone());
+        let common_type = types.into_iter().find(|own| !own.is_citext());
+        match common_type {
+            Some(Type::Text(_)) => (items.into_iter())
+                .map(|item| {
+                    let expr = self.coerce(item.clone(), &Type::Text(None))?;
+                    Ok(Typed { expr, value_type: Some(Type::Text(None)), ..item })
+                })
+                .collect(),
+            Some(Type::Char(_)) => {
+                Ok(items.into_iter().map(|item| Typed { is_varchar: true, ..item }).collect())
+            }
+            _ => Ok(items),
+        }
     }
 
     fn create_array(&mut self, items: Vec<Typed>, element: &Type, line: usize) -> Result<Typed> {

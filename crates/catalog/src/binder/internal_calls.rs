@@ -2,7 +2,7 @@
 
 use muster_plan::{Expr, Type, Value, quote_literal};
 
-use super::{Binder, Typed};
+use super::{Binder, Derivation, Typed};
 use crate::diagnostic::Result;
 
 /// Its operand, or NULL if that fails.
@@ -11,6 +11,8 @@ pub(crate) const NULL_ON_ERROR: &str = "a guarded value";
 pub(crate) const FAILURE: &str = "a failed value";
 /// The `json` of a whole row, from the name and the value of each column.
 pub(crate) const JSON_ROW: &str = "the json of a row";
+/// Its operand as a subquery's column, whose COLLATE clause no longer overrides other collations.
+pub(crate) const SUBQUERY_COLUMN: &str = "a column of a subquery";
 
 impl Binder<'_> {
     /// Like [`Self::bind_call`], but `name` can also be one of this module's.
@@ -24,6 +26,14 @@ impl Binder<'_> {
             (NULL_ON_ERROR, 1) => {
                 let value = arguments.remove(0);
                 Ok(Typed { expr: value.expr.replace_error_with_null(), ..value })
+            }
+            (SUBQUERY_COLUMN, 1) => {
+                let mut value = arguments.remove(0);
+                // The SQL of a fetch must still override such a column's own collation.
+                if !self.has_nondeterministic_column() {
+                    value.collation = Derivation::from_name(Some(&value.collation.get_name()));
+                }
+                Ok(value)
             }
             (FAILURE, 0) => Ok(Typed::new(Expr::create_failure(), Type::Bool, line)),
             (JSON_ROW, _) if self.can_delegate() => self.delegate_json_row(arguments, line),

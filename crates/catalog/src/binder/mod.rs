@@ -19,7 +19,7 @@ use muster_plan::{ColumnRef, Expr, Type, Value};
 
 pub(crate) use collation::{CollationUse, Derivation};
 pub(crate) use from::check_table_is_streamed;
-pub(crate) use internal_calls::{FAILURE, JSON_ROW, NULL_ON_ERROR};
+pub(crate) use internal_calls::{FAILURE, JSON_ROW, NULL_ON_ERROR, SUBQUERY_COLUMN};
 use subquery::Polarity;
 pub(crate) use writes::replace_excluded;
 

@@ -47,7 +47,11 @@ impl Binder<'_> {
             let message = format!("the subquery must return {} column(s)", operands.len());
             return Err(Problem::new(line, message, "select one column per value before IN"));
         }
-        for (operand, output) in operands.into_iter().zip(outputs) {
+        for (operand, mut output) in operands.into_iter().zip(outputs) {
+            // A selected string is a text, whatever it is compared with.
+            if matches!(output.expr, Expr::Literal(Value::Text(_), _)) && self.mode == Mode::Query {
+                output.value_type.get_or_insert(Type::Text(None));
+            }
             let is_excluded = Expr::Not(Box::new(Expr::IsNull(Box::new(output.expr.clone()))));
             let is_exact = polarity == Polarity::Positive
                 || (self.rely_on_not_null(&operand.expr)

@@ -262,11 +262,11 @@ impl<'a> Composer<'_, 'a> {
             self.bind_node(layout, &own.arguments[0], |binder, typed| {
                 bind_argument(binder, &own.name, typed)
             })?;
-        if own.is_distinct {
+        // Such an aggregate sorts by its argument before the conversion to JSON.
+        let is_converted = own.is_distinct && own.name.starts_with("json");
+        if own.is_distinct && !is_converted {
             self.bind_keys(layout, &own.arguments)?;
         }
-        // Such an aggregate sorts by its argument before the conversion to JSON.
-        let is_converted = own.is_distinct && own.name.starts_with("json") && !own.is_order_implied;
         for item in own.order_by.iter().filter(|_| is_converted) {
             self.bind_node(layout, &item.node, check_distinct_json)?;
         }

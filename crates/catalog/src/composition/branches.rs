@@ -132,7 +132,13 @@ impl<'a> Composer<'_, 'a> {
         let collation = Derivation::combine(&values).get_name();
         let mut binder =
             Binder::new(self.schema, Mode::Mutation, None, self.parameter_types.clone());
-        for (branch, value) in branches.iter_mut().zip(values) {
+        // PostgreSQL unites the branches from the left, so a number can be a real before it is a double.
+        let real_count = (1..types.len())
+            .rfind(|&count| find_common_type(&types[..count]) == Some(Type::Float4));
+        for (index, (branch, mut value)) in branches.iter_mut().zip(values).enumerate() {
+            if Some(index) < real_count {
+                value = Typed::new(binder.coerce(value, &Type::Float4)?, Type::Float4, line);
+            }
             branch
                 .block
                 .columns

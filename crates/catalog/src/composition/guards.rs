@@ -6,8 +6,10 @@
 
 use muster_plan::CompareOperator;
 
-use crate::binder::{FAILURE, NULL_ON_ERROR};
-use crate::syntax::{Aggregate, Node, NodeKind, Select};
+use super::joins::Joins;
+use crate::binder::{FAILURE, NULL_ON_ERROR, SUBQUERY_COLUMN};
+use crate::schema::Schema;
+use crate::syntax::{Aggregate, Node, NodeKind, Select, Window};
 
 /// What becomes of an input that can fail and that a condition may skip.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,7 +23,8 @@ pub(super) enum GuardMode {
 
 /// Whether the node itself, and not only one of its operands, can raise an error.
 fn is_partial(kind: &NodeKind) -> bool {
-    const TOTAL_CALLS: [&str; 17] = [
+    const TOTAL_CALLS: [&str; 18] = [
+        SUBQUERY_COLUMN,
         "coalesce",
         "nullif",
         "greatest",
@@ -51,6 +54,28 @@ fn is_partial(kind: &NodeKind) -> bool {
 
 pub(super) fn can_fail(node: &Node) -> bool {
     node.contains(is_partial)
+}
+
+/// Whether the scalar subquery `select` can fail because it has a second row.
+pub(super) fn may_have_two_rows(schema: &Schema, select: &Select) -> bool {
+    !(select.limit.as_ref().is_some_and(|own| own.is_number("1"))
+        || (select.is_grouped() && select.group_by.is_empty())
+        || Joins::new(schema, select).has_one_row_at_most())
+}
+
+/// Limits `select` to one row, and returns the item that tells whether it had a second, if there is one.
+pub(super) fn defer_second_row(select: &mut Select) -> Option<Node> {
+    if select.limit.is_some() || select.is_distinct || select.has_late_clause() {
+        return None;
+    }
+    let line = select.line;
+    let create_node = |kind| Node { kind, line };
+    let function = NodeKind::Count { argument: None, filter: None };
+    let count =
+        Window { function, partition_by: Vec::new(), order_by: Vec::new(), includes_peers: true };
+    let one = select.limit.insert(create_node(NodeKind::Number("1".into()))).clone();
+    let count = create_node(NodeKind::Window(count.into()));
+    Some(create_node(NodeKind::Compare(CompareOperator::Greater, count.into(), one.into())))
 }
 
 /// For each operand of [`Node::get_parts_mut`], the conditions under each of which it is skipped.
@@ -129,7 +154,8 @@ pub(super) fn create_failure_test(value: &Node) -> Node {
 }
 
 /// Like [`catch_errors`] and [`create_failure_test`], for a subquery's item, which can have aggregates.
-pub(super) fn catch_item_errors(item: &Node) -> [Node; 2] {
+/// The subquery also fails if `other_test` is true.
+pub(super) fn catch_item_errors(item: &Node, other_test: Option<Node>) -> [Node; 2] {
     fn catch_in_aggregates(node: &mut Node, tests: &mut Vec<Node>) {
         match &mut node.kind {
             NodeKind::Aggregate(own) if can_fail(&own.arguments[0]) => {
@@ -147,7 +173,7 @@ pub(super) fn catch_item_errors(item: &Node) -> [Node; 2] {
             _ => node.get_parts_mut().0.into_iter().for_each(|own| catch_in_aggregates(own, tests)),
         }
     }
-    let (mut item, mut tests) = (item.clone(), Vec::new());
+    let (mut item, mut tests) = (item.clone(), Vec::from_iter(other_test));
     catch_in_aggregates(&mut item, &mut tests);
     tests.push(create_failure_test(&item));
     [catch_errors(&item), Node { kind: NodeKind::Or(tests), line: item.line }]

@@ -6,7 +6,7 @@ use muster_plan::CompareOperator;
 
 use crate::diagnostic::{Problem, Result};
 use crate::schema::{Schema, TableSchema};
-use crate::syntax::{FromItem, JoinConstraint, Node, NodeKind, Select};
+use crate::syntax::{FromItem, JoinConstraint, Node, NodeKind, Select, TypeName};
 
 /// Its names are qualified.
 #[derive(Clone)]
@@ -162,6 +162,11 @@ impl<'a> Joins<'a> {
                 && let Some(value_type) = column.get_query_type()
             {
                 node.kind = NodeKind::TypedNull(value_type.clone(), column.collation.clone());
+                if column.type_name == "character varying" {
+                    let name = vec![column.type_name.to_string()];
+                    let type_name = TypeName { name, modifiers: Vec::new(), is_array: false };
+                    node.kind = NodeKind::Cast(node.clone().into(), type_name);
+                }
             }
         });
     }

@@ -21,7 +21,7 @@ pub(super) fn complete_aggregate(schema: &Schema, from: &[FromItem], aggregate: 
     }
     if aggregate.is_order_implied {
         let is_sortable =
-            |item: &&OrderItem| find_type(&item.node).is_some_and(|own| own.is_sortable());
+            |item: &&OrderItem| find_type(&item.node).is_some_and(|own| own != Type::Jsonb);
         aggregate.order_by = aggregate.order_by.iter().take_while(is_sortable).cloned().collect();
     } else if aggregate.name == "jsonb_agg"
         && aggregate.is_distinct

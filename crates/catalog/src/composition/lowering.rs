@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use super::guards::{
     GuardMode, add_guards, can_fail, catch_errors, catch_item_errors, create_failure_test,
-    create_not_true, guard_subquery, list_skip_conditions, require_validity, split_condition,
-    strip_validity_check,
+    create_not_true, defer_second_row, guard_subquery, list_skip_conditions, may_have_two_rows,
+    require_validity, split_condition, strip_validity_check,
 };
 use super::joins::{Joins, OuterRows, reads_tables, take_device_condition};
 use super::json::complete_aggregate;
@@ -204,7 +204,9 @@ struct Lowerer<'a> {
 impl Lowerer<'_> {
     fn lower_node(&mut self, node: &mut Node, is_selected: bool) -> Result<()> {
         let line = node.line;
-        let needs_guard = !self.skip_conditions.is_empty() && can_fail(node);
+        let needs_guard = !self.skip_conditions.is_empty()
+            && (can_fail(node)
+                || matches!(&node.kind, NodeKind::ScalarSubquery(own) if may_have_two_rows(self.schema, own)));
         let name = match &node.kind {
             NodeKind::Unsupported(problem) => return Err((**problem).clone()),
             NodeKind::Aggregate(_) | NodeKind::Count { .. } => {
@@ -321,16 +323,20 @@ impl Lowerer<'_> {
         let conditions = self.skip_conditions.iter().flat_map(split_condition);
         let (guards, device_conditions): (Vec<_>, Vec<_>) =
             conditions.partition(|own| is_correlated && is_input(own));
-        let (item, select) = (select.list_values()[0], guard_subquery(select, guards.iter()));
+        let (item, mut select) = (select.list_values()[0], guard_subquery(select, guards.iter()));
+        let is_deferred = !device_conditions.is_empty();
+        let has_second_row = (is_deferred && may_have_two_rows(self.schema, &select))
+            .then(|| defer_second_row(&mut select))
+            .flatten();
         let mut add_column = |item: Node| {
             let items = vec![SelectItem::Expression { node: item, alias: None }];
             let name = self.add_subquery_column(&Select { items, ..select.clone() }, is_selected);
             Node { kind: NodeKind::Column(vec![name]), line: node.line }
         };
-        if device_conditions.is_empty() || !can_fail(item) {
+        if !(is_deferred && can_fail(item)) && has_second_row.is_none() {
             return add_column(item.clone()).kind;
         }
-        let [value, has_failed] = catch_item_errors(item).map(add_column);
+        let [value, has_failed] = catch_item_errors(item, has_second_row).map(add_column);
         require_validity(value, has_failed)
     }
 
@@ -426,7 +432,7 @@ fn is_input(node: &Node) -> bool {
 }
 
 /// Whether it reads nothing but the columns of one row, and constants.
-fn is_row_value(node: &Node) -> bool {
+pub(super) fn is_row_value(node: &Node) -> bool {
     use NodeKind::*;
     !node.contains(|kind| {
         matches!(
@@ -517,5 +523,10 @@ fn normalize_aggregate(node: &Node) -> Aggregate {
         argument = create_node(NodeKind::Call(format!("to_{json_type}"), vec![argument]));
     }
     aggregate.arguments[0] = apply_filter(argument);
+    for separator in
+        aggregate.arguments[1..].iter_mut().filter(|own| can_fail(own) && is_input(own))
+    {
+        *separator = apply_filter(separator.clone());
+    }
     aggregate
 }

@@ -4,9 +4,10 @@
 use muster_plan::Type;
 
 use super::flattening::{FlatFrom, move_grouped_subquery};
+use super::lowering::is_row_value;
 use super::types::infer_type;
 use super::using;
-use crate::binder::{JSON_ROW, Relation, create_missing_column_problem};
+use crate::binder::{JSON_ROW, Relation, SUBQUERY_COLUMN, create_missing_column_problem};
 use crate::diagnostic::{Problem, Result};
 use crate::schema::Schema;
 use crate::syntax::{
@@ -137,13 +138,16 @@ impl Qualifier<'_> {
             let left = self.find_column(std::slice::from_ref(&name), line)?;
             let right = self.find_column(&[alias.clone(), name.clone()], line)?;
             let sides = if is_swapped { [right, left] } else { [left, right] };
-            let [Some(left), Some(right)] =
+            let [Some(mut left), Some(mut right)] =
                 sides.map(|own| Some((own.clone(), self.find_type(own)?)))
             else {
                 continue;
             };
-            let original = (is_swapped && !using::are_interchangeable(&left.1, &right.1))
-                .then(|| left.0.clone());
+            let mut original = is_swapped.then(|| left.0.clone());
+            // The table's column can then stand for that of the moved subquery.
+            if original.take_if(|_| using::are_interchangeable(&left.1, &right.1)).is_some() {
+                std::mem::swap(&mut left, &mut right);
+            }
             if let Some(value) = using::merge_columns(left, right, is_left_join).or(original) {
                 self.has_converted_column |= !using::is_widened_integer(&value);
                 self.get_level().iter_mut().for_each(|own| own.merged_columns.push(name.clone()));
@@ -207,11 +211,17 @@ impl Qualifier<'_> {
         self.levels.extend(hidden_level);
         // Outside a UNION, a selected string is a text, whatever the enclosing query compares it with.
         if let [branch] = subquery.branches.as_mut_slice() {
+            let has_keys =
+                branch.is_grouped() || branch.is_distinct || !branch.distinct_on.is_empty();
             for item in &mut branch.items {
-                if let SelectItem::Expression { node, .. } = item
-                    && matches!(node.kind, NodeKind::String(_))
-                {
+                let SelectItem::Expression { node, .. } = item else { continue };
+                if matches!(node.kind, NodeKind::String(_)) {
                     *node = node.clone().cast_to(&Type::Text(None));
+                } else if is_row_value(node)
+                    && node.contains(|own| matches!(own, NodeKind::Collate(..)))
+                    && !has_keys
+                {
+                    node.kind = NodeKind::Call(SUBQUERY_COLUMN.into(), vec![node.clone()]);
                 }
             }
         }

@@ -13,7 +13,8 @@ pub(super) fn infer_type(schema: &Schema, from: &[FromItem], node: &Node) -> Opt
         return infer_type(schema, &[from, &select.from].concat(), select.list_values().first()?);
     }
     let aliases = node.list_aliases();
-    let items = Vec::from_iter(from.iter().filter(|item| aliases.contains(item.get_alias())));
+    let find_item = |alias: &String| from.iter().find(|item| item.get_alias() == alias);
+    let items = Vec::from_iter(aliases.iter().filter_map(find_item));
     if let Some(item) = items.iter().find(|item| item.subquery.is_some()) {
         return item.get_branches().iter().find_map(|branch| {
             let node = substitute_columns(node, item.get_alias(), branch);

@@ -95,7 +95,12 @@ impl<'a> Inspector<'a> {
     fn inspect_input(&mut self, input: &BlockInput) {
         match input {
             BlockInput::Part(_) | BlockInput::EmptyRow => {}
-            BlockInput::Union(branches) => branches.iter().for_each(|own| self.inspect_block(own)),
+            BlockInput::Union(branches) => {
+                branches.iter().for_each(|own| self.inspect_block(own));
+                if (0..branches[0].columns.len()).any(|index| skips_real_type(branches, index)) {
+                    self.add_construct("a UNION of three number types", String::new());
+                }
+            }
             BlockInput::LeftJoin { matched, parents, parent_columns, .. } => {
                 if let Some((matched, parents)) =
                     self.find_plan(matched).zip(self.find_plan(parents))
@@ -166,6 +171,17 @@ impl<'a> Inspector<'a> {
             self.add_construct(ROW_TEXT, fingerprint);
         }
     }
+}
+
+/// Whether column `index` converts both a real and an exact number to the double of a later branch.
+fn skips_real_type(branches: &[Block], index: usize) -> bool {
+    let types = Vec::from_iter(branches.iter().map_while(|own| match &own.columns[index] {
+        Expr::Cast { from, to: Type::Float8, .. } => Some(from),
+        _ => None,
+    }));
+    types.len() < branches.len()
+        && types.contains(&&Type::Float4)
+        && !types.iter().all(|own| own.is_float())
 }
 
 /// Whether `expr` is `coalesce(value, '{}')`, as the compiler makes it of `ARRAY(SELECT ...)`.

@@ -1,6 +1,6 @@
 //! The constructs that release 5416902 left out of a plan without a trace.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use muster_plan::{
     Catalog, Column, Expr, GroupValue, Output, QualifiedName, QueryPlan, SqlCall, Type,
@@ -19,6 +19,13 @@ pub(super) fn find_omission<'a>(
     name: &str,
     get_facts: &impl Fn(&QualifiedName) -> Option<&'a TableFacts>,
 ) -> Option<&'static str> {
+    let [old, new] = [catalog, reference].map(|own| list_collations(own, name));
+    if old
+        .iter()
+        .any(|(operands, own)| new.get(operands).is_some_and(|other| own.is_disjoint(other)))
+    {
+        return Some("the collation of a comparison");
+    }
     let get_column_facts =
         |table: &QualifiedName, column: &Column| get_facts(table)?.columns.get(&column.name);
     let sources = catalog.queries.iter().flat_map(|plan| &plan.sources);
@@ -73,6 +80,22 @@ pub(super) fn find_omission<'a>(
         .difference(&list_constructs(catalog))
         .next()
         .map(|own| own.description)
+}
+
+/// The collations of the comparisons of the query `name`, by their operands.
+fn list_collations(catalog: &Catalog, name: &str) -> BTreeMap<[String; 2], BTreeSet<String>> {
+    let mut collations = BTreeMap::<_, BTreeSet<_>>::new();
+    for plan in catalog.iter_parts(name) {
+        for root in plan.iter_expressions() {
+            root.visit(&mut |expr| {
+                if let Expr::Compare { comparison, left, right } = expr {
+                    let operands = [left, right].map(|own| format_fingerprint(plan, own));
+                    collations.entry(operands).or_default().insert(comparison.collation.to_sql());
+                }
+            });
+        }
+    }
+    collations
 }
 
 fn describe_call(expr: &Expr) -> Option<&'static str> {
