@@ -10,9 +10,14 @@
 
 **Rejected.** Watching `last_error`: a large set that can never fit would have evicted data once a minute.
 
-**Cost.** Two restarts of the worker, at most once a minute, which also delete up to 4 MB of large sets.
+**Two further causes.** Chromium grants each file at least 1 MB and then doubles it, so a list of 900 kB did not fit in
+4 MB. A browser's reserve now has 8 MB, of which the confirmed data and its WAL claim 1.5 MB each before it is refilled.
+The independent test of the clients then found that the replacement deleted a shown set although the reserve was enough.
+The eviction is now skipped the first time, and as long as the workers use up more of the reserve.
 
-**Limit.** Chromium grants each file at least 1 MB and then doubles it, so a list of 900 kB did not fit in the reserve.
-`web_large_list_exceeds_reserve.py` is expected to fail. One of 780 kB fits, so the script uses 1.2 MB for a margin.
+**Cost.** One or two restarts of the worker per shortage, and 4 MB more of the origin's quota per store.
 
-**Test.** `web_full_quota_stops_lists.py`.
+**Limit.** As on a disk, a list that exceeds the reserve and all data that can be deleted gets the status `error`.
+
+**Tests.** `web_full_quota_stops_lists.py`, `web_large_list_exceeds_reserve.py` and
+`web_full_quota_empties_set_on_connecting.py`.

@@ -14,7 +14,7 @@ def check_new_list(cluster, has_trigger, note_size):
     def get_store_size():
         return tab.send_command("Storage.getUsageAndQuota", origin=browser.server.origin)["usage"]
 
-    wait_until(lambda: get_store_size() > 5_800_000, "the store has its receipts and its reserve")
+    wait_until(lambda: get_store_size() > 9_700_000, "the store has its receipts and its reserve")
     # Chromium grants an open file more space than it has asked for.
     tab.load_page()
     tab.open_client()

@@ -1,4 +1,4 @@
-"""When other files of the origin fill Chromium's quota, a new list of 1.2 MB fits in the store's reserve of 4 MB.
+"""When other files of the origin fill Chromium's quota, a new list of 1.2 MB fits in the store's reserve.
 
 Control: the other files leave 8 MB free.
 """
@@ -8,4 +8,4 @@ from functools import partial
 from harness import run_reproducer
 from quota_support import check_new_list
 
-run_reproducer(partial(check_new_list, note_size=20000), known_failure="the list is not current")
+run_reproducer(partial(check_new_list, note_size=20000))

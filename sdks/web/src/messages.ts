@@ -146,6 +146,8 @@ export interface Recovery {
   readonly queries: readonly QueryTarget[];
   /** The database that must grow. */
   readonly fileName: 'store' | 'store-confirmed';
+  /** The size of the reserve when it was last emptied. */
+  readonly releasedSize: number;
 }
 
 /** A tab answers `files_acquired` with these and the compiled module. */

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use muster_device::json::{JsonAdapter, format_status};
 use muster_device::{
-    Action, Config, Device, DownloadProgress, Error, Event, Output, Response, Time,
+    Action, Config, Device, DownloadProgress, Error, Event, Output, Response, StorageLimits, Time,
 };
 use muster_plan::Catalog;
 use serde::Deserialize;
@@ -19,6 +19,10 @@ use wasm_bindgen::prelude::*;
 
 use crate::file_system::FileSystem;
 use crate::results::{ResultFormatter, format_rows};
+
+/// Chromium grants a file at least 1 MB and then powers of two, so this holds about as much as the
+/// default does on a disk. With SQLite's overhead, the file must stay below 8 MB.
+const RESERVED_SIZE: u64 = 7936 << 10;
 
 #[wasm_bindgen(typescript_custom_section)]
 const SOCKET_INTERFACE: &str = "export interface Socket {
@@ -222,7 +226,7 @@ fn open_device(options: &str, catalog: Option<String>, seed: &[u8]) -> Result<De
         catalog: catalog.map_err(|error| refuse(&error))?,
         is_online,
         seed: seed.try_into().map_err(|error| refuse(&error))?,
-        storage: Default::default(),
+        storage: StorageLimits { reserved_size: RESERVED_SIZE, ..Default::default() },
         faults: Default::default(),
     };
     Device::open(config, get_time())
