@@ -9,4 +9,10 @@
 **Fix.** After a failed commit, the device writes one page at the same offset of the WAL, which breaks the checksums of
 the failed transaction. A disk that keeps the first write through a power loss and drops the second is beyond this.
 
-**Test.** `failed_fsync_saves_write.py`.
+**Regression.** Once the WAL was emptied after each write, that page needed an fsync of the WAL's header first, which
+failed too. The first script then failed before its transaction, and so passed. The independent test of the clients
+found this. The page is now written without any fsync.
+
+**Cost.** None expected: it runs only after a failed commit.
+
+**Tests.** `failed_fsync_saves_write.py` and `failed_second_fsync_saves_write.py`.

@@ -266,8 +266,11 @@ impl Queue {
     /// would commit it. The next one starts at the same offset, and so breaks its chain of checksums.
     fn overwrite_failed_commit(&self) {
         let sql = format!("PRAGMA user_version = {}", FORMAT.migrations.len());
-        // The frame is written although this fsync may fail too.
+        // Otherwise the fsync of an empty WAL's header could fail before the frame is written.
+        let _ = self.connection.pragma_update(None, "synchronous", "OFF");
         let _ = self.connection.execute_batch(&sql);
+        // It reads no page, and is refused only inside a transaction, where the first one is too.
+        let _ = self.connection.pragma_update(None, "synchronous", "FULL");
     }
 
     /// The stored mutations among `ids`, in order.
