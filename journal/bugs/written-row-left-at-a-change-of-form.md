@@ -7,22 +7,32 @@ derived or composed, or the reverse.
 
 **Cause.** Retained rows pass only between two versions of the same form.
 
-**Fix.** While a write is undecided and the new version lacks a written row of the shown one, the switch waits, also
-across a restart (`would_drop_written_row`).
+**Fix.** At the switch, the rows that pending writes affect count as shown in the new version's memberships and in its
+derived result, as they do between two versions of one form (`overlay/src/inheritance.rs`). If a version has several
+parts, a row passes only where its old condition implies the new one, so that it enters no unrelated total.
 
-**Rejected.** Converting the retained rows: a new parent or part need not have the row at all.
+That does not reach every row. So the switch also waits for the verdicts, across a restart too, if the new version lacks a
+written row or if either version has the written table's keys only as hashes (`would_drop_written_row`).
 
-**Failed attempt.** Comparing only the numbers of pending rows delayed switches that lose nothing, because an earlier
-version is behind the verdicts, and a composed row is pending through its totals.
+**Failed attempts.**
 
-**Cost.** Such a list is `stale`, with its earlier columns, until the verdicts arrive.
+- Waiting alone. A blocked write kept the list stale without end, with other reassigned rows
+  (`waiting_write_keeps_ghosts_after_change_of_form.py`), so the switch does not wait for one. A count, or a composed list
+  that its `LIMIT` fills again, did not show that a row was missing.
+- Comparing only the numbers of pending rows delayed switches that lose nothing, because an earlier version is behind the
+  verdicts, and a composed row is pending through its totals.
+- Passing on the rows of a parent whose derived query had no result any more brought back a closed job. The seeded test
+  found that.
 
-**Still open.** An independent test of this fix showed that a blocked write kept the list stale, with other reassigned
-rows, without end (`waiting_write_keeps_ghosts_after_change_of_form.py`). The switch therefore does not wait for a
-blocked write, and the row then leaves (`a_row_that_a_blocked_write_keeps_stays_while_the_form_changes`).
+**Wrong guess.** That rows cannot be converted because a new parent or part need not have them. It retains them as a list does.
 
-**Limit.** A composed query's keys are its own, so only the lengths are compared. A count, or a composed list that its
-`LIMIT` fills again, still switches at once. `a_count_keeps_a_written_row_while_the_form_changes` and
-`a_full_list_keeps_a_written_row_while_it_becomes_composed` are expected to fail.
+**Cost.** Such a list is `stale`, with its earlier columns, until the verdicts arrive. An application that also subscribes
+to the new parent sees the row there until then, marked as pending.
 
-**Test.** `a_row_that_a_pending_write_keeps_stays_until_its_verdict_while_the_form_changes`, for all 16 pairs of forms.
+**Open.** With a blocked write and hashed keys, neither applies. The new version's first membership has five hashes, and
+the device gets the same messages whether the written job or another one was reassigned. Adding the row would count it
+twice in one of the cases. `a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write` is expected to fail. The reverse
+change, from hashed keys to real ones, is decidable, but was not built.
+
+**Tests.** In `crates/device/tests/device/updates.rs`: `every_form_inherits_the_row_of_a_blocked_write_and_no_ghost`,
+`a_full_list_keeps_a_written_row_while_it_becomes_composed`, and those that end in `while_the_form_changes`.

@@ -91,6 +91,10 @@ impl Derived {
         self.error.clone().or_else(|| Some(evaluator?.1.get_error()?.to_string()))
     }
 
+    pub fn get_evaluator(&mut self) -> Option<&mut DerivedResult> {
+        Some(&mut self.evaluator.as_mut()?.1)
+    }
+
     /// The written rows that it shows, for the query's next version.
     pub fn encode_shown_writes(&self, overlay: &Overlay) -> Option<Vec<u8>> {
         Some(self.evaluator.as_ref()?.1.encode_shown_writes(overlay))

@@ -19,6 +19,7 @@ mod faults;
 mod groups;
 mod images;
 mod implication;
+mod inheritance;
 mod input;
 mod late_targets;
 mod local_rows;
@@ -46,6 +47,7 @@ pub use derived::{DerivedQuery, DerivedResult};
 #[cfg(feature = "test-faults")]
 pub use faults::Faults;
 pub use images::MutationImages;
+pub use inheritance::InheritedRows;
 pub use input::*;
 pub use overlay::Overlay;
 pub use result::{QueryResult, Row};

@@ -100,6 +100,18 @@ impl RegisteredQuery {
         })
     }
 
+    /// Makes those of `rows` count as shown that the open result neither has nor has disproved.
+    pub fn add_shown_rows(&mut self, log: &Log, mut rows: RetainedRows) {
+        let Some((members, display)) = self.get_open_parts() else { return };
+        let mut own_rows = display.export_rows(log, true);
+        let own_keys = foldhash::HashSet::from_iter(own_rows.iter_keys());
+        rows.retain_shown_roots(|key| members.get_row(key).is_none() && !own_keys.contains(key));
+        if rows.iter_keys().next().is_some() {
+            own_rows.append_roots(rows);
+            (self.retained, self.display) = (own_rows, None);
+        }
+    }
+
     /// Returns the rows that this query shows for pending writes, as rows of `successor`.
     pub fn convert_shown_rows(&self, log: &Log, successor: &CompiledQuery) -> RetainedRows {
         let rows = self.display.as_ref().map(|display| display.export_rows(log, true));

@@ -136,14 +136,45 @@ impl Queries {
             && self.is_current_version_ready(id)
             && !self.would_drop_written_row(log, id)
         {
-            has_changed |= self.by_id[&id].shows_earlier_version();
+            if self.by_id[&id].shows_earlier_version() {
+                has_changed = true;
+                self.inherit_written_rows(log, id);
+            }
             self.show_current_version(id)?;
         }
         Ok(has_changed)
     }
 
-    /// A row that only a pending write keeps cannot pass to another form, so the switch waits for the verdicts.
-    /// It does not wait for a blocked write, because the earlier version gets no updates.
+    /// Gives the current version of query `id` the rows that pending writes keep in the shown one.
+    fn inherit_written_rows(&mut self, log: &WriteLog, id: QueryId) {
+        let (query, earlier_id) = (&self.by_id[&id], self.by_id[&id].earlier_id);
+        // A version whose inputs were replaced has no rows. The overlay has passed those on itself.
+        if !log.has_undecided_write()
+            || earlier_id.is_some_and(|own| !self.by_id[&own].has_computed_rows())
+        {
+            return;
+        }
+        let source_ids = earlier_id.map_or(vec![id], |own| self.by_id[&own].list_input_ids());
+        let target_ids = if query.is_computed() { query.list_input_ids() } else { vec![id] };
+        for &source_id in &source_ids {
+            let earlier = earlier_id
+                .and_then(|own| self.by_id.get_mut(&own)?.derived.as_mut()?.get_evaluator());
+            let Some(mut rows) = self.overlay.export_shown_rows(source_id, earlier.as_deref())
+            else {
+                continue;
+            };
+            rows.needs_implication = source_ids.len() > 1 || target_ids.len() > 1;
+            for &target_id in &target_ids {
+                let derived =
+                    self.by_id.get_mut(&id).and_then(|own| own.derived.as_mut()?.get_evaluator());
+                self.overlay.import_shown_rows(target_id, derived, &rows);
+            }
+        }
+    }
+
+    /// A row with a hashed key cannot pass to another form, nor can one that no part implies, so the
+    /// switch waits for the verdicts. It does not wait for a blocked write, because the earlier
+    /// version gets no updates.
     fn would_drop_written_row(&mut self, log: &WriteLog, id: QueryId) -> bool {
         let query = &self.by_id[&id];
         if !query.shows_earlier_version()
@@ -151,6 +182,17 @@ impl Queries {
             || log.get_blocked_write().is_some()
         {
             return false;
+        }
+        let versions = [query, self.get_shown_version(query)];
+        let source_ids = versions.into_iter().flat_map(Query::list_input_ids).chain([id]);
+        if source_ids.filter_map(|own| self.by_id[&own].confirmed.as_ref()).any(|own| {
+            let plan = &own.binding.plan;
+            plan.key_fields.iter().any(|&field| plan.is_hash_field(field))
+                && plan.list_hashed_tables().iter().any(|table| {
+                    self.last_write_ids.get(table) > Some(&log.get_verdicts().decided_id)
+                })
+        }) {
+            return true;
         }
         let is_composed =
             query.composed.is_some() || self.get_shown_version(query).composed.is_some();

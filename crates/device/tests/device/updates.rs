@@ -327,7 +327,6 @@ fn a_row_that_a_pending_write_keeps_stays_until_its_verdict_while_the_form_chang
 }
 
 #[test]
-#[should_panic(expected = "the written job has left")]
 fn a_row_that_a_blocked_write_keeps_stays_while_the_form_changes() {
     let mut backend = start_backend(Version::new(Form::Plain, false), &["my_jobs"]);
     backend.mutate("edit_job", 2);
@@ -338,14 +337,60 @@ fn a_row_that_a_blocked_write_keeps_stays_while_the_form_changes() {
     backend.send_checkpoint();
     backend.script.advance_time(SECOND * 2);
     assert_eq!(backend.get_rows("my_jobs"), "1 2* 3 4 5 6");
-    let cursor = backend.script.get_cursor(0, 1);
-    let wait = Wait { cursor, code: "42501".into(), reason: "denied".into() };
-    backend.script.receive(ServerMessage::PushReply(PushReply::Waiting(wait)));
+    block_first_write(&mut backend);
     assert_eq!(backend.get_rows("my_jobs"), "1 2* 3 4 5 6", "the written job has left");
 }
 
+#[test]
+fn every_form_inherits_the_row_of_a_blocked_write_and_no_ghost() {
+    let forms = [
+        Form::Plain,
+        Form::LargeSet,
+        Form::Composed,
+        Form::Derived("depot_jobs"),
+        Form::Derived("other_jobs"),
+    ];
+    let pairs = forms.into_iter().flat_map(|first| forms.map(|next| (first, next)));
+    for ((first, next), variant) in pairs.flat_map(|pair| (0..4).map(move |own| (pair, own))) {
+        let (has_set_parents, leaves_parent) = (variant & 1 == 1, variant & 2 == 2);
+        let case = format!("{first:?} to {next:?}, variant {variant}");
+        let mut backend =
+            start_backend(Version { has_set_parents, ..Version::new(first, false) }, &["my_jobs"]);
+        backend.mutate("edit_job", 2);
+        backend.mutate("close_job", 5);
+        for number in [2, 3] {
+            backend.assign_job(number, OTHER_TECHNICIAN_ID);
+            if leaves_parent {
+                backend.update_job(number, &[("depot_id", muster_plan::Value::Int(4))]);
+            }
+        }
+        let version = Version { has_set_parents, ..Version::new(next, true) };
+        backend.install_catalog(version.compile_catalog(), &["my_jobs"]);
+        backend.clear_history();
+        backend.connect();
+        backend.send_checkpoint();
+        block_first_write(&mut backend);
+        backend.script.advance_time(SECOND * 2);
+        assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current, "{case}");
+        backend.restart_offline(&["my_jobs"]);
+        assert!(
+            backend.get_rows("my_jobs").contains("2*"),
+            "{case}: {:?}",
+            backend.get_history("my_jobs")
+        );
+        backend.connect();
+        backend.run_mutation(false);
+        backend.send_checkpoint();
+        backend.script.advance_time(SECOND * 2);
+        let mut history =
+            Vec::from_iter(backend.get_history("my_jobs").iter().map(|own| own.replace('*', "")));
+        history.dedup();
+        assert_eq!(history, ["1 2 3 4 6", "1 2 4 6", "1 4 6"], "{case}");
+    }
+}
+
 /// Edits job 2, which is reassigned, and then changes `my_jobs` from `first_sql` to `next_sql`.
-fn assert_rows_survive_update(first_sql: &str, next_sql: &str, expected_rows: &str) {
+fn assert_rows_survive_update(first_sql: &str, next_sql: &str, expected_rows: &str) -> Backend {
     let compile_query = |sql: &str| {
         compile_catalog(Source::List, |own| {
             format!("{}-- name: my_jobs\n{sql};", own.replace("my_jobs", "renamed"))
@@ -366,10 +411,10 @@ fn assert_rows_survive_update(first_sql: &str, next_sql: &str, expected_rows: &s
         backend.script.advance_time(SECOND * 2);
         assert_eq!(backend.get_rows("my_jobs").replace('*', ""), expected_rows, "{message}");
     }
+    backend
 }
 
 #[test]
-#[should_panic(expected = "the written job has left")]
 fn a_count_keeps_a_written_row_while_the_form_changes() {
     assert_rows_survive_update(
         &format!("-- keys: all\nSELECT count(*) AS job_count FROM jobs WHERE {FILTER}"),
@@ -379,7 +424,34 @@ fn a_count_keeps_a_written_row_while_the_form_changes() {
 }
 
 #[test]
-#[should_panic(expected = "the written job has left")]
+fn a_count_with_hashed_keys_keeps_a_written_row_while_the_form_changes() {
+    let [hashed, derived] = ["jobs", "depot_jobs"]
+        .map(|source| format!("SELECT count(*) AS job_count FROM {source} WHERE {FILTER}"));
+    assert_rows_survive_update(&derived, &hashed, "6");
+    assert_rows_survive_update(&hashed, &derived, "6");
+}
+
+#[test]
+#[should_panic(expected = "the job of the blocked write has left")]
+fn a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write() {
+    let [hashed, derived] = ["jobs", "depot_jobs"]
+        .map(|source| format!("SELECT count(*) AS job_count FROM {source} WHERE {FILTER}"));
+    let mut backend = assert_rows_survive_update(&derived, &hashed, "6");
+    block_first_write(&mut backend);
+    assert_eq!(
+        backend.get_rows("my_jobs").replace('*', ""),
+        "6",
+        "the job of the blocked write has left"
+    );
+}
+
+fn block_first_write(backend: &mut Backend) {
+    let cursor = backend.script.get_cursor(0, 1);
+    let wait = Wait { cursor, code: "42501".into(), reason: "denied".into() };
+    backend.script.receive(ServerMessage::PushReply(PushReply::Waiting(wait)));
+}
+
+#[test]
 fn a_full_list_keeps_a_written_row_while_it_becomes_composed() {
     let source = format!("FROM jobs WHERE {FILTER} ORDER BY id LIMIT 3");
     let highest = "(SELECT max(priority) FROM jobs WHERE depot_id = :auth_depot_id) AS highest";

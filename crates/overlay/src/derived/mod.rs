@@ -20,6 +20,7 @@ use crate::prediction::{evaluate_field, get_truth, test_conjunct};
 use crate::{OverlayError, Row};
 
 /// A query whose plan has a `parent`, for parent rows that the caller reads itself.
+#[derive(Clone)]
 pub struct DerivedQuery {
     plan: Arc<QueryPlan>,
     parameters: Vec<Value>,

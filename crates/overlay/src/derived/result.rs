@@ -14,6 +14,7 @@ use crate::compiled::CompiledQuery;
 use crate::display::{Window, WindowRows, can_displace_rows};
 use crate::groups::Groups;
 use crate::log::Log;
+use crate::members::Members;
 use crate::query_rows::QueryRows;
 use crate::tables::{Key, RowId};
 use crate::{MutationId, Overlay, Progress, QueryId, QueryResult, Row, RowList};
@@ -334,6 +335,46 @@ impl DerivedResult {
             |entry: &Entry| entry.row.as_ref().is_some_and(|row| row.has_pending_writes());
         let written = self.entries.iter().filter(|(_, entry)| is_written(entry));
         self.encode_rows(overlay, written.map(|(key, _)| key))
+    }
+
+    /// The parent's query with this query's filter. `None` without a pending write.
+    pub(crate) fn get_condition(&self) -> Option<&Arc<CompiledQuery>> {
+        self.composed.as_ref()
+    }
+
+    /// The roots of the shown or counted rows that a write may concern.
+    pub(crate) fn list_shown_roots(&self) -> HashSet<Key> {
+        let is_shown = |key: &&Key| {
+            self.entries[*key].row.is_some() && (self.window.is_none() || self.is_shown(key))
+        };
+        let entries = self.written_keys.iter().filter(is_shown).map(|key| &self.entries[key]);
+        entries.filter_map(|entry| Some(entry.root.as_ref()?.key.clone())).collect()
+    }
+
+    /// Starts the result again, as if it had also shown the rows of `parent` with the root keys `keys`.
+    pub(crate) fn add_shown_roots(
+        &mut self,
+        overlay: &Overlay,
+        (members, parent): (&Members, &QueryResult),
+        keys: &[Key],
+    ) {
+        let shown_keys = self.list_shown_roots();
+        let keys = HashSet::from_iter(keys.iter().filter(|key| !shown_keys.contains(*key)));
+        if keys.is_empty() {
+            return;
+        }
+        if self.last.is_some() {
+            let restarted = Self::new(self.query.clone(), &self.encode_shown_writes(overlay));
+            *self = Self { composed: self.composed.take(), ..restarted };
+        }
+        self.stored_rows.rejected_id = overlay.log.get_last_rejected_id();
+        for row in parent.rows.iter().filter(|row| row.has_pending_writes()) {
+            let root = get_root_id(members, row);
+            if keys.contains(&root.key) {
+                let write_id = get_last_write_id(&overlay.log, &root);
+                self.stored_rows.retained.insert(row.get_key().to_vec(), (write_id, true));
+            }
+        }
     }
 
     fn encode_rows<'a>(&self, overlay: &Overlay, keys: impl Iterator<Item = &'a Key>) -> Vec<u8> {

@@ -95,6 +95,20 @@ impl RetainedRows {
         Ok(rows)
     }
 
+    pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
+        self.roots.iter().map(|root| Key::from_slice(&root.key))
+    }
+
+    /// Keeps only the roots that have a row, and whose key `is_kept`.
+    pub fn retain_shown_roots(&mut self, is_kept: impl Fn(&Key) -> bool) {
+        self.roots.retain(|root| root.row.is_some() && is_kept(&Key::from_slice(&root.key)));
+    }
+
+    /// The roots of `other` must have other keys.
+    pub fn append_roots(&mut self, other: Self) {
+        self.roots.extend(other.roots);
+    }
+
     /// Adds the members that `display` shows without an entry. Those of a closed query all count.
     pub fn add_members(
         &mut self,
