@@ -115,12 +115,20 @@ impl ImageSource for Capture<'_> {
         let mut find_rows = |columns: &[usize], values: &[Value]| {
             self.local.find_rows(table, columns, values, usize::MAX).0
         };
-        let images = match statement.find_lookup(parameters) {
+        let mut images: Vec<_> = match statement.find_lookup(parameters) {
             Some((column, values)) => {
                 values.chunks(1).flat_map(|own| find_rows(&[column], own)).collect()
             }
             None => find_rows(&[], &[]),
         };
+        match self.local.list_stored_targets(statement, parameters) {
+            Ok(keys) => images.extend(keys.iter().map(|key| {
+                let row = RowId { table: table.id, key: encode_key(key) };
+                let image = self.local.get_image(table, &row, Some(key));
+                (row, image)
+            })),
+            Err(error) => self.local.error = Some(error),
+        }
         let is_match = |image: &Image| {
             statement.test_filter(parameters, |column| image.get_datum(column)) == Truth::True
         };

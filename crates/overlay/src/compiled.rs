@@ -1,5 +1,6 @@
 //! What the overlay derives once from a query plan and its parameters.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use muster_plan::{
@@ -287,6 +288,13 @@ impl CompiledQuery {
             .chain(self.sources[source].relation_columns.iter().copied())
     }
 
+    /// Whether `column` of `table`, which may be hashed, decides which root rows match.
+    pub fn is_predicate_column(&self, table: TableId, column: usize) -> bool {
+        let query = self.unhashed.as_deref().unwrap_or(self);
+        (query.iter_sources(table))
+            .any(|source| query.iter_predicate_columns(source).any(|own| own == column))
+    }
+
     /// The `relation_columns` of `source`, without those that only select the values of left joins.
     pub fn list_matching_relation_columns(&self, source: usize) -> Vec<usize> {
         let is_left_join = |own: usize| self.sources[own].kind == Some(LinkKind::LeftJoin);
@@ -311,10 +319,20 @@ impl CompiledQuery {
 
     /// Tests the filter of `source` on the values that `get_value` returns by column number.
     pub fn test_filter<'a>(&self, source: usize, get_value: impl Fn(usize) -> &'a Value) -> Truth {
+        self.test_filter_conjuncts(source, 0..self.plan.sources[source].filter.len(), get_value)
+    }
+
+    /// As [`Self::test_filter`], for the conjuncts with `indexes`.
+    pub fn test_filter_conjuncts<'a>(
+        &self,
+        source: usize,
+        indexes: Range<usize>,
+        get_value: impl Fn(usize) -> &'a Value,
+    ) -> Truth {
         let columns = self.sources[source].table.columns.iter();
         let row: Vec<Value> = columns.map(|&column| get_value(column).clone()).collect();
         let scope = RowScope { row: &row, parameters: &self.parameters };
-        self.plan.sources[source].filter.iter().fold(Truth::True, |truth, conjunct| {
+        self.plan.sources[source].filter[indexes].iter().fold(Truth::True, |truth, conjunct| {
             combine_truths(
                 truth,
                 get_truth(&evaluate_proven(conjunct, &scope, &|_| false)),

@@ -26,6 +26,24 @@ fn find_allowed_values(conjunct: &Expr, parameters: &[Value]) -> Option<(usize, 
     }
 }
 
+/// Whether the same root rows match both queries, whatever their LIMITs.
+pub(crate) fn have_equal_predicates(left: &CompiledQuery, right: &CompiledQuery) -> bool {
+    let describe_source = |query: &CompiledQuery, source: usize| {
+        let own = &query.sources[source];
+        let residual = query.plan.sources[source].residual.iter().map(|expr| expr.to_sql(query));
+        let read_sources = own.residual_reads.iter().flat_map(|reads| &reads.columns);
+        (
+            (own.table.id, own.parent, own.kind),
+            [own.parent_link_columns.clone(), own.link_columns.clone()],
+            query.get_filter_fingerprints(source).to_vec(),
+            (Vec::from_iter(residual), Vec::from_iter(read_sources.map(|column| column.source))),
+        )
+    };
+    left.sources.len() == right.sources.len()
+        && (0..left.sources.len())
+            .all(|own| describe_source(left, own) == describe_source(right, own))
+}
+
 /// Whether every row that passes the filter of `premise` passes conjunct `index` of `conclusion`.
 /// `false` means that it is not proven.
 pub(crate) fn is_implied(premise: SourceRef, conclusion: SourceRef, index: usize) -> bool {

@@ -1,5 +1,6 @@
 //! What the device gives to the overlay.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -95,7 +96,15 @@ pub trait RowLookup {
     /// Returns the entry with primary key `key` of each single-table query on `table` that has
     /// one. `encode_row(key)` is its entry key. A row that is not returned counts as unknown.
     fn find_entries(&self, table: &QualifiedName, key: &[Value]) -> Vec<StoredEntry>;
+
+    /// Returns the queries whose entries [`Self::find_entries`] reads for `table`.
+    fn list_queries(&self, table: &QualifiedName) -> Vec<StoredQuery>;
+
+    /// Visits the entries of the query with `index` in [`Self::list_queries`], until `visitor` breaks.
+    fn visit_entries(&self, table: &QualifiedName, index: usize, visitor: &mut EntryVisitor);
 }
+
+pub type EntryVisitor<'a> = dyn FnMut(&Bytes) -> ControlFlow<()> + 'a;
 
 /// The [`RowLookup`] of a device that has every membership in memory.
 pub struct NoStoredRows;
@@ -104,6 +113,12 @@ impl RowLookup for NoStoredRows {
     fn find_entries(&self, _: &QualifiedName, _: &[Value]) -> Vec<StoredEntry> {
         Vec::new()
     }
+
+    fn list_queries(&self, _: &QualifiedName) -> Vec<StoredQuery> {
+        Vec::new()
+    }
+
+    fn visit_entries(&self, _: &QualifiedName, _: usize, _: &mut EntryVisitor) {}
 }
 
 /// A single-table query whose membership is not in memory.

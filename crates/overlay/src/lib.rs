@@ -2,6 +2,7 @@
 //!
 //! Pure and in memory; `docs/display-rules.md` states the rules. [`Overlay`] gives the call order.
 
+mod admission;
 mod affected_roots;
 mod ambiguity;
 mod capture;
@@ -39,6 +40,7 @@ mod rollbacks;
 mod row_cache;
 mod row_list;
 mod row_state;
+mod stored_targets;
 mod tables;
 
 pub use checkpoint::PreparedCheckpoint;

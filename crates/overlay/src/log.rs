@@ -14,7 +14,7 @@ use crate::column_index::{ColumnIndex, ColumnValue, visit_column_values};
 use crate::mutation::{LoggedMutation, Write};
 use crate::rebase::Rebase;
 use crate::row_state::RowState;
-use crate::tables::{Image, Key, RowId, TableId, encode_key, is_unknown};
+use crate::tables::{Image, Key, Presence, RowId, TableId, encode_key, is_unknown};
 
 /// A shorter history is replayed from its start each time.
 const CACHED_HISTORY_LENGTH_MIN: usize = 6;
@@ -76,6 +76,8 @@ impl History {
         let is_repetition = self.steps[..index].last().is_some_and(|previous| {
             !mutation.iter_written_rows().any(|own| own == row)
                 && previous.mutation.images.get(row) == mutation.images.get(row)
+                // An update ignores the absence of its row, so the next such image counts.
+                && mutation.images.get(row).is_none_or(|own| own.presence != Presence::Absent)
         });
         self.steps.get_mut(index).into_iter().for_each(|next| next.is_repetition = false);
         self.steps
@@ -281,6 +283,12 @@ impl Log {
     /// Whether a mutation writes `row` or has an image of it.
     pub fn has_row(&self, row: &RowId) -> bool {
         self.histories.contains_key(row)
+    }
+
+    /// Whether the last mutation that has stored or written `row` has this image of it.
+    pub fn has_last_image(&self, row: &RowId, image: &Image) -> bool {
+        let step = self.histories.get(row).and_then(|history| history.steps.last());
+        step.is_some_and(|step| step.mutation.images.get(row) == Some(image))
     }
 
     pub fn is_written(&self, row: &RowId, range: &LogRange) -> bool {

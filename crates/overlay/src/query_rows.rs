@@ -21,6 +21,8 @@ pub(crate) struct QueryRows<'a> {
     pub memberships: &'a [&'a Members],
     /// Memberships at the same position whose rows count as those of `members`.
     peers: &'a [&'a Members],
+    /// A row that only the last result has.
+    shown_row: Option<(RowId, Image)>,
     states: RowCache<RowState>,
 }
 
@@ -34,12 +36,17 @@ impl<'a> QueryRows<'a> {
             range,
             memberships,
             peers: &[],
+            shown_row: None,
             states: RowCache::new(),
         }
     }
 
     pub fn with_peers(self, peers: &'a [&'a Members]) -> Self {
         Self { peers, ..self }
+    }
+
+    pub fn with_shown_row(self, shown_row: Option<(RowId, Image)>) -> Self {
+        Self { shown_row, ..self }
     }
 
     pub fn get_state(&self, row: &RowId) -> Rc<RowState> {
@@ -49,6 +56,8 @@ impl<'a> QueryRows<'a> {
         let (image, confirmed_sources) = self.members.get_image(row);
         let images =
             image.into_iter().chain(self.peers.iter().filter_map(|own| own.get_image(row).0));
+        let shown = self.shown_row.iter().filter(|own| own.0 == *row).map(|own| own.1.clone());
+        let images = images.chain(shown);
         let mut state = self.log.replay_row(row, Image::merge_all(images), &self.range);
         state.confirmed_sources = confirmed_sources;
         if state.presence_before == Presence::Unknown
@@ -61,8 +70,8 @@ impl<'a> QueryRows<'a> {
         }
         if let Some(rejected_id) = self.find_dispute(row) {
             state.is_disputed = true;
-            if let Some(newer) = self.find_correction(row, rejected_id) {
-                state.apply_correction(&newer);
+            for newer in self.list_corrections(row, rejected_id).iter().rev() {
+                state.apply_correction(newer, self.members.progress.ordinal);
             }
         }
         let state = Rc::new(self.query.convert_state(row.table, state));
@@ -79,15 +88,15 @@ impl<'a> QueryRows<'a> {
         dispute.map(|mutation| mutation.id)
     }
 
-    /// Returns `row` after the log, as the memberships that reflect `rejected_id` have it.
-    fn find_correction(&self, row: &RowId, rejected_id: MutationId) -> Option<Image> {
+    /// Returns `row` after the log, as the memberships that reflect `rejected_id` have it, the newest first.
+    fn list_corrections(&self, row: &RowId, rejected_id: MutationId) -> Vec<Image> {
         let newer = self.memberships.iter().filter(|other| other.progress.watermark >= rejected_id);
         let images = newer.filter_map(|other| {
             let range = self.log.get_range(other.progress.watermark);
             let state = self.log.replay_row(row, Some(other.get_image(row).0?), &range);
             Some(state.into_image(other.progress.ordinal))
         });
-        Image::merge_all(images)
+        images.collect()
     }
 
     /// Whether a mutation after the watermark writes `row`, even if it is rejected.

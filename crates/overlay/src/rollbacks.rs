@@ -1,12 +1,14 @@
 //! The columns whose values a set of rejections changes.
 
+use std::sync::Arc;
+
 use foldhash::{HashMap, HashSet};
 use muster_plan::{Action, Value};
 
 use crate::MutationId;
 use crate::compiled::CompiledQuery;
 use crate::log::Log;
-use crate::mutation::Write;
+use crate::mutation::{LoggedMutation, Write};
 use crate::tables::{Datum, Image, Presence, RowId, UNKNOWN_DATUM};
 
 #[derive(Clone, Default)]
@@ -20,6 +22,8 @@ pub(crate) struct Rollbacks {
     former_images: HashMap<RowId, Image>,
     /// For a column that the writes only add to, the sum that the rejected ones added, and zero.
     increments: HashMap<(RowId, usize), [Value; 2]>,
+    /// The rejected mutations.
+    pub mutations: Vec<Arc<LoggedMutation>>,
 }
 
 /// Returns the entry of [`Rollbacks::increments`] for the mutations `ids` that write `row`.
@@ -79,6 +83,7 @@ impl Rollbacks {
     }
 
     pub fn merge(&mut self, other: &Rollbacks) {
+        self.mutations.extend_from_slice(&other.mutations);
         for (row, columns) in &other.confirmed_rows {
             self.confirmed_rows.entry(row.clone()).or_default().extend(columns);
         }
@@ -94,6 +99,7 @@ impl Rollbacks {
     fn add_rejections(&mut self, log: &Log, rejected_ids: &[MutationId]) {
         let Some(&first_id) = rejected_ids.iter().min() else { return };
         let rejected = rejected_ids.iter().filter_map(|&id| log.get_mutation(id));
+        self.mutations.extend(rejected.clone().cloned());
         let mut last_ids = HashMap::<_, MutationId>::default();
         for (id, write) in rejected.flat_map(|own| own.writes.iter().map(|write| (own.id, write))) {
             if write.action != Action::Update && !is_repeated_deletion(log, write, id) {

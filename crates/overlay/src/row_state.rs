@@ -25,11 +25,20 @@ struct Cell {
     written: Option<Datum>,
     /// The last mutation that assigned the column.
     write_id: MutationId,
+    /// A correction has replaced a different value, which was from this ordinal.
+    corrected_ordinal: Option<u64>,
 }
 
 impl Cell {
     fn new(before: Datum) -> Self {
-        Self { before, is_borrowed: false, is_restored: false, written: None, write_id: 0 }
+        Self {
+            before,
+            is_borrowed: false,
+            is_restored: false,
+            written: None,
+            write_id: 0,
+            corrected_ordinal: None,
+        }
     }
 }
 
@@ -162,12 +171,23 @@ impl RowState {
         }
     }
 
-    /// Replaces the state after the writes with what `newer` knows about it.
-    pub fn apply_correction(&mut self, newer: &Image) {
+    /// Replaces the state after the writes with what `newer` knows about it. `ordinal` is that of the
+    /// membership on which the writes were replayed.
+    pub fn apply_correction(&mut self, newer: &Image, ordinal: u64) {
         self.presence_after = newer.presence;
         for (column, datum) in newer.iter_known() {
-            self.get_cell_mut(column).written = Some(datum.clone());
+            let mut old = self.get_datum(column, Phase::After).clone();
+            old.ordinal = if old.ordinal == ANY_ORDINAL { ordinal } else { old.ordinal };
+            let cell = self.get_cell_mut(column);
+            cell.corrected_ordinal =
+                cell.corrected_ordinal.max(datum.contradicts_older(&old).then_some(old.ordinal));
+            cell.written = Some(datum.clone());
         }
+    }
+
+    /// The last ordinal at which one of `columns` had another value than a correction has.
+    pub fn find_corrected_ordinal(&self, columns: &[usize]) -> Option<u64> {
+        columns.iter().filter_map(|&column| self.cells.get(column)?.corrected_ordinal).max()
     }
 
     pub fn get_datum(&self, column: usize, phase: Phase) -> &Datum {

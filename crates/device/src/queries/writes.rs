@@ -3,7 +3,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use muster_overlay::{Mutation, MutationImages, OverlayError, RowLookup, StoredEntry};
+use muster_overlay::{
+    EntryVisitor, Mutation, MutationImages, OverlayError, RowLookup, StoredEntry, StoredQuery,
+};
 use muster_plan::{QualifiedName, Value, encode_row};
 use muster_protocol::Rejection;
 
@@ -30,10 +32,26 @@ impl RowLookup for SetLookup<'_> {
             let entry = set.read_entry(self.store, &key).ok()??;
             Some(StoredEntry { query: set.query.clone(), entry })
         };
-        let sets = self.sets.iter().filter(|set| set.get_table_name() == table);
-        let entries = sets.filter_map(find_entry).collect();
+        let entries = self.iter_sets(table).filter_map(find_entry).collect();
         self.read_keys.borrow_mut().push((table.clone(), key));
         entries
+    }
+
+    fn list_queries(&self, table: &QualifiedName) -> Vec<StoredQuery> {
+        self.iter_sets(table).map(|set| set.query.clone()).collect()
+    }
+
+    fn visit_entries(&self, table: &QualifiedName, index: usize, visitor: &mut EntryVisitor) {
+        let pages = self.iter_sets(table).nth(index).into_iter().flat_map(|set| set.pages.iter());
+        // The rows of a damaged page are only unknown to the statement, so the write stands.
+        let mut entries = pages.flat_map(|page| self.store.read_page(page).unwrap_or_default());
+        let _ = entries.try_for_each(|entry| visitor(&entry));
+    }
+}
+
+impl SetLookup<'_> {
+    fn iter_sets(&self, table: &QualifiedName) -> impl Iterator<Item = &&ShownSet> {
+        self.sets.iter().filter(move |set| set.get_table_name() == table)
     }
 }
 

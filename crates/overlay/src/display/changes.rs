@@ -67,10 +67,15 @@ impl Display {
         mutation: &LoggedMutation,
     ) -> ChangedRows {
         let mut changed_rows = ChangedRows::default();
+        let new_images =
+            mutation.images.iter().filter(|(row, image)| !log.has_last_image(row, image));
         let hashed_rows = mutation
             .iter_written_rows()
+            .chain(new_images.map(|(row, _)| row))
             .filter(|row| self.query.hashed_tables.contains(&row.table));
         self.changes.rows.extend(hashed_rows.cloned());
+        self.has_new_linked_write |= (mutation.iter_written_rows())
+            .any(|row| self.query.iter_sources(row.table).any(|source| source > 0));
         if !self.changes.is_total
             && mutation.iter_rows().any(|row| self.query.reads_table(row.table))
         {
@@ -144,7 +149,7 @@ impl Display {
         }
         let (rows, query) = (QueryRows::new(members, log, &[]), &self.query);
         let (mut roots, mut indirect_roots) = (AffectedRoots::default(), AffectedRoots::default());
-        let has_known_links = query.has_known_links();
+        let (has_known_links, mut has_new_partner) = (query.has_known_links(), false);
         for (row, previous) in changed_rows.states {
             if row.table == query.sources[0].table.id {
                 roots.keys.insert(row.key.clone());
@@ -156,6 +161,7 @@ impl Display {
                 if *state != *previous && query.iter_sources(row.table).any(may_match_any_root) {
                     roots.keys.extend(self.entries.keys().cloned());
                 }
+                has_new_partner |= *state != *previous || changed_rows.has_lookups;
                 let is_never_match = |source: usize| {
                     source == 0
                         || !query.sources[source]
@@ -181,6 +187,10 @@ impl Display {
                 }
             }
             self.changes.rows.insert(row);
+        }
+        // A restart would find the new image of a partner, even if no known link leads from it to the root.
+        if has_new_partner {
+            roots.keys.extend(self.hidden_roots.iter().cloned());
         }
         // A row that no mutation writes cannot affect a member that depends on no write.
         let may_be_affected =
@@ -250,6 +260,8 @@ impl Display {
         // Newer data can link a disputed row to any root.
         changes.is_total |=
             has_new_evidence && rows.log.get_last_rejected_id() > progress.watermark;
+        // It can also link a settled root to a row that was written after that root's proof.
+        changes.is_total |= has_new_evidence && std::mem::take(&mut self.has_new_linked_write);
         if changes.is_total {
             let mut roots = AffectedRoots::default();
             let mutations = rows

@@ -20,7 +20,9 @@ use crate::proof::{
     Outcome, Prover, RecentChanges, Snapshot, Standard, find_newest_proven_truth, find_newest_truth,
 };
 use crate::query_rows::QueryRows;
-use crate::tables::{Image, Key, Presence, RowId, is_unknown};
+use crate::rollbacks::Rollbacks;
+use crate::row_state::Phase;
+use crate::tables::{ANY_ORDINAL, Image, Key, Presence, RowId, is_unknown};
 use crate::{MutationId, Row};
 
 /// What the last result had for a root row.
@@ -36,6 +38,12 @@ pub(super) struct Previous<'a> {
 }
 
 impl Previous<'_> {
+    /// The rows on which the last decision depended. An entry from the store has none.
+    pub fn list_input_rows(&self) -> Vec<RowId> {
+        let entries = self.entry.iter();
+        entries.flat_map(|own| own.written_rows.iter().chain(&own.watched_rows)).cloned().collect()
+    }
+
     /// The age of the values that `row` has of `source`.
     pub fn get_value_ordinals(&self, source: usize) -> ValueOrdinals {
         let ordinals = self.entry.map_or(&[][..], |entry| &entry.value_ordinals);
@@ -69,6 +77,27 @@ pub(super) struct Decider<'a> {
 impl<'a> Decider<'a> {
     /// As [`Self::decide_root`], without the writes to hashed tables.
     pub fn decide_keyed_root(&self, key: &'a Key, previous: &Previous<'a>) -> Option<PendingEntry> {
+        let entry = self.decide_from(key, previous)?;
+        let has_new_values = |row: &&Arc<Row>| {
+            entry.history.is_some()
+                && self.rows.query.sources.len() > 1
+                && previous.row.is_none_or(|shown| shown.get_fields() != row.get_fields())
+        };
+        let Some(row) = entry.row.as_ref().filter(has_new_values) else { return Some(entry) };
+        // A restart decides from the stored row, whose new links can lead to further values.
+        let recent = RecentChanges {
+            shown_id: self.rows.log.get_last_id(),
+            rollbacks: &Rollbacks::default(),
+        };
+        let (member, ordinal) = (entry.member.as_ref(), self.rows.members.progress.ordinal);
+        let stored = Previous { entry: Some(&entry), member, row: Some(row), recent, ordinal };
+        let is_different = |own: &PendingEntry| {
+            own.row.as_ref().is_some_and(|own| own.get_fields() != row.get_fields())
+        };
+        Some(self.decide_from(key, &stored).filter(is_different).unwrap_or(entry))
+    }
+
+    fn decide_from(&self, key: &'a Key, previous: &Previous<'a>) -> Option<PendingEntry> {
         let member = self.rows.members.get_row(key);
         let mut evaluator = Evaluator::new(self.rows, key, member);
         let estimate = evaluator.estimate_root();
@@ -84,6 +113,7 @@ impl<'a> Decider<'a> {
             member: member.cloned(),
             depends_on_evidence: is_disputed,
             is_disputed,
+            has_copied_link: member.is_none() && self.has_copied_link(key),
             has_changed_link: evaluator.inputs.has_changed_link,
             ..PendingEntry::default()
         };
@@ -91,6 +121,11 @@ impl<'a> Decider<'a> {
             Some(_) => self.decide_member(key, estimate, &mut evaluator, previous, &mut entry),
             // The result that is replayed may have preceded the rejection.
             None if is_disputed && self.rows.log.visible_id.is_some() => {}
+            // That result lacked the row, whatever the device has learned since.
+            None if self.is_refusal_replayed(previous) => {
+                entry.history = Some(self.create_history(None));
+                (entry.is_undecided, entry.depends_on_evidence) = (true, true);
+            }
             None if !evaluator.inputs.written_rows.is_empty() => {
                 self.decide_non_member(key, estimate, &mut evaluator, &mut entry)
             }
@@ -113,10 +148,13 @@ impl<'a> Decider<'a> {
         if entry.row.is_some() && member.is_none() {
             let has_outdated_partner = self.rests_on_outdated_partner(&evaluator);
             let ordinal = self.rows.members.progress.ordinal.saturating_sub(1);
+            let hashed_truth = self.test_with_hashed_writes(key);
             let is_doubtful = has_outdated_partner
                 && find_newest_truth(self.snapshots, ordinal, Standard::Strict, key) != Truth::True
-                || self.may_be_removed_by_hashed_write(key);
-            entry.row.take_if(|_| is_doubtful && previous.row.is_none());
+                || hashed_truth != Truth::True;
+            entry.row.take_if(|_| {
+                is_doubtful && previous.row.is_none() || hashed_truth == Truth::NotTrue
+            });
             entry.is_undecided |= is_doubtful;
             if has_outdated_partner || self.has_hashed_removal || self.may_rest_on_set(&evaluator) {
                 entry.depends_on_evidence = true;
@@ -152,12 +190,21 @@ impl<'a> Decider<'a> {
             entry.history = Some(self.create_history(Some(retention)));
             (entry.is_undecided, entry.is_omitted, entry.depends_on_evidence) = (true, false, true);
         }
-        // Newer values beside the confirmed ones could form a row that never matched.
-        if is_disputed && member.is_some() && entry.row.is_some() && !self.is_newer_match(key) {
+        // Newer values beside the confirmed ones could form a row that never existed, or never matched.
+        let outdated_fields = self.list_outdated_fields(&evaluator.inputs.disputed_rows);
+        if let Some(row) =
+            entry.row.as_mut().filter(|_| member.is_none() && !outdated_fields.is_empty())
+        {
+            *row = Arc::new(self.remove_values(key, row, &outdated_fields));
+        } else if is_disputed && member.is_some() && entry.row.is_some()
+            // A composed query would add them to the old values of its other rows.
+            && (!outdated_fields.is_empty() || self.rows.query.plan.is_part() || !self.is_newer_match(key))
+        {
             let rows = QueryRows::new(self.rows.members, self.rows.log, &[]);
             let mut evaluator = Evaluator::new(&rows, key, member);
             evaluator.estimate_root();
             entry.row = Some(evaluator.create_row());
+            entry.is_undecided |= !outdated_fields.is_empty();
         }
         // After a restart, the evidence for a member that the estimate does not have may be gone.
         let has_lookups = self.rows.query.sources.iter().any(|source| source.needs_complete_lookup);
@@ -226,6 +273,20 @@ impl<'a> Decider<'a> {
         })
     }
 
+    /// Whether the store says that the result which is being replayed did not have the root.
+    fn is_refusal_replayed(&self, previous: &Previous) -> bool {
+        let history = previous.entry.and_then(|entry| entry.history.as_ref());
+        history.is_some_and(|own| {
+            own.retention.is_none() && Some(own.shown_id) == self.rows.log.visible_id
+        })
+    }
+
+    fn has_copied_link(&self, key: &Key) -> bool {
+        let state = self.rows.get_state(&self.get_root_id(key));
+        let is_copied = |column| state.get_datum(column, Phase::After).ordinal != ANY_ORDINAL;
+        state.is_new && self.rows.query.iter_link_columns(0).any(is_copied)
+    }
+
     /// Whether the root stands for a confirmed insert whose real row the result may have.
     fn is_replaced_insert(&self, key: &Key, estimate: Estimate) -> bool {
         let replacement = self.rows.log.find_replacement(&self.get_root_id(key), &self.rows.range);
@@ -245,10 +306,14 @@ impl<'a> Decider<'a> {
         matches!(plan.output, Output::Groups { .. }) && (0..plan.fields.len()).any(is_uncertain)
     }
 
-    fn may_be_removed_by_hashed_write(&self, key: &Key) -> bool {
-        self.has_hashed_removal
-            && Prover::new(self.get_retention_snapshot(), Standard::Strict).test_root(key).after
-                != Truth::True
+    /// Whether an admitted root still matches after the writes that its estimate ignores.
+    fn test_with_hashed_writes(&self, key: &Key) -> Truth {
+        match self.has_hashed_removal {
+            true => {
+                Prover::new(self.get_retention_snapshot(), Standard::Strict).test_root(key).after
+            }
+            false => Truth::True,
+        }
     }
 
     /// Whether only an image from a list that is behind this query says that an unwritten partner or
@@ -450,13 +515,19 @@ impl<'a> Decider<'a> {
         } else if estimate.is_changed || is_moved || has_images || needs_proof {
             let is_inside = members.is_exhaustive
                 || members.is_inside_window(evaluator.create_row().get_sort_key());
+            let is_targeted = self.rows.is_targeted(&self.get_root_id(key));
+            let is_known = |row: &RowId| {
+                evaluator.inputs.written_rows.contains(row)
+                    || !self.rows.log.is_written(row, &self.rows.range)
+            };
             let prove = |prover: &mut Prover| {
                 prover.assumes_links = false;
                 match prover.test_root(key) {
                     Outcome { after: Truth::NotTrue, .. } => Some(false),
                     Outcome { may_gain: false, .. } if !is_moved => Some(false),
                     Outcome { after: Truth::True, before, .. } => {
-                        (is_inside || before == Truth::NotTrue).then_some(true)
+                        let is_reached = is_targeted || prover.linked_rows.iter().all(is_known);
+                        (is_reached && (is_inside || before == Truth::NotTrue)).then_some(true)
                     }
                     _ => None,
                 }

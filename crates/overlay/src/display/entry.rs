@@ -23,6 +23,8 @@ pub(crate) struct PendingEntry {
     pub history: Option<History>,
     /// A write has changed a link, so `member` no longer says what the root is linked to.
     pub has_changed_link: bool,
+    /// An insert has copied a link of the root from an image, which may have been outdated.
+    pub has_copied_link: bool,
     /// It depends on a row with a rejected write that the membership does not reflect.
     pub is_disputed: bool,
     /// `row` is proven not to match, and stays only because its root is written.

@@ -12,6 +12,7 @@ use super::decision::Decider;
 use crate::Row;
 use crate::affected_roots::AffectedRoots;
 use crate::evaluator::Evaluator;
+use crate::implication::have_equal_predicates;
 use crate::members::{Members, get_root_key};
 use crate::proof::{Prover, Standard};
 use crate::query_rows::QueryRows;
@@ -142,7 +143,18 @@ impl Identities {
         let snapshot = unhashed.get_current_snapshot().without_writes();
         let mut prover = Prover::new(&snapshot, Standard::Strict);
         prover.assumes_links = false;
-        match (prover.test_root(key).after, estimate.before) {
+        let mut truth = prover.test_root(key).after;
+        if truth == Truth::Unknown {
+            let mut lists = (snapshot.get_memberships().iter()).filter(|own| {
+                !own.is_partial && have_equal_predicates(&own.query, unhashed.rows.query)
+            });
+            let find_truth = |list: &&Members| match list.get_row(key) {
+                Some(_) => Some(Truth::True),
+                None => list.is_exhaustive.then_some(Truth::NotTrue),
+            };
+            truth = lists.find_map(find_truth).unwrap_or(truth);
+        }
+        match (truth, estimate.before) {
             (Truth::NotTrue, _) | (Truth::Unknown, Truth::NotTrue) => return Identity::NonMember,
             (Truth::Unknown, _) if is_new => return Identity::NonMember,
             (Truth::Unknown, Truth::Unknown) => return Identity::Unknown,

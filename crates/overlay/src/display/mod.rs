@@ -76,6 +76,8 @@ pub(crate) struct Display {
     evidence_roots: HashSet<Key>,
     /// The keys of the entries with a `history`, `is_disputed` or `watched_rows`.
     watched_roots: HashSet<Key>,
+    /// The keys of the undecided entries without a row.
+    hidden_roots: HashSet<Key>,
     undecided_count: usize,
     omitted_count: usize,
     unplaced_writes: UnplacedWrites,
@@ -95,6 +97,8 @@ pub(crate) struct Display {
     evidence_hash: u64,
     /// Counts the changes of the tables that joins and subqueries read.
     link_version: u64,
+    /// Such a table has been written since the last change of the evidence.
+    has_new_linked_write: bool,
     is_history_changed: bool,
     /// A mutation after the watermark writes a table whose keys are hashed.
     has_hashed_write: bool,
@@ -118,6 +122,7 @@ impl Display {
             entries: HashMap::default(),
             evidence_roots: HashSet::default(),
             watched_roots: HashSet::default(),
+            hidden_roots: HashSet::default(),
             undecided_count: 0,
             omitted_count: 0,
             unplaced_writes: UnplacedWrites::default(),
@@ -132,6 +137,7 @@ impl Display {
             shown_ordinal: members.progress.ordinal,
             evidence_hash: 0,
             link_version: 0,
+            has_new_linked_write: false,
             is_history_changed: true,
             has_hashed_write: false,
             has_lost_row: false,
@@ -438,12 +444,15 @@ impl Display {
             self.is_history_changed |= old.history.is_some();
             self.evidence_roots.remove(key);
             self.watched_roots.remove(key);
+            self.hidden_roots.remove(key);
         }
         if let Some(entry) = entry {
             self.undecided_count += usize::from(entry.is_undecided);
             self.omitted_count += usize::from(entry.is_omitted);
             self.is_history_changed |= entry.history.is_some();
             self.evidence_roots.extend(entry.depends_on_evidence.then(|| key.clone()));
+            self.hidden_roots
+                .extend((entry.is_undecided && entry.row.is_none()).then(|| key.clone()));
             self.watched_roots.extend(
                 (entry.history.is_some() || entry.is_disputed || !entry.watched_rows.is_empty())
                     .then(|| key.clone()),

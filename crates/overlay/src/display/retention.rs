@@ -2,16 +2,21 @@
 
 use std::sync::Arc;
 
-use muster_plan::Truth;
+use muster_plan::{ColumnRef, Truth};
 
 use super::decision::{Decider, Previous};
 use super::entry::{PendingEntry, Retention};
 use super::window::is_position_known;
 use crate::Row;
+use crate::compiled::CompiledQuery;
+use crate::entry::EntryPath;
 use crate::evaluator::Evaluator;
 use crate::members::Members;
-use crate::proof::{Prover, Standard, find_newest_proven_truth, find_newest_truth};
-use crate::tables::{Key, RowId};
+use crate::mutation::LoggedMutation;
+use crate::proof::{Prover, RecentChanges, Standard, find_newest_proven_truth, find_newest_truth};
+use crate::query_rows::QueryRows;
+use crate::rollbacks::Rollbacks;
+use crate::tables::{Key, Presence, RowId};
 
 /// Why a shown row stays.
 #[derive(Clone, Copy, PartialEq)]
@@ -20,6 +25,19 @@ pub(super) enum Reason {
     Writes,
     /// It may be just beyond the window, and the writes may have made room for it.
     Window,
+}
+
+/// The fields that have a link of the root, or a value of a partner.
+fn list_linked_fields(query: &CompiledQuery) -> Vec<usize> {
+    let is_linked = |&column: &ColumnRef| {
+        let number = query.get_column_number(column);
+        column.source > 0
+            || !query.sources[0].table.key.contains(&number)
+                && query.iter_link_columns(0).any(|own| own == number)
+    };
+    (0..query.field_reads.len())
+        .filter(|&own| query.field_reads[own].columns.iter().any(is_linked))
+        .collect()
 }
 
 impl<'a> Decider<'a> {
@@ -48,7 +66,9 @@ impl<'a> Decider<'a> {
             (is_relinked || former_entry.is_none()).then_some(shown),
             former_entry.filter(|_| !is_relinked || rollbacks.iter_rows().next().is_some()),
         ];
-        if previous.entry.iter().flat_map(|own| &own.written_rows).any(is_link_rolled_back) {
+        let has_rejected_link =
+            previous.entry.iter().flat_map(|own| &own.written_rows).any(is_link_rolled_back);
+        if has_rejected_link {
             former_entries.reverse();
         }
         let earlier_entry = earlier.filter(|_| is_relinked).map(|own| &own.former_entry);
@@ -57,13 +77,22 @@ impl<'a> Decider<'a> {
             .filter(|own| !is_relinked && own.former_entry.get_fields() != shown.get_fields())
             .filter(|_| rollbacks.iter_rows().all(|row| !is_link_rolled_back(row)))
             .map(|_| shown);
-        former_entries.into_iter().flatten().chain(earlier_entry).chain(newer_entry).find_map(
-            |former_entry| {
+        // The server has inserted the row with the links that their origin had by then.
+        let is_inserted =
+            previous.entry.is_some_and(|own| own.has_copied_link) && !entry.has_copied_link;
+        let unlinked_entry = (is_inserted || has_rejected_link && !was_member)
+            .then(|| Arc::new(self.remove_values(key, shown, &list_linked_fields(query))));
+        former_entries
+            .into_iter()
+            .flatten()
+            .chain(earlier_entry)
+            .chain(newer_entry)
+            .chain(&unlinked_entry)
+            .find_map(|former_entry| {
                 let retention = Retention { former_entry: former_entry.clone(), was_member };
                 let reason = self.find_reason(key, shown, previous, &retention, entry)?;
                 Some((retention, reason))
-            },
-        )
+            })
     }
 
     fn find_reason(
@@ -76,26 +105,41 @@ impl<'a> Decider<'a> {
     ) -> Option<Reason> {
         let (rows, members) = (self.rows, self.rows.members);
         let (root, ordinal) = (self.get_root_id(key), members.progress.ordinal);
-        // The rejection of a write to a member suggests that its links are outdated too.
-        let newer_truth = match entry.member.is_some() && rows.find_dispute(&root).is_some() {
+        // An assumed link removes a member only together with a rejected write to the linked row.
+        let has_disputed_partner = entry.is_disputed && rows.find_dispute(&root).is_none();
+        let newer_truth = match entry.member.is_some() && !has_disputed_partner {
             true => find_newest_proven_truth(self.retention_snapshots, ordinal, key),
             false => find_newest_truth(self.retention_snapshots, ordinal, Standard::Strict, key),
         };
-        let mut prover = Prover::new(self.get_retention_snapshot(), Standard::Retention)
-            .with_history(rows.query, &retention.former_entry, previous.recent);
-        // A member is no ghost, so an assumption is no reason to remove it.
-        prover.assumes_links = entry.member.is_none();
-        let outcome = prover.test_root(key);
-        if !retention.was_member
-            && newer_truth != Truth::True
-            && self.is_admission_rolled_back(key, previous, retention)
-        {
-            return None;
-        }
         let is_written_after =
             |watermark| rows.log.is_written(&root, &rows.log.get_range(watermark));
         let watermark = members.progress.watermark;
         let is_undecided = is_written_after(self.environment.decided_id.max(watermark));
+        // A rollback then only reveals another writer's change, which removes no written row.
+        let ignores_rollbacks = is_undecided
+            && entry.member.is_none()
+            && !self.may_rest_on_rejection(previous, retention);
+        let no_rollbacks = Rollbacks::default();
+        let rollbacks = if ignores_rollbacks { &no_rollbacks } else { previous.recent.rollbacks };
+        let mut prover = Prover::new(self.get_retention_snapshot(), Standard::Retention)
+            .with_history(
+                rows.query,
+                &retention.former_entry,
+                RecentChanges { rollbacks, ..previous.recent },
+            );
+        // A member is no ghost, so an assumption is no reason to remove it.
+        prover.assumes_links = entry.member.is_none();
+        let outcome = prover.test_root(key);
+        let proof_rows = prover.take_visited_rows();
+        if !retention.was_member
+            && !ignores_rollbacks
+            && newer_truth != Truth::True
+            && (self.is_admission_rolled_back(key, previous, retention)
+                || outcome.after != Truth::True
+                    && self.has_lost_last_cause(&root, previous, &proof_rows))
+        {
+            return None;
+        }
         let is_disproved = outcome.after == Truth::NotTrue && outcome.is_recent
             || newer_truth == Truth::NotTrue && !is_undecided
             || outcome.after == Truth::Unknown && self.is_removed_by_set(key, previous, retention);
@@ -132,13 +176,13 @@ impl<'a> Decider<'a> {
         } else {
             let rollbacks = previous.recent.rollbacks;
             let mut restored = PendingEntry::default();
-            if !members.is_exhaustive && rollbacks.iter_rows().next().is_some() {
+            if !members.is_exhaustive {
                 let row = Evaluator::new(rows, key, None).create_retained_row(shown, rollbacks);
                 restored.row = Some(Arc::new(row));
                 restored.history = Some(self.create_history(Some(retention.clone())));
                 self.update_values(key, previous, &mut restored);
             }
-            // The position that a rejected write gave the row says nothing about why it has left.
+            // Only the newest sort values, without the rejected writes, can explain why it has left.
             let shown = restored.row.as_deref().unwrap_or(shown);
             // A row that leaves from inside the window has itself changed, as a reassigned one has.
             let may_be_pushed_out = !members.is_inside_window(shown.get_sort_key())
@@ -147,7 +191,7 @@ impl<'a> Decider<'a> {
             (is_kept && !members.is_exhaustive).then_some(Reason::Window)
         };
         entry.is_disproved = reason.is_some() && !may_match;
-        entry.watched_rows.extend(prover.take_visited_rows().into_iter().chain(later_rows));
+        entry.watched_rows.extend([proof_rows, prover.take_visited_rows(), later_rows].concat());
         reason
     }
 
@@ -172,6 +216,81 @@ impl<'a> Decider<'a> {
         outcome.after == Truth::NotTrue && outcome.is_recent && outcome.before != Truth::NotTrue
     }
 
+    /// Whether a write that has just been rejected may have brought the root in. A former member needed
+    /// that only if the device knew it to fail before the write.
+    fn may_rest_on_rejection(&self, previous: &Previous, retention: &Retention) -> bool {
+        let rows = previous.list_input_rows();
+        // The estimate reads no row of a hashed table.
+        let is_input = |row: &RowId| {
+            rows.is_empty()
+                || rows.contains(row)
+                || self.rows.query.hashed_tables.contains(&row.table)
+        };
+        previous.recent.rollbacks.mutations.iter().any(|mutation| {
+            let truth = mutation.test_admission(self.rows.query, is_input);
+            truth == Truth::True || truth == Truth::Unknown && !retention.was_member
+        })
+    }
+
+    /// Whether a write to one of `rows` that is still applied may have brought a root in.
+    fn has_admitting_write(&self, rows: &[RowId]) -> bool {
+        let QueryRows { query, log, range, .. } = self.rows;
+        rows.iter().any(|row| {
+            (log.get_write_ids(row, range.watermark).iter())
+                .filter(|id| !range.rebase.rolled_back_ids.contains(id))
+                .filter_map(|&id| log.get_mutation(id))
+                .any(|mutation| mutation.test_admission(query, |own| own == row) != Truth::NotTrue)
+        })
+    }
+
+    /// Whether `root`, which was never a member, has outlasted a rejected write to one of `proof_rows`
+    /// only for writes that the membership reflects by now.
+    fn has_lost_last_cause(&self, root: &RowId, previous: &Previous, proof_rows: &[RowId]) -> bool {
+        let QueryRows { query, log, range, .. } = self.rows;
+        let is_rolled_back = |row: &RowId| {
+            let is_restored =
+                |&(column, _): &(usize, _)| self.rows.get_state(row).get_write_id(column) == 0;
+            let has_restored_value = |rejected: &LoggedMutation| {
+                let writes = rejected.writes.iter().filter(|write| write.row == *row);
+                let mut assignments = writes.flat_map(|write| &write.assignments);
+                assignments
+                    .any(|own| is_restored(own) && query.is_predicate_column(row.table, own.0))
+            };
+            // A write that was made after the rejection was stored has not seen the rejected values.
+            let first_id = log.get_write_ids(row, range.watermark).first();
+            first_id.and_then(|&id| log.get_mutation(id)).is_some_and(|first| {
+                (log.iter_rollbacks(row, &log.get_range(first.decided_id)))
+                    .filter(|rejected| has_restored_value(rejected))
+                    .any(|rejected| rejected.test_admission(query, |own| own == row) == Truth::True)
+            })
+        };
+        !log.is_written(root, range)
+            && proof_rows.iter().any(is_rolled_back)
+            && !self.has_admitting_write(proof_rows)
+            && self.estimate_restored_root(&root.key, previous).0 != Truth::True
+    }
+
+    /// Estimates the root `key` from the query's position and the values that rollbacks have restored.
+    /// Also returns the written rows that the estimate has read.
+    fn estimate_restored_root(&self, key: &Key, previous: &Previous) -> (Truth, Vec<RowId>) {
+        let peers = self.get_current_snapshot().get_memberships();
+        let QueryRows { members, log, memberships, .. } =
+            *self.unhashed.map_or(self.rows, |own| own.decider.rows);
+        let root = self.get_root_id(key);
+        let is_unwritten = !self.rows.is_targeted(&root);
+        let is_valid =
+            is_unwritten && previous.recent.rollbacks.iter_rows().all(|row| *row != root);
+        let shown = previous.row.filter(|_| {
+            is_valid && self.rows.get_state(&root).presence_before == Presence::Unknown
+        });
+        let shown = shown
+            .map(|row| (root, EntryPath::new(&members.query, row.get_fields()).get_image(0, 0)));
+        let rows =
+            QueryRows::new(members, log, memberships).with_peers(peers).with_shown_row(shown);
+        let mut evaluator = Evaluator::new(&rows, key, None).with_restored_values();
+        (evaluator.estimate_root().after, evaluator.inputs.written_rows)
+    }
+
     /// Whether a non-member may have owed its presence to a write that has just been rejected.
     fn is_admission_rolled_back(
         &self,
@@ -180,10 +299,7 @@ impl<'a> Decider<'a> {
         retention: &Retention,
     ) -> bool {
         let (query, rollbacks) = (self.rows.query, previous.recent.rollbacks);
-        let entries = previous.entry.iter();
-        let mut rows = Vec::from_iter(
-            entries.flat_map(|entry| entry.written_rows.iter().chain(&entry.watched_rows)).cloned(),
-        );
+        let mut rows = previous.list_input_rows();
         // A retained row that was loaded from the store does not have its inputs.
         if rows.is_empty() {
             rows.extend(rollbacks.iter_rows().cloned());
@@ -192,18 +308,26 @@ impl<'a> Decider<'a> {
         let ordinal = self.rows.members.progress.ordinal;
         let mut snapshots =
             self.retention_snapshots.iter().take_while(|own| own.progress.ordinal >= ordinal);
+        let mut input_rows = previous.list_input_rows();
         let is_proof = |snapshot| {
-            Prover::new(snapshot, Standard::Strict)
-                .with_history(query, &retention.former_entry, previous.recent)
-                .is_independent_of_rollback(key, &rows)
+            let mut prover = Prover::new(snapshot, Standard::Strict).with_history(
+                query,
+                &retention.former_entry,
+                previous.recent,
+            );
+            let is_independent = prover.is_independent_of_rollback(key, &rows);
+            input_rows.extend(prover.take_visited_rows());
+            is_independent
         };
         if rows.is_empty() || snapshots.any(is_proof) {
             return false;
         }
-        match Evaluator::new(self.rows, key, None).with_restored_values().estimate_root().after {
+        let (truth, written_rows) = self.estimate_restored_root(key, previous);
+        input_rows.extend(written_rows);
+        match truth {
             Truth::True => false,
-            // The device's own pending row is no ghost, so it leaves only on some evidence.
-            Truth::Unknown if self.rows.get_state(&self.get_root_id(key)).is_new => {
+            // The row is the effect of that other write too, so it leaves only on some evidence.
+            Truth::Unknown if self.has_admitting_write(&input_rows) => {
                 let ordinal = ordinal.saturating_sub(1);
                 find_newest_truth(self.retention_snapshots, ordinal, Standard::Strict, key)
                     == Truth::NotTrue

@@ -12,6 +12,7 @@ use super::entry::{PendingEntry, Retention};
 use super::identities::{Identities, Identity};
 use super::window::can_displace_rows;
 use crate::Row;
+use crate::compiled::Reads;
 use crate::evaluator::Evaluator;
 use crate::proof::{Prover, Standard};
 use crate::tables::{Key, is_unknown};
@@ -92,14 +93,11 @@ impl<'a> Decider<'a> {
         real_key: &Key,
         member: &Arc<Row>,
         previous: &Previous<'a>,
-        entry: Option<PendingEntry>,
+        mut entry: Option<PendingEntry>,
     ) -> Option<PendingEntry> {
         let (query, plan) = (self.rows.query, &self.rows.query.plan);
         let mut evaluator = Evaluator::new(unhashed.rows, real_key, None);
         let estimate = evaluator.estimate_whole_root();
-        let Some(row) = entry.as_ref().map_or(Some(member), |own| own.row.as_ref()).cloned() else {
-            return entry;
-        };
         if !evaluator.inputs.disputed_rows.is_empty() {
             return entry;
         }
@@ -107,6 +105,19 @@ impl<'a> Decider<'a> {
             .with_recent(previous.recent);
         prover.assumes_links = false;
         let outcome = prover.test_root(real_key);
+        // A write to a hashed table can make up for the one that has removed the member.
+        if let Some(removed) =
+            entry.as_mut().filter(|own| own.row.is_none() && outcome.after == Truth::True)
+        {
+            let mut evaluator = Evaluator::new(self.rows, real_key, Some(member));
+            evaluator.estimate_root();
+            let former_entry = removed.row.insert(evaluator.create_row()).clone();
+            removed.history =
+                Some(self.create_history(Some(Retention { former_entry, was_member: true })));
+        }
+        let Some(row) = entry.as_ref().map_or(Some(member), |own| own.row.as_ref()).cloned() else {
+            return entry;
+        };
         // An entry that stands for a root is itself an estimate. Otherwise an estimate only continues
         // what a proof has shown, after the other memberships have lost the rows of that proof.
         let has_hashed_root = query.get_hashed_root_table().is_some();
@@ -116,6 +127,7 @@ impl<'a> Decider<'a> {
             || outcome.after == Truth::Unknown
                 && estimate.after == Truth::NotTrue
                 && estimate.is_changed
+                && !evaluator.inputs.has_prediction
                 && (has_hashed_root || was_removed);
         let is_written =
             unhashed.rows.log.is_written(&unhashed.get_root_id(real_key), &unhashed.rows.range);
@@ -140,7 +152,13 @@ impl<'a> Decider<'a> {
             (row.get_fields()[..plan.fields.len()].to_vec(), row.get_predicted_fields().to_vec());
         let is_estimate_current = !self.has_outdated_images(&evaluator);
         let estimated_row = evaluator.create_row();
-        for field in (0..values.len()).filter(|&field| !is_removed && !plan.is_hash_field(field)) {
+        let may_read_hashed_row = |field: usize| {
+            let Reads { columns, subqueries } = &query.field_reads[field];
+            has_hashed_root || !subqueries.is_empty() || columns.iter().any(|own| own.source > 0)
+        };
+        let fields =
+            (0..values.len()).filter(|&own| !plan.is_hash_field(own) && may_read_hashed_row(own));
+        for field in fields.filter(|_| !is_removed || has_hashed_root) {
             let estimated = &estimated_row.get_fields()[field];
             let is_shown =
                 previous.row.is_some_and(|shown| shown.get_fields()[field] == *estimated);

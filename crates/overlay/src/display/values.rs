@@ -15,6 +15,7 @@ use crate::Row;
 use crate::compiled::{CompiledQuery, Origin, Reads};
 use crate::entry::EntryPath;
 use crate::prediction::evaluate_field;
+use crate::row_state::Phase;
 use crate::tables::{Datum, Key, RowId, UNKNOWN_DATUM, encode_lookup_key, is_unknown};
 
 /// What is known of the row of the root or of one join.
@@ -145,6 +146,46 @@ impl Decider<'_> {
             entry.history = Some(self.create_history(Some(retention)));
         }
         entry.row = Some(row);
+    }
+
+    /// The fields that have only a value from before another writer's change of one of `disputed_rows`,
+    /// if newer data shows that change in another field.
+    pub fn list_outdated_fields(&self, disputed_rows: &[(usize, RowId)]) -> Vec<usize> {
+        let (query, mut fields) = (self.rows.query, Vec::new());
+        for &(source, ref row) in disputed_rows {
+            let state = self.rows.get_state(row);
+            let ordinal = state.find_corrected_ordinal(&list_shown_columns(query, source));
+            let is_outdated = |column: &usize| {
+                Some(state.get_datum(*column, Phase::After).ordinal) <= ordinal
+                    && !query.sources[source].table.key.contains(column)
+            };
+            let is_read = |&column: &ColumnRef| {
+                let mut own = &query.sources[column.source];
+                while own.parent > source {
+                    own = &query.sources[own.parent];
+                }
+                match column.source == source {
+                    true => is_outdated(&query.get_column_number(column)),
+                    false => {
+                        own.parent == source && own.parent_link_columns.iter().any(is_outdated)
+                    }
+                }
+            };
+            let indexes = 0..query.field_reads.len();
+            fields
+                .extend(indexes.filter(|&own| query.field_reads[own].columns.iter().any(is_read)));
+        }
+        fields
+    }
+
+    /// Returns the pending `row` of the root `key` with unknown values in `fields`.
+    pub fn remove_values(&self, key: &Key, row: &Row, fields: &[usize]) -> Row {
+        let (plan, mut values) = (&self.rows.query.plan, row.get_fields().to_vec());
+        fields.iter().for_each(|&field| values[field] = Value::Unknown);
+        let has_unknown_key = plan.key_fields.iter().any(|&field| is_unknown(&values[field]));
+        let predicted = row.get_predicted_fields().iter().filter(|own| !fields.contains(own));
+        Row::from_fields(plan, values, if has_unknown_key { key } else { &[] }, true)
+            .with_predicted_fields(predicted.copied().collect())
     }
 
     /// Finds the row of `source`. `sources` has those before it.

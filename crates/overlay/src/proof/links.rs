@@ -303,8 +303,7 @@ impl<'a> Prover<'a> {
             && self.recent.is_some_and(|recent| recent.rollbacks.has_insertion(&row.id));
         let is_assumed = || {
             let mut columns = compiled.link_columns.iter();
-            !row.state.is_written
-                && columns.any(|&column| is_unknown(&self.prove_datum(&row, column).value))
+            columns.any(|&column| is_unknown(&self.prove_datum(&row, column).value))
         };
         let after = match compare_link(&link.values, &own.values) {
             _ if path.is_some() && !is_changed => Truth::True,
@@ -323,6 +322,7 @@ impl<'a> Prover<'a> {
             _ if is_changed => Truth::Unknown,
             _ => after,
         };
+        self.linked_rows.extend([before, after].contains(&Truth::True).then(|| row.id.clone()));
         let mut outcome = Outcome::new(before, after, is_changed, link.is_recent || own.is_recent);
         if link.former_values.is_some() || own.former_values.is_some() && !is_unreferenced {
             let former = compare_link(link.get_former_values(), own.get_former_values());

@@ -17,7 +17,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use foldhash::HashMap;
-use muster_plan::{ColumnRef, Expr, LinkKind, Scope, Truth, Value};
+use muster_plan::{ColumnRef, Expr, LinkKind, Scope, Truth, Value, strip_ranks};
 
 pub(crate) use self::outcome::Outcome;
 pub(crate) use self::snapshot::Snapshot;
@@ -77,13 +77,15 @@ pub(crate) struct Prover<'a> {
     recent: Option<RecentChanges<'a>>,
     /// The rows of an entry that has left the membership, for their link values, with their sources.
     former_rows: HashMap<RowId, (Image, Vec<usize>)>,
-    /// That entry had hashes, so only the images say which rows it had.
-    has_hashed_entry: bool,
+    /// That entry had hashes, or no witness lists, so only the links say which rows it had.
+    has_partial_entry: bool,
     bindings: Vec<Binding<'a>>,
     /// The outcome of each subquery under the current bindings; computed on first use.
     witnesses: Vec<Option<Outcome>>,
     /// Every row that the proof has read.
     visited_rows: RefCell<Vec<RowId>>,
+    /// The partners and witnesses whose link the proof has established, before or after the writes.
+    pub linked_rows: Vec<RowId>,
     /// The proof has read another member's entry, which can leave without a change of the root.
     pub has_read_sibling: bool,
     /// The rows whose rollback is being tested.
@@ -177,10 +179,11 @@ impl<'a> Prover<'a> {
             assumes_links: true,
             recent: None,
             former_rows: HashMap::default(),
-            has_hashed_entry: false,
+            has_partial_entry: false,
             bindings: vec![Binding::default(); query.sources.len()],
             witnesses: vec![None; query.sources.len()],
             visited_rows: RefCell::default(),
+            linked_rows: Vec::new(),
             has_read_sibling: false,
             rolled_back_rows: Vec::new(),
         }
@@ -202,8 +205,10 @@ impl<'a> Prover<'a> {
             image.merge_older(&path.get_image(source, 0));
             sources.push(source);
         });
-        self.has_hashed_entry = std::ptr::eq(query, self.query)
-            && query.plan.key_fields.iter().any(|&field| query.plan.is_hash_field(field));
+        self.has_partial_entry = std::ptr::eq(query, self.query)
+            && query.plan.key_fields.iter().any(|&field| query.plan.is_hash_field(field))
+            || strip_ranks(former_entry.get_fields()).len() == query.plan.fields.len()
+                && query.sources.iter().any(|own| own.kind == Some(LinkKind::Subquery));
         self.with_recent(recent)
     }
 
@@ -410,11 +415,17 @@ impl<'a> Prover<'a> {
         let has_same_link = |parent: &Rc<SnapshotRow>| {
             let columns = &compiled.parent_link_columns;
             !columns.iter().any(|&column| self.is_recent(parent, column))
-                && parent.estimate.get_values(columns, Phase::After)
-                    == row.estimate.get_values(&compiled.link_columns, Phase::After)
+                && (columns.iter().zip(&compiled.link_columns)).all(|(&own, &other)| {
+                    let expected = row.estimate.get_value(other, Phase::After);
+                    match parent.estimate.get_value(own, Phase::After) {
+                        Value::Unknown => self.prove_datum(parent, own).value == *expected,
+                        value => value == expected,
+                    }
+                })
         };
         self.former_rows.get(&row.id).is_some_and(|(_, sources)| sources.contains(&source))
-            || self.has_hashed_entry && self.bindings[compiled.parent].row.iter().any(has_same_link)
+            || self.has_partial_entry
+                && self.bindings[compiled.parent].row.iter().any(has_same_link)
     }
 
     /// Whether `row` fails the filter of `source` even with the only values that some conjuncts allow.

@@ -100,3 +100,21 @@ fn count_with_hashed_keys_keeps_a_written_row_that_is_reassigned() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the used-up part has left")]
+fn member_stays_if_its_partner_is_outdated_in_a_large_set() {
+    let mut wicklow = Wicklow::new();
+    wicklow.put_job(1, json!({}));
+    wicklow.put_stock(2, "Washer", 1, true);
+    wicklow.synchronize();
+    wicklow.put_stock(2, "Washer", 1, false);
+    wicklow.synchronize_except(&["parts_catalogue"]);
+    let (job_id, usage_id) = (format_uuid(1), format_uuid(31));
+    wicklow.mutate(
+        "log_part",
+        json!({"job_id": job_id, "usage_id": usage_id, "part_id": 2, "quantity": 1}),
+    );
+    let part_ids = wicklow.get_column("depot_stock_by_part_name", "part_id");
+    assert_eq!(part_ids, json!([1, 2]), "the used-up part has left");
+}

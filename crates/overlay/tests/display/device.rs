@@ -194,22 +194,32 @@ impl TestQuery {
 
 struct StoredRows<'a>(&'a BTreeMap<QueryId, TestQuery>);
 
+impl StoredRows<'_> {
+    fn iter_sets(&self, table: &QualifiedName) -> impl Iterator<Item = (StoredQuery, &Confirmed)> {
+        let is_set =
+            move |query: &&TestQuery| query.is_paged && query.plan.sources[0].table.name == *table;
+        self.0.values().filter(is_set).filter_map(|query| {
+            let (plan, parameters, confirmed) =
+                (query.plan.clone(), query.parameters.clone(), query.confirmed.as_ref()?);
+            Some((StoredQuery { plan, parameters, progress: confirmed.progress }, confirmed))
+        })
+    }
+}
+
 impl RowLookup for StoredRows<'_> {
     fn find_entries(&self, table: &QualifiedName, key: &[Value]) -> Vec<StoredEntry> {
-        let queries = self
-            .0
-            .values()
-            .filter(|query| query.is_paged && query.plan.sources[0].table.name == *table);
-        queries
-            .filter_map(|query| {
-                let (plan, parameters, confirmed) =
-                    (query.plan.clone(), query.parameters.clone(), query.confirmed.as_ref()?);
-                Some(StoredEntry {
-                    query: StoredQuery { plan, parameters, progress: confirmed.progress },
-                    entry: confirmed.entries.get(&encode_row(key))?.clone(),
-                })
-            })
-            .collect()
+        let find_entry = |(query, confirmed): (_, &Confirmed)| {
+            Some(StoredEntry { query, entry: confirmed.entries.get(&encode_row(key))?.clone() })
+        };
+        self.iter_sets(table).filter_map(find_entry).collect()
+    }
+
+    fn list_queries(&self, table: &QualifiedName) -> Vec<StoredQuery> {
+        self.iter_sets(table).map(|(query, _)| query).collect()
+    }
+
+    fn visit_entries(&self, table: &QualifiedName, index: usize, visitor: &mut EntryVisitor) {
+        let _ = self.iter_sets(table).nth(index).unwrap().1.entries.values().try_for_each(visitor);
     }
 }
 

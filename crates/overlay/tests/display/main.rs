@@ -1,6 +1,7 @@
 //! The display rules, checked against a reference database.
 
 mod admission;
+mod backlogs;
 mod conflicts;
 mod device;
 mod hashed_keys;

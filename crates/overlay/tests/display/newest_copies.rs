@@ -149,9 +149,7 @@ fn assert_write_removes_used_up_part(lagging_names: &[&str]) {
     assert_eq!(wicklow.get_column("depot_stock_by_part_name", "part_id"), json!([1]));
 }
 
-/// The device does not search a large set for the rows of a statement without a key.
 #[test]
-#[should_panic(expected = "the statement is not shown")]
 fn statement_on_many_rows_changes_a_large_set() {
     let mutations =
         [("rename_sites", "UPDATE sites SET name = 'Quay' WHERE region_id = :auth_region_id")];

@@ -122,13 +122,6 @@ fn counts_with_hashed_keys_equal_their_lists_in_random_histories() {
         .for_each(|offset| assert_history_passes(FIRST_HASHED_COUNT_SEED + offset, 60));
 }
 
-/// The list keeps an undecided row that its count drops.
-#[test]
-#[should_panic(expected = "rule: Count")]
-fn count_with_hashed_keys_retains_the_same_undecided_rows_as_its_list() {
-    assert_history_passes(FIRST_HASHED_COUNT_SEED + 4590, 60);
-}
-
 fn assert_detected(faults: Faults, expected: Rule) {
     let is_detected = (0..HISTORY_COUNT).any(|seed| {
         Generator::new(seed, faults).run().is_err_and(|violation| violation.rule == expected)

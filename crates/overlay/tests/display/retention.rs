@@ -309,7 +309,6 @@ fn retained_task_keeps_its_values_when_the_insert_of_another_task_is_rejected() 
 }
 
 #[test]
-#[should_panic(expected = "the edited task has left")]
 fn edited_task_stays_when_the_start_of_its_unassigned_job_is_rejected() {
     let mut wicklow = Wicklow::new();
     wicklow.put_job(1, json!({}));

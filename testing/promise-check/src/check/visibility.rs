@@ -127,9 +127,12 @@ impl Step<'_> {
             let is_removed = unreflected.list_pending().any(|other| {
                 (is_related(other) || other.mutation == "complete_task") && can_remove(other, query)
             });
-            let is_rolled_back = writes[previous.watermark.min(writes.len())..]
-                .iter()
-                .any(|other| is_related(other) && unreflected.is_rolled_back(other));
+            let is_rolled_back =
+                writes[previous.watermark.min(writes.len())..].iter().any(|other| {
+                    is_related(other)
+                        && unreflected.is_rolled_back(other)
+                        && can_admit(other, query)
+                });
             (!is_removed && !is_rolled_back).then(|| {
                 format!("row {key} vanished with write {}, {}, pending", write.id, write.mutation)
             })

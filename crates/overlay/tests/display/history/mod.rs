@@ -34,6 +34,8 @@ struct Shown {
     member_keys: BTreeSet<Vec<u8>>,
     /// The last version at which each row was a member.
     member_versions: BTreeMap<Vec<u8>, usize>,
+    /// For each shown row that is no member, the rejections from before it was first shown as such.
+    earlier_rejections: BTreeMap<Vec<u8>, BTreeSet<MutationId>>,
     is_interrupted: bool,
     writes: Writes,
     /// The device's last checkpoint, and the number of the writes after the watermark to its tables.

@@ -189,6 +189,12 @@ impl History {
             let mut member_versions =
                 self.shown.get(&id).map(|own| own.member_versions.clone()).unwrap_or_default();
             member_versions.extend(confirmed.entries.keys().map(|key| (key.clone(), version)));
+            let keys = result.rows.iter().map(|row| row.get_key().to_vec());
+            let earlier_rejections =
+                keys.filter(|key| !confirmed.entries.contains_key(key)).map(|key| {
+                    let ids = self.shown.get(&id).and_then(|own| own.earlier_rejections.get(&key));
+                    (key, ids.unwrap_or(&writes.rejected_ids).clone())
+                });
             shown.push((
                 id,
                 Shown {
@@ -196,6 +202,7 @@ impl History {
                     version,
                     member_keys,
                     member_versions,
+                    earlier_rejections: earlier_rejections.collect(),
                     is_interrupted: false,
                     writes: writes.clone(),
                     inputs,

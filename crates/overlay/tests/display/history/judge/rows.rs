@@ -122,19 +122,18 @@ impl Case<'_> {
             || is_member && (self.result.is_awaiting_confirmation || !self.has_one_writer());
         let is_pending =
             |id: &MutationId| !self.writes.rejected_ids.contains(id) || self.is_behind_rejection();
+        let targets =
+            self.targets.iter().filter(|(own, id)| is_pending(id) && self.is_linked_table(&own.0));
         // Without every row, the device cannot always tell what a written row is linked to.
         let may_be_linked = || {
             !self.history.knows_every_row
                 && (!self.history.requires_retention_twins || self.is_returned_in_twin(key))
         };
-        let depends_on = |target: &(Name, Vec<u8>)| {
-            self.is_linked_table(&target.0)
-                && (may_be_linked() || self.was_ever_linked(key, target))
-        };
         is_flagged
             && (self.iter_root_writes(key).any(|id| is_pending(&id))
-                || self.targets.iter().any(|(target, id)| is_pending(id) && depends_on(target))
-                || !self.result.is_complete && self.may_be_pushed_out(row))
+                || targets.clone().any(|(target, _)| self.was_ever_linked(key, target))
+                || !self.result.is_complete && self.may_be_pushed_out(row)
+                || targets.count() > 0 && may_be_linked())
     }
 
     /// Whether the sort values of `row` may follow the last member of a window that is not exhaustive.

@@ -1,7 +1,7 @@
 //! Shows that a promise forbids a row in a history that the device cannot tell from the real one.
 
 use muster_overlay::{Mutation, Row};
-use muster_plan::Value;
+use muster_plan::{Value, encode_row};
 use muster_reference::{Cell, Database, Edit, Goal, Requirement, find_edits};
 
 use super::Case;
@@ -75,14 +75,10 @@ impl<'a> Twins<'a> {
         })
     }
 
-    /// Whether `link` changed after the row `key` was last a member, and is why it matches now, or
-    /// why it has left. No membership shows the new value of a link that it matches by.
+    /// Whether no membership showed the new value of `link` while the row `key` was a member, and that
+    /// value is why it matches now, or why it has left. No membership shows a link that it matches by.
     fn is_unseen_cause(&self, previous: &Shown, key: &'a [u8], link: &Cell) -> bool {
         let unlink = [Edit::Update(link.clone(), Value::Null)];
-        let is_later_change = |(cell, version): &(Cell, usize)| {
-            (&cell.table, &cell.key, &cell.column) == (&link.table, &link.key, &link.column)
-                && Some(version) > previous.member_versions.get(key)
-        };
         let is_member = |edits| {
             self.case
                 .query
@@ -90,7 +86,22 @@ impl<'a> Twins<'a> {
                 .0
                 .contains_key(key)
         };
-        self.case.history.foreign_cells.iter().any(is_later_change)
+        let history = self.case.history;
+        let changes = history.foreign_cells.iter().filter(|(cell, _)| {
+            (&cell.table, &cell.key, &cell.column) == (&link.table, &link.key, &link.column)
+        });
+        let changed_version = changes.map(|(_, version)| version).max();
+        let is_hidden_at = |&version: &usize| {
+            let database = &history.versions[version].database;
+            let mut queries = history.device.queries.values();
+            queries.all(|own| {
+                own.fetch_entries(database) == own.fetch_entries(&database.with_edits(&unlink))
+            })
+        };
+        let mut member_versions = (history.checkpoint_versions.iter()).filter(|&own| {
+            changed_version <= Some(own) && Some(own) <= previous.member_versions.get(key)
+        });
+        member_versions.all(is_hidden_at)
             && (self.keeps_memberships(&unlink)
                 && self.create_requirement(Goal::Lacks(key), &[]).is_met(&unlink)
                 || is_member(&unlink) && !is_member(&[]))
@@ -111,10 +122,11 @@ impl<'a> Twins<'a> {
             .chain(self.case.is_moved_beyond_window(row).then_some(Goal::Lacks(key)));
         let mut kinds = Vec::from_iter(goals.map(|goal| self.create_requirement(goal, &[])));
         // The row is returned only with the rejected writes, and so would show them.
-        let rejected_ids = writes.rejected_ids.difference(&history.previous_writes.rejected_ids);
+        let earlier_ids = previous.earlier_rejections.get(key).unwrap_or(&writes.rejected_ids);
+        let rejected_ids = writes.rejected_ids.difference(earlier_ids);
         let rejected =
             Vec::from_iter(rejected_ids.map(|&id| &history.device.mutations[id as usize - 1].0));
-        if !rejected.is_empty() && !previous.member_keys.contains(key) {
+        if !rejected.is_empty() {
             kinds.push(self.create_requirement(Goal::Returns(key), &rejected));
         }
         let absences =
@@ -130,12 +142,49 @@ impl Case<'_> {
     /// A twin's history differs from just before this query's position, or just before a rejection
     /// that the query is behind.
     pub(super) fn is_forbidden_in_twin(&self, previous: &Shown, row: &Row) -> bool {
-        let (history, links) = (self.history, self.list_unseen_links(previous, row.get_key()));
+        if self.is_removed_with_set_values(previous, row.get_key()) {
+            return true;
+        }
+        let history = self.history;
         let newest_ordinal = self.is_behind_rejection().then_some(history.device.ordinal);
-        let alternatives = ([self.confirmed.progress.ordinal].into_iter().chain(newest_ordinal))
-            .flat_map(|ordinal| Twins::new(self, ordinal).list_alternatives(previous, row, &links));
+        let ordinals = [self.confirmed.progress.ordinal].into_iter().chain(newest_ordinal);
+        let positions = Vec::from_iter(ordinals.map(|ordinal| {
+            let version = history.checkpoint_versions[ordinal as usize];
+            (ordinal, self.list_unseen_links(previous, row.get_key(), version))
+        }));
+        let alternatives = positions.iter().flat_map(|(ordinal, links)| {
+            Twins::new(self, *ordinal).list_alternatives(previous, row, links)
+        });
         let samples = Vec::from_iter(history.versions.iter().map(|version| &version.database));
         find_edits(&Vec::from_iter(alternatives), &samples).is_some()
+    }
+
+    /// Whether the last write removes the member `key` in the twin whose partners have the values of a
+    /// large set at another position. Nobody has changed them in that history, so the row must leave.
+    fn is_removed_with_set_values(&self, previous: &Shown, key: &[u8]) -> bool {
+        let (history, ordinal) = (self.history, self.confirmed.progress.ordinal);
+        let mut twins = Twins::new(self, ordinal);
+        twins.memberships.retain(|(_, confirmed, _)| confirmed.progress.ordinal == ordinal);
+        let mut sets = history.device.queries.values().filter(|query| query.is_paged);
+        let is_twin = |set: &TestQuery| {
+            let Some(confirmed) = &set.confirmed else { return false };
+            let database = &Twins::new(self, confirmed.progress.ordinal).server.database;
+            let table = &set.plan.sources[0].table.name.name;
+            let cells = history.foreign_cells.iter().map(|(cell, _)| cell).filter(|cell| {
+                cell.table == *table && confirmed.entries.contains_key(&encode_row(&cell.key))
+            });
+            let edits = Vec::from_iter(cells.filter_map(|cell| {
+                let columns = &database.get_table(table).columns;
+                let index = columns.iter().position(|own| own.name == cell.column)?;
+                Some(Edit::Update(cell.clone(), database.get_row(table, &cell.key)?[index].clone()))
+            }));
+            *table != self.query.plan.sources[0].table.name.name
+                && twins.keeps_memberships(&edits)
+                && twins.create_requirement(Goal::Excludes(key), &[]).is_met(&edits)
+        };
+        previous.writes.last_id < self.writes.last_id
+            && self.confirmed.entries.contains_key(key)
+            && sets.any(is_twin)
     }
 
     /// Whether a database with the same memberships returns the row `key` with the pending writes.
@@ -158,9 +207,9 @@ impl Case<'_> {
             && self.iter_root_writes(key).all(|id| self.writes.rejected_ids.contains(&id))
     }
 
-    /// The links that other writers have changed, except those on whose new values the last entry
-    /// of `key` rested.
-    fn list_unseen_links(&self, previous: &Shown, key: &[u8]) -> Vec<Cell> {
+    /// The links that other writers have changed up to `version`, except those on whose new values the
+    /// last entry of `key` rested.
+    fn list_unseen_links(&self, previous: &Shown, key: &[u8], version: usize) -> Vec<Cell> {
         let get_entry = |version: usize, edits: &[Edit]| {
             let database = self.history.versions[version].database.with_edits(edits);
             self.query.fetch_entries(&database).0.remove(key)
@@ -171,7 +220,7 @@ impl Case<'_> {
                 version >= *changed_version
                     && get_entry(version, &[]) != get_entry(version, &unlink)
             };
-            *changed_version <= self.version
+            *changed_version <= version
                 && cell.is_link(&self.query.plan)
                 && !previous.member_versions.get(key).is_some_and(is_seen)
         };

@@ -1,0 +1,69 @@
+//! Whether a write could bring a row into a result, judged by the images that it stored.
+
+use muster_plan::{Action, Truth, Value};
+
+use crate::compiled::CompiledQuery;
+use crate::evaluator::combine_truths;
+use crate::mutation::{LoggedMutation, Write};
+use crate::tables::{Image, RowId, is_unknown};
+
+impl LoggedMutation {
+    /// Tests whether a write to a row that `is_relevant` has changed a condition of `query` in the
+    /// direction that adds rows. `Unknown` means that the image lacks the replaced value.
+    pub fn test_admission(
+        &self,
+        query: &CompiledQuery,
+        is_relevant: impl Fn(&RowId) -> bool,
+    ) -> Truth {
+        let query = query.unhashed.as_deref().unwrap_or(query);
+        let mut truth = Truth::NotTrue;
+        for write in self.writes.iter().filter(|write| is_relevant(&write.row)) {
+            let before = self.images.get(&write.row).cloned().unwrap_or_default();
+            for source in query.iter_sources(write.row.table) {
+                let own = test_write(query, source, write, &before);
+                truth = combine_truths(truth, own, Truth::True);
+            }
+        }
+        truth
+    }
+}
+
+fn test_write(query: &CompiledQuery, source: usize, write: &Write, before: &Image) -> Truth {
+    let compiled = &query.sources[source];
+    let [admits_by_gain, admits_by_loss] =
+        [false, true].map(|own| compiled.is_positive != Some(own));
+    let mut after = before.clone();
+    write.apply_to_image(&mut after);
+    let is_changed = |column: usize| {
+        let [old, new] = [before, &after].map(|own| own.get_datum(column).get_certain_value());
+        write.assignments.iter().any(|own| own.0 == column) && (old != new || is_unknown(new))
+    };
+    let mut columns = compiled.relation_columns.iter().chain(&compiled.order_columns).copied();
+    match write.action {
+        Action::Insert if admits_by_gain => return Truth::True,
+        Action::Delete if admits_by_loss => return Truth::True,
+        Action::Update if columns.any(is_changed) => return Truth::True,
+        Action::Update => {}
+        _ => return Truth::NotTrue,
+    }
+    let test_change = |index: usize| {
+        let [old, new] = [before, &after].map(|image| {
+            let get_value = |column| -> &Value { image.get_datum(column).get_certain_value() };
+            query.test_filter_conjuncts(source, index..index + 1, get_value)
+        });
+        let may_gain = admits_by_gain && old != Truth::True && new != Truth::NotTrue;
+        let may_lose = admits_by_loss && old != Truth::NotTrue && new != Truth::True;
+        match old {
+            _ if !may_gain && !may_lose => Truth::NotTrue,
+            Truth::Unknown => Truth::Unknown,
+            _ => Truth::True,
+        }
+    };
+    (compiled.filter_reads.iter().enumerate())
+        .filter(|(_, reads)| {
+            reads.columns.iter().any(|&own| is_changed(query.get_column_number(own)))
+        })
+        .fold(Truth::NotTrue, |truth, (index, _)| {
+            combine_truths(truth, test_change(index), Truth::True)
+        })
+}

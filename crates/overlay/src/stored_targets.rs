@@ -1,0 +1,74 @@
+//! Searches the large sets for the rows that a statement finds by its condition.
+
+use std::ops::ControlFlow;
+
+use foldhash::HashSet;
+use muster_plan::{Truth, Value, decode_row, split_row};
+
+use crate::compiled::{CompiledQuery, Origin};
+use crate::entry::EntryPath;
+use crate::local_rows::LocalRows;
+use crate::mutation::BoundStatement;
+use crate::tables::{RowId, encode_key};
+use crate::{OverlayError, Row};
+
+/// A mutation stores an image of each target. A statement that matches more rows of a set shows in none of them.
+const TARGET_COUNT_MAX: usize = 10_000;
+
+impl LocalRows<'_> {
+    /// The key values of the stored rows that pass the filter of `statement`, or may pass it after
+    /// the earlier mutations.
+    pub fn list_stored_targets(
+        &mut self,
+        statement: &BoundStatement,
+        parameters: &[Value],
+    ) -> Result<Vec<Vec<Value>>, OverlayError> {
+        let (table, mut targets) = (&statement.tables[0], Vec::new());
+        let name = self.tables.get_table_name(table.id).clone();
+        for (index, stored) in self.lookup.list_queries(&name).into_iter().enumerate() {
+            let query = CompiledQuery::new(stored.plan, stored.parameters, self.tables)?;
+            // The log's index finds the rows to which a mutation has assigned one of these values.
+            let lookup = statement.find_lookup(parameters).and_then(|(column, values)| {
+                let root = &query.sources[0];
+                let Origin::Field(field) = root.origins[root.table.find_plan_column(column)?]
+                else {
+                    return None;
+                };
+                Some((field, HashSet::from_iter(values.chunks(1).map(encode_key))))
+            });
+            let may_match = |entry: &[u8]| {
+                lookup.as_ref().is_none_or(|(field, keys)| {
+                    let value =
+                        split_row(entry).nth(*field).and_then(|own| decode_row(own.ok()?).ok());
+                    value.is_none_or(|value| keys.contains(&encode_key(&value)))
+                })
+            };
+            let (mut keys, mut error) = (Vec::new(), None);
+            self.lookup.visit_entries(&name, index, &mut |entry| {
+                match may_match(entry).then(|| Row::from_entry(&query.plan, entry)) {
+                    Some(Ok(row)) => {
+                        let image = EntryPath::new(&query, row.get_fields()).get_image(0, 0);
+                        let key = image.get_values(&table.key);
+                        let truth = statement.test_filter(parameters, |own| image.get_datum(own));
+                        let id = RowId { table: table.id, key: encode_key(&key) };
+                        let is_written =
+                            !self.log.get_write_ids(&id, stored.progress.watermark).is_empty();
+                        keys.extend((truth == Truth::True || is_written).then_some(key));
+                    }
+                    Some(Err(own)) => error = Some(own),
+                    None => {}
+                }
+                if keys.len() > TARGET_COUNT_MAX {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                }
+            });
+            error.map_or(Ok(()), Err)?;
+            if keys.len() <= TARGET_COUNT_MAX {
+                targets.append(&mut keys);
+            }
+        }
+        Ok(targets)
+    }
+}
