@@ -434,16 +434,18 @@ impl<'a> Decider<'a> {
         previous: &Previous,
         entry: &mut PendingEntry,
     ) {
-        let truth = match estimate.after {
-            Truth::True if !self.has_outdated_images(evaluator) => Truth::True,
-            _ => {
-                let prove = |prover: &mut Prover| {
-                    prover.assumes_links = false;
-                    Some(prover.test_root(key).after).filter(|&truth| truth != Truth::Unknown)
-                };
-                self.prove(entry, prove).unwrap_or(Truth::Unknown)
-            }
-        };
+        let is_trusted = estimate.after == Truth::True && !self.has_outdated_images(evaluator);
+        let mut truth = if is_trusted { Truth::True } else { Truth::Unknown };
+        // The estimate may still lack what disproved the root.
+        if !is_trusted
+            || previous.entry.is_some_and(|own| own.row.is_none() && own.history.is_some())
+        {
+            let prove = |prover: &mut Prover| {
+                prover.assumes_links = false;
+                Some(prover.test_root(key).after).filter(|&truth| truth != Truth::Unknown)
+            };
+            truth = self.prove(entry, prove).unwrap_or(truth);
+        }
         entry.is_undecided = truth == Truth::Unknown;
         entry.depends_on_evidence |= evaluator.inputs.oldest_ordinal.is_some();
         match (truth, estimate.after) {

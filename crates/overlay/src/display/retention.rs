@@ -49,6 +49,14 @@ impl<'a> Decider<'a> {
         previous: &Previous<'a>,
         entry: &mut PendingEntry,
     ) -> Option<(Retention, Reason)> {
+        let root = self.get_root_id(key);
+        // Only another write to the root can make up for the rejection of its insert.
+        if entry.member.is_none()
+            && previous.recent.rollbacks.has_insertion(&root)
+            && !self.rows.log.is_written(&root, &self.rows.range)
+        {
+            return None;
+        }
         let earlier = previous.entry.and_then(PendingEntry::get_retention);
         let member = self.rows.members.get_row(key).or(previous.member);
         let was_member = member.is_some() || earlier.is_some_and(|own| own.was_member);

@@ -12,7 +12,7 @@ use crate::completeness::holds_every_match;
 use crate::entry::EntryPath;
 use crate::evaluator::{FIRST_INSERT_COUNT, compare_link};
 use crate::row_state::Phase;
-use crate::tables::{Datum, Key, encode_key, encode_lookup_key, is_unknown};
+use crate::tables::{Datum, Key, Presence, encode_key, encode_lookup_key, is_unknown};
 
 /// One side of a link after the writes.
 #[derive(Default)]
@@ -71,9 +71,16 @@ impl<'a> Prover<'a> {
             || (is_left_join || !is_by_key)
                 && (outcome.rollback.may_gain || outcome.rollback.may_lose);
         // The values of a partner that is not identified may have been written.
-        binding.is_replaced |= binding.row.is_none()
+        let is_written = binding.row.is_none()
             && !binding.is_null
             && self.may_have_written_partner(source, &link);
+        binding.is_replaced |= is_written;
+        binding.may_only_be_lost = is_left_join
+            && is_by_key
+            && binding.row.is_none()
+            && !link.is_changed
+            && !outcome.may_gain
+            && !is_written;
         self.bind_row(source, binding);
         outcome
     }
@@ -91,8 +98,41 @@ impl<'a> Prover<'a> {
             Some(key) if !key.iter().any(is_unknown) => {
                 self.get_row(source, encode_key(&key)).state.is_written
             }
-            _ => self.is_table_written(source),
+            _ if self.standard != Standard::Retention => self.is_table_written(source),
+            // An unrelated write must keep no ghost.
+            _ => self.list_logged_keys(source).into_iter().any(|key| {
+                let row = self.get_row(source, key);
+                row.state.presence_after != Presence::Absent
+                    && !(row.state.is_new && compiled.table.is_key_covered(&compiled.link_columns))
+                    && compiled.table.columns.iter().any(|&column| row.is_changed(column))
+            }),
         }
+    }
+
+    /// The keys of the rows of `source` that the log has, or none if it does not write their table.
+    fn list_logged_keys(&self, source: usize) -> Vec<Key> {
+        let (table, mut keys) = (self.query.sources[source].table.id, Vec::new());
+        if self.is_table_written(source) {
+            self.snapshot.rows.log.find_keys(
+                table,
+                (&[], &[]),
+                &self.snapshot.range,
+                usize::MAX,
+                &mut keys,
+            );
+        }
+        keys
+    }
+
+    /// Whether the writes to `row` of `source` may make a root match.
+    fn may_admit_root(&mut self, source: usize, row: &SnapshotRow) -> bool {
+        let (compiled, outcome) =
+            (&self.query.sources[source], self.test_row(source, &row.id.key, false));
+        let is_relinked = compiled.relation_columns.iter().any(|&column| row.is_changed(column));
+        let may_gain = outcome.may_gain || is_relinked && outcome.after != Truth::NotTrue;
+        let may_lose = outcome.may_lose || is_relinked && outcome.before != Truth::NotTrue;
+        may_gain && compiled.is_positive != Some(false)
+            || may_lose && compiled.is_positive != Some(true)
     }
 
     /// Returns the proven value of a link column after the writes, or else its last known value.
@@ -310,6 +350,15 @@ impl<'a> Prover<'a> {
             // The root has left, so this witness may have moved. It must not hide a pending one.
             Truth::True if self.standard == Standard::Retention && is_assumed() => Truth::Unknown,
             Truth::Unknown if is_unreferenced => Truth::NotTrue,
+            // No existing row refers to the key of a new one, so that row keeps no ghost.
+            Truth::Unknown
+                if self.standard == Standard::Retention
+                    && row.state.is_new
+                    && !link.is_changed
+                    && compiled.table.is_key_covered(&compiled.link_columns) =>
+            {
+                Truth::NotTrue
+            }
             Truth::Unknown
                 if is_by_key && compiled.link_columns.len() == compiled.table.key.len() =>
             {
@@ -377,8 +426,7 @@ impl<'a> Prover<'a> {
     /// Appends the rows of `source` below which a write changes a subquery's row. Returns whether
     /// it could name all of them.
     fn find_parents_of_writes(&mut self, source: usize, keys: &mut Vec<Key>) -> bool {
-        let (snapshot, query) = (self.snapshot, self.query);
-        let mut has_all = true;
+        let (query, mut has_all) = (self.query, true);
         for &child in &query.sources[source].children {
             let compiled = &query.sources[child];
             if compiled.kind != Some(LinkKind::Subquery)
@@ -386,25 +434,20 @@ impl<'a> Prover<'a> {
             {
                 continue;
             }
-            let mut child_keys = Vec::new();
-            if self.is_table_written(child) {
-                snapshot.rows.log.find_keys(
-                    compiled.table.id,
-                    (&[], &[]),
-                    &snapshot.range,
-                    usize::MAX,
-                    &mut child_keys,
-                );
-                child_keys.retain(|key| {
-                    let row = self.get_row(child, key.clone());
-                    // Only written rows refer to the key of a new row, and they are candidates anyway.
-                    !(row.state.is_new && compiled.table.is_key_covered(&compiled.link_columns))
-                        && (row.state.replacement_id > 0
-                            || query
-                                .iter_predicate_columns(child)
-                                .any(|column| row.is_changed(column)))
-                });
-            }
+            let mut child_keys = self.list_logged_keys(child);
+            // A root that has left stays only for a write that can bring it back.
+            let needs_gain =
+                self.standard == Standard::Retention && self.bindings[0].confirmed.is_none();
+            child_keys.retain(|key| {
+                let row = self.get_row(child, key.clone());
+                // Only written rows refer to the key of a new row, and they are candidates anyway.
+                !(row.state.is_new && compiled.table.is_key_covered(&compiled.link_columns))
+                    && (row.state.replacement_id > 0
+                        || query.iter_predicate_columns(child).any(|column| row.is_changed(column)))
+                    && (!needs_gain
+                        || compiled.kind != Some(LinkKind::Subquery)
+                        || self.may_admit_root(child, &row))
+            });
             has_all &= self.find_parents_of_writes(child, &mut child_keys);
             for key in child_keys {
                 let row = self.get_row(child, key);

@@ -60,6 +60,8 @@ struct Binding<'a> {
     is_null: bool,
     /// Another row, or none, may have been bound before the writes.
     is_replaced: bool,
+    /// The writes can at most take the partner of this left join away.
+    may_only_be_lost: bool,
     /// A recent change may have replaced it.
     is_recent: bool,
     /// The rollback that is being tested may have replaced it.
@@ -311,13 +313,23 @@ impl<'a> Prover<'a> {
         let (is_changed, is_recent) = self.test_inputs(reads);
         let test = |phase| get_truth(&PhaseScope(self, phase).evaluate(expr));
         let after = self.assume_predicted_truth(reads, test(Phase::After));
-        Outcome::new(
-            if is_changed { test(Phase::Before) } else { after },
-            after,
-            is_changed,
-            is_recent,
-        )
-        .with_rollback(self.test_leaf_rollback(expr, reads))
+        let before = if is_changed { test(Phase::Before) } else { after };
+        let mut outcome = Outcome::new(before, after, is_changed, is_recent);
+        outcome.may_gain = outcome.may_gain && !self.fails_without_partner(expr, reads);
+        outcome.with_rollback(self.test_leaf_rollback(expr, reads))
+    }
+
+    /// Whether `expr` reads only a partner that the writes can at most take away, and then fails.
+    fn fails_without_partner(&self, expr: &Expr, reads: &Reads) -> bool {
+        let Some(&ColumnRef { source, .. }) = reads.columns.first() else { return false };
+        self.bindings[source].may_only_be_lost
+            && reads.subqueries.is_empty()
+            && reads.columns.iter().all(|own| own.source == source)
+            && {
+                let row = vec![Value::Null; self.query.sources[source].origins.len()];
+                let scope = muster_plan::RowScope { row: &row, parameters: &self.query.parameters };
+                get_truth(&evaluate_proven(expr, &scope, &|_| false)) == Truth::NotTrue
+            }
     }
 
     /// Follows the operators that keep the direction of a change.
@@ -394,7 +406,7 @@ impl<'a> Prover<'a> {
             && source > 0
             && row.state.is_written
             && compiled.is_monotone
-            && self.was_linked(source, row)
+            && self.was_linked(source, row, outcome)
             && compiled.table.is_key_covered(&compiled.link_columns)
             && !compiled.filter_reads.is_empty();
         if is_retained && outcome.before != Truth::True && !is_failed_by_writes {
@@ -409,8 +421,9 @@ impl<'a> Prover<'a> {
         outcome
     }
 
-    /// Whether the former entry had `row` at `source`, which is linked by its key.
-    fn was_linked(&self, source: usize, row: &SnapshotRow) -> bool {
+    /// Whether the former entry had `row` at `source`, which is linked by its key. `filter` is the outcome
+    /// of its filter.
+    fn was_linked(&self, source: usize, row: &SnapshotRow, filter: Outcome) -> bool {
         let compiled = &self.query.sources[source];
         let has_same_link = |parent: &Rc<SnapshotRow>| {
             let columns = &compiled.parent_link_columns;
@@ -425,6 +438,7 @@ impl<'a> Prover<'a> {
         };
         self.former_rows.get(&row.id).is_some_and(|(_, sources)| sources.contains(&source))
             || self.has_partial_entry
+                && !(filter.is_recent && filter.after == Truth::NotTrue)
                 && self.bindings[compiled.parent].row.iter().any(has_same_link)
     }
 

@@ -47,6 +47,7 @@ test_scripts! {
     prediction_removes_no_row_of_a_hashed_count,
     rejected_increment_of_zero_removes_no_row,
     rejected_insert_is_no_partner_of_a_confirmed_row,
+    rejected_insert_leaves_although_its_partner_is_written,
     rejected_move_keeps_no_deleted_row_beyond_the_window,
     rejected_move_of_a_partner_keeps_no_deleted_row_beyond_the_window,
     rejected_move_returns_no_row_to_a_reopened_window,
@@ -69,6 +70,10 @@ test_scripts! {
     retained_row_keeps_the_link_that_another_list_has_shown,
     retained_row_stays_when_the_list_that_linked_its_write_advances,
     rollback_that_relaxes_a_comparison_removes_no_row,
+    row_leaves_although_a_nested_write_can_only_exclude_it,
+    row_leaves_although_a_partner_is_inserted,
+    row_leaves_although_an_unlinked_partner_is_deleted,
+    row_leaves_although_an_unread_column_of_a_partner_is_written,
     row_stays_when_a_copy_is_rejected_and_a_witness_remains,
     row_stays_when_a_later_write_replaces_a_rejected_value,
     row_stays_when_a_rejection_takes_its_only_image,
@@ -106,8 +111,8 @@ test_scripts! {
 test_scripts! {
     #[should_panic(expected = "rule: Flicker")]
     row_stays_if_no_other_can_follow_the_window,
+    #[should_panic(expected = "rule: Retention")]
+    row_that_an_accepted_write_removes_leaves_although_another_witness_is_written,
     #[should_panic(expected = "rule: Count")]
     count_with_hashed_keys_retains_the_same_undecided_rows_as_its_list,
-    #[should_panic(expected = "rule: Retention")]
-    row_leaves_although_an_unlinked_partner_is_deleted,
 }

@@ -81,13 +81,13 @@ impl History {
         let mut device = TestDevice::new(faults);
         device.unix_ms = UNIX_MS_OF_2000.saturating_add_signed(clock_error_days * DAY_MS);
         Self {
+            requires_retention_twins: matches!(workload, Workload::Wicklow),
             workload,
             versions: vec![server.clone()],
             checkpoint_versions: vec![0],
             server,
             device,
             knows_every_row: false,
-            requires_retention_twins: false,
             has_foreign_change: false,
             foreign_cells: Vec::new(),
             shown: BTreeMap::new(),
