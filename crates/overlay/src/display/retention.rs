@@ -50,10 +50,10 @@ impl<'a> Decider<'a> {
         entry: &mut PendingEntry,
     ) -> Option<(Retention, Reason)> {
         let root = self.get_root_id(key);
-        // Only another write to the root can make up for the rejection of its insert.
+        // Only another insert can make up for the rejection of the root's insert.
         if entry.member.is_none()
             && previous.recent.rollbacks.has_insertion(&root)
-            && !self.rows.log.is_written(&root, &self.rows.range)
+            && self.rows.get_state(&root).replacement_id == 0
         {
             return None;
         }

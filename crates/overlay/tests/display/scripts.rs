@@ -47,6 +47,7 @@ test_scripts! {
     prediction_removes_no_row_of_a_hashed_count,
     rejected_increment_of_zero_removes_no_row,
     rejected_insert_is_no_partner_of_a_confirmed_row,
+    rejected_insert_leaves_although_it_has_a_pending_update,
     rejected_insert_leaves_although_its_partner_is_written,
     rejected_move_keeps_no_deleted_row_beyond_the_window,
     rejected_move_of_a_partner_keeps_no_deleted_row_beyond_the_window,

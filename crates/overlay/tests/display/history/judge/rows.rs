@@ -1,7 +1,7 @@
 //! The rules for one row that a result shows, or has stopped showing.
 
 use muster_overlay::{MutationId, Row};
-use muster_plan::{Expr, Name, Value, decode_row};
+use muster_plan::{Action, Expr, Name, Value, decode_row};
 use muster_reference::{Database, ResultRow};
 
 use super::{Case, Rule, Violation, get_limit, has_row};
@@ -25,9 +25,14 @@ impl Case<'_> {
         let table = &self.query.plan.sources[0].table.name.name;
         let exists =
             |database: &Database| database.get_row(table, &decode_row(key).unwrap()).is_some();
-        let is_rejected = |id| self.writes.rejected_ids.contains(&id);
+        let is_pending_insert = |id: MutationId| {
+            let mut statements = history.device.mutations[id as usize - 1].0.plan.statements.iter();
+            !self.writes.rejected_ids.contains(&id)
+                && statements.any(|own| own.action == Action::Insert)
+        };
         let is_real = || history.versions.iter().any(|version| exists(&version.database));
-        let has_insert = is_member || !self.iter_root_writes(key).all(is_rejected) || is_real();
+        let has_insert =
+            is_member || self.iter_root_writes(key).any(is_pending_insert) || is_real();
         self.check(has_insert, Rule::RejectedWrite, describe)?;
         let rejected_id =
             self.iter_root_writes(key).filter(|id| self.writes.rejected_ids.contains(id)).last();
