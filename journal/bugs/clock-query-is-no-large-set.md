@@ -1,17 +1,22 @@
-# A query that reads `now()` does not become a large set
+# A query that reads `now()` did not become a large set
 
-Found by the independent test of links, by a model. It is not fixed.
+Found by the independent test of links, by a model.
 
-**How it shows.** A single-table query with `closed_at > now() - interval '90 days'` fails at `view_size_mb`.
+**How it showed.** A single-table query with `closed_at > now() - interval '90 days'` failed at `view_size_mb`.
 
 **Cause.** It is compiled as a composed query with two parts: the table's rows with a subquery on `muster.clock`, and the
-clock's row. A part is never a large set.
+clock's row. A part was never a large set.
 
-**What was examined.** The node could copy such a part into the set store, as it does for delegated expressions. The
-device could not use it: it composes whole in-memory results, stores all parts at one position while sets arrive apart,
-and applies pending writes only to sets of one table. Dropping the condition from the part would send rows that the SQL
-excludes. Lifting the size limit would put the whole result in one frame and in the device's memory.
+**Fix.** Such a query computes nothing from its first part, so a device shows that part's set as the result. It asks for a
+set when the node refuses the list for its size. The node copies the set from its view, as it does for delegated
+expressions. The part now has the query's order, so that pages are read in it.
 
-**What changed.** The error now names `now()` and the rewrite that works, a parameter for the time.
+**Wrong guess.** That a device applies pending writes only to sets of one table. The overlay needed no change.
 
-**Test.** `clock_query_not_a_set.py`, which is expected to fail.
+**Rejected.** Letting the node convert the part at 10,000 rows. It does not know what a device computes from the part, and a device
+of 5416902 would compose the first 100 rows.
+
+**Cost.** The node fetches the rows twice for a device's first download, and holds them in memory, up to a quarter of `view_memory_mb`.
+A plan of 5416902 with a descending order still fails until it is deployed again.
+
+**Tests.** `clock_query_not_a_set.py`; `clock_list_becomes_set.py`.

@@ -59,6 +59,8 @@ pub(crate) struct Query {
     pub window_size: WindowSize,
     /// `Some` once a node has served the target's plan as a large set.
     pub working_set: Option<WorkingSet>,
+    /// It is a part that has exceeded the limits of a list, so its subscriptions ask for a large set.
+    pub requests_set: bool,
     /// The last reported progress of `working_set`.
     pub reported_percent: Option<u64>,
     /// `Some` if the target is a derived query, which has no membership or subscription.
@@ -147,6 +149,7 @@ impl Query {
             definition_id: None,
             is_version_stored: false,
             working_set: None,
+            requests_set: false,
             reported_percent: None,
             derived: None,
             composed: None,
@@ -211,6 +214,11 @@ impl Query {
                 QueryStatus::Stale { confirmed_at_ms: confirmed.checkpoint.confirmed_at_ms }
             }
         }
+    }
+
+    /// The name that the application knows, which for a part is that of its composed query.
+    pub fn get_definition_name(&self) -> &str {
+        self.name.split(muster_plan::PART_SEPARATOR).next().unwrap_or_default()
     }
 
     pub fn get_record_id(&self) -> Option<RecordId> {
@@ -389,6 +397,8 @@ pub(crate) struct Composed {
     /// NULL for a claim.
     pub parameters: Vec<Value>,
     pub part_ids: Vec<QueryId>,
+    /// See [`ComposedQuery::can_be_large_set`].
+    can_be_large_set: bool,
     /// The plans that the parts have in the catalog of `plan`.
     pub part_plans: Vec<Arc<QueryPlan>>,
     /// The results of the parts from which `rows` were computed.
@@ -400,6 +410,11 @@ pub(crate) struct Composed {
 }
 
 impl Composed {
+    /// The part whose rows are the result, if that can be a large set.
+    pub fn find_set_part_id(&self) -> Option<QueryId> {
+        self.part_ids.first().copied().filter(|_| self.can_be_large_set)
+    }
+
     pub fn new(
         plan: &Arc<ComposedQuery>,
         arguments: &JsonObject,
@@ -412,6 +427,7 @@ impl Composed {
             plan: plan.clone(),
             parameters: bind_composed_parameters(plan, arguments)?,
             part_ids: part_ids.into(),
+            can_be_large_set: inputs.first().is_some_and(|(own, _)| plan.can_be_large_set(own)),
             part_plans: inputs.iter().map(|(plan, _)| plan.clone()).collect(),
             part_rows: Vec::new(),
             composition: Composition::default(),

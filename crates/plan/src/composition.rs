@@ -6,7 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, EvaluationError, Expr, Name, Parameter, RowScope, SortKey, Type, Value};
+use crate::{
+    Column, ColumnRef, EvaluationError, Expr, Name, Parameter, QueryPlan, RowScope, SortKey, Type,
+    Value,
+};
 
 /// It separates a composed query's name from the number of a part. No other name contains it.
 pub const PART_SEPARATOR: char = '#';
@@ -145,6 +148,35 @@ pub enum WindowFunction {
         aggregate: Aggregate,
         includes_peers: bool,
     },
+}
+
+impl ComposedQuery {
+    /// Whether its rows are those of its first part, whose plan is `plan`, in the same order. That part
+    /// can then be a large set.
+    pub fn can_be_large_set(&self, plan: &QueryPlan) -> bool {
+        let (block, part) = (&self.block, &self.parts[0]);
+        let create_column = |column| Expr::Column(ColumnRef { source: 0, column });
+        let has_key = |(item, key): (&OrderExpr, &SortKey)| {
+            let rank = part.ranked_columns.iter().position(|&own| own == key.index);
+            rank.is_some_and(|own| item.expr == create_column(part.columns.len() + own))
+                && (item.key.is_descending, item.key.nulls_first)
+                    == (key.is_descending, key.nulls_first)
+        };
+        let plain = Block {
+            input: BlockInput::Part(0),
+            outer_key: Vec::new(),
+            subqueries: Vec::new(),
+            filter: None,
+            grouping: None,
+            windows: Vec::new(),
+            columns: (0..part.columns.len()).map(create_column).collect(),
+            order: block.order.clone(),
+            distinct: Vec::new(),
+            offset: None,
+            limit: None,
+        };
+        plan.is_clock_list() && *block == plain && block.order.iter().zip(&plan.order).all(has_key)
+    }
 }
 
 impl Block {

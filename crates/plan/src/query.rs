@@ -168,6 +168,17 @@ impl QueryPlan {
         self.name.contains(crate::PART_SEPARATOR)
     }
 
+    /// Whether it lists the rows of one table, and reads no other than `muster.clock`.
+    pub fn is_clock_list(&self) -> bool {
+        let is_clock = |source: &Source| {
+            (&*source.table.name.schema, &*source.table.name.name) == ("muster", "clock")
+        };
+        self.sources.len() > 1
+            && self.sources[1..].iter().all(is_clock)
+            && self.limit.is_none()
+            && matches!(self.output, Output::Rows { .. })
+    }
+
     /// The name that the application's SQL gives to the query or to its composed query.
     pub fn get_definition_name(&self) -> &str {
         self.name.split_once(crate::PART_SEPARATOR).map_or(&self.name, |(name, _)| name)

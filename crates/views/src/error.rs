@@ -13,13 +13,13 @@ pub(crate) enum ViewError {
     TooManyRows(usize),
     #[error(
         "its rows take more than {0} bytes (limits.view_size_mb), and only a single-table query \
-         without LIMIT, count or now() becomes a large set; add a filter, query each table \
+         without LIMIT or count becomes a large set; add a filter, query each table \
          separately, or pass the time as a parameter"
     )]
     TooManyBytes(usize),
     #[error(
         "its rows take more than {0} bytes (a quarter of limits.view_memory_mb), and the node holds \
-         them because PostgreSQL evaluates or sorts a part of the query; add a filter"
+         them because PostgreSQL evaluates or sorts a part of the query, or it reads the time; add a filter"
     )]
     TooLargeSet(usize),
     #[error("its plan predates a change of the schema, and an adapted one follows")]

@@ -36,6 +36,9 @@ pub(crate) struct Program {
     root_order: Option<Vec<SortKey>>,
     /// The size above which a view is a large set, if the plan's form allows one.
     pub large_sets: Option<LargeSetOptions>,
+    /// Present if a view is a large set only for the devices that ask for one. Only they know whether
+    /// their composed query can read it.
+    pub requested_sets: Option<LargeSetOptions>,
     /// The router's index of `sources[0]`; the other sources follow it.
     pub first_route: usize,
     /// `None` if the node evaluates the whole plan.
@@ -108,6 +111,7 @@ impl Program {
                 })
             });
         let is_verdict = crate::ids::is_verdict_plan(&plan);
+        let requested_sets = large_sets.filter(|_| plan.is_clock_list());
         let large_sets = large_sets.filter(|_| {
             sources.len() == 1
                 && !is_verdict
@@ -134,6 +138,7 @@ impl Program {
             is_verdict,
             root_order,
             large_sets,
+            requested_sets,
             first_route,
             delegated,
         }

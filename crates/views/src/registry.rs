@@ -298,7 +298,10 @@ impl Registry {
             program
         });
         let mut key = create_view_key(plan, &parameters, true);
-        let is_set = program.large_sets.is_some() && (prefers_set || self.ids.contains_key(&key));
+        let is_set = match program.large_sets {
+            Some(_) => prefers_set || self.ids.contains_key(&key),
+            None => prefers_set && program.requested_sets.is_some(),
+        };
         key.2 = is_set;
         *self.ids.entry(key).or_insert_with_key(|key| {
             self.views.insert(Registered {

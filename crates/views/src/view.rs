@@ -405,7 +405,9 @@ fn get_set_fetch_bytes_max(options: &EngineOptions) -> usize {
 /// Each engine has its own copy of a set that it maintains, because their ranks can differ.
 fn create_set_id(program: &Program, parameters: &[Value]) -> SetId {
     let mut bytes = encode_row(parameters);
-    if let Some(options) = program.large_sets.filter(|_| !program.is_direct()) {
+    if let Some(options) =
+        program.large_sets.or(program.requested_sets).filter(|_| !program.is_direct())
+    {
         bytes.extend(options.partition_index.to_le_bytes());
     }
     SetId(program.plan.id, bytes.into())

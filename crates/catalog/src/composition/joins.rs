@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use muster_plan::CompareOperator;
 
 use crate::diagnostic::{Problem, Result};
-use crate::schema::{Schema, TableSchema};
+use crate::schema::{CLOCK_NAME, Schema, TableSchema};
 use crate::syntax::{FromItem, JoinConstraint, Node, NodeKind, Select, TypeName};
 
 /// Its names are qualified.
@@ -87,6 +87,11 @@ impl<'a> Joins<'a> {
             item.constraint = JoinConstraint::Cross;
         }
         self
+    }
+
+    pub fn reads_clock(&self) -> bool {
+        let is_clock = |kind: &NodeKind| matches!(kind, NodeKind::Exists(own) if own.from.iter().any(|item| item.name == CLOCK_NAME));
+        self.conjuncts.iter().any(|own| own.contains(is_clock))
     }
 
     pub fn find_subquery(&self) -> Option<&FromItem> {

@@ -128,9 +128,13 @@ impl<'a> LoweredBlock<'a> {
 
     /// Whether its LIMIT takes the first of its input rows, in an order of the inputs.
     pub fn is_limited_by_inputs(&self) -> bool {
+        self.select.limit.is_some() && self.is_ordered_by_inputs()
+    }
+
+    /// Whether it has one row per input row before its LIMIT, in an order of the inputs.
+    pub fn is_ordered_by_inputs(&self) -> bool {
         let select = &self.select;
-        select.limit.is_some()
-            && select.condition.is_none()
+        select.condition.is_none()
             && self.windows.is_empty()
             && !(self.is_grouped() || select.is_distinct || !select.distinct_on.is_empty())
             && select.order_by.iter().all(|item| self.find_input(&item.node).is_some())

@@ -76,6 +76,15 @@ impl<'a> Composer<'_, 'a> {
         }
         let mut window = match is_part_limited {
             true => take_window(&mut block.select),
+            // As a large set, the part is read in its own order.
+            false
+                if is_outermost
+                    && block.joins.from.len() == 1
+                    && block.joins.reads_clock()
+                    && block.is_ordered_by_inputs() =>
+            {
+                Window { order_by: block.select.order_by.clone(), limits: vec![None] }
+            }
             false => Window { order_by: Vec::new(), limits: vec![None] },
         };
         // A part has ranks only for the values by which it sorts.

@@ -7,6 +7,7 @@ use muster_overlay::{Composition, PartInput};
 use super::Queries;
 use crate::definition::{Definition, is_part_compatible};
 use crate::query::{Composed, Query};
+use crate::sets::ShownSet;
 use crate::write_log::WriteLog;
 use crate::{Error, QueryId, QueryStatus, Rows};
 
@@ -55,7 +56,11 @@ impl Queries {
     pub(super) fn remove_incomplete_parts(&self, query_ids: &mut BTreeSet<QueryId>) {
         let used = self.by_id.values().filter(|query| query.is_used());
         for composed in used.filter_map(|query| query.composed.as_ref()) {
-            if !composed.part_ids.iter().all(|id| query_ids.contains(id)) {
+            // A large set has its own confirmations, but the list that it replaces is shown until the first.
+            let first = &self.by_id[&composed.part_ids[0]];
+            let has_set = first.working_set.is_some()
+                && first.confirmed.as_ref().is_none_or(|own| own.set.is_some());
+            if !has_set && !composed.part_ids.iter().all(|id| query_ids.contains(id)) {
                 query_ids.retain(|id| !composed.part_ids.contains(id));
             }
         }
@@ -79,10 +84,40 @@ impl Queries {
         }
     }
 
+    /// Makes part `id` subscribe as a large set. Returns false if it cannot, or already did.
+    pub(super) fn request_set_part(&mut self, id: QueryId) -> bool {
+        let used = self.by_id.values().filter(|query| query.is_used());
+        let mut part_ids = used.filter_map(|query| query.composed.as_ref()?.find_set_part_id());
+        part_ids.any(|own| own == id)
+            && !std::mem::replace(&mut self.get_query(id).requests_set, true)
+    }
+
+    /// The part of `composed` whose large set is its result.
+    fn find_set_part(&self, composed: &Composed) -> Option<&Query> {
+        let part = &self.by_id[&composed.find_set_part_id()?];
+        let stored = &part.get_shown_set()?.query.plan;
+        let is_compatible =
+            is_part_compatible(&composed.plan.parts[0], &composed.part_plans[0], stored)
+                && stored.output == composed.part_plans[0].output
+                && composed.plan.can_be_large_set(stored);
+        is_compatible.then_some(part)
+    }
+
+    /// The large set that is the result of `query`: its own, or that of its part.
+    pub(super) fn find_result_set<'a>(&'a self, query: &'a Query) -> Option<&'a ShownSet> {
+        let part = query.get_shown_composed().and_then(|own| self.find_set_part(own));
+        part.unwrap_or(query).get_shown_set()
+    }
+
     /// For each part, the query that has its rows. Until the parts are confirmed, that can be another
     /// one, whose stored rows are from a catalog that numbered the parts differently.
     pub(super) fn find_composed_inputs(&self, composed: &Composed) -> Option<Vec<QueryId>> {
-        let get_confirmed = |id: &QueryId| self.by_id[id].confirmed.as_ref();
+        if self.find_set_part(composed).is_some() {
+            return Some(composed.part_ids.clone());
+        }
+        // The result of a large set may have only its first rows.
+        let get_confirmed =
+            |id: &QueryId| self.by_id[id].confirmed.as_ref().filter(|own| own.set.is_none());
         let find_input = |index: usize| {
             let (part, plan) = (&composed.plan.parts[index], &composed.part_plans[index]);
             let mut ids = std::iter::once(&composed.part_ids[index]).chain(&composed.part_ids);
@@ -100,6 +135,11 @@ impl Queries {
     }
 
     fn update_composed(&mut self, id: QueryId, composed: &mut Composed) {
+        if let Some(set) = self.find_set_part(composed).and_then(Query::get_shown_set) {
+            (composed.error, composed.part_rows, composed.composition) = Default::default();
+            composed.rows = set.rows.clone();
+            return;
+        }
         let Some(input_ids) = self.find_composed_inputs(composed) else {
             (composed.rows, composed.error, composed.part_rows) = Default::default();
             return;
@@ -166,7 +206,8 @@ impl Queries {
 
     pub(super) fn find_oldest_part(&self, composed: &Composed) -> Option<&Query> {
         let parts = composed.part_ids.iter().map(|id| &self.by_id[id]);
-        parts.min_by_key(|part| part.confirmed.as_ref().map(|own| own.checkpoint.ordinal))
+        let get_ordinal = |part: &&Query| part.confirmed.as_ref().map(|own| own.checkpoint.ordinal);
+        self.find_set_part(composed).or_else(|| parts.min_by_key(get_ordinal))
     }
 
     /// The status of the part that is furthest from `Current`.

@@ -186,7 +186,8 @@ impl Queries {
         }
         self.commit_memberships(log, &[id], result)?;
         self.get_query(id).mark_current(confirmed_at.monotonic);
-        let query_ids = vec![id];
+        let mut query_ids = vec![id];
+        self.add_composed_ids(&mut query_ids);
         self.emit_event(Event::Checkpoint(AppliedCheckpoint { position, watermark, query_ids }));
         Ok(())
     }

@@ -190,7 +190,7 @@ impl Queries {
             .filter(|_| rows.0.is_some())
             .map(|confirmed| confirmed.checkpoint);
         let version = self.get_shown_version(query);
-        let set = version.get_shown_set();
+        let set = self.find_result_set(version);
         Arc::new(QueryResult {
             query_id: id,
             name: query.name.clone(),

@@ -139,7 +139,8 @@ impl Queries {
         select: impl FnOnce(&[Arc<Row>]) -> Vec<Arc<Row>>,
     ) -> Result<Response, Error> {
         let result = self.create_result(id);
-        let rows = match self.by_id[&id].get_shown_set().map(|set| read_set(set, &self.store)) {
+        let set = self.find_result_set(self.get_shown_version(&self.by_id[&id]));
+        let rows = match set.map(|set| read_set(set, &self.store)) {
             None => select(&result.rows),
             Some(Ok(rows)) => rows,
             Some(Err(error)) => {

@@ -1,6 +1,6 @@
 //! Schedules the work on large sets in bounded steps.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use muster_protocol::{
@@ -255,18 +255,28 @@ impl Queries {
     /// The large sets that are being downloaded, by the names of their queries.
     pub fn list_downloads(&self) -> impl Iterator<Item = (&str, crate::DownloadProgress)> {
         self.by_id.values().filter_map(|query| {
-            Some((&*query.name, query.working_set.as_ref()?.get_download_progress()?))
+            Some((
+                query.get_definition_name(),
+                query.working_set.as_ref()?.get_download_progress()?,
+            ))
         })
     }
 
     /// Reports each further percent of a download.
     fn publish_download_progress(&mut self) {
-        for (&query_id, query) in &mut self.by_id {
+        let used = self.by_id.iter().filter(|(_, query)| query.is_used());
+        let composed_ids =
+            BTreeMap::from_iter(used.filter_map(|(&id, query)| {
+                Some((query.composed.as_ref()?.find_set_part_id()?, id))
+            }));
+        for (id, query) in &mut self.by_id {
+            let query_id = *composed_ids.get(id).unwrap_or(id);
             let progress = query.working_set.as_ref().and_then(WorkingSet::get_download_progress);
             let percent = progress
                 .map(|progress| progress.stored_row_count * 100 / progress.row_count.max(1));
             if let Some(progress) = progress.filter(|_| percent != query.reported_percent) {
-                let (name, arguments) = (query.name.clone(), query.arguments.clone());
+                let (name, arguments) =
+                    (query.get_definition_name().into(), query.arguments.clone());
                 self.effects.push_back(Effect::Event(Event::Download {
                     query_id,
                     name,

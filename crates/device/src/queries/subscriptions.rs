@@ -220,7 +220,7 @@ impl Queries {
                 definition: query.window_size.get_definition_id(&target.plan),
                 arguments,
                 digest,
-                is_large_set: set.is_some(),
+                is_large_set: set.is_some() || query.requests_set,
             });
             query.subscription = Some(Subscription {
                 id,
@@ -262,7 +262,9 @@ impl Queries {
     ) {
         let Some(id) = self.find_query_id(subscription_id) else { return };
         self.end_subscription(id);
-        if self.refuse_window(id, &error) {
+        if self.refuse_window(id, &error)
+            || (error.code == ErrorCode::LimitExceeded && self.request_set_part(id))
+        {
             return;
         }
         let retry_after = Duration::from_millis(error.retry_after_ms.into());
