@@ -108,6 +108,8 @@ impl Type {
             Type::Numeric(_) => "numeric".into(),
             Type::Text(_) | Type::Char(_) => "text".into(),
             Type::Json | Type::Jsonb => "json".into(),
+            // A migration can replace an enum by one with another name.
+            Type::Enum(_) => "enum".into(),
             Type::Array(element) => element.get_family_name() + "[]",
             _ => self.to_sql(),
         }

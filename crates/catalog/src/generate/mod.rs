@@ -209,6 +209,9 @@ fn create_label_identifiers(
     enum_type: &EnumType,
     convert: impl Fn(&str) -> String,
 ) -> Result<Vec<String>, NameCollision> {
+    fn append_hexadecimal(label: &str) -> String {
+        label.bytes().fold(format!("{label} x"), |text, byte| format!("{text}{byte:02x}"))
+    }
     let spellings: [fn(&str) -> String; 2] = [
         |label| {
             let signs = [
@@ -218,9 +221,13 @@ fn create_label_identifiers(
                 ('>', " greater "),
                 ('=', " equal "),
             ];
-            signs.into_iter().fold(label.to_owned(), |text, (sign, word)| text.replace(sign, word))
+            let text = signs
+                .into_iter()
+                .fold(label.to_owned(), |text, (sign, word)| text.replace(sign, word));
+            // In code that was generated before a label was added, the identifier meant another one.
+            if text == label { append_hexadecimal(label) } else { text }
         },
-        |label| label.bytes().fold(format!("{label} x"), |text, byte| format!("{text}{byte:02x}")),
+        append_hexadecimal,
     ];
     let mut names = Vec::from_iter(enum_type.labels.iter().map(ToString::to_string));
     for spell_label in spellings {

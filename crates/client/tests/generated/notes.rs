@@ -74,7 +74,7 @@ pub mod rows {
 
     impl MyOpenJobCountsByStatus {
         pub fn status(&self) -> typed::Column<super::enums::JobStatus> {
-            self.0.get_column("status", "\"public\".\"job_status\"")
+            self.0.get_column("status", "enum")
         }
         pub fn job_count(&self) -> typed::Column<i64> {
             self.0.get_column("job_count", "integer")
