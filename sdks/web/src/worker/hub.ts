@@ -301,17 +301,16 @@ export class Hub {
     if (!this.activeRequest) throw new Error('the device answered a request that was not made');
     const { clientId, id, operation } = this.activeRequest;
     // The store is marked as signed out before its rows are erased, which can fail.
-    if (operation.op === 'sign_out') {
-      const connection = response.error && this.readStatus()?.connection;
-      if ((connection ?? 'signed_out') === 'signed_out') {
-        this.closure = { type: 'closed', code: 'signed_out' };
-      }
-    }
+    const isSignedOut =
+      operation.op === 'sign_out' &&
+      ((response.error && this.readStatus()?.connection) ?? 'signed_out') === 'signed_out';
+    // The next worker finishes an erasure when it opens the store.
     if (clientId !== HUB_CLIENT_ID && !this.closure && this.recovery.canRecover(response.error)) {
-      this.recovery.fileName = 'store';
+      this.recovery.fileName = isSignedOut ? 'store-confirmed' : 'store';
       this.isRecoveryDue = true;
       return;
     }
+    if (isSignedOut) this.closure = { type: 'closed', code: 'signed_out' };
     this.activeRequest = undefined;
     this.outputs.push({ clientId, requestId: id, response });
     // eslint-disable-next-line @typescript-eslint/only-throw-error -- it fails the opening
