@@ -118,6 +118,12 @@ impl From<rusqlite::Error> for Error {
         match (&error, error.sqlite_error_code()) {
             (_, Some(DatabaseBusy | DatabaseLocked)) => Self::StoreInUse,
             (_, Some(DiskFull)) => Self::StoreFull,
+            // SQLite takes only ENOSPC for a full disk, and not EDQUOT.
+            (_, Some(SystemIoFailure))
+                if std::io::Error::last_os_error().kind() == std::io::ErrorKind::QuotaExceeded =>
+            {
+                Self::StoreFull
+            }
             // The statements are fixed, so only damaged data violates a type or a constraint.
             (_, Some(DatabaseCorrupt | NotADatabase | ConstraintViolation))
             | (

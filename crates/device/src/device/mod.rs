@@ -88,7 +88,7 @@ impl Device {
         }
     }
 
-    fn open_store(config: Config, reserve: Reserve, now: Time) -> Result<Self, Error> {
+    fn open_store(config: Config, mut reserve: Reserve, now: Time) -> Result<Self, Error> {
         let mut dialer = Dialer::new(config.urls)?;
         let mut random = Random::new(&config.seed);
         let new_device_id = DeviceId(random.generate_bytes());
@@ -118,18 +118,28 @@ impl Device {
         catalog.iter().try_for_each(|catalog| queue.repair_plans(catalog))?;
         let push_epoch = confirmed.load_last_epoch().unwrap_or_default();
         let mut writes = WriteLog::new(queue, &state, push_epoch, random.fork())?;
-        if let Ok(newest) = confirmed.load_newest_checkpoint() {
-            // A full disk must not keep the store from opening.
-            let _ = writes.queue.fill_shown_positions(newest.position);
+        let mut upgrade_writes = || {
+            let newest = confirmed.load_newest_checkpoint();
+            let result =
+                (newest.iter().try_for_each(|own| writes.queue.fill_shown_positions(own.position)))
+                    .and_then(|()| writes.queue.add_missing_checksums());
+            result.and(writes.queue.truncate_log())
+        };
+        let is_reserve_lent =
+            upgrade_writes() == Err(Error::StoreFull) && reserve.release_all() == Ok(true);
+        if is_reserve_lent {
+            // A full disk must not keep the store from opening, and the next opening continues.
+            let _ = upgrade_writes();
         }
         let link = Link::new(dialer, config.token, config.is_online, random.fork());
-        let queries = Queries::open(
+        let mut queries = Queries::open(
             (confirmed, ordinal.max(state.ordinal), reserve),
             &mut writes,
             (catalog, access.get_active_claims()),
             (config.storage, config.faults),
             random,
         )?;
+        queries.is_reserve_lent = is_reserve_lent;
         let mut device = Self {
             device_id: state.device_id,
             database_id: state.database_id,

@@ -16,6 +16,8 @@ pub(super) const MIGRATION: &str = "
     ALTER TABLE catalog ADD checksum INTEGER;
     ALTER TABLE rejections ADD arguments_checksum INTEGER;
     ALTER TABLE rejections ADD verdict_checksum INTEGER;
+    ALTER TABLE rejections ADD parameters BLOB;
+    ALTER TABLE rejections ADD parameters_checksum INTEGER;
     CREATE INDEX device_copy ON device (id, decided_id, verified_id, decided_at_us, lost_after_us);
     CREATE INDEX streams_copy ON streams (first_mutation_id, id);
     CREATE INDEX mutations_copy ON mutations (id, plan_id, is_rejected, base_id, ordinal);
@@ -57,21 +59,22 @@ pub(super) fn read_verified_texts<'a>(
 
 impl Queue {
     /// Gives checksums to the pending writes and the reports of an earlier release.
-    pub(super) fn add_missing_checksums(&mut self) -> Result<(), Error> {
-        let transaction = self.connection.transaction()?;
-        let hash_row = |row: &rusqlite::Row| {
-            let (parameters, images, id): (Vec<u8>, Vec<u8>, i64) = row.try_into()?;
-            Ok([hash_bytes(parameters), hash_bytes(images), id])
-        };
-        let sql = "SELECT parameters, images, id FROM mutations
-                   WHERE id > (SELECT verified_id FROM device) AND parameters_checksum IS NULL";
-        let rows: Vec<_> =
-            transaction.prepare(sql)?.query_map([], hash_row)?.collect::<Result<_, _>>()?;
-        for values in rows {
+    pub fn add_missing_checksums(&mut self) -> Result<(), Error> {
+        let condition = "id > (SELECT verified_id FROM device) AND parameters_checksum IS NULL";
+        self.rewrite_mutations(condition, |connection, id| {
+            let mut select = connection
+                .prepare_cached("SELECT parameters, images FROM mutations WHERE id = ?")?;
+            let (parameters, images): (Vec<u8>, Vec<u8>) =
+                select.query_row([id], |row| row.try_into())?;
             let sql =
                 "UPDATE mutations SET parameters_checksum = ?, images_checksum = ? WHERE id = ?";
-            transaction.prepare_cached(sql)?.execute(values)?;
-        }
+            connection.prepare_cached(sql)?.execute((
+                hash_bytes(parameters),
+                hash_bytes(images),
+                id,
+            ))
+        })?;
+        let transaction = self.connection.transaction()?;
         let hash_report = |row: &rusqlite::Row| {
             let hash_texts =
                 |index| read_verified_texts(row, index).map_or(0, |own| hash_values(&own));

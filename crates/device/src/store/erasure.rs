@@ -7,9 +7,6 @@ use super::damage::hash_bytes;
 use super::wal::truncate_wal;
 use crate::{Error, MutationId};
 
-/// One transaction's part of the log stays far below the reserve.
-const TRANSACTION_SIZE_MAX: usize = 128 << 10;
-
 impl Queue {
     /// Removes the rows that the mutations up to `through_id` read, and every deleted byte from the
     /// free pages and the log of the file. Returns false if the disk has no room to rewrite the file,
@@ -33,31 +30,12 @@ impl Queue {
 
     fn delete_images(&mut self, through_id: MutationId) -> Result<(), Error> {
         self.connection.execute("DELETE FROM shown_writes WHERE shown_id <= ?", [through_id])?;
-        let sql =
-            "SELECT id, base_id, length(parameters) + length(images) FROM mutations WHERE id <= ?";
-        let rows: Vec<(MutationId, MutationId, usize)> = self
-            .connection
-            .prepare(sql)?
-            .query_map([through_id], |row| row.try_into())?
-            .collect::<Result<_, _>>()?;
-        let mut rows = rows.into_iter().peekable();
-        while rows.peek().is_some() {
-            truncate_wal(&self.connection)?;
-            let (transaction, mut size) = (self.connection.transaction()?, 0);
-            while let Some((id, base_id, row_size)) = rows.next_if(|_| size < TRANSACTION_SIZE_MAX)
-            {
-                let sql = "UPDATE mutations SET images = ?1, images_checksum = ?3 WHERE id = ?2 AND images <> ?1";
-                let images = MutationImages::create_empty(base_id).to_bytes();
-                size += row_size
-                    * transaction.prepare_cached(sql)?.execute((
-                        &images,
-                        id,
-                        hash_bytes(&images),
-                    ))?;
-            }
-            transaction.commit()?;
-        }
-        Ok(())
+        self.rewrite_mutations(&format!("id <= {through_id}"), |connection, id| {
+            let mut select = connection.prepare_cached("SELECT base_id FROM mutations WHERE id = ?")?;
+            let images = MutationImages::create_empty(select.query_row([id], |row| row.get(0))?).to_bytes();
+            let sql = "UPDATE mutations SET images = ?1, images_checksum = ?3 WHERE id = ?2 AND images <> ?1";
+            connection.prepare_cached(sql)?.execute((&images, id, hash_bytes(&images)))
+        })
     }
 
     /// Allocates every free page to a table of zeros, and frees it again.

@@ -12,6 +12,7 @@ mod manifests;
 mod queue;
 mod reserve;
 mod retained;
+mod rewrites;
 mod segments;
 mod sets;
 mod shown_positions;

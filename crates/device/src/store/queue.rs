@@ -168,9 +168,7 @@ impl Queue {
         };
         let (plans, recent_tokens) = Default::default();
         let interrupted_queries = HashMap::default();
-        let mut queue = Self { connection, plans, recent_tokens, size_max, interrupted_queries };
-        // The store must open on a full disk too, and the next opening repeats both.
-        let _ = queue.add_missing_checksums();
+        let queue = Self { connection, plans, recent_tokens, size_max, interrupted_queries };
         queue.flush_log();
         Ok((queue, state))
     }

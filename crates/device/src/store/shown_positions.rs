@@ -16,12 +16,15 @@ pub(super) const MIGRATION: &str = "
 impl Queue {
     /// Gives `position` to the undecided mutations that an earlier version has stored without one.
     pub fn fill_shown_positions(&mut self, position: Position) -> Result<(), Error> {
-        self.connection.execute(
-            "UPDATE mutations SET shown_epoch = ?, shown_lsn = ?
-             WHERE id > (SELECT decided_id FROM device) AND shown_epoch = 0",
-            [position.epoch, position.lsn].map(u64::cast_signed),
-        )?;
-        Ok(())
+        let condition = "id > (SELECT decided_id FROM device) AND shown_epoch = 0";
+        self.rewrite_mutations(condition, |connection, id| {
+            let sql = "UPDATE mutations SET shown_epoch = ?, shown_lsn = ? WHERE id = ?";
+            connection.prepare_cached(sql)?.execute((
+                position.epoch.cast_signed(),
+                position.lsn.cast_signed(),
+                id,
+            ))
+        })
     }
 
     /// For each run of `ids` with one epoch, its first id and its highest position.

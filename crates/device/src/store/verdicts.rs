@@ -1,10 +1,10 @@
 //! The part of the queue's file that records what became of the writes.
 
-use muster_plan::Name;
+use muster_plan::{Name, Type, decode_row, encode_row};
 use muster_protocol::{Receipt, StreamId};
 use rusqlite::params;
 
-use super::damage::read_verified_texts;
+use super::damage::{hash_bytes, read_verified_bytes, read_verified_texts};
 use super::queue::read_mutations;
 use super::{Queue, decode_json, encode_json, hash_values};
 use crate::write_log::format_arguments;
@@ -78,7 +78,7 @@ impl Queue {
                 .filter(|own| own.len() <= COPIED_ARGUMENTS_SIZE_MAX)
                 .unwrap_or_default();
             execute(
-                "INSERT OR IGNORE INTO rejections VALUES (?, ?, ?, ?, ?, ?, ?, 1, ?, ?)",
+                "INSERT OR IGNORE INTO rejections VALUES (?, ?, ?, ?, ?, ?, ?, 1, ?, ?, NULL, NULL)",
                 params![
                     mutation_id,
                     stream_id.0,
@@ -202,13 +202,14 @@ impl Queue {
     pub fn load_rejections(&self) -> Result<Vec<RejectionReport>, Error> {
         let mut statement = self.connection.prepare(
             "SELECT mutation_id, stream_id, sequence, name, arguments, arguments_checksum,
-                    code, reason, verdict_checksum
+                    code, reason, verdict_checksum, parameters, parameters_checksum
              FROM rejections ORDER BY mutation_id",
         )?;
         let reports = statement.query_and_then([], |row| {
             let mutation_id = row.get(0)?;
-            let copy = read_verified_texts(row, 3)
-                .and_then(|(name, json)| Some((name.into(), decode_json(json).ok()?, false)));
+            let copy = read_verified_texts(row, 3).and_then(|(name, json)| {
+                Some((name.into(), decode_arguments(json, read_verified_bytes(row, 9))?, false))
+            });
             let call = if copy.is_some() { copy } else { self.load_call(mutation_id)? };
             let (name, arguments, is_damaged) =
                 call.unwrap_or_else(|| (Name::default(), JsonObject::new(), true));
@@ -245,16 +246,23 @@ impl Queue {
     ) -> Result<(), Error> {
         let ids = self.load_ids("SELECT mutation_id FROM rejections WHERE arguments = ''")?;
         for id in ids.into_iter().filter(|id| *id <= through_id) {
-            let Some((name, arguments, false)) = self.load_call(id)? else { continue };
-            let arguments = encode_json(&arguments);
+            let stored = self.load_mutations(id..=id)?.pop().filter(|own| !own.is_damaged);
+            let Some(mutation) = stored.map(|own| own.mutation) else { continue };
+            let pairs = mutation.plan.parameters.iter().zip(mutation.parameters);
+            let (columns, values): (Vec<_>, Vec<_>) = (pairs.filter(|(own, _)| !own.is_claim))
+                .map(|(own, value)| ((&own.name, &own.value_type), value))
+                .unzip();
+            let (name, arguments, parameters) =
+                (&mutation.plan.name, encode_json(&columns), encode_row(&values));
             let transaction = self.connection.transaction()?;
             transaction.execute(
                 "UPDATE mutations SET parameters = x'', parameters_checksum = 0 WHERE id = ?",
                 [id],
             )?;
             transaction.execute(
-                "UPDATE rejections SET name = ?, arguments = ?, arguments_checksum = ? WHERE mutation_id = ?",
-                (&name, &arguments, hash_values(&(&*name, &*arguments)), id),
+                "UPDATE rejections SET name = ?, arguments = ?, arguments_checksum = ?, parameters = ?,
+                 parameters_checksum = ? WHERE mutation_id = ?",
+                (name, &arguments, hash_values(&(&**name, &*arguments)), &parameters, hash_bytes(&parameters), id),
             )?;
             transaction.commit()?;
         }
@@ -273,4 +281,12 @@ impl Queue {
         self.flush_log();
         Ok(())
     }
+}
+
+/// With `parameters`, `json` has only their names and types. As JSON, a `bytea` would double in size.
+fn decode_arguments(json: &str, parameters: Option<&[u8]>) -> Option<JsonObject> {
+    let Some(parameters) = parameters else { return decode_json(json).ok() };
+    let columns: Vec<(String, Type)> = decode_json(json).ok()?;
+    let pairs = columns.into_iter().zip(decode_row(parameters).ok()?);
+    Some(pairs.map(|((name, value_type), value)| (name, value.to_json(&value_type))).collect())
 }
