@@ -34,7 +34,7 @@ pub(crate) struct Derived {
     /// What the store has of the rows that the result retains.
     pub retained_rows: Vec<u8>,
     /// The last write that the query showed when it was last open. `None` after the first result.
-    shown_writes: Option<muster_overlay::ShownWrites>,
+    pub shown_writes: Option<muster_overlay::ShownWrites>,
     /// The parent's rows that `input` or `error` was computed from.
     parent_rows: Rows,
     /// Those of the parent's rows that can be in the result.

@@ -398,6 +398,7 @@ impl Log {
             .rev()
             .filter(|((_, id), _)| {
                 !rolled_back_ids.contains(id)
+                    && self.visible_id.is_none_or(|last_id| *id <= last_id)
                     && mutations.get(id).is_none_or(|rebased| !rebased.complete_lookups.is_empty())
             })
             .map(|(_, &ordinal)| ordinal)

@@ -43,7 +43,9 @@ impl Queries {
         }
         self.bind_queries(log);
         hidden_ids.retain(|id| self.by_id.contains_key(id));
-        hidden_ids.into_iter().try_for_each(|id| self.load_membership(log, id))
+        hidden_ids.iter().try_for_each(|&id| self.load_membership(log, id))?;
+        self.reload_derived_rows(log, &hidden_ids);
+        Ok(())
     }
 
     /// Whether the claims give access to every row that `binding` selects.

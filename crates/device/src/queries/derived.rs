@@ -123,6 +123,18 @@ impl Queries {
         Derived::new(parent, binding, retained_rows, shown_writes)
     }
 
+    /// Loads the retained rows of the queries that were derived from `parent_ids` while those were hidden.
+    pub(super) fn reload_derived_rows(&mut self, log: &WriteLog, parent_ids: &[QueryId]) {
+        for id in self.list_derived_queries(|own| parent_ids.contains(&own.parent_id)) {
+            let query = &self.by_id[&id];
+            let record_id = self.get_current_source(query).get_record_id();
+            let stored = self.load_retained_rows(log, &query.key, record_id).unwrap_or_default();
+            if let Some(derived) = &mut self.get_query(id).derived {
+                (derived.retained_rows, derived.shown_writes) = stored;
+            }
+        }
+    }
+
     pub fn release_parent(&mut self, derived: Option<Derived>) {
         self.release_dependents(derived.map(|own| own.parent_id));
     }

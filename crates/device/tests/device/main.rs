@@ -6,6 +6,7 @@ mod connections;
 mod damaged_queues;
 mod dependencies;
 mod erased_images;
+mod hidden_queries;
 mod histories;
 mod requests;
 mod rollbacks;

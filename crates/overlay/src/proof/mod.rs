@@ -427,7 +427,8 @@ impl<'a> Prover<'a> {
         let compiled = &self.query.sources[source];
         let has_same_link = |parent: &Rc<SnapshotRow>| {
             let columns = &compiled.parent_link_columns;
-            !columns.iter().any(|&column| self.is_recent(parent, column))
+            !self.bindings[compiled.parent].is_recent
+                && !columns.iter().any(|&column| self.is_recent(parent, column))
                 && (columns.iter().zip(&compiled.link_columns)).all(|(&own, &other)| {
                     let expected = row.estimate.get_value(other, Phase::After);
                     match parent.estimate.get_value(own, Phase::After) {
