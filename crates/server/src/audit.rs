@@ -1,5 +1,6 @@
 //! Compares views with fresh runs of their SQL, and rebuilds those that differ.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +39,9 @@ pub struct VerificationReport {
     pub different_count: usize,
     /// The first of the views that differed. Each has been rebuilt.
     pub differences: Vec<ViewDifference>,
+    /// The last error of each query of which a view could not be compared.
+    #[serde(default)]
+    pub errors: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,10 +81,12 @@ pub(crate) async fn verify_views(
         if !query_names.is_empty() && !query_names.contains(&*view.plan.name) {
             continue;
         }
-        match audit_view(node, partition, &client, &view, usize::MAX).await? {
-            Outcome::Equal => report.equal_count += 1,
-            Outcome::Skipped => report.skipped_count += 1,
-            Outcome::Different => {
+        match audit_view(node, partition, &client, &view, usize::MAX).await {
+            Err(error) if client.is_closed() => return Err(error),
+            Err(error) => drop(report.errors.insert(view.plan.name.to_string(), error.to_string())),
+            Ok(Outcome::Equal) => report.equal_count += 1,
+            Ok(Outcome::Skipped) => report.skipped_count += 1,
+            Ok(Outcome::Different) => {
                 report.different_count += 1;
                 let (query, parameters) = (view.plan.name.to_string(), format_parameters(&view));
                 report.differences.push(ViewDifference { query, parameters });

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use foldhash::HashMap;
 use muster_plan::JsonObject;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio_postgres::types::Type;
 use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
@@ -17,7 +18,7 @@ use crate::node::Node;
 use crate::registry::POLL_INTERVAL;
 use crate::session::lock;
 
-const CONCURRENT_REQUEST_COUNT_MAX: usize = 4;
+const CONCURRENT_VERIFICATION_COUNT_MAX: usize = 4;
 
 /// A reply is the JSON of a `Result<_, String>`.
 #[derive(Serialize, Deserialize)]
@@ -68,6 +69,7 @@ pub(crate) async fn answer_requests(node: Arc<Node>) {
     let failure: Result<(), _> = Err("the node has restarted or could not save its reply");
     let failure = serde_json::json!(failure).to_string();
     let mut tasks = HashMap::<Uuid, AbortOnDropHandle<()>>::default();
+    let verifications = Arc::new(Semaphore::new(CONCURRENT_VERIFICATION_COUNT_MAX));
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         tasks.retain(|_, task| !task.is_finished());
@@ -78,22 +80,27 @@ pub(crate) async fn answer_requests(node: Arc<Node>) {
             (&failure as _, Type::TEXT),
         ];
         // The registry reports this connection's failures.
-        if tasks.len() < CONCURRENT_REQUEST_COUNT_MAX
-            && let Ok(rows) = node.control.query(sql, &parameters).await
+        if let Ok(rows) = node.control.query(sql, &parameters).await
             && let Some(row) = rows.first()
         {
-            let task = tokio::spawn(answer_request(node.clone(), row.get(0), row.get(1)));
+            let task = tokio::spawn(answer_request(
+                node.clone(),
+                verifications.clone(),
+                row.get(0),
+                row.get(1),
+            ));
             tasks.insert(row.get(0), AbortOnDropHandle::new(task));
         }
     }
 }
 
-async fn answer_request(node: Arc<Node>, id: Uuid, content: String) {
+async fn answer_request(node: Arc<Node>, verifications: Arc<Semaphore>, id: Uuid, content: String) {
     let result = match serde_json::from_str(&content) {
         Ok(Request::Inspect { subject }) => {
             inspect_sessions(&node, &subject).await.map(|reports| serde_json::json!(reports))
         }
         Ok(Request::Verify { query_names }) => {
+            let _permit = verifications.acquire().await;
             verify_views(&node, &query_names).await.map(|report| serde_json::json!(report))
         }
         Err(error) => Err(ServerError::Operation(format!("unknown request: {error}"))),

@@ -405,6 +405,12 @@ impl<'a> Analysis<'_, 'a> {
             Origin::Claim => {
                 self.references.add_claim_column(own);
                 facts.add_owner_column(own);
+                // A constant type tells which kind of owner the claim names.
+                if let Some(kind) = self.statement.find_required_type(own, own, facts)
+                    && !self.statement.lacks_type(column, own, facts)
+                {
+                    self.references.add_claim_column(kind);
+                }
                 let is_container = matches!(
                     own.get_schema().value_type,
                     None | Some(Type::Array(_) | Type::Jsonb | Type::Json)

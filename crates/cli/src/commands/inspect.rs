@@ -136,7 +136,7 @@ fn write_report(output: &mut dyn Write, report: &SubjectReport) -> io::Result<()
             write_session(output, &reply.url, session)?;
         }
     }
-    if session_count == 0 {
+    if session_count == 0 && report.sessions.iter().all(|reply| reply.result.is_ok()) {
         writeln!(output, "No device is connected.\n")?;
     }
     writeln!(output, "DEVICE\tWRITE STREAM\tDECIDED UP TO\tLAST PUSH")?;

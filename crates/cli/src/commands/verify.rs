@@ -43,7 +43,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     anyhow::ensure!(!replies.is_empty(), "no node is running");
     arguments.output.print_report(&replies, |output, all| write_replies(output, all))?;
     let is_equal = |reply: &NodeReply<VerificationReport>| {
-        reply.result.as_ref().is_ok_and(|report| report.different_count == 0)
+        reply
+            .result
+            .as_ref()
+            .is_ok_and(|report| report.different_count == 0 && report.errors.is_empty())
     };
     anyhow::ensure!(replies.iter().all(is_equal), "a view differed or a node failed");
     Ok(())
@@ -66,6 +69,9 @@ fn write_replies(
             output,
             "{url}: {equal_count} equal, {different_count} different, {skipped_count} skipped"
         )?;
+        for (query, error) in &report.errors {
+            writeln!(output, "  cannot check {query}: {}", error.escape_debug())?;
+        }
         for difference in &report.differences {
             let parameters = serde_json::json!(difference.parameters);
             writeln!(output, "  rebuilt {} {parameters}", difference.query)?;
