@@ -24,7 +24,8 @@ policy names it. A query whose device tested a policy with a scalar subquery fai
 share, and `--keep-old=NAME` would serve the wrong plan again. Regrouping the plan would make the right ones wrong.
 
 **Wrong guesses.** That a `USING` column has one name in both tables: a subquery can rename it. That the join's equality
-identifies the construct: the right plan has it too, and so confirmed the wrong one.
+identifies the construct: the right plan has it too, and so confirmed the wrong one. That unchanged SQL gives the same expression:
+a comparison of 1,400 old plans with PostgreSQL, after a new deployment, found right ones that failed for a cast or a NULL's collation.
 
 **Still open.** If nodes are upgraded without a deployment, the six constructs stay wrong until one. No fix is possible short
 of failing every old query that reads such a column: `released_plan_omits_cast.py` shows that the release gives the same

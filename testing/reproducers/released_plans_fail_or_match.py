@@ -39,10 +39,12 @@ WRONG_STATEMENTS = [
 REFUSED_STATEMENTS = ["SELECT jsonb_agg(DISTINCT ci) AS z FROM p", "SELECT jsonb_agg(DISTINCT iv) AS z FROM p"]
 # Their plans show nothing of what is missing.
 INCOMPLETE_STATEMENTS = ["SELECT id, ts::seconds AS z FROM p", "SELECT id, z = ci AS y FROM (SELECT id, ci, 'a' AS z FROM p) s",
+                         f"SELECT id FROM p WHERE ch IN (SELECT 'a ' {CHILDREN})",
                          "SELECT id, ci IN ('a'::text, 'b') AS z FROM p",
                          'SELECT id, z < u COLLATE "en-x-icu" AS y FROM (SELECT id, t COLLATE "C" AS z, u FROM p) s']
 AMBIGUOUS_STATEMENTS = select_values("-(i ^ 2) + 0", "(@ i) - 5", "t ~ ('a' || 'b')", "t::char(1)", "ch = t", "json_build_object('a', i)::text",
-                                     f"ARRAY(SELECT c.k {CHILDREN} ORDER BY c.id)")
+                                     f"ARRAY(SELECT c.k {CHILDREN} ORDER BY c.id)", f"ARRAY(SELECT to_json(c) {CHILDREN} ORDER BY c.id)",
+                                     f"CASE WHEN now() > tz THEN ARRAY(SELECT c.k * 2 {CHILDREN} ORDER BY c.id) END", "ch LIKE v")
 RIGHT_STATEMENTS = [
     *select_values("(-i) ^ 2", "-i * 2 + k", "@ (i - 5)", "1 - i ^ 2", "abs(i) - 5", "t ~ 'a'", "t || v || 'a'", "ch = 'a'", "ci = 'a'", "ts",
                    "t::char(2)", "concat(ch, v)", "j -> 'a' ->> 'b' || 'x'", "json_build_object('a', i)", "ts::timestamp(0)", "ci = 'a'::text",
@@ -54,6 +56,9 @@ RIGHT_STATEMENTS = [
     "SELECT p.id, c.i * p.k AS z FROM p LEFT JOIN c ON c.p_id = p.id",
     "SELECT jsonb_agg(DISTINCT t) AS z, jsonb_agg(DISTINCT jsonb_build_object('a', i, 'b', t)) AS y FROM p",
     "SELECT id, i " + USING_JOIN.format("b"),
+    f"SELECT id, i {USING_JOIN.format('n')} WHERE i > 1",
+    "SELECT p.id, c.u < 'f' AS z FROM p LEFT JOIN c ON c.p_id = p.id",
+    "SELECT row_to_json(s) ->> 't' AS z FROM (SELECT id, t FROM p) s",
 ]
 NAMES = {sql: f"q{index}" for index, sql in
          enumerate(WRONG_STATEMENTS + REFUSED_STATEMENTS + INCOMPLETE_STATEMENTS + AMBIGUOUS_STATEMENTS + RIGHT_STATEMENTS)}

@@ -1,13 +1,18 @@
 //! The ambiguous constructs in what a device computes for a composed query.
 
+use std::collections::BTreeSet;
+
 use muster_plan::{
     Aggregate, AggregateFunction, Block, BlockInput, Catalog, ComposedQuery, Expr, Function,
-    QueryPlan, RowScope, SqlCall, Type, Value, WindowFunction,
+    QueryPlan, SqlCall, Type, Value, WindowFunction,
 };
 
 use super::Construct;
-use super::expressions::{ROW_TEXT, format_fingerprint, is_json_object, reads_json_text};
+use super::expressions::{
+    ROW_TEXT, can_have_value, format_fingerprint, is_json_object, reads_json_text,
+};
 use super::left_joins::{find_matched_part, reads_null_child};
+use crate::adaptation::collations::add_columns;
 use crate::adaptation::labels::list_block_exprs;
 
 struct Inspector<'a> {
@@ -136,9 +141,23 @@ impl<'a> Inspector<'a> {
         for Aggregate { arguments, order, .. } in aggregates {
             let is_aggregate = |expr: &Expr| matches!(expr, Expr::Column(own) if own.column >= grouping.input_column_count);
             let value = self.format_field(block, &arguments[0]);
-            let keys = Vec::from_iter(order.iter().map(|own| self.format_field(block, &own.expr)));
+            let mut keys =
+                Vec::from_iter(order.iter().map(|own| self.format_field(block, &own.expr)));
             if arguments[0].contains(is_aggregate) || keys.iter().any(|key| *key != value) {
-                self.add_construct("ARRAY(SELECT ...)", format!("{value:?} {keys:?}"));
+                // Today's compiler can build the same value in another way, as for the JSON of a row.
+                let mut columns = BTreeSet::new();
+                if let Some((plan, index)) = self.find_field(block, &arguments[0]) {
+                    add_columns(&plan.fields[index].expr, &mut columns);
+                    keys.extend(
+                        columns
+                            .into_iter()
+                            .map(|own| format_fingerprint(plan, &Expr::Column(own)))
+                            .collect::<BTreeSet<_>>()
+                            .into_iter()
+                            .map(Some),
+                    );
+                }
+                self.add_construct("ARRAY(SELECT ...)", format!("{} {keys:?}", order.len()));
             }
         }
     }
@@ -192,20 +211,17 @@ fn is_array_default(expr: &Expr) -> bool {
 
 /// The collation of each operation in `root`, or `None` if that cannot affect its result.
 fn list_collations(root: &Expr) -> Vec<Option<String>> {
-    let has_value =
-        |own: &Expr| own.evaluate(&RowScope { row: &[], parameters: &[] }) != Ok(Value::Null);
     let mut collations = Vec::new();
     root.visit(&mut |expr| match expr {
         Expr::Sql(call) => {
             let only_copies = ["json", "concat", "format", SqlCall::CAST]
                 .iter()
                 .any(|own| call.name.contains(own));
-            let has_effect = !only_copies && call.arguments.iter().all(has_value);
+            let has_effect = !only_copies && call.arguments.iter().all(can_have_value);
             collations.push(has_effect.then(|| format!("{:?}", call.template)));
         }
-        _ => {
-            collations.extend(expr.get_collation().map(|own| has_value(expr).then(|| own.to_sql())))
-        }
+        _ => collations
+            .extend(expr.get_collation().map(|own| can_have_value(expr).then(|| own.to_sql()))),
     });
     collations
 }

@@ -1,6 +1,8 @@
 //! The ambiguous expressions of a plan.
 
-use muster_plan::{Expr, Function, QueryPlan, SqlCall, TemplatePart, Type, Value, rewrite_leaves};
+use muster_plan::{
+    Expr, Function, QueryPlan, RowScope, SqlCall, TemplatePart, Type, Value, rewrite_leaves,
+};
 
 use super::Construct;
 
@@ -13,9 +15,14 @@ pub(super) fn list_ambiguities(plan: &QueryPlan) -> Vec<Construct> {
     for (root, name) in conditions.map(|own| (own, None)).chain(fields) {
         root.visit(&mut |expr| {
             if let Some(column) = find_converted_column(plan, expr) {
-                let readers = plan
-                    .iter_expressions()
-                    .filter(|own| *own != expr && own.contains(|leaf| leaf == column));
+                let is_reader = |own: &Expr| own.contains(|leaf| leaf == column);
+                let readers = plan.iter_expressions().filter(|own| *own != expr && is_reader(own));
+                // An integer that is only shown or compared has the same value in any number type.
+                let is_integer = matches!(expr, Expr::Compare { comparison, .. } if matches!(comparison.operand_type, Type::Numeric(_)));
+                let computes_value = |own: &Expr| {
+                    matches!(own, Expr::Call { .. } | Expr::Sql(_) | Expr::Cast { to: Type::Text(_), .. }) && is_reader(own)
+                };
+                let readers = readers.filter(|own| !is_integer || plan.is_part() || own.contains(computes_value));
                 constructs.extend(readers.map(|own| Construct {
                     description: "a USING column that has two types",
                     fingerprint: format_fingerprint(plan, own),
@@ -55,7 +62,31 @@ pub(super) fn format_fingerprint(plan: &QueryPlan, expr: &Expr) -> String {
         };
         *leaf = Expr::Literal(Value::Text(name.into()), Type::Bytes);
     });
+    remove_notation(&mut expr);
     format!("{expr:?}")
+}
+
+/// Removes what today's compiler adds to an expression without changing its value.
+fn remove_notation(expr: &mut Expr) {
+    expr.list_operands_mut().into_iter().for_each(remove_notation);
+    match expr {
+        Expr::Case { branches, otherwise } if branches.is_empty() => *expr = (**otherwise).clone(),
+        // It converts a varchar argument to the text that the release has passed.
+        Expr::Sql(call) => {
+            let parts = call.template.iter().map(|part| match part {
+                TemplatePart::Text(text) => text.as_str(),
+                TemplatePart::Argument(_) => "$",
+            });
+            call.template =
+                vec![TemplatePart::Text(String::from_iter(parts).replace("($)::text", "$"))];
+        }
+        _ => {}
+    }
+}
+
+/// False if `expr` is NULL for every row.
+pub(super) fn can_have_value(expr: &Expr) -> bool {
+    expr.evaluate(&RowScope { row: &[], parameters: &[] }) != Ok(Value::Null)
 }
 
 fn describe_ambiguity(expr: &Expr, is_condition: impl Fn() -> bool) -> Option<&'static str> {
@@ -112,11 +143,23 @@ pub(super) fn has_template_text(call: &SqlCall, expected: &str) -> bool {
 pub(super) fn reads_json_text(expr: &Expr) -> bool {
     let (operand_types, result_type) = match expr {
         Expr::Cast { from, to, .. } => (std::slice::from_ref(from), to),
-        Expr::Sql(call) => (call.argument_types.as_slice(), &call.result_type),
+        Expr::Sql(call)
+            if !matches!(&*call.name, "json_array_length" | "json_typeof")
+                && !extracts_column(call) =>
+        {
+            (call.argument_types.as_slice(), &call.result_type)
+        }
         _ => return false,
     };
     operand_types.iter().any(|own| *own.get_scalar_type() == Type::Json)
         && !matches!(result_type.get_scalar_type(), Type::Json | Type::Jsonb)
+}
+
+/// Whether `call` takes a member out of an object that contains no other.
+fn extracts_column(call: &SqlCall) -> bool {
+    let mut object_count = 0;
+    call.arguments[0].visit(&mut |own| object_count += usize::from(is_json_object(own)));
+    call.name.ends_with(">>") && object_count < 2
 }
 
 /// The release built the JSON of a whole row with this function.

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_plan::{
-    Catalog, Column, Expr, GroupValue, Output, QualifiedName, QueryPlan, SqlCall, Type,
+    Catalog, Column, Expr, GroupValue, Output, QualifiedName, QueryPlan, SqlCall, Type, Value,
 };
 
 use super::Construct;
 use super::expressions::{
-    format_fingerprint, has_template_text, is_generated, iter_typed_arguments,
+    can_have_value, format_fingerprint, has_template_text, is_generated, iter_typed_arguments,
 };
 use crate::schema::TableFacts;
 
@@ -88,7 +88,9 @@ fn list_collations(catalog: &Catalog, name: &str) -> BTreeMap<[String; 2], BTree
     for plan in catalog.iter_parts(name) {
         for root in plan.iter_expressions() {
             root.visit(&mut |expr| {
-                if let Expr::Compare { comparison, left, right } = expr {
+                if let Expr::Compare { comparison, left, right } = expr
+                    && can_have_value(expr)
+                {
                     let operands = [left, right].map(|own| format_fingerprint(plan, own));
                     collations.entry(operands).or_default().insert(comparison.collation.to_sql());
                 }
@@ -101,7 +103,7 @@ fn list_collations(catalog: &Catalog, name: &str) -> BTreeMap<[String; 2], BTree
 fn describe_call(expr: &Expr) -> Option<&'static str> {
     use Type::{Interval, Time, Timestamp, TimestampTz};
     let Expr::Sql(call) = expr else { return None };
-    let is_text_constant = |own| matches!(own, (&Expr::Literal(..), &Type::Text(_)));
+    let is_text_constant = |own| matches!(own, (&Expr::Literal(Value::Text(_), _), &Type::Text(_)));
     // Only a name that is not built in is qualified.
     if &*call.name == SqlCall::CAST
         && matches!(call.result_type.get_scalar_type(), Interval | Time | Timestamp | TimestampTz)
@@ -112,9 +114,9 @@ fn describe_call(expr: &Expr) -> Option<&'static str> {
     if has_template_text(call, ".") && has_template_text(call, ")::character varying") {
         return Some("the overload of a function for a varchar");
     }
-    (call.argument_types.iter().any(Type::is_citext)
+    (call.argument_types.iter().any(|own| own.is_citext() || matches!(own, Type::Char(_)))
         && iter_typed_arguments(call).any(is_text_constant))
-    .then_some("a subquery's text beside a citext")
+    .then_some("a subquery's text beside a citext or a char(n)")
 }
 
 /// The column of a table that `expr` consists of, also through the parent of a derived `plan`.
