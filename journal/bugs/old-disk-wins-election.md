@@ -1,11 +1,24 @@
-# A database server with an old disk can win an election
+# Nodes served a database server that had won an election with an old disk
 
 **Found by** a fault test, which lost a confirmed commit ([local clusters](../local-clusters.md)).
 
-**Cause.** Patroni trusts the disk that it finds, and then rewinds the servers that have the commit.
+**Cause.** Patroni trusts the disk that it finds, and then rewinds the servers that have the commit. Nodes rebuilt their
+views from it, so `current` lists lost confirmed rows, and new writes contested the later replays.
 
-**Fix.** None, and none was built. Muster takes no part in the election, so a node could only refuse to serve afterwards.
-To devices it is a restore: those with lost writes wait and raise the alert, and replay after `muster restore`.
+**Fix.** A node keeps its last released position and a released clock mark, in memory and in its `data_directory`. It
+compares them with each new epoch before it pushes or releases anything, and records a loss in `muster.detected_restores`
+for the other nodes. With standbys, they then answer no subscription and run no write until `muster restore`. A single
+server has no election, so its other devices continue as before. The record also puts generated keys in doubt there.
 
-**Test.** `a_primary_with_an_old_disk_is_not_served_without_the_confirmed_writes`, which is expected to fail. It restarts
-the primary with an old disk, and runs no Patroni.
+**Tried.** A device as the witness: its receipt is signed, but a copy for testing has the same secret, so one tablet that
+had written to a copy could stop the original. The position alone is not enough, because a second recovery ends beyond
+it. Ending the change stream would have been simpler, but devices would not learn why they wait.
+
+**Open.** If every node has lost its disk too, the shard equals one that crashed at the time of the old disk, and must be
+served. For the same reason an empty node serves until one that remembers connects.
+
+**Cost.** With standbys, a physical restore makes the whole shard wait for its declaration. Each node runs one more
+statement per second, and writes under 100 bytes without an fsync up to 50 times a second. Neither was timed.
+
+**Tests.** `old_primary_disk.rs`, which promotes a standby with an old disk by hand and runs no Patroni, and
+`crash_hides_undeclared_restore.py`. `an_old_disk_is_not_served_if_every_node_has_lost_its_disk` is expected to fail.

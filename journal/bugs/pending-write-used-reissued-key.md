@@ -14,8 +14,10 @@ for writes of the epoch that first issued it, because two restores can lose two 
 For a device of 5416902, the node stores the epoch of `Hello` in `muster.backlog_epochs` before the first checkpoint.
 
 **Tried.** That device sends no position within its epoch. Until the declaration, a physical restore and a crash that lost
-nothing therefore look the same, and rejecting in both would reject valid writes after each failover
-(`released_device_uses_reissued_key_before_declaration.py`, which is expected to fail).
+nothing therefore look the same, and rejecting in both would reject valid writes after each failover. A node's
+[own record of what it has served](old-disk-wins-election.md) tells them apart
+(`released_device_uses_reissued_key_before_declaration.py`). Without any such node, nothing does
+(`released_device_uses_reissued_key_on_empty_node.py`, which is expected to fail).
 
 **Cost.** Two columns per stored write. A write to a replayed row is reported, and not applied, if PostgreSQL restarted
 between the insert and the write.

@@ -8,7 +8,7 @@ from invoice_support import MUTATIONS, OTHER_INVOICE_SQL, QUERIES, SCHEMA
 from operator_support import list_rejection_codes
 
 
-def check(cluster, has_trigger):
+def check(cluster, has_trigger, stop_modes=("fast",)):
     node = cluster.start(SCHEMA, QUERIES, MUTATIONS)
     device = cluster.open_device("invoices")
     # No mark may follow the insert, as none does in a node's last half second.
@@ -18,8 +18,9 @@ def check(cluster, has_trigger):
     node.stop()
     device.set_online(False)
     device.run_mutation("charge_invoice", id=invoice_id, amount=500)
-    cluster.database.stop()
-    cluster.database.start()
+    for mode in stop_modes:
+        cluster.database.stop(mode)
+        cluster.database.start()
     cluster.run_sql(OTHER_INVOICE_SQL)
     if has_trigger:
         cluster.run_sql("CHECKPOINT")
@@ -30,4 +31,5 @@ def check(cluster, has_trigger):
     require_promise(not codes, f"a valid write is rejected without a restore: {codes}")
 
 
-run_reproducer(check, known_failure="a valid write is rejected without a restore")
+if __name__ == "__main__":
+    run_reproducer(check)

@@ -5,7 +5,7 @@ Control: the restored server makes no checkpoint before the node starts.
 
 from harness import run_command, run_reproducer
 from invoice_support import MUTATIONS, OTHER_INVOICE_SQL, QUERIES, SCHEMA, require_other_total
-from operator_support import restore_base_backup
+from operator_support import restore_base_backup, wipe_node
 
 
 def check(cluster, has_trigger):
@@ -18,8 +18,8 @@ def check(cluster, has_trigger):
     device = cluster.open_device("invoices")
     device.set_online(False)
     device.run_mutation("charge_invoice", id=1, amount=500)
+    wipe_node(cluster)
     node = cluster.nodes.pop()
-    node.stop()
     restore_base_backup(cluster, backup_directory, is_declared=False)
     cluster.run_sql(f"{OTHER_INVOICE_SQL}; SELECT pg_switch_wal()")
     if has_trigger:

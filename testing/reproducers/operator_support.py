@@ -36,6 +36,21 @@ def restore_base_backup(cluster, backup_directory, is_declared=True):
         node.start()
 
 
+def wait_for_saved_history(cluster):
+    """Returns when the first node's disk has a position and a clock mark that are later than the call."""
+    path = cluster.nodes[0].directory / "cache" / "released-history"
+    for _ in range(4 * path.exists()):
+        sql = "SELECT max(marked_at) FROM muster.clock_marks"
+        content, marked_at = path.read_bytes(), cluster.run_sql(sql)
+        wait_until(lambda: path.read_bytes() != content and cluster.run_sql(sql) != marked_at, "the node saves its history")  # noqa: B023
+
+
+def wipe_node(cluster):
+    """Stops the first node, and empties its disk."""
+    cluster.nodes[0].stop()
+    shutil.rmtree(cluster.nodes[0].directory / "cache")
+
+
 def wait_for_verdicts(device, timeout_s=30):
     """Waits until every query is current and no write is pending, twice, so that a replay has time to start."""
     for _ in range(2):

@@ -5,12 +5,13 @@ Control: the restore is declared first.
 
 from harness import Device, run_reproducer
 from invoice_support import OTHER_INVOICE_SQL, require_other_total, show_lost_invoice
-from operator_support import restore_base_backup
+from operator_support import restore_base_backup, wipe_node
 
 
-def check(cluster, has_trigger, device_class=Device):
+def check(cluster, has_trigger, device_class=Device, prepare_node=wipe_node):
     device, backup_directory = show_lost_invoice(cluster, device_class)
     device.run_mutation("charge_invoice", id=1, amount=500)
+    prepare_node(cluster)
     restore_base_backup(cluster, backup_directory, is_declared=not has_trigger)
     cluster.run_sql(OTHER_INVOICE_SQL)
     device.set_online(True)

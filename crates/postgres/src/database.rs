@@ -21,7 +21,7 @@ use crate::pool::{DatabaseSession, Primary};
 use crate::push::{Pusher, read_key_count_max};
 use crate::schema::read_database_id;
 use crate::settings::{Topology, check_initial_settings, check_standby_settings};
-use crate::stream::{ChangeStream, Relay};
+use crate::stream::{ChangeStream, HistoryMonitor, Relay, ReleasedHistory};
 use crate::{Error, Options, PushOutcome, PushRequest, SetDatabase, migrate};
 
 #[derive(Clone, Debug, Default)]
@@ -44,6 +44,8 @@ struct Inner {
     connector: Arc<Connector>,
     primary: watch::Receiver<Primary>,
     deployments: Arc<Deployments>,
+    history: Arc<HistoryMonitor>,
+    topology: Topology,
     stream: ChangeStream,
     fetcher: Fetcher,
     sets: SetDatabase,
@@ -60,14 +62,18 @@ impl Database {
         let address = options.relay_address.unwrap_or((candidate.connection.local_ip, 0).into());
         let relay = if options.has_relay { Some(Relay::bind(address).await?) } else { None };
         let client = &mut candidate.connection.client;
-        check_initial_settings(client, Topology::new(&connector, &options)).await?;
+        let topology = Topology::new(&connector, &options);
+        check_initial_settings(client, topology).await?;
         check_standby_settings(&connector, &candidate.endpoint).await?;
         migrate(client).await?;
         let deployments = Arc::new(Deployments::default());
         deployments.refresh(client).await?;
         let database_id = read_database_id(client).await?;
         let key_count_max = read_key_count_max(client).await?;
-        let epoch = DatabaseSession::new(candidate.connection, "").await?.epoch;
+        let session = DatabaseSession::new(candidate.connection, "").await?;
+        let epoch = session.epoch;
+        let history = Arc::new(HistoryMonitor::new(database_id, options.released_history));
+        history.check_primary(session.get_client(), epoch).await?;
         let (primary_sender, primary) = watch::channel(Primary {
             endpoint: candidate.endpoint,
             database_id,
@@ -80,6 +86,7 @@ impl Database {
             relay,
             primary_sender,
             deployments.clone(),
+            history.clone(),
         );
         let fetcher = Fetcher::new(
             connector.clone(),
@@ -100,8 +107,18 @@ impl Database {
             &options,
             key_count_max,
         );
-        let inner =
-            Inner { connector, primary, deployments, stream, fetcher, sets, evaluator, pusher };
+        let inner = Inner {
+            connector,
+            primary,
+            deployments,
+            history,
+            topology,
+            stream,
+            fetcher,
+            sets,
+            evaluator,
+            pusher,
+        };
         Ok((Self { inner: Arc::new(inner) }, events))
     }
 
@@ -142,6 +159,22 @@ impl Database {
     /// or has only just got one. Pushes wait meanwhile.
     pub fn is_failing_over(&self) -> bool {
         self.inner.stream.get_handle().is_failing_over()
+    }
+
+    /// The value of [`Options::released_history`] for the node's next start.
+    pub fn get_released_history(&self) -> ReleasedHistory {
+        self.inner.history.get_released_history()
+    }
+
+    /// Whether the database lacks commits that some node has released, and no restore is declared.
+    pub fn has_undeclared_restore(&self) -> bool {
+        self.inner.history.get_loss_time().is_some()
+    }
+
+    /// Present while the node must serve no rows and run no write, because an election may have lost
+    /// commits without an operator's knowledge. A declaration after these Unix microseconds ends that.
+    pub fn get_hold_time(&self) -> Option<i64> {
+        self.inner.history.get_loss_time().filter(|_| self.inner.topology.has_standbys())
     }
 
     /// Commits a transaction that the stream carries.

@@ -36,5 +36,6 @@ pub use schema::{
 };
 pub use semaphore_map::SemaphoreMap;
 pub use sets::{Claims, RowSelection, SetDatabase, SetScan, SnapshotRecord, SnapshotUpdate};
+pub use stream::ReleasedHistory;
 pub use tokio_postgres::Client;
 pub use uninstall::uninstall;

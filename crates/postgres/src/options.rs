@@ -59,6 +59,8 @@ pub struct Options {
     pub relay_address: Option<SocketAddr>,
     /// Another node's replication slot is dropped after it has been unused for this long.
     pub abandoned_slot_timeout: Duration,
+    /// What this node had released before its restart.
+    pub released_history: Option<crate::ReleasedHistory>,
     #[cfg(feature = "test-faults")]
     pub faults: Faults,
 }
@@ -87,6 +89,7 @@ impl Options {
             has_relay: true,
             relay_address: None,
             abandoned_slot_timeout: Duration::from_secs(120),
+            released_history: None,
             #[cfg(feature = "test-faults")]
             faults: Faults::default(),
         }

@@ -51,6 +51,10 @@ impl Topology {
     pub fn new(connector: &Connector, options: &Options) -> Self {
         Self { host_count: connector.endpoints.len(), durability: options.durability }
     }
+
+    pub fn has_standbys(self) -> bool {
+        self.host_count > 1 || self.durability == Durability::SynchronousStandby
+    }
 }
 
 /// The kind of replication slot that is safe on a server.

@@ -22,6 +22,7 @@ use crate::outgoing::{report_waiting, write_frames};
 use crate::partitions::{Command, SessionStart};
 use crate::placement::Role;
 use crate::pushes::PushQueue;
+use crate::released_history::check_hold;
 use crate::session::{Session, SessionQueues, lock};
 use crate::sets::{SetInput, send_sets};
 use crate::transport::{Disconnect, FRAME_SIZE_MAX, Reader, Writer};
@@ -169,9 +170,11 @@ impl Connection {
             .filter(|&epoch| epoch != 0)
             .inspect(|&epoch| _ = session.known_epoch.set(epoch));
         lock(&session.hint).route = route.clone();
+        session.is_held.store(node.database.get_hold_time().is_some(), Ordering::Relaxed);
         node.sessions.insert(&session, node.config.limits.subject_connection_count_max)?;
         node.metrics.sessions.inc();
         let connection = Self { node: node.clone(), session: session.clone(), hello_received_at };
+        check_hold(node, &session)?;
         if let (Some(shards), Some(shard_key)) = (&node.shards, &session.shard_key) {
             let subject = session.token.load().subject.clone();
             if shards.acquire_device(&subject, device_id, shard_key).await?.has_lost_writes {
@@ -310,6 +313,7 @@ impl Connection {
             };
             drop(open);
             match result {
+                Ok(_) if self.session.is_held.load(Ordering::Relaxed) => {}
                 Ok(bound) => bound_subscriptions.push(bound),
                 Err(error) => {
                     self.session.send_message(ServerMessage::SubscriptionError { id, error });

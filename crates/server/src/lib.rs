@@ -34,6 +34,7 @@ mod push_binding;
 mod pushes;
 mod receipts;
 mod registry;
+mod released_history;
 mod requests;
 mod session;
 mod sets;

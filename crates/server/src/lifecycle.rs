@@ -19,6 +19,7 @@ use crate::listener::{accept_connections, bind_listener};
 use crate::node::Node;
 use crate::placement::{exchange_censuses, update_routes};
 use crate::registry::{Registry, register_node, unregister_node};
+use crate::released_history::{close_outdated_sessions, save_history_periodically};
 use crate::requests::answer_requests;
 use crate::sets::{SetStorage, run_sets};
 use crate::shards::close_fenced_sessions;
@@ -62,10 +63,13 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         let scheme = if tls.is_some() { "wss" } else { "ws" };
         let url = config.public_url.clone().unwrap_or_else(|| format!("{scheme}://{address}"));
         let node = Arc::new(Node::new(config, url, verifier, set_storage, database));
-        let sharded_node = node.shards.is_some().then(|| node.clone());
+        let own_node = node.clone();
         let mut stream =
             stream_runtime.spawn(node.partitions.follow_stream(events, move |event| {
-                sharded_node.iter().for_each(|node| close_fenced_sessions(&node.sessions, event));
+                close_outdated_sessions(&own_node, event);
+                if own_node.shards.is_some() {
+                    close_fenced_sessions(&own_node.sessions, event);
+                }
             }));
         let mut registry = tokio::select! {
             registry = retry_until_available(|| Registry::load(&node)) => registry?,
@@ -74,6 +78,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         let _ = node_cell.set(node.clone());
         tasks.spawn(accept_connections(node.clone(), listener, tls));
         tasks.spawn(supervise_sessions(node.clone()));
+        tasks.spawn(save_history_periodically(node.clone()));
         tasks.spawn(run_sets(node.clone()));
         tasks.spawn(supervise_memory(node.clone()));
         tasks.spawn(exchange_censuses(node.clone()));

@@ -25,6 +25,7 @@ use crate::partitions::Partitions;
 use crate::placement::{Directory, Router};
 use crate::receipts::ReceiptKey;
 use crate::registry::{NodeStatus, Revocations};
+use crate::released_history::{check_hold, read_history};
 use crate::session::{Session, SessionTable, lock};
 use crate::sets::{SetStorage, Sets};
 use crate::shards::Shards;
@@ -62,6 +63,7 @@ pub(crate) struct Node {
     /// The rows of `muster.database_ids`.
     pub database_ids: ArcSwap<Vec<Uuid>>,
     pub receipt_key: ArcSwap<ReceiptKey>,
+    /// A loaded dump counts too.
     pub has_declared_restore: AtomicBool,
     pub router: Mutex<Router>,
     pub shards: Option<Shards>,
@@ -155,6 +157,7 @@ impl Node {
         options.has_set_based_pushes = config.limits.set_based_pushes;
         options.has_relay = config.limits.relay;
         options.durability = config.durability;
+        options.released_history = read_history(config);
         options.relay_address = config.relay_listen;
         options.push_connection_count = config.limits.push_connection_count;
         #[cfg(feature = "test-faults")]
@@ -286,6 +289,7 @@ impl Node {
         if self.is_stream_lost() {
             return Err(self.refuse_with_urls(&token, ErrorCode::StreamLost, STREAM_LOST));
         }
+        check_hold(self, session)?;
         if self.are_revocations_outdated() {
             return Err(self.refuse_with_urls(&token, ErrorCode::Unavailable, REVOCATIONS_UNKNOWN));
         }

@@ -145,7 +145,7 @@ impl<'a> Registry<'a> {
             ARRAY(SELECT id FROM muster.catalogs WHERE retired_deployment = deployment ORDER BY id),
             ARRAY(SELECT id FROM muster.database_ids), (SELECT secret FROM muster.hash_secret),
             (SELECT md5(concat(string_agg(own::text, '' ORDER BY id))) FROM muster.definitions AS own),
-            EXISTS (SELECT FROM muster.restores)");
+            EXISTS (SELECT FROM muster.restores) OR EXISTS (SELECT FROM muster.clock_marks WHERE NOT xmin = own_xid)");
         let started_at = Instant::now();
         let state = control.query(&sql, &[]).await?.remove(0);
         self.node.database_ids.store(Arc::new(state.get(2)));

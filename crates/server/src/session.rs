@@ -1,6 +1,6 @@
 //! The state of authenticated connections that other tasks read.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Instant;
 
@@ -45,6 +45,8 @@ pub(crate) struct Session {
     pub streams: Vec<StreamState>,
     /// The epoch of the device's last checkpoint when it connected.
     pub known_epoch: OnceLock<u64>,
+    /// It opened while the node waited for the declaration of a restore, so no subscription is answered.
+    pub is_held: AtomicBool,
     /// That of the device's first replay in this session.
     pub lost_after_us: OnceLock<i64>,
     pub effects: SessionEffects,
@@ -98,6 +100,7 @@ impl Session {
             opened_at: Instant::now(),
             streams,
             known_epoch: OnceLock::new(),
+            is_held: false.into(),
             lost_after_us: OnceLock::new(),
             effects: SessionEffects::default(),
             subscriptions: Mutex::default(),

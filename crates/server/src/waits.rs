@@ -1,5 +1,6 @@
 //! Tells operators about the writes that wait: in the log, in `muster.waits` and in a metric.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use muster_plan::JsonObject;
@@ -30,6 +31,7 @@ pub(crate) fn count_blocked_devices(node: &Node) -> (usize, usize) {
     let (mut restore_count, mut other_count) = (0, 0);
     for session in node.sessions.list_sessions() {
         match lock(&session.blocked_write).as_ref() {
+            _ if session.is_held.load(Ordering::Relaxed) => restore_count += 1,
             Some(blocked) if blocked.retried_at.elapsed() >= WAIT_TIMEOUT => {}
             Some(blocked) if blocked.wait.code == "restore_not_declared" => restore_count += 1,
             Some(_) => other_count += 1,

@@ -247,7 +247,7 @@ fn declaration_revokes_again_and_a_replay_keeps_the_claims_of_its_time() {
     };
     wait_for_refusal(&cluster, "before.store");
     cluster.restore_database();
-    // A node that was running remembers the revocation, and one with an empty disk cannot.
+    // A node that was running remembers the revocation, and one with an empty disk needs its record.
     devices[0].restart(true);
     devices[0].wait_until_blocked("restore_not_declared");
     let epoch = cluster.run_sql("SELECT muster.get_epoch()");
@@ -255,6 +255,8 @@ fn declaration_revokes_again_and_a_replay_keeps_the_claims_of_its_time() {
         format!("SELECT count(*) FROM muster.clock_marks WHERE epoch = {epoch} AND NOT is_start");
     wait_until("the node has read the restored database", || cluster.run_sql(&sql) == "1");
     wait_for_refusal(&cluster, "after.store");
+    cluster.nodes[0].process.kill().unwrap();
+    cluster.run_sql("DELETE FROM muster.lost_revocations");
     cluster.nodes[0].restart_empty();
     devices[1].restart(true);
     devices[1].wait_until_blocked("restore_not_declared");

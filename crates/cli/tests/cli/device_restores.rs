@@ -137,27 +137,6 @@ fn a_running_node_does_not_follow_a_server_that_gets_another_database() {
     assert_eq!(cluster.run_sql("SELECT count(*) FROM notes"), "0");
 }
 
-/// Open bug. The restart with an old disk stands for that server winning Patroni's election.
-#[test]
-#[should_panic(expected = "a confirmed write is missing")]
-fn a_primary_with_an_old_disk_is_not_served_without_the_confirmed_writes() {
-    let mut cluster = Cluster::start(1);
-    let mut device = cluster.start_device(1, &[NOTES]);
-    cluster.database.get_process().save_disk().unwrap();
-    device.create_note(1, 1, "Confirmed");
-    cluster.wait_until_settled(&mut device);
-    cluster.restore_database();
-    cluster.nodes[0].restart_empty();
-    let options = DeviceOptions {
-        store_path: cluster.get_path("other.store"),
-        ..cluster.get_device_options(1)
-    };
-    let mut other = DeviceProcess::start(options);
-    other.subscribe(NOTES, json!({}));
-    cluster.wait_until_settled(&mut other);
-    assert_eq!(other.get_numbers(NOTES), [1], "a confirmed write is missing");
-}
-
 #[test]
 fn a_tablet_and_its_clone_apply_shared_writes_once_and_their_own_writes_too() {
     let cluster = Cluster::start(1);

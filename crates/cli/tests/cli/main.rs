@@ -34,6 +34,7 @@ mod node_placement;
 mod node_upgrades;
 mod node_warm_views;
 mod non_interference;
+mod old_primary_disk;
 mod query_form_benchmark;
 mod release_upgrade;
 mod replay_effects;

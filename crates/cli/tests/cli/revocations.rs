@@ -71,6 +71,23 @@ fn undone_revocation_that_a_restore_brings_back_erases_no_write() {
     cluster.wait_for_sql("SELECT body FROM notes", "Replayed");
 }
 
+#[test]
+fn node_with_an_empty_disk_learns_a_lost_revocation_from_another_node() {
+    let mut cluster = Cluster::start(1);
+    cluster.database.get_process().save_disk().unwrap();
+    cluster.run_command(&["revoke", "--subject", SUBJECT]);
+    wait_for_refusal(&cluster, Some(ErrorCode::Revoked));
+    cluster.restore_database();
+    cluster.wait_for_sql(
+        "SELECT count(*) FROM muster.nodes WHERE renewed_at > pg_postmaster_start_time() + '1 s'",
+        "1",
+    );
+    cluster.nodes[0].restart_empty();
+    assert_eq!(read_refusal(&cluster), Some(ErrorCode::Revoked));
+    cluster.declare_restore();
+    wait_for_refusal(&cluster, None);
+}
+
 /// Open bug: to a node without a record, a physical restore looks like a crash recovery.
 #[test]
 #[should_panic(expected = "the node serves a revoked subject")]

@@ -261,7 +261,7 @@ $$;
 
 -- For a write whose device had seen `known_epoch` up to `known_lsn`: a time up to which this database has
 -- the history that the device saw, or NULL if no restore has come since. A restore that is not declared
--- shows in a loaded dump, or in a later epoch that begins before `known_lsn`.
+-- shows in a loaded dump, a missing epoch, a later epoch that begins before `known_lsn`, or a node's record.
 CREATE OR REPLACE FUNCTION muster.find_known_time(known_epoch bigint, known_lsn numeric) RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
     known_at_us bigint := coalesce(
@@ -273,8 +273,10 @@ BEGIN
     WHERE NOT is_start AND muster.get_microseconds(marked_at) <= known_at_us ORDER BY marked_at DESC LIMIT 1;
     RETURN CASE WHEN last_mark.epochs_id <> 'muster.epochs'::regclass OR NOT last_mark.xmin = last_mark.own_xid
         OR known_lsn IS NULL AND last_mark.epoch <> known_epoch
+        OR muster.get_epoch_time(known_epoch) IS NOT NULL AND NOT EXISTS (SELECT FROM muster.clock_marks WHERE epoch = known_epoch)
+        OR EXISTS (SELECT FROM muster.detected_restores WHERE epoch = known_epoch)
         OR known_lsn > least(muster.get_start_lsn(), (
             SELECT min(start_lsn) FROM muster.clock_marks WHERE muster.get_microseconds(marked_at) > known_at_us)) - '0/0'
-        OR EXISTS (SELECT FROM muster.restores WHERE muster.get_microseconds(declared_at) > known_at_us)
+        OR muster.is_restore_declared(known_at_us)
     THEN known_at_us END;
 END $$;

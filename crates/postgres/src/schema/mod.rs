@@ -206,7 +206,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
             "GRANT INSERT, UPDATE, DELETE ON muster.write_effects, muster.stream_origins, \
              muster.waits, muster.backlog_epochs TO {role}"
         ),
-        format!("GRANT INSERT ON muster.rejections TO {role}"),
+        format!("GRANT INSERT ON muster.rejections, muster.lost_revocations TO {role}"),
         format!(
             "GRANT INSERT, UPDATE ON muster.replayed_rows, \
              muster.replayed_assignments TO {role}"

@@ -10,6 +10,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::barrier::LagMeter;
 use super::event::Commit;
+use super::history::HistoryMonitor;
 use super::relay::Relay;
 use crate::adaptation::Deployments;
 use crate::connection::Connector;
@@ -27,6 +28,7 @@ pub(super) struct Context {
     pub barrier_number: watch::Sender<u64>,
     pub primary: watch::Sender<Primary>,
     pub deployments: Arc<Deployments>,
+    pub history: Arc<HistoryMonitor>,
     pub progress: Mutex<Progress>,
     /// An LSN beyond which the node acknowledges nothing until the given time.
     pub held_wal: Mutex<Option<(u64, Instant)>>,

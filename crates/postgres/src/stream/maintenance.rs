@@ -115,6 +115,7 @@ async fn run_round(
     client.batch_execute(END_BLOCKING_SCANS_SQL).await?;
     client.batch_execute(CLOCK_SQL).await?;
     client.batch_execute(RECORD_SQL).await?;
+    context.history.refresh_state(client, session.epoch).await?;
     for _ in 0..REPAIR_COUNT_MAX {
         if !client.query_typed_one(REPAIR_SQL, &[]).await?.get::<_, bool>(0) {
             break;

@@ -13,6 +13,7 @@ mod event;
 mod failover;
 mod failover_slot;
 mod gate;
+mod history;
 mod maintenance;
 mod output;
 mod pgoutput;
@@ -36,6 +37,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::context::{Activity, Context, Progress, Slot};
 pub(crate) use self::failover_slot::drop_standby_slot;
+pub(crate) use self::history::HistoryMonitor;
+pub use self::history::ReleasedHistory;
 use self::output::Output;
 pub(crate) use self::relay::Relay;
 use self::session::Follower;
@@ -99,6 +102,7 @@ impl ChangeStream {
         relay: Option<Relay>,
         primary: watch::Sender<Primary>,
         deployments: Arc<Deployments>,
+        history: Arc<HistoryMonitor>,
     ) -> (Self, mpsc::Receiver<StreamEvent>) {
         let context = Arc::new(Context {
             connector,
@@ -108,6 +112,7 @@ impl ChangeStream {
             barrier_number: watch::Sender::new(0),
             primary,
             deployments,
+            history,
             progress: Mutex::new(Progress::new()),
             held_wal: Mutex::default(),
             activity: Activity::default(),

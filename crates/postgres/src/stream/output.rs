@@ -104,6 +104,7 @@ impl Output {
             Transaction { xid: commit.xid, position, changes, size_bytes, barrier: number };
         self.send(StreamEvent::Transaction(Arc::new(transaction))).await;
         self.position = position;
+        self.context.history.record_release(position);
         self.release_count += 1;
         if let Some(barrier) = barrier {
             self.context.release_lag.lock().unwrap().handle_arrival(barrier);

@@ -57,6 +57,10 @@ impl Follower {
                 fix: "correct the server, or restart the node to serve that database".into(),
             });
         }
+        if control.epoch != context.primary.borrow().epoch {
+            let check = context.history.check_primary(control.get_client(), control.epoch);
+            run_with_timeout("checking the server's history", CONTROL_TIMEOUT, check).await?;
+        }
         let release_count = self.output.release_count;
         let primary = Primary {
             endpoint: candidate.endpoint,

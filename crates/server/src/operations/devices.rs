@@ -64,9 +64,18 @@ pub async fn restore_access(
     subject: &str,
     device_id: Option<Uuid>,
 ) -> Result<bool, ServerError> {
+    // The schema of an earlier version lacks the first table.
     let sql =
-        "DELETE FROM muster.revocations WHERE subject = $1 AND device_id IS NOT DISTINCT FROM $2";
-    Ok(client.execute(sql, &[&subject, &device_id]).await? > 0)
+        "SELECT name FROM unnest('{muster.lost_revocations, muster.revocations}'::text[]) AS name
+        WHERE to_regclass(name) IS NOT NULL OR name = 'muster.revocations'";
+    let mut deleted_count = 0;
+    for row in client.query(sql, &[]).await? {
+        let table: &str = row.get(0);
+        let sql =
+            format!("DELETE FROM {table} WHERE subject = $1 AND device_id IS NOT DISTINCT FROM $2");
+        deleted_count += client.execute(&sql, &[&subject, &device_id]).await?;
+    }
+    Ok(deleted_count > 0)
 }
 
 pub async fn inspect_subject(

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use muster_protocol::{DeviceId, ErrorCode, WireError};
 use serde::{Deserialize, Serialize};
-use tokio_postgres::types::Json;
+use tokio_postgres::types::{Json, Type};
 use uuid::Uuid;
 
 use crate::ServerError;
@@ -13,7 +13,8 @@ use crate::error::create_error;
 /// A text that changes whenever [`Revocations::reload`] could have another result.
 pub(super) const VERSION_SQL: &str = "(
     SELECT concat_ws(' ', count(*), sum(extract(epoch FROM revoked_at)),
-                     (SELECT sum(epoch) FROM muster.epochs), (SELECT max(declared_at) FROM muster.restores))
+                     (SELECT sum(epoch) FROM muster.epochs), (SELECT max(declared_at) FROM muster.restores),
+                     (SELECT sum(revoked_at_us) FROM muster.lost_revocations))
     FROM muster.revocations)";
 
 /// `get_epoch` writes, so it runs only if the epoch is new: the database may be read-only.
@@ -26,8 +27,16 @@ const STATE_SQL: &str = "
            (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores),
            (SELECT coalesce(jsonb_object_agg(epoch, muster.get_microseconds(marked_at)), '{}')
             FROM muster.clock_marks WHERE NOT is_start),
-           to_jsonb(ARRAY(SELECT jsonb_build_array(subject, device_id, muster.get_microseconds(revoked_at))
-                          FROM muster.revocations))";
+           to_jsonb(ARRAY(
+               SELECT jsonb_build_array(subject, device_id, max(revoked_at_us)) FROM (
+                   SELECT * FROM muster.lost_revocations WHERE NOT muster.is_restore_declared(revoked_at_us)
+                   UNION ALL SELECT subject, device_id, muster.get_microseconds(revoked_at) FROM muster.revocations
+               ) AS own GROUP BY subject, device_id))";
+
+const SHARING_SQL: &str = "
+    INSERT INTO muster.lost_revocations
+    SELECT own ->> 0, (own ->> 1)::uuid, (own -> 2)::bigint FROM jsonb_array_elements($1) AS own
+    ORDER BY 1, 2 ON CONFLICT DO NOTHING";
 
 /// The last known revocation of each subject and device.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +79,7 @@ impl Revocations {
     }
 
     /// The database's revocations, and those that it has lost in a restore which is not declared yet.
+    /// It gives the lost ones to the other nodes, which may have an empty or old disk.
     pub(super) async fn reload(&self, control: &ControlConnection) -> Result<Self, ServerError> {
         let state = control.query(STATE_SQL, &[]).await?.remove(0);
         let (epoch, declared_at_us): (i64, Option<i64>) = (state.try_get(0)?, state.try_get(1)?);
@@ -98,6 +108,14 @@ impl Revocations {
                 Some(own) => *own = revocation,
                 None => devices.push(revocation),
             }
+        }
+        let lost = Vec::from_iter(revocations.0.iter().flat_map(|(subject, devices)| {
+            let lost =
+                devices.iter().filter(|own| own.state == State::Active && own.epoch != epoch);
+            lost.map(move |own| (subject, own.device_id, own.revoked_at_us))
+        }));
+        if !lost.is_empty() {
+            control.query(SHARING_SQL, &[(&Json(lost), Type::JSONB)]).await?;
         }
         Ok(revocations)
     }

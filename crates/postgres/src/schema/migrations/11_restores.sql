@@ -100,13 +100,13 @@ SELECT muster.accept_load();
 -- `epochs_id` is the OID of muster.epochs, which a loaded dump changes.
 ALTER TABLE muster.clock_marks ADD start_lsn pg_lsn, ADD marked_lsn pg_lsn, ADD epochs_id oid;
 
--- The end of the WAL from before the server's start. After a start without recovery, the next checkpoint
--- erases that position, and the last mark's stands for it: one that is too low only puts more keys in doubt.
+-- The end of the WAL from before the server's start. muster.epochs is unlogged, so an epoch that it still
+-- has is complete. If an earlier start had the recovery, the last mark stands for its end: a position that
+-- is too low only puts more keys in doubt.
 CREATE FUNCTION muster.get_start_lsn() RETURNS pg_lsn LANGUAGE sql AS $$
     SELECT coalesce(pg_last_wal_replay_lsn(), (
-        SELECT marked_lsn FROM muster.clock_marks
-        WHERE checkpoint_lsn <> redo_lsn AND NOT is_start AND marked_at < pg_postmaster_start_time()
-        ORDER BY marked_at DESC LIMIT 1), checkpoint_lsn)
+        SELECT CASE WHEN epoch NOT IN (SELECT epoch FROM muster.epochs) THEN marked_lsn END FROM muster.clock_marks
+        WHERE NOT is_start AND marked_at < pg_postmaster_start_time() ORDER BY marked_at DESC LIMIT 1), checkpoint_lsn)
     FROM pg_control_checkpoint()
 $$;
 
@@ -264,6 +264,43 @@ CREATE OR REPLACE FUNCTION muster.declare_restore() RETURNS void LANGUAGE sql AS
     -- Another shard may have taken a device over since the backup.
     UPDATE muster.shard_devices SET is_owned = false WHERE is_owned;
 $$;
+
+CREATE FUNCTION muster.is_restore_declared(lost_after_us bigint) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT EXISTS (SELECT FROM muster.restores WHERE muster.get_microseconds(declared_at) > lost_after_us)
+$$;
+
+-- The epochs of which a node has released more than this database has. Each lasted until `known_at_us` or later.
+CREATE TABLE muster.detected_restores (
+    epoch       bigint PRIMARY KEY,
+    known_at_us bigint NOT NULL
+);
+
+-- A node calls it before it serves an epoch, so every epoch that a device knows has a mark. The arguments
+-- are what the node has released, or 0. A loaded dump has other LSNs, and shows by itself.
+CREATE FUNCTION muster.detect_restore(known_epoch bigint, known_lsn pg_lsn, known_marked_lsn pg_lsn, known_marked_at_us bigint)
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    current_epoch bigint := muster.get_epoch();
+BEGIN
+    PERFORM muster.check_node_role();
+    PERFORM muster.mark_clock();
+    INSERT INTO muster.detected_restores AS old
+    SELECT known_epoch, greatest(known_marked_at_us, muster.get_microseconds(marked_at), muster.get_epoch_time(known_epoch))
+    FROM (SELECT) AS one LEFT JOIN muster.clock_marks ON epoch = known_epoch AND NOT is_start
+    WHERE known_epoch NOT IN (0, current_epoch)
+      AND (epoch IS NULL OR marked_lsn < known_marked_lsn OR pg_last_wal_replay_lsn() < known_lsn AND clock_marks.xmin = own_xid)
+      AND (SELECT xmin = own_xid FROM muster.clock_marks WHERE epoch <> current_epoch ORDER BY marked_at DESC LIMIT 1) IS NOT FALSE
+    ON CONFLICT (epoch) DO UPDATE SET known_at_us = greatest(old.known_at_us, excluded.known_at_us);
+END $$;
+
+-- The revocations that a node remembers and a restore has lost. Every node enforces them until the declaration.
+CREATE TABLE muster.lost_revocations (
+    subject       text COLLATE "C" NOT NULL,
+    device_id     uuid,
+    revoked_at_us bigint NOT NULL,
+    UNIQUE NULLS NOT DISTINCT (subject, device_id, revoked_at_us)
+);
+ALTER TABLE muster.lost_revocations REPLICA IDENTITY FULL;
 
 -- A node tells a lost revocation from an undone one by the marks, so each commits with a later mark.
 CREATE FUNCTION muster.mark_revocation() RETURNS trigger LANGUAGE plpgsql
@@ -449,7 +486,8 @@ BEGIN
     LOOP
         EXECUTE format(
             'GRANT SELECT ON muster.accepted_load, muster.sequence_marks, muster.push_marks, muster.load_marks,
-                 muster.replayed_keys, muster.policy_texts TO %1$s;
+                 muster.replayed_keys, muster.policy_texts, muster.detected_restores TO %1$s;
+             GRANT SELECT, INSERT ON muster.lost_revocations TO %1$s;
              GRANT SELECT, INSERT, UPDATE, DELETE
              ON muster.write_effects, muster.stream_origins, muster.waits, muster.backlog_epochs TO %1$s', node_role);
     END LOOP;

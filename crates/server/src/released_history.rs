@@ -1,0 +1,78 @@
+//! Keeps a node's released position through a restart, and holds its sessions while the database lacks that.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use muster_postgres::ReleasedHistory;
+use muster_protocol::{ErrorCode, WireError};
+use muster_stream::StreamEvent;
+
+use crate::Config;
+use crate::error::create_error;
+use crate::node::Node;
+use crate::session::Session;
+
+const SAVE_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+fn get_path(config: &Config) -> Option<PathBuf> {
+    config.data_directory.as_ref().map(|own| own.join("released-history"))
+}
+
+/// A damaged file counts as missing, like one on an empty disk.
+pub(crate) fn read_history(config: &Config) -> Option<ReleasedHistory> {
+    let bytes = std::fs::read(get_path(config)?).ok()?;
+    let (checksum, content) = bytes.split_first_chunk()?;
+    let (history, rest) = postcard::take_from_bytes(content).ok()?;
+    (blake3::hash(&content[..content.len() - rest.len()]) == *checksum).then_some(history)
+}
+
+/// It needs no fsync, because the record that it overwrites is true as well.
+fn write_history(path: &Path, history: ReleasedHistory) -> std::io::Result<()> {
+    let content = postcard::to_extend(&history, Vec::new()).map_err(std::io::Error::other)?;
+    let mut file = std::fs::File::options().create(true).write(true).truncate(false).open(path)?;
+    file.write_all(&[blake3::hash(&content).as_bytes(), &content[..]].concat())
+}
+
+pub(crate) async fn save_history_periodically(node: Arc<Node>) {
+    let Some(path) = get_path(&node.config) else { return };
+    let mut saved = None;
+    loop {
+        tokio::time::sleep(SAVE_INTERVAL).await;
+        let history = node.database.get_released_history();
+        if saved == Some(history) {
+            continue;
+        }
+        let own_path = path.clone();
+        let result = tokio::task::spawn_blocking(move || write_history(&own_path, history)).await;
+        match result.unwrap_or_else(|error| Err(error.into())) {
+            Ok(()) => saved = Some(history),
+            Err(error) => {
+                tracing::warn!(%error, ?path, "cannot save the released position");
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+/// A session that opens during a hold gets no rows, so it ends when a hold begins or ends.
+pub(crate) fn check_hold(node: &Node, session: &Session) -> Result<(), WireError> {
+    if session.is_held.load(Ordering::Relaxed) == node.database.get_hold_time().is_some() {
+        return Ok(());
+    }
+    Err(create_error(ErrorCode::Unavailable, "the database was restored"))
+}
+
+/// Runs before the views get `event`, so no earlier session gets the rows of a server with an old disk.
+pub(crate) fn close_outdated_sessions(node: &Node, event: &StreamEvent) {
+    if matches!(event, StreamEvent::Reset(_) | StreamEvent::Resume(_)) {
+        for session in node.sessions.list_sessions() {
+            if let Err(error) = check_hold(node, &session) {
+                session.close(error.into());
+            }
+        }
+    }
+}

@@ -1,0 +1,15 @@
+"""`undeclared_restore_skips_check_of_reissued_key.py` with a device of the last release, which stores no position with its writes.
+
+The node has an empty disk. Control: the restore is declared first.
+"""
+
+import undeclared_restore_skips_check_of_reissued_key
+from harness import run_reproducer
+from invoice_support import ReleasedDevice
+
+
+def check(cluster, has_trigger):
+    undeclared_restore_skips_check_of_reissued_key.check(cluster, has_trigger, ReleasedDevice)
+
+
+run_reproducer(check, known_failure="the other customer's invoice has a total of 500")
