@@ -1,10 +1,20 @@
-# A rejected write is applied if both the database and the device are restored
+# A rejected write was applied if both the database and the device were restored
 
 **Found by** the review of the manual's caveats, by a model.
 
 **Cause.** Each of the two records of the rejection is lost.
 
-**Fix.** None is possible. The restored device and database equal those of a history in which the write was never
-pushed, and there it must be applied.
+**Fix.** Nodes are a third. Each takes the rejections from the change stream, and keeps the hashes of the last 100,000 in
+its `data_directory`. Once it knows of a restore, it rejects a pushed write with such a hash as `superseded`. A replay is
+exempt, because a second restore can remove its conflict.
 
-**Test.** `rejected_write_stays_rejected_if_the_database_and_the_device_are_restored`, which is expected to fail.
+**Tried.** I first called it impossible, and had overlooked the nodes' disks.
+
+**Open.** With an empty node as well, all three equal those of a history in which the write was never pushed, and there it
+must be applied. Nodes do not exchange their hashes.
+
+**Cost.** Up to 3.2 MB per node on disk, and a background fsync per batch of rejections. A rejection that its device had not
+received before the restore also stays, although the write might succeed now.
+
+**Tests.** `rejected_write_stays_rejected_if_the_database_and_the_device_are_restored`.
+`rejected_write_stays_rejected_if_the_nodes_have_lost_their_disks_too` is expected to fail.

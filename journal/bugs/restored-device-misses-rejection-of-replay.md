@@ -1,14 +1,15 @@
-# A restored device misses the rejection of a replay
+# A restored device missed the rejection of a replay
 
 **Found by** the deterministic simulation, with seed 53018180. The database is restored, a replay is rejected, the
 device is restored to a time before that, and a sign-out or revocation erases its accepted write.
 
-**Cause.** A device ignores a rejection of a write that it no longer has, unless it is replaying that write.
+**Cause.** A device ignored a rejection of a write that it no longer had, unless it was replaying that write.
 
-**Fix.** None.
+**Fix.** The store keeps the id of each write that it has reported, and reports any other such rejection as `lost`. An
+upgraded store knows that only for the writes that it still had at the upgrade, and ignores older ones as before.
 
-**Tried.** I considered reporting every such rejection, and did not build it. The store is the same as after a report
-that the application has dismissed, so each dismissed report would return with every new epoch. A fix needs a record of
-dismissed reports, which existing stores lack.
+**Tried.** Without that record, each dismissed report would return with every new epoch.
 
-**Test.** `restored_device_misses_rejection_of_replay.py`, which is expected to fail.
+**Cost.** One integer per rejection, until its stream expires.
+
+**Test.** `restored_device_misses_rejection_of_replay.py`.

@@ -42,7 +42,7 @@ def wait_for_saved_history(cluster):
     for _ in range(4 * path.exists()):
         sql = "SELECT max(marked_at) FROM muster.clock_marks"
         content, marked_at = path.read_bytes(), cluster.run_sql(sql)
-        wait_until(lambda: path.read_bytes() != content and cluster.run_sql(sql) != marked_at, "the node saves its history")  # noqa: B023
+        wait_until(lambda: path.read_bytes() != content and cluster.run_sql(sql) != marked_at, "the node saves its history")
 
 
 def wipe_node(cluster):

@@ -1,6 +1,6 @@
 """A device that is restored to a time when its write was accepted reports that the write's replay has since been rejected.
 
-It signs out before it connects, which erases the write. Control: it does not sign out.
+It signs out before it connects, which erases the write, so the report has no name. Control: it does not sign out.
 """
 
 import shutil
@@ -31,7 +31,8 @@ def check(cluster, has_trigger):
     cluster.nodes[0].start()
     device.wait_until_settled()
     codes = list_rejection_codes(device)
-    require_promise(codes == [("rename_ticket", "superseded")], f"the write is lost, and the device reports {codes}")
+    require_promise(codes == [("", "lost") if has_trigger else ("rename_ticket", "superseded")],
+                    f"the write is lost, and the device reports {codes}")
 
 
-run_reproducer(check, known_failure="the device reports []")
+run_reproducer(check)

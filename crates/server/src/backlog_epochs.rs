@@ -1,7 +1,5 @@
 //! Records the epoch in which a device made its pending writes, if a restore has come since.
 
-use std::sync::atomic::Ordering;
-
 use muster_protocol::{ErrorCode, StreamState, WireError};
 use tokio_postgres::types::Type;
 use uuid::Uuid;
@@ -13,8 +11,7 @@ use crate::session::Session;
 /// It must precede the session's first checkpoint, after which the device reports another epoch.
 pub(crate) async fn record_backlog_epoch(node: &Node, session: &Session) -> Result<(), WireError> {
     let Some(&epoch) = session.known_epoch.get() else { return Ok(()) };
-    if !(node.has_declared_restore.load(Ordering::Relaxed)
-        || node.database.has_undeclared_restore())
+    if !node.has_known_restore()
         || !session.streams.iter().any(StreamState::has_backlog)
         || node.partitions.get_statistics().position.is_some_and(|own| own.epoch == epoch)
         || node.shards.as_ref().is_some_and(|shards| shards.is_foreign_epoch(epoch))

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use muster_plan::{
-    Catalog, DefinitionId, MutationPlan, Parameter, QueryPlan, Value, bind_parameters, decode_row,
+    Action, Name, QualifiedName, Statement, Catalog, DefinitionId, MutationPlan, Parameter, QueryPlan, Value, bind_parameters, decode_row,
 };
 use muster_postgres::{Adaptations, DefinitionStates, Mutation};
 use muster_protocol::{
@@ -33,6 +33,8 @@ pub(crate) struct Definitions {
     mutation_claims: Vec<Parameter>,
     /// Whether the database records the effect of some mutation.
     pub has_recorded_effects: bool,
+    /// The columns of the primary key of each table into which a mutation inserts a row by its key.
+    pub inserted_keys: HashMap<QualifiedName, Vec<Name>>,
     /// By deployed id: what devices get, and its JSON once one has needed that.
     catalogs: HashMap<DefinitionId, (Arc<Catalog>, OnceLock<Bytes>)>,
     /// By deployed and by adapted id: whether every definition of the catalog is served.
@@ -81,6 +83,11 @@ impl Definitions {
                 definitions.mutations.insert(plan.id, plan.clone());
                 add_claims(&plan.parameters, &mut definitions.mutation_claims);
                 definitions.has_recorded_effects |= crate::effects::has_recorded_effect(plan);
+                let inserts = plan.statements.iter().filter(|own| is_keyed_insert(own));
+                for table in inserts.filter_map(Statement::get_table) {
+                    let names = table.key.iter().map(|&index| table.columns[index].name.clone());
+                    definitions.inserted_keys.insert(table.name.clone(), names.collect());
+                }
             }
         }
         let entries = active.iter().map(|&own| (own.id, (own.clone(), OnceLock::new())));
@@ -234,6 +241,10 @@ impl Definitions {
         let message = format!("definition {} {state}", format_definition_id(id));
         create_error(ErrorCode::UnknownDefinition, message)
     }
+}
+
+pub(crate) fn is_keyed_insert(statement: &Statement) -> bool {
+    statement.action == Action::Insert && statement.has_key()
 }
 
 fn add_claims(parameters: &[Parameter], claims: &mut Vec<Parameter>) {

@@ -15,6 +15,8 @@ use crate::audit::audit_periodically;
 use crate::auth::Verifier;
 use crate::control::retry_until_available;
 use crate::dedicated_runtime::DedicatedRuntime;
+use crate::earlier_rejections::save_rejections;
+use crate::later_deletions::record_deletions;
 use crate::listener::{accept_connections, bind_listener};
 use crate::node::Node;
 use crate::placement::{exchange_censuses, update_routes};
@@ -67,6 +69,10 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         let mut stream =
             stream_runtime.spawn(node.partitions.follow_stream(events, move |event| {
                 close_outdated_sessions(&own_node, event);
+if let muster_stream::StreamEvent::Transaction(transaction) = event {
+own_node.later_deletions.add_transaction(&own_node, transaction);
+own_node.earlier_rejections.add_transaction(transaction);
+}
                 if own_node.shards.is_some() {
                     close_fenced_sessions(&own_node.sessions, event);
                 }
@@ -79,6 +85,8 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         tasks.spawn(accept_connections(node.clone(), listener, tls));
         tasks.spawn(supervise_sessions(node.clone()));
         tasks.spawn(save_history_periodically(node.clone()));
+        tasks.spawn(save_rejections(node.clone()));
+        tasks.spawn(record_deletions(node.clone()));
         tasks.spawn(run_sets(node.clone()));
         tasks.spawn(supervise_memory(node.clone()));
         tasks.spawn(exchange_censuses(node.clone()));

@@ -17,6 +17,8 @@ use crate::auth::{Token, Verifier};
 use crate::claim_readers::ClaimReaderCache;
 use crate::control::{ControlConnection, Durability, retry_until_available};
 use crate::definitions::Definitions;
+use crate::earlier_rejections::EarlierRejections;
+use crate::later_deletions::LaterDeletions;
 use crate::effects::split_receipt;
 use crate::error::{Refusal, create_delayed_error, create_error};
 use crate::frame_store::FrameStore;
@@ -63,8 +65,10 @@ pub(crate) struct Node {
     /// The rows of `muster.database_ids`.
     pub database_ids: ArcSwap<Vec<Uuid>>,
     pub receipt_key: ArcSwap<ReceiptKey>,
-    /// A loaded dump counts too.
+    /// A loaded dump and a detected restore count too.
     pub has_declared_restore: AtomicBool,
+    pub later_deletions: LaterDeletions,
+    pub earlier_rejections: EarlierRejections,
     pub router: Mutex<Router>,
     pub shards: Option<Shards>,
     pub sessions: SessionTable,
@@ -130,6 +134,8 @@ impl Node {
             database_ids: ArcSwap::default(),
             receipt_key: ArcSwap::default(),
             has_declared_restore: false.into(),
+            later_deletions: LaterDeletions::default(),
+            earlier_rejections: EarlierRejections::read_file(&config),
             router: Router::new(url.clone()).into(),
             shards: routing.shard_claim.is_some().then(create_shards),
             transfers: Default::default(),
@@ -165,6 +171,11 @@ impl Node {
             options.faults.skip_deduplication = config.faults.skip_deduplication;
         }
         retry_until_available(|| async { Ok(Database::open(options.clone()).await?) }).await
+    }
+
+    /// Whether the database is known to have been restored at any time.
+    pub fn has_known_restore(&self) -> bool {
+        self.has_declared_restore.load(Ordering::Relaxed) || self.database.has_undeclared_restore()
     }
 
     /// Why the node refuses new sessions, if it does.

@@ -16,6 +16,7 @@ const TABLES_SQL: &str = r#"
     INSERT INTO orders (label) VALUES ('first');
     INSERT INTO options SELECT generate_series(0, 3), 'first';
     INSERT INTO flags SELECT id, id < 2, 'first' FROM generate_series(0, 3) AS id"#;
+const QUERY: &str = "-- name: all_options\n-- access: public\nSELECT id, label FROM options ORDER BY id;";
 const MUTATIONS: &str = "
 -- name: create_order
 -- access: public
@@ -63,7 +64,7 @@ const OPTIONS_SQL: &str = "SELECT string_agg(id || ' ' || label, ', ' ORDER BY i
 pub fn start_with_backup<const COUNT: usize>() -> (Cluster, [DeviceProcess; COUNT]) {
     let mut cluster = Cluster::start(0);
     cluster.run_sql(TABLES_SQL);
-    cluster.deploy_extra_mutations(MUTATIONS);
+    cluster.deploy_extra_definitions(QUERY, MUTATIONS);
     cluster.add_node(|_| {});
     let devices = std::array::from_fn(|index| cluster.start_device(index as u64 + 1, &[]));
     save_backup(&mut cluster);
@@ -281,10 +282,25 @@ fn crash_without_a_loss_puts_no_key_in_doubt() {
     assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 0, 2 a 0, 100 b 1");
 }
 
-/// Open bug: after both restores, nothing has a record of the rejection.
+#[test]
+fn rejected_write_stays_rejected_if_the_database_and_the_device_are_restored() {
+    check_restored_rejection(|node| {
+        let path = node.config.data_directory.as_ref().unwrap().join("rejections");
+        wait_until("the node has saved the rejection", || path.exists());
+        node.process.kill().unwrap();
+        node.process.restart().unwrap();
+        node.wait_until_ready();
+    });
+}
+
+/// Open bug: nothing has a record of the rejection.
 #[test]
 #[should_panic(expected = "a write that was reported as rejected was applied")]
-fn rejected_write_stays_rejected_if_the_database_and_the_device_are_restored() {
+fn rejected_write_stays_rejected_if_the_nodes_have_lost_their_disks_too() {
+    check_restored_rejection(Node::restart_empty);
+}
+
+fn check_restored_rejection(restart_node: impl FnOnce(&mut Node)) {
     let (mut cluster, mut devices) = start_with_backup::<1>();
     devices[0].set_online(false);
     devices[0].mutate("count_order", json!({"id": "1"}));
@@ -300,20 +316,48 @@ fn rejected_write_stays_rejected_if_the_database_and_the_device_are_restored() {
     assert_eq!(devices[0].get_rejections()[0]["code"], "no_row");
     restore_while_offline(&mut cluster, &mut devices);
     cluster.declare_restore();
+    restart_node(&mut cluster.nodes[0]);
     reconnect(&cluster, &mut DeviceProcess::start(options));
     let total = cluster.run_sql("SELECT total FROM orders");
     assert_eq!(total, "0", "a write that was reported as rejected was applied");
 }
 
-/// Open bug: a row that was inserted and deleted since the restore leaves no trace.
+#[test]
+fn replayed_insert_does_not_create_a_row_that_was_inserted_and_deleted_after_the_restore() {
+    let (mut cluster, mut devices) = start_with_backup::<2>();
+    let put_option = |cluster: &Cluster, device: &mut DeviceProcess, id| {
+        write(cluster, device, "put_option", json!({"id": id, "label": "device"}))
+    };
+    write(&cluster, &mut devices[0], "remove_option", json!({"id": 3}));
+    // The insert that follows is in another stream, so its replay has another transaction.
+    devices[0].restart(true);
+    [3, 8, 9, 10, 11].into_iter().for_each(|id| _ = put_option(&cluster, &mut devices[0], id));
+    restore_while_offline(&mut cluster, &mut devices);
+    cluster.declare_restore();
+    cluster.nodes[0].restart_empty();
+    reconnect(&cluster, &mut devices[1]);
+    put_option(&cluster, &mut devices[1], 9);
+    write(&cluster, &mut devices[1], "remove_option", json!({"id": 9}));
+    cluster.run_sql(
+        "INSERT INTO options VALUES (8, 'office'), (10, 'office');
+         DELETE FROM options WHERE id = 8; UPDATE options SET id = 12 WHERE id = 10",
+    );
+    reconnect(&cluster, &mut devices[0]);
+    assert_eq!(cluster.run_sql(OPTIONS_SQL), "0 first, 1 first, 2 first, 3 device, 11 device, 12 office");
+    assert_eq!(list_superseded(&mut devices[0]), ["put_option"; 3]);
+}
+
+/// Open bug: a deletion that no node sees leaves no trace.
 #[test]
 #[should_panic(expected = "the replay has created a deleted row again")]
-fn replayed_insert_does_not_create_a_row_that_was_inserted_and_deleted_after_the_restore() {
+fn replayed_insert_does_not_create_a_row_that_was_deleted_while_no_node_ran() {
     let (mut cluster, mut devices) = start_with_backup::<1>();
     write(&cluster, &mut devices[0], "put_option", json!({"id": 8, "label": "lost"}));
+    cluster.nodes[0].process.kill().unwrap();
     restore_while_offline(&mut cluster, &mut devices);
     cluster.declare_restore();
     cluster.run_sql("INSERT INTO options VALUES (8, 'office'); DELETE FROM options WHERE id = 8");
+    cluster.nodes[0].restart_empty();
     reconnect(&cluster, &mut devices[0]);
     let row_count = cluster.run_sql("SELECT count(*) FROM options WHERE id = 8");
     assert_eq!(row_count, "0", "the replay has created a deleted row again");

@@ -64,6 +64,7 @@ const FORMAT: Format = Format {
         super::earlier_claims::MIGRATION,
         super::damage::MIGRATION,
         super::shown_positions::MIGRATION,
+        super::verdicts::REPORTED_IDS_MIGRATION,
     ],
 };
 
@@ -358,6 +359,8 @@ impl Queue {
                      ORDER BY first_mutation_id DESC LIMIT 1 OFFSET ?)",
                 (expired_id, EXPIRED_STREAM_COUNT_MAX),
             )?;
+            transaction.execute(
+                "DELETE FROM reported_ids WHERE id < (SELECT min(first_mutation_id) FROM streams)", [])?;
             self.plans.clear();
         }
         Ok(transaction.commit()?)

@@ -36,7 +36,7 @@ impl WriteLog {
                     }
                     records.reports.push(report);
                 }
-                None if id > self.verdicts.verified_id && is_loss(rejection) => {
+                None if id > self.verdicts.verified_id && is_loss(rejection) || self.queue.is_unreported(id)? => {
                     lost.push((id, rejection))
                 }
                 _ => {}
@@ -48,6 +48,7 @@ impl WriteLog {
         if !rejected_ids.is_empty() {
             records.dependents = self.dependencies.list_dependents(watermark, &rejected_ids);
         }
+        records.lost_ids = lost.iter().map(|&(id, _)| id).collect();
         records.reports.extend(self.create_loss_report(lost)?);
         let receipts = &self.upload.receipts;
         records.receipts = receipts.iter().filter_map(|own| self.locate_receipt(own)).collect();

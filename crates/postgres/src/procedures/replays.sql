@@ -20,6 +20,91 @@ LANGUAGE sql STABLE RETURN muster.get_microseconds(
      WHERE muster.is_xid_before(row_xid, next_xid)
        AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - next_xid < 2147483648));
 
+-- The 64-bit form of a recent xid.
+CREATE OR REPLACE FUNCTION muster.extend_xid(id xid) RETURNS bigint LANGUAGE sql STRICT
+RETURN pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - age(id);
+
+-- Runs in the subtransaction of an applied replay, and records the xids of the rows that it has inserted.
+-- Those of its inner subtransactions can be told from other writers' only while there are none.
+CREATE OR REPLACE FUNCTION muster.record_transactions(device uuid, latest_us bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    top_id bigint := pg_current_xact_id()::text;
+    first_xid xid;
+    last_xid xid;
+BEGIN
+    INSERT INTO muster.replayed_transactions VALUES (top_id, device, latest_us)
+    ON CONFLICT (id) DO UPDATE SET own_xid = NULL RETURNING xmin INTO first_xid;
+    BEGIN
+        UPDATE muster.replayed_transactions SET own_xid = NULL WHERE id = top_id RETURNING xmin INTO last_xid;
+        RAISE USING ERRCODE = 'MU000';
+    EXCEPTION WHEN SQLSTATE 'MU000' THEN
+        NULL;
+    END;
+    IF EXISTS (SELECT FROM pg_locks JOIN pg_class ON oid = relation
+               WHERE pid IS DISTINCT FROM pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock')
+                 AND relkind = 'r' AND relnamespace <> 'muster'::regnamespace)
+    THEN
+        last_xid := first_xid;
+    END IF;
+    INSERT INTO muster.replayed_transactions
+    SELECT id, device, latest_us, first_xid FROM generate_series(muster.extend_xid(first_xid), muster.extend_xid(last_xid)) AS id
+    WHERE pg_xact_status(id::text::xid8) = 'in progress' AND id::text NOT IN (
+        SELECT transactionid::text FROM pg_locks
+        WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid())
+    ON CONFLICT (id) DO UPDATE SET device_id = device, decided_at_us = latest_us, own_xid = first_xid;
+END $$;
+
+-- A row that a replay has written without recording it is one that its trigger or function has inserted.
+CREATE OR REPLACE FUNCTION muster.record_inserted_row(inserted_id bytea, hashes jsonb, row_xid xid)
+RETURNS void LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    full_xid bigint := muster.extend_xid(row_xid);
+    replay muster.replayed_transactions;
+BEGIN
+    SELECT * INTO replay FROM muster.replayed_transactions WHERE id = full_xid AND xmin = own_xid;
+    IF FOUND AND NOT EXISTS (SELECT FROM muster.replayed_rows WHERE row_id = inserted_id AND age(xmin) <= age(replay.own_xid)) THEN
+        INSERT INTO muster.replayed_rows VALUES (inserted_id, hashes, 0)
+        ON CONFLICT (row_id) DO UPDATE SET value_hashes = hashes, written_by_us = 0, recorded_at_us = excluded.recorded_at_us;
+        INSERT INTO muster.replayed_assignments AS old
+        SELECT inserted_id, name, replay.device_id, false, replay.decided_at_us FROM jsonb_object_keys(hashes) AS name
+        ON CONFLICT (row_id, column_name, device_id, is_increment) DO UPDATE
+        SET decided_at_us = greatest(old.decided_at_us, excluded.decided_at_us);
+    END IF;
+END $$;
+
+-- A node reports the rows that were deleted after a restore, each with its `table`, `key`, `xid` and `epoch`.
+-- The nil device stands for their writers. Returns false, and does nothing, if one is not visible yet.
+CREATE OR REPLACE FUNCTION muster.record_deletions(deletions jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    current_epoch bigint := muster.get_epoch();
+    own record;
+    deleted_id bytea;
+    row_ids bytea[] := '{}';
+BEGIN
+    FOR own IN
+        SELECT "table", key, muster.extend_xid(xid) AS full_xid
+        FROM jsonb_to_recordset(deletions) AS deletion ("table" text, key jsonb, xid xid, epoch bigint) WHERE epoch = current_epoch
+    LOOP
+        IF NOT pg_visible_in_snapshot(own.full_xid::text::xid8, (SELECT pg_current_snapshot())) THEN
+            RETURN false;
+        END IF;
+        BEGIN
+            deleted_id := muster.get_row_id(own.table, own.key);
+        EXCEPTION WHEN data_exception OR integrity_constraint_violation OR invalid_schema_name OR syntax_error_or_access_rule_violation THEN
+            CONTINUE;  -- The table has changed since.
+        END;
+        -- A replay has recorded its own deletions, with their first times.
+        CONTINUE WHEN EXISTS (SELECT FROM muster.replayed_transactions WHERE id = own.full_xid)
+            AND EXISTS (SELECT FROM muster.replayed_rows WHERE row_id = deleted_id);
+        row_ids := row_ids || deleted_id;
+    END LOOP;
+    INSERT INTO muster.replayed_assignments
+    SELECT id, '', '00000000-0000-0000-0000-000000000000'::uuid, false, muster.get_microseconds(now())
+    FROM unnest(row_ids) AS id GROUP BY id ORDER BY id
+    ON CONFLICT (row_id, column_name, device_id, is_increment) DO UPDATE SET decided_at_us = excluded.decided_at_us;
+    RETURN true;
+END $$;
+
 -- Locks `targets`, and returns them with their present state as `old`. Records the hashes of those
 -- that have not changed since before `decided_at_us`.
 CREATE OR REPLACE FUNCTION muster.record_targets(targets jsonb, decided_at_us bigint)
@@ -29,7 +114,7 @@ DECLARE
     recorded jsonb[] := '{}';
 BEGIN
     FOR own IN
-        SELECT target || jsonb_build_object('old', state) AS target, row_id, value_hashes,
+        SELECT target || jsonb_build_object('old', state) AS target, row_id, value_hashes, row_xid,
                muster.find_version_time(row_xid, table_id) AS written_by_us
         FROM jsonb_array_elements(targets) AS target, muster.read_target(target, true) AS state
     LOOP
@@ -39,6 +124,8 @@ BEGIN
             SET value_hashes = excluded.value_hashes, recorded_at_us = excluded.recorded_at_us,
                 written_by_us = CASE old.value_hashes WHEN excluded.value_hashes THEN old.written_by_us
                                 ELSE excluded.written_by_us END;
+        ELSE
+            PERFORM muster.record_inserted_row(own.row_id, own.value_hashes, own.row_xid);
         END IF;
         recorded := recorded || own.target;
     END LOOP;
@@ -101,7 +188,8 @@ BEGIN
             EXISTS (SELECT FROM muster.replayed_assignments AS a
                     WHERE a.row_id = target.row_id AND device_id <> device
                       AND (column_name = name OR column_name = '' AND (target.old IS NULL OR target.new IS NULL))
-                      AND decided_at_us > earliest_us AND NOT (a.is_increment AND w.is_increment))
+                      AND decided_at_us > CASE device_id WHEN '00000000-0000-0000-0000-000000000000' THEN latest_us ELSE earliest_us END
+                      AND NOT (a.is_increment AND w.is_increment))
             OR target.old IS NOT NULL AND NOT is_increment
                AND (known.value_hashes -> name = target.old -> name
                     AND known.written_by_us <= latest_us) IS NOT TRUE);
@@ -264,6 +352,7 @@ BEGIN
                 IF checks -> 'effect' = 'null' THEN
                     PERFORM muster.record_existence(attempt -> 'targets', device, latest_us);
                 END IF;
+                PERFORM muster.record_transactions(device, coalesce(nullif(latest_us, 0), muster.get_microseconds(now())));
                 RETURN NULL;
             END IF;
             RAISE USING ERRCODE = 'MU100';

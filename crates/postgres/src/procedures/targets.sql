@@ -15,6 +15,17 @@ $$;
 CREATE OR REPLACE FUNCTION muster.format_condition(columns jsonb) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN (SELECT coalesce(string_agg(format('%I = %L', key, value), ' AND '), 'true') FROM jsonb_each_text(columns));
 
+CREATE OR REPLACE FUNCTION muster.get_row_id(root regclass, columns jsonb, OUT row_id bytea)
+LANGUAGE plpgsql SET timezone = 'UTC' SET extra_float_digits = 1 SET intervalstyle = 'postgres' AS $$
+BEGIN
+    -- The column's type gives each key one text.
+    EXECUTE (SELECT format('SELECT sha256(convert_to(concat(%L, jsonb_build_array(%s)), ''UTF8''))',
+                           (pg_identify_object('pg_class'::regclass, root, 0)).identity,
+                           string_agg(format('%L::%s', value, format_type(atttypid, atttypmod)), ', ' ORDER BY key))
+             FROM jsonb_each_text(columns) JOIN pg_attribute ON attrelid = root AND attname = key::name)
+    INTO row_id;
+END $$;
+
 -- Everything but `row_id` is NULL if the row does not exist. `version` changes with each update.
 CREATE OR REPLACE FUNCTION muster.read_target(
     target jsonb, needs_lock boolean, OUT row_id bytea, OUT content jsonb, OUT value_hashes jsonb,
@@ -23,12 +34,7 @@ LANGUAGE plpgsql SET timezone = 'UTC' SET extra_float_digits = 1 SET intervalsty
 DECLARE
     root regclass := target ->> 'table';
 BEGIN
-    -- The column's type gives each key one text.
-    EXECUTE (SELECT format('SELECT sha256(convert_to(concat(%L, jsonb_build_array(%s)), ''UTF8''))',
-                           (pg_identify_object('pg_class'::regclass, root, 0)).identity,
-                           string_agg(format('%L::%s', value, format_type(atttypid, atttypmod)), ', ' ORDER BY key))
-             FROM jsonb_each_text(target -> 'key') JOIN pg_attribute ON attrelid = root AND attname = key::name)
-    INTO row_id;
+    row_id := muster.get_row_id(root, target -> 'key');
     EXECUTE format('SELECT to_jsonb(target.*), xmin, tableoid, concat(tableoid, ctid) FROM %s AS target WHERE %s %s',
                    root, muster.format_condition(target -> 'key'),
                    CASE WHEN needs_lock AND target -> 'statement' -> 'needs_lock' IS DISTINCT FROM 'false'

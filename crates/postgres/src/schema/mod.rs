@@ -209,7 +209,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT INSERT ON muster.rejections, muster.lost_revocations TO {role}"),
         format!(
             "GRANT INSERT, UPDATE ON muster.replayed_rows, \
-             muster.replayed_assignments TO {role}"
+             muster.replayed_assignments, muster.replayed_transactions TO {role}"
         ),
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.nodes, muster.view_hints, muster.censuses TO {role}"

@@ -36,7 +36,7 @@ impl World {
         })
     }
 
-    /// One report covers a range of erased writes, which the device has replayed as tombstones.
+    /// One report covers a range of erased writes, which the database has rejected or got as tombstones.
     fn check_loss(&mut self, device: usize, report: &RejectionReport) -> Step {
         let observed = &mut self.devices[device].observed;
         let last_id = report.reason.split(' ').filter_map(|word| word.parse().ok()).next_back();
@@ -49,7 +49,7 @@ impl World {
         {
             let mut decisions = self.primary.iter_all_decisions();
             if decisions.any(|decision| {
-                decision.cursor == write.cursor && decision.verdict == Verdict::Tombstone
+                decision.cursor == write.cursor && matches!(decision.verdict, Verdict::Tombstone | Verdict::Rejected)
             }) {
                 lost_count += 1;
                 if write.reported_at.is_none() {

@@ -18,6 +18,14 @@ ADD recorded_at_us bigint NOT NULL DEFAULT muster.get_microseconds(clock_timesta
 UPDATE muster.replayed_rows
 SET recorded_at_us = coalesce((SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores), 0);
 
+-- The transactions and subtransactions of applied replays. `own_xid` is the row's xmin until a dump is loaded.
+CREATE TABLE muster.replayed_transactions (
+    id            bigint PRIMARY KEY,
+    device_id     uuid NOT NULL,
+    decided_at_us bigint NOT NULL,
+    own_xid       xid
+);
+
 -- Generated keys -----------------------------------------------------------------------------------
 
 -- The sequence had issued the values up to `last_value` by `marked_at`. The last row of an epoch
@@ -487,6 +495,7 @@ BEGIN
         EXECUTE format(
             'GRANT SELECT ON muster.accepted_load, muster.sequence_marks, muster.push_marks, muster.load_marks,
                  muster.replayed_keys, muster.policy_texts, muster.detected_restores TO %1$s;
+             GRANT SELECT, INSERT, UPDATE ON muster.replayed_transactions TO %1$s;
              GRANT SELECT, INSERT ON muster.lost_revocations TO %1$s;
              GRANT SELECT, INSERT, UPDATE, DELETE
              ON muster.write_effects, muster.stream_origins, muster.waits, muster.backlog_epochs TO %1$s', node_role);
