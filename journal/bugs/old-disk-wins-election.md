@@ -18,7 +18,7 @@ it. Ending the change stream would have been simpler, but devices would not lear
 served. For the same reason an empty node serves until one that remembers connects.
 
 **Cost.** With standbys, a physical restore makes the whole shard wait for its declaration. Each node runs one more
-statement per second, and writes under 100 bytes without an fsync up to 50 times a second. Neither was timed.
+statement per second, and writes under 200 bytes without an fsync up to 50 times a second. Neither was timed.
 
 **Tests.** `old_primary_disk.rs`, which promotes a standby with an old disk by hand and runs no Patroni, and
 `crash_hides_undeclared_restore.py`. `an_old_disk_is_not_served_if_every_node_has_lost_its_disk` is expected to fail.

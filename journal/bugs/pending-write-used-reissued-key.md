@@ -19,8 +19,7 @@ nothing therefore look the same, and rejecting in both would reject valid writes
 (`released_device_uses_reissued_key_before_declaration.py`). Without any such node, nothing does
 (`released_device_uses_reissued_key_on_empty_node.py`, which is expected to fail).
 
-**Cost.** Two columns per stored write. A write to a replayed row is reported, and not applied, if PostgreSQL restarted
-between the insert and the write.
+**Cost.** Two columns per stored write.
 
 **Test.** `released_device_uses_reissued_key_after_reconnect.py`,
 `two_restores_that_lose_two_rows_with_one_key_do_not_merge_their_writes`,

@@ -5,11 +5,11 @@ device is restored to a time before that, and a sign-out or revocation erases it
 
 **Cause.** A device ignored a rejection of a write that it no longer had, unless it was replaying that write.
 
-**Fix.** The store keeps the id of each write that it has reported, and reports any other such rejection as `lost`. An
-upgraded store knows that only for the writes that it still had at the upgrade, and ignores older ones as before.
+**Fix.** The store keeps a bit for each write that it has reported, and reports any other such rejection as `lost`. An
+upgraded store knows that only for the writes after its last expired or rejected one, and ignores older ones as before.
 
 **Tried.** Without that record, each dismissed report would return with every new epoch.
 
-**Cost.** One integer per rejection, until its stream expires.
+**Cost.** Up to one bit per write, until its stream expires.
 
 **Test.** `restored_device_misses_rejection_of_replay.py`.

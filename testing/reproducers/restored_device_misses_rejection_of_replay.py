@@ -33,6 +33,12 @@ def check(cluster, has_trigger):
     codes = list_rejection_codes(device)
     require_promise(codes == [("", "lost") if has_trigger else ("rename_ticket", "superseded")],
                     f"the write is lost, and the device reports {codes}")
+    device.send_request("acknowledge_rejection", mutation_id=1)
+    cluster.database.stop()
+    cluster.database.start()
+    device.run_mutation("add_quantity", id=2, amount=1)
+    device.wait_until_settled()
+    require_promise(not device.get_rejections(), "a dismissed report has returned in a new epoch")
 
 
 run_reproducer(check)

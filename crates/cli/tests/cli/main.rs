@@ -39,6 +39,7 @@ mod query_form_benchmark;
 mod release_upgrade;
 mod replay_effects;
 mod replay_histories;
+mod replay_limits;
 mod revocations;
 mod rolling_upgrade;
 mod schema_changes;

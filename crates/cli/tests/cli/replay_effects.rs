@@ -57,7 +57,7 @@ UPDATE flags SET is_open = :is_open WHERE id = :id;
 -- rows: any
 UPDATE flags SET label = :label WHERE is_open;";
 const NOTES: &str = "my_recent_notes";
-const ORDERS_SQL: &str = "SELECT string_agg(concat_ws(' ', id, label, total,
+pub const ORDERS_SQL: &str = "SELECT string_agg(concat_ws(' ', id, label, total,
     (SELECT string_agg(label, '+' ORDER BY label) FROM lines WHERE order_id = orders.id)), ', ' ORDER BY id) FROM orders";
 const OPTIONS_SQL: &str = "SELECT string_agg(id || ' ' || label, ', ' ORDER BY id) FROM options";
 

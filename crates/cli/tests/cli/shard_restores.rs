@@ -119,6 +119,64 @@ fn restored_shard_does_not_repeat_a_write_of_another_shard_before_the_declaratio
     assert_eq!(shards.each_ref().map(list_notes), [[1], [2]]);
 }
 
+#[test]
+fn operator_rejects_a_waiting_replay_once_the_restored_shard_owns_its_device() {
+    let mut shards = start_shards();
+    let mut device = shards[0].start_device(1, &[]);
+    save_backup(&mut shards[0]);
+    device.log_part(1);
+    write_note(&shards[0], &mut device, 2);
+    shards[0].restore_database();
+    shards[0].run_sql("ALTER TABLE part_usage ADD unit text NOT NULL");
+    shards[0].wait_for_sql("SELECT sequence FROM muster.waiting_writes", "1");
+    let id = shards[0].run_sql("SELECT stream_id || ':1' FROM muster.waiting_writes");
+    device.set_online(false);
+    wait_until("the session has ended", || shards[0].nodes[0].read_metric("muster_sessions") == 0.0);
+    shards[0].declare_restore();
+    let rejection = ["reject", "--subject", "technician-1", "--write", &id];
+    assert_contains(&expect_failure(shards[0].try_command(&rejection)), "until the device has connected");
+    device.set_online(true);
+    device.wait_until_blocked("23502");
+    shards[0].run_command(&rejection);
+    connect_to_shard(&shards, &mut device, 0);
+    assert_eq!(list_notes(&shards[0]), [2]);
+    assert_eq!(device.get_rejections()[0]["code"], "rejected_by_operator");
+}
+
+#[test]
+fn fence_that_overlaps_an_assignment_causes_no_false_loss() {
+    let mut shards = start_shards();
+    let mut device = shards[0].start_device(1, &[USAGE]);
+    save_backup(&mut shards[0]);
+    device.log_part(1);
+    shards[0].wait_until_settled(&mut device);
+    device.set_online(false);
+    expect_success(run_shards_command(&shards, &["fence", "3"]));
+    copy_depot(&shards[0], &shards[1]);
+    std::thread::scope(|scope| {
+        let mut assignment = None;
+        let urls = shards.each_ref().map(|own| own.database_url.clone());
+        let run_command = move |action: &[&str]| {
+            run_muster(&[&["shards", "--database-url", &urls[0], "--database-url", &urls[1]], action].concat())
+        };
+        // The assignment stops after it has added the key, and a slow second fence reaches shard 1 then.
+        shards[0].run_with_table_locked("muster.write_effects", || {
+            assignment = Some(scope.spawn(move || run_command(&["assign", "3", "1"])));
+            shards[1].wait_for_sql("SELECT count(*) FROM muster.shard_keys WHERE shard_key = '3'", "1");
+            expect_success(run_muster(&["shards", "--database-url", &shards[1].database_url, "fence", "3"]));
+        });
+        expect_failure(assignment.unwrap().join().unwrap());
+    });
+    expect_success(run_shards_command(&shards, &["assign", "3", "1"]));
+    shards[0].restore_database();
+    shards[0].declare_restore();
+    device.log_part(2);
+    device.set_online(true);
+    shards[1].wait_until_settled(&mut device);
+    assert_eq!(device.get_rejections(), [] as [Json; 0]);
+    assert_eq!(shards[1].run_sql("SELECT count(*) FROM part_usage"), "2");
+}
+
 /// A device changes shard, online or offline, while shards are saved and restored. In the end each
 /// note is on the shard that confirmed it, or on none and reported. Returns the number of reports.
 fn check_history(seed: u64) -> usize {

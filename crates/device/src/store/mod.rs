@@ -10,6 +10,7 @@ mod eviction;
 mod files;
 mod manifests;
 mod queue;
+mod reported_writes;
 mod reserve;
 mod retained;
 mod rewrites;

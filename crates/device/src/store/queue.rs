@@ -64,7 +64,7 @@ const FORMAT: Format = Format {
         super::earlier_claims::MIGRATION,
         super::damage::MIGRATION,
         super::shown_positions::MIGRATION,
-        super::verdicts::REPORTED_IDS_MIGRATION,
+        super::reported_writes::MIGRATION,
     ],
 };
 
@@ -222,7 +222,7 @@ impl Queue {
         let Mutation { id, plan, .. } = mutation;
         let transaction = self.connection.transaction()?;
         if cursor.sequence == 1 {
-            transaction.execute("INSERT INTO streams VALUES (?, ?)", (id, cursor.stream_id.0))?;
+            transaction.execute("INSERT INTO streams (first_mutation_id, id) VALUES (?, ?)", (id, cursor.stream_id.0))?;
         }
         // A stored plan with the same id may lack the predictions.
         if !self.plans.get(&plan.id).is_some_and(|stored| Arc::ptr_eq(stored, plan)) {
@@ -359,8 +359,6 @@ impl Queue {
                      ORDER BY first_mutation_id DESC LIMIT 1 OFFSET ?)",
                 (expired_id, EXPIRED_STREAM_COUNT_MAX),
             )?;
-            transaction.execute(
-                "DELETE FROM reported_ids WHERE id < (SELECT min(first_mutation_id) FROM streams)", [])?;
             self.plans.clear();
         }
         Ok(transaction.commit()?)

@@ -6,6 +6,7 @@ use rusqlite::params;
 
 use super::damage::{hash_bytes, read_verified_bytes, read_verified_texts};
 use super::queue::read_mutations;
+use super::reported_writes::set_reported;
 use super::{Queue, decode_json, encode_json, hash_values};
 use crate::write_log::format_arguments;
 use crate::{Error, JsonObject, MutationId, RejectionReport};
@@ -15,13 +16,6 @@ pub(super) const MIGRATION: &str = "
     ALTER TABLE rejections ADD is_withdrawable INTEGER NOT NULL DEFAULT 0;
     UPDATE rejections SET is_withdrawable = 1
     WHERE code IN ('superseded', 'lost') OR mutation_id IN (SELECT id FROM mutations WHERE is_withdrawable);";
-
-/// Every mutation after `unknown_report_id` whose rejection was reported, also after its dismissal and expiry.
-pub(super) const REPORTED_IDS_MIGRATION: &str = "
-    CREATE TABLE reported_ids (id INTEGER PRIMARY KEY);
-    INSERT INTO reported_ids SELECT id FROM mutations WHERE is_rejected;
-    ALTER TABLE device ADD unknown_report_id INTEGER NOT NULL DEFAULT 0;
-    UPDATE device SET unknown_report_id = coalesce((SELECT min(id) - 1 FROM mutations), decided_id);";
 
 /// A report with more JSON has empty `arguments` while its mutation is stored, because a full disk
 /// has no room for the copy.
@@ -77,7 +71,7 @@ impl Queue {
             execute("UPDATE mutations SET base_id = ?1 - 1 WHERE base_id >= ?1", params![id])?;
         }
         for id in records.reports.iter().map(|own| &own.mutation_id).chain(&records.lost_ids) {
-            execute("INSERT OR IGNORE INTO reported_ids VALUES (?)", params![id])?;
+            set_reported(&transaction, *id, true)?;
         }
         for report in &records.reports {
             let RejectionReport { mutation_id, stream_id, sequence, name, arguments, code, reason } =
@@ -191,12 +185,6 @@ impl Queue {
         )
     }
 
-    /// Whether it is certain that no rejection of mutation `id` was reported.
-    pub fn is_unreported(&self, id: MutationId) -> Result<bool, Error> {
-        let sql = "SELECT ?1 > unknown_report_id AND ?1 NOT IN reported_ids FROM device";
-        Ok(self.connection.prepare_cached(sql)?.query_row([id], |row| row.get(0))?)
-    }
-
     fn load_ids(&self, sql: &str) -> Result<Vec<MutationId>, Error> {
         let mut statement = self.connection.prepare_cached(sql)?;
         let ids = statement.query_map([], |row| row.get(0))?;
@@ -210,10 +198,10 @@ impl Queue {
             "UPDATE mutations SET is_rejected = 0, is_withdrawable = 0 WHERE id = ?",
             "DELETE FROM rejections WHERE mutation_id = ?",
             "DELETE FROM rejected_dependencies WHERE rejected_id = ?",
-            "DELETE FROM reported_ids WHERE id = ?",
         ] {
             transaction.execute(sql, [id])?;
         }
+        set_reported(&transaction, id, false)?;
         Ok(transaction.commit()?)
     }
 

@@ -38,6 +38,7 @@ RETURNS TABLE (key_value text, columns jsonb)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off ROWS 1 AS $$
 DECLARE
     known_at_us bigint := checks -> 'known_at_us';
+    known_epoch bigint := checks -> 'known_epoch';
     source record;
     present record;
     version_time_us bigint;
@@ -63,8 +64,9 @@ BEGIN
                     CONTINUE WHEN (key_value::numeric <= pg_sequence_last_value(source.sequence_id)) IS NOT TRUE;
                 END IF;
                 -- After two restores, devices can have seen different lost rows with one key.
-                SELECT existed_at_us <= known_at_us AND (epoch = (checks -> 'known_epoch')::bigint) IS NOT FALSE INTO is_known
-                FROM muster.replayed_keys WHERE key_id = present.key_id;
+                SELECT existed_at_us <= known_at_us AND (epoch IS NULL OR epoch = known_epoch OR epoch IN (
+                    SELECT earlier_epoch FROM muster.earlier_epochs AS own WHERE own.epoch = known_epoch)) IS NOT FALSE
+                INTO is_known FROM muster.replayed_keys WHERE key_id = present.key_id;
                 CONTINUE WHEN is_known;
                 version_time_us := muster.find_version_time(present.row_xid, present.table_id);
                 IF version_time_us <= known_at_us THEN

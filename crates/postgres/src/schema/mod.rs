@@ -154,6 +154,18 @@ fn create_cleanup_sql(index: usize) -> String {
     statements.collect()
 }
 
+/// Fails after the restore of a backup from before an upgrade.
+pub(crate) async fn require_current_schema(client: &Client) -> Result<(), Error> {
+    let version = read_version(client).await?;
+    if version == MIGRATIONS.len() {
+        return Ok(());
+    }
+    Err(Error::Setting {
+        problem: format!("the muster schema has version {version}, expected {}", MIGRATIONS.len()),
+        fix: "if the database was restored, run muster deploy and muster restore".into(),
+    })
+}
+
 async fn read_version(client: &impl GenericClient) -> Result<usize, Error> {
     // `to_regclass` can answer from a cache that predates the wait for the schema lock.
     let sql = "SELECT FROM pg_tables WHERE schemaname = 'muster' AND tablename = 'migrations'";

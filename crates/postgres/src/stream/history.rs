@@ -21,6 +21,8 @@ pub struct ReleasedHistory {
     position: Position,
     /// A clock mark of that epoch. Unlike `position`, it shows a loss after any number of restarts.
     mark: Mark,
+    /// The epochs that led to it without a restore, newest first, and then zeros.
+    earlier_epochs: [u64; 8],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ struct State {
     /// A mark that is durable once this position is released.
     next_mark: Option<(Position, Mark)>,
     lost_after_us: Option<i64>,
+    /// The primary's epoch has all of `released`.
+    is_continued: bool,
 }
 
 pub(crate) struct HistoryMonitor(Mutex<State>);
@@ -57,9 +61,16 @@ impl HistoryMonitor {
 
     pub(super) fn record_release(&self, position: Position) {
         let state = &mut *self.0.lock().unwrap();
-        if std::mem::replace(&mut state.released.position, position).epoch != position.epoch {
-            state.released.mark = Mark::default();
+        let ReleasedHistory { position: previous, mark, earlier_epochs, .. } = &mut state.released;
+        if previous.epoch != position.epoch {
+            *mark = Mark::default();
+            earlier_epochs.rotate_right(1);
+            earlier_epochs[0] = previous.epoch;
+            if !state.is_continued {
+                earlier_epochs.fill(0);
+            }
         }
+        *previous = position;
         state.next_mark.take_if(|(own, _)| own.epoch != position.epoch);
         if let Some((_, mark)) = state.next_mark.take_if(|(own, _)| own.lsn <= position.lsn) {
             state.released.mark = mark;
@@ -68,12 +79,13 @@ impl HistoryMonitor {
 
     /// Must precede every push and every release in `epoch`.
     pub async fn check_primary(&self, client: &Client, epoch: u64) -> Result<(), Error> {
-        let ReleasedHistory { position, mark, .. } = self.get_released_history();
+        crate::schema::require_current_schema(client).await?;
+        let ReleasedHistory { position, mark, earlier_epochs, .. } = self.get_released_history();
         let (lsn, marked_lsn) = (PgLsn::from(position.lsn), PgLsn::from(mark.lsn));
-        let sql = "SELECT muster.detect_restore($1, $2, $3, $4)";
-        client
-            .execute(sql, &[&position.epoch.cast_signed(), &lsn, &marked_lsn, &mark.time_us])
-            .await?;
+        let (known_epoch, epochs) = (position.epoch.cast_signed(), Vec::from(earlier_epochs.map(u64::cast_signed)));
+        let sql = "SELECT muster.detect_restore($1, $2, $3, $4, $5)";
+        let row = client.query_one(sql, &[&known_epoch, &lsn, &marked_lsn, &mark.time_us, &epochs]).await?;
+        self.0.lock().unwrap().is_continued = row.get(0);
         self.refresh_state(client, epoch).await
     }
 

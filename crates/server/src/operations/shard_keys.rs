@@ -200,7 +200,15 @@ pub async fn assign_shard_key(
         let takeovers =
             list_devices(&clients, source, key).await?.into_iter().map(|(subject, id)| {
                 let shards = &shards;
-                async move { shards.take_ownership(&subject, id, key).await }
+                // The first call can lose to the device's own connection to the target.
+                async move {
+                    if shards.take_ownership(&subject, id, key).await? || shards.take_ownership(&subject, id, key).await? {
+                        return Ok(());
+                    }
+                    Err(ServerError::Operation(format!(
+                        "cannot move device {id}, perhaps because the key {key:?} was fenced again; repeat the assignment"
+                    )))
+                }
             });
         let takeovers =
             futures_util::stream::iter(takeovers).buffer_unordered(TAKEOVER_CONCURRENCY);

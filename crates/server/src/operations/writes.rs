@@ -2,6 +2,7 @@
 
 use muster_postgres::Client;
 use serde::Serialize;
+use tokio_postgres::error::SqlState;
 use uuid::Uuid;
 
 use crate::ServerError;
@@ -71,5 +72,13 @@ pub async fn reject_waiting_write(
         SELECT subject, device_id, stream_id, sequence, 'rejected_by_operator', $4,
                concat($4::text, ' (it waited: ', detail, ')'), mutation, arguments
         FROM waiting JOIN advanced USING (device_id)";
-    Ok(client.execute(sql, &[&subject, &stream_id, &sequence, &reason]).await? > 0)
+    match client.execute(sql, &[&subject, &stream_id, &sequence, &reason]).await {
+        Err(error) if error.code() == Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE) => {
+            Err(ServerError::Operation(
+                "this shard does not own the device, so another may have run the write; assign its key if \
+                 that is fenced, or after a restore wait until the device has connected".into(),
+            ))
+        }
+        result => Ok(result? > 0),
+    }
 }

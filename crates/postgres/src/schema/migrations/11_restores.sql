@@ -283,22 +283,46 @@ CREATE TABLE muster.detected_restores (
     known_at_us bigint NOT NULL
 );
 
+-- A node has served `epoch` after `earlier_epoch`, with no restore between them.
+CREATE TABLE muster.earlier_epochs (
+    epoch         bigint,
+    earlier_epoch bigint,
+    PRIMARY KEY (epoch, earlier_epoch)
+);
+
 -- A node calls it before it serves an epoch, so every epoch that a device knows has a mark. The arguments
 -- are what the node has released, or 0. A loaded dump has other LSNs, and shows by itself.
-CREATE FUNCTION muster.detect_restore(known_epoch bigint, known_lsn pg_lsn, known_marked_lsn pg_lsn, known_marked_at_us bigint)
-RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- `earlier_epochs` led to `known_epoch`, newest first. Returns whether the present epoch continues them.
+CREATE FUNCTION muster.detect_restore(
+    known_epoch bigint, known_lsn pg_lsn, known_marked_lsn pg_lsn, known_marked_at_us bigint, earlier_epochs bigint[])
+RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     current_epoch bigint := muster.get_epoch();
+    served_epochs bigint[] := array_remove(known_epoch || earlier_epochs, 0);
+    known_at_us bigint;
+    is_lost boolean;
+    is_loaded boolean;
 BEGIN
     PERFORM muster.check_node_role();
     PERFORM muster.mark_clock();
-    INSERT INTO muster.detected_restores AS old
-    SELECT known_epoch, greatest(known_marked_at_us, muster.get_microseconds(marked_at), muster.get_epoch_time(known_epoch))
-    FROM (SELECT) AS one LEFT JOIN muster.clock_marks ON epoch = known_epoch AND NOT is_start
-    WHERE known_epoch NOT IN (0, current_epoch)
-      AND (epoch IS NULL OR marked_lsn < known_marked_lsn OR pg_last_wal_replay_lsn() < known_lsn AND clock_marks.xmin = own_xid)
-      AND (SELECT xmin = own_xid FROM muster.clock_marks WHERE epoch <> current_epoch ORDER BY marked_at DESC LIMIT 1) IS NOT FALSE
-    ON CONFLICT (epoch) DO UPDATE SET known_at_us = greatest(old.known_at_us, excluded.known_at_us);
+    IF known_epoch IN (0, current_epoch) THEN
+        RETURN true;
+    END IF;
+    SELECT greatest(known_marked_at_us, muster.get_microseconds(marked_at), muster.get_epoch_time(known_epoch)),
+           epoch IS NULL OR marked_lsn < known_marked_lsn OR pg_last_wal_replay_lsn() < known_lsn AND clock_marks.xmin = own_xid
+    INTO known_at_us, is_lost FROM (SELECT) AS one LEFT JOIN muster.clock_marks ON epoch = known_epoch AND NOT is_start;
+    is_loaded := (SELECT xmin = own_xid FROM muster.clock_marks WHERE epoch <> current_epoch ORDER BY marked_at DESC LIMIT 1) IS FALSE;
+    IF is_lost AND NOT is_loaded THEN
+        INSERT INTO muster.detected_restores AS old VALUES (known_epoch, known_at_us)
+        ON CONFLICT (epoch) DO UPDATE SET known_at_us = greatest(old.known_at_us, excluded.known_at_us);
+    END IF;
+    IF NOT (is_loaded OR muster.is_restore_declared(known_at_us) OR known_epoch IN (SELECT epoch FROM muster.detected_restores)) THEN
+        RETURN true;
+    END IF;
+    INSERT INTO muster.earlier_epochs
+    SELECT served_epochs[index], unnest(served_epochs[index + 1:]) FROM generate_subscripts(served_epochs, 1) AS index
+    ON CONFLICT DO NOTHING;
+    RETURN false;
 END $$;
 
 -- The revocations that a node remembers and a restore has lost. Every node enforces them until the declaration.
@@ -494,7 +518,7 @@ BEGIN
     LOOP
         EXECUTE format(
             'GRANT SELECT ON muster.accepted_load, muster.sequence_marks, muster.push_marks, muster.load_marks,
-                 muster.replayed_keys, muster.policy_texts, muster.detected_restores TO %1$s;
+                 muster.replayed_keys, muster.policy_texts, muster.detected_restores, muster.earlier_epochs TO %1$s;
              GRANT SELECT, INSERT, UPDATE ON muster.replayed_transactions TO %1$s;
              GRANT SELECT, INSERT ON muster.lost_revocations TO %1$s;
              GRANT SELECT, INSERT, UPDATE, DELETE
