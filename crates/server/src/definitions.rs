@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use muster_plan::{
-    Action, Name, QualifiedName, Statement, Catalog, DefinitionId, MutationPlan, Parameter, QueryPlan, Value, bind_parameters, decode_row,
+    Action, Catalog, DefinitionId, MutationPlan, Name, Parameter, QualifiedName, QueryPlan,
+    Statement, Value, bind_parameters, decode_row,
 };
 use muster_postgres::{Adaptations, DefinitionStates, Mutation};
 use muster_protocol::{

@@ -43,7 +43,9 @@ impl State {
             self.queue.push_back(hash);
             self.unsaved_count += 1;
         }
-        if self.queue.len() > REJECTION_COUNT_MAX && let Some(oldest) = self.queue.pop_front() {
+        if self.queue.len() > REJECTION_COUNT_MAX
+            && let Some(oldest) = self.queue.pop_front()
+        {
             self.hashes.remove(&oldest);
         }
     }
@@ -86,7 +88,9 @@ impl EarlierRejections {
                 Value::Uuid(stream_id.0),
                 Value::Int(sequence.cast_signed()),
             ]);
-            if let Mutation::Run { plan, parameters } = mutation && lock(&self.state).hashes.contains(&hash) {
+            if let Mutation::Run { plan, parameters } = mutation
+                && lock(&self.state).hashes.contains(&hash)
+            {
                 *mutation = Mutation::Reject {
                     code: "superseded".to_owned(),
                     reason: "this write was rejected before a restore of the database".to_owned(),
@@ -107,7 +111,9 @@ fn write_hashes(path: &Path, hashes: &[KeyHash], is_appended: bool) -> std::io::
 }
 
 pub(crate) async fn save_rejections(node: Arc<Node>) {
-    let EarlierRejections { path: Some(path), state, has_input } = &node.earlier_rejections else { return };
+    let EarlierRejections { path: Some(path), state, has_input } = &node.earlier_rejections else {
+        return;
+    };
     // `None` while the file may end within a hash.
     let mut saved_count = None;
     loop {

@@ -47,28 +47,38 @@ struct State {
 impl LaterDeletions {
     pub fn add_transaction(&self, node: &Node, transaction: &Transaction) {
         let mut state = lock(&self.state);
-        if self.has_recent_restore.load(Ordering::Relaxed) || node.database.has_undeclared_restore() {
+        if self.has_recent_restore.load(Ordering::Relaxed) || node.database.has_undeclared_restore()
+        {
             state.active_until = Some(Instant::now() + POLL_MARGIN);
         }
         if !state.is_active() {
             return;
         }
-        let (definitions, Transaction { xid, position, .. }) = (node.definitions.load(), transaction);
+        let (definitions, Transaction { xid, position, .. }) =
+            (node.definitions.load(), transaction);
         for change in &transaction.changes {
             let Some(key) = find_deleted_key(&definitions, change) else { continue };
             if state.queue.len() >= QUEUE_LENGTH_MAX {
-                tracing::warn!("over {QUEUE_LENGTH_MAX} deletions are unrecorded; a replay may undo the next");
+                tracing::warn!(
+                    "over {QUEUE_LENGTH_MAX} deletions are unrecorded; a replay may undo the next"
+                );
                 break;
             }
             let table = change.get_table().to_sql();
-            state.queue.push_back(json!({"table": table, "key": key, "xid": xid, "epoch": position.epoch}));
+            state.queue.push_back(
+                json!({"table": table, "key": key, "xid": xid, "epoch": position.epoch}),
+            );
         }
         state.position = *position;
         self.has_input.notify_one();
     }
 
     /// If `request` inserts a row, returns once the deletions that have committed so far are recorded.
-    pub async fn wait_until_recorded(&self, node: &Node, request: &PushRequest) -> Result<(), WireError> {
+    pub async fn wait_until_recorded(
+        &self,
+        node: &Node,
+        request: &PushRequest,
+    ) -> Result<(), WireError> {
         let has_insert = request.mutations.iter().any(|own| {
             matches!(own, Mutation::Run { plan, .. } if plan.statements.iter().any(crate::definitions::is_keyed_insert))
         });
@@ -76,7 +86,11 @@ impl LaterDeletions {
             return Ok(());
         }
         let wait = async {
-            let rows = node.effect_connection.query("SELECT pg_current_wal_insert_lsn()", &[]).await.ok()?;
+            let rows = node
+                .effect_connection
+                .query("SELECT pg_current_wal_insert_lsn()", &[])
+                .await
+                .ok()?;
             let lsn = u64::from(rows[0].get::<_, PgLsn>(0));
             node.database.request_heartbeat();
             // A push for another epoch does not run.
@@ -84,7 +98,9 @@ impl LaterDeletions {
             self.recorded_position.subscribe().wait_for(is_reached).await.ok().map(drop)
         };
         let result = tokio::time::timeout(WAIT_TIMEOUT, wait).await.ok().flatten();
-        result.ok_or_else(|| create_error(ErrorCode::Unavailable, "a replay waits for the change stream"))
+        result.ok_or_else(|| {
+            create_error(ErrorCode::Unavailable, "a replay waits for the change stream")
+        })
     }
 }
 
@@ -98,7 +114,8 @@ impl State {
 fn find_deleted_key(definitions: &Definitions, change: &Change) -> Option<JsonObject> {
     let Change::Row { relation, old: Some(old), new } = change else { return None };
     let key_names = definitions.inserted_keys.get(&relation.name)?;
-    let columns = || relation.columns.iter().enumerate().filter(|(_, (name, _))| key_names.contains(name));
+    let columns =
+        || relation.columns.iter().enumerate().filter(|(_, (name, _))| key_names.contains(name));
     if new.as_ref().is_some_and(|new| columns().all(|(index, _)| new[index] == old[index])) {
         return None;
     }
@@ -122,7 +139,8 @@ pub(crate) async fn record_deletions(node: Arc<Node>) {
             continue;
         }
         let parameters = [(&Json(&batch) as _, Type::JSONB)];
-        match node.effect_connection.query("SELECT muster.record_deletions($1)", &parameters).await {
+        match node.effect_connection.query("SELECT muster.record_deletions($1)", &parameters).await
+        {
             Ok(rows) if rows[0].get(0) => {
                 lock(state).queue.drain(..batch.len());
                 continue;

@@ -69,10 +69,10 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         let mut stream =
             stream_runtime.spawn(node.partitions.follow_stream(events, move |event| {
                 close_outdated_sessions(&own_node, event);
-if let muster_stream::StreamEvent::Transaction(transaction) = event {
-own_node.later_deletions.add_transaction(&own_node, transaction);
-own_node.earlier_rejections.add_transaction(transaction);
-}
+                if let muster_stream::StreamEvent::Transaction(transaction) = event {
+                    own_node.later_deletions.add_transaction(&own_node, transaction);
+                    own_node.earlier_rejections.add_transaction(transaction);
+                }
                 if own_node.shards.is_some() {
                     close_fenced_sessions(&own_node.sessions, event);
                 }

@@ -152,10 +152,14 @@ async fn submit_push<'a>(
     let QueuedPush { push, claim_ranges, own_permit, mut node_permit } = queued;
     let mutation_count = push.mutations.len();
     let mut bound = bind_push(node, session, &push, &mut node_permit);
-    if let Ok((request, _)) = &mut bound && node.has_known_restore() {
+    if let Ok((request, _)) = &mut bound
+        && node.has_known_restore()
+    {
         if push.replay.is_none() {
             node.earlier_rejections.repeat_rejections(request);
-        } else if let Err(error) = Box::pin(node.later_deletions.wait_until_recorded(node, request)).await {
+        } else if let Err(error) =
+            Box::pin(node.later_deletions.wait_until_recorded(node, request)).await
+        {
             bound = Err(error);
         }
     }

@@ -28,8 +28,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let revocations = revocations.transpose()?.unwrap_or_default();
     let mut client = arguments.database.connect_deployed().await?;
     muster_postgres::migrate(&mut client).await?;
-    let added_count = muster_server::declare_restore(&mut client, &revocations).await?;
-    println!("declared a restore; revocations made again: {added_count}");
+    let declaration = muster_server::declare_restore(&mut client, &revocations).await?;
+    println!("declared a restore; revocations made again: {}", declaration.added_count);
+    for own in declaration.undone_retirements {
+        println!(
+            "not retired again, because the backup has deployed it since: {} {}",
+            own.name, own.retired_definition
+        );
+    }
     Ok(())
 }
 

@@ -16,7 +16,8 @@ const TABLES_SQL: &str = r#"
     INSERT INTO orders (label) VALUES ('first');
     INSERT INTO options SELECT generate_series(0, 3), 'first';
     INSERT INTO flags SELECT id, id < 2, 'first' FROM generate_series(0, 3) AS id"#;
-const QUERY: &str = "-- name: all_options\n-- access: public\nSELECT id, label FROM options ORDER BY id;";
+const QUERY: &str =
+    "-- name: all_options\n-- access: public\nSELECT id, label FROM options ORDER BY id;";
 const MUTATIONS: &str = "
 -- name: create_order
 -- access: public
@@ -275,8 +276,8 @@ fn crash_without_a_loss_puts_no_key_in_doubt() {
     write(&cluster, &mut device, "create_order", json!({"label": "a"}));
     device.set_online(false);
     device.mutate("count_order", json!({"id": "100"}));
-    save_backup(&mut cluster);
-    cluster.restore_database();
+    cluster.database.get_process().kill().unwrap();
+    cluster.database.restart();
     cluster.run_sql("SELECT setval('orders_id_seq', 99); INSERT INTO orders (label) VALUES ('b')");
     reconnect(&cluster, &mut device);
     assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 0, 2 a 0, 100 b 1");
@@ -343,7 +344,10 @@ fn replayed_insert_does_not_create_a_row_that_was_inserted_and_deleted_after_the
          DELETE FROM options WHERE id = 8; UPDATE options SET id = 12 WHERE id = 10",
     );
     reconnect(&cluster, &mut devices[0]);
-    assert_eq!(cluster.run_sql(OPTIONS_SQL), "0 first, 1 first, 2 first, 3 device, 11 device, 12 office");
+    assert_eq!(
+        cluster.run_sql(OPTIONS_SQL),
+        "0 first, 1 first, 2 first, 3 device, 11 device, 12 office"
+    );
     assert_eq!(list_superseded(&mut devices[0]), ["put_option"; 3]);
 }
 

@@ -51,13 +51,15 @@ fn writes_name_a_replayed_row_although_postgres_restarted_after_its_insert() {
 fn rows_get_their_first_keys_if_another_writer_took_a_value_between_them() {
     let (mut cluster, mut device) = start_with_list();
     let insert_sql = "INSERT INTO lines (order_id, label) VALUES ($1, $2)";
-    let wait_sql = "WHILE (SELECT is_open FROM flags WHERE id = 3) LOOP PERFORM pg_sleep(0.01); END LOOP";
+    let wait_sql =
+        "WHILE (SELECT is_open FROM flags WHERE id = 3) LOOP PERFORM pg_sleep(0.01); END LOOP";
     replace_insert_line(&cluster, &format!("{insert_sql}; {wait_sql}; {insert_sql}"));
     save_backup(&mut cluster);
     cluster.run_sql("UPDATE flags SET is_open = true WHERE id = 3");
     device.mutate("call_line", json!({"id": "1", "label": "a"}));
     cluster.wait_for_sql("SELECT is_called FROM lines_id_seq", "t");
-    cluster.run_sql("SELECT nextval('lines_id_seq'); UPDATE flags SET is_open = false WHERE id = 3");
+    cluster
+        .run_sql("SELECT nextval('lines_id_seq'); UPDATE flags SET is_open = false WHERE id = 3");
     cluster.wait_until_settled(&mut device);
     let id: u32 = cluster.run_sql("SELECT max(id) FROM lines").parse().unwrap();
     write(&cluster, &mut device, "rename_line", json!({"id": id, "label": "b"}));
@@ -67,13 +69,18 @@ fn rows_get_their_first_keys_if_another_writer_took_a_value_between_them() {
 
 fn check_insert_in_exception_block(has_other_writer: bool) {
     let (mut cluster, mut device) = start_with_list();
-    replace_insert_line(&cluster, "INSERT INTO options VALUES (8, $2); EXCEPTION WHEN unique_violation THEN NULL");
+    replace_insert_line(
+        &cluster,
+        "INSERT INTO options VALUES (8, $2); EXCEPTION WHEN unique_violation THEN NULL",
+    );
     save_backup(&mut cluster);
     write(&cluster, &mut device, "call_line", json!({"id": "1", "label": "a"}));
     write(&cluster, &mut device, "put_option", json!({"id": 8, "label": "b"}));
     restore_and_declare(&mut cluster, &mut device);
     if has_other_writer {
-        cluster.run_with_table_locked("flags IN ROW EXCLUSIVE MODE", || reconnect(&cluster, &mut device));
+        cluster.run_with_table_locked("flags IN ROW EXCLUSIVE MODE", || {
+            reconnect(&cluster, &mut device)
+        });
     }
     assert_no_rejection(&cluster, &mut device);
 }
@@ -116,7 +123,8 @@ fn key_from_a_saved_draft_does_not_name_another_row() {
     let (mut cluster, mut device) = start_with_list();
     cluster.run_sql("INSERT INTO orders (label) VALUES ('lost')");
     restore_and_declare(&mut cluster, &mut device);
-    cluster.run_sql("SELECT setval('orders_id_seq', 1); INSERT INTO orders (label) VALUES ('office')");
+    cluster
+        .run_sql("SELECT setval('orders_id_seq', 1); INSERT INTO orders (label) VALUES ('office')");
     device.mutate("count_order", json!({"id": "1"}));
     reconnect(&cluster, &mut device);
     device.mutate("count_order", json!({"id": "2"}));
@@ -140,11 +148,13 @@ fn key_that_another_program_takes_from_a_sequence_does_not_name_another_row() {
 #[should_panic(expected = "a write has used a reissued key")]
 fn key_in_a_column_without_a_foreign_key_does_not_name_another_row() {
     let (mut cluster, mut device) = start_with_list();
-    cluster.run_sql("SELECT setval('orders_id_seq', 7); INSERT INTO orders (label) VALUES ('lost')");
+    cluster
+        .run_sql("SELECT setval('orders_id_seq', 7); INSERT INTO orders (label) VALUES ('lost')");
     // The application means the option of that order.
     write(&cluster, &mut device, "add_option", json!({"id": 8, "label": "gift"}));
     restore_and_declare(&mut cluster, &mut device);
-    cluster.run_sql("SELECT setval('orders_id_seq', 7); INSERT INTO orders (label) VALUES ('office')");
+    cluster
+        .run_sql("SELECT setval('orders_id_seq', 7); INSERT INTO orders (label) VALUES ('office')");
     reconnect(&cluster, &mut device);
     let sql = "SELECT count(*) FROM orders JOIN options USING (id) WHERE orders.label = 'office'";
     assert_eq!(cluster.run_sql(sql), "0", "a write has used a reissued key");

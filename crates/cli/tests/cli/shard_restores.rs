@@ -131,10 +131,15 @@ fn operator_rejects_a_waiting_replay_once_the_restored_shard_owns_its_device() {
     shards[0].wait_for_sql("SELECT sequence FROM muster.waiting_writes", "1");
     let id = shards[0].run_sql("SELECT stream_id || ':1' FROM muster.waiting_writes");
     device.set_online(false);
-    wait_until("the session has ended", || shards[0].nodes[0].read_metric("muster_sessions") == 0.0);
+    wait_until("the session has ended", || {
+        shards[0].nodes[0].read_metric("muster_sessions") == 0.0
+    });
     shards[0].declare_restore();
     let rejection = ["reject", "--subject", "technician-1", "--write", &id];
-    assert_contains(&expect_failure(shards[0].try_command(&rejection)), "until the device has connected");
+    assert_contains(
+        &expect_failure(shards[0].try_command(&rejection)),
+        "until the device has connected",
+    );
     device.set_online(true);
     device.wait_until_blocked("23502");
     shards[0].run_command(&rejection);
@@ -157,13 +162,23 @@ fn fence_that_overlaps_an_assignment_causes_no_false_loss() {
         let mut assignment = None;
         let urls = shards.each_ref().map(|own| own.database_url.clone());
         let run_command = move |action: &[&str]| {
-            run_muster(&[&["shards", "--database-url", &urls[0], "--database-url", &urls[1]], action].concat())
+            run_muster(
+                &[&["shards", "--database-url", &urls[0], "--database-url", &urls[1]], action]
+                    .concat(),
+            )
         };
         // The assignment stops after it has added the key, and a slow second fence reaches shard 1 then.
         shards[0].run_with_table_locked("muster.write_effects", || {
             assignment = Some(scope.spawn(move || run_command(&["assign", "3", "1"])));
-            shards[1].wait_for_sql("SELECT count(*) FROM muster.shard_keys WHERE shard_key = '3'", "1");
-            expect_success(run_muster(&["shards", "--database-url", &shards[1].database_url, "fence", "3"]));
+            shards[1]
+                .wait_for_sql("SELECT count(*) FROM muster.shard_keys WHERE shard_key = '3'", "1");
+            expect_success(run_muster(&[
+                "shards",
+                "--database-url",
+                &shards[1].database_url,
+                "fence",
+                "3",
+            ]));
         });
         expect_failure(assignment.unwrap().join().unwrap());
     });

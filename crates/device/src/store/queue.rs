@@ -222,7 +222,10 @@ impl Queue {
         let Mutation { id, plan, .. } = mutation;
         let transaction = self.connection.transaction()?;
         if cursor.sequence == 1 {
-            transaction.execute("INSERT INTO streams (first_mutation_id, id) VALUES (?, ?)", (id, cursor.stream_id.0))?;
+            transaction.execute(
+                "INSERT INTO streams (first_mutation_id, id) VALUES (?, ?)",
+                (id, cursor.stream_id.0),
+            )?;
         }
         // A stored plan with the same id may lack the predictions.
         if !self.plans.get(&plan.id).is_some_and(|stored| Arc::ptr_eq(stored, plan)) {

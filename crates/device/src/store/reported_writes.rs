@@ -13,7 +13,10 @@ pub(super) const MIGRATION: &str = "
         (SELECT max(id) FROM mutations WHERE is_rejected), (SELECT min(id) - 1 FROM mutations), decided_id);";
 
 /// The first mutation of the stream that contains `id`, and its bitmap.
-fn read_bitmap(connection: &Connection, id: MutationId) -> Result<Option<(MutationId, Vec<u8>)>, Error> {
+fn read_bitmap(
+    connection: &Connection,
+    id: MutationId,
+) -> Result<Option<(MutationId, Vec<u8>)>, Error> {
     let sql = "SELECT first_mutation_id, CAST(coalesce(reported, x'') AS BLOB) FROM streams
                WHERE first_mutation_id <= ? ORDER BY first_mutation_id DESC LIMIT 1";
     Ok(connection.prepare_cached(sql)?.query_row([id], |row| row.try_into()).optional()?)
@@ -24,7 +27,11 @@ fn locate_bit(offset: u64) -> (usize, u8) {
     ((offset / 8) as usize, 1 << (offset % 8))
 }
 
-pub(super) fn set_reported(connection: &Connection, id: MutationId, is_reported: bool) -> Result<(), Error> {
+pub(super) fn set_reported(
+    connection: &Connection,
+    id: MutationId,
+    is_reported: bool,
+) -> Result<(), Error> {
     let Some((first_id, mut bitmap)) = read_bitmap(connection, id)? else { return Ok(()) };
     let (index, mask) = locate_bit(id - first_id);
     bitmap.resize(bitmap.len().max(index + 1), 0);
@@ -39,7 +46,9 @@ impl Queue {
     pub fn is_unreported(&self, id: MutationId) -> Result<bool, Error> {
         let Some((first_id, bitmap)) = read_bitmap(&self.connection, id)? else { return Ok(false) };
         let (index, mask) = locate_bit(id - first_id);
-        let mut statement = self.connection.prepare_cached("SELECT ? > unknown_report_id FROM device")?;
-        Ok(bitmap.get(index).is_none_or(|byte| byte & mask == 0) && statement.query_row([id], |row| row.get(0))?)
+        let mut statement =
+            self.connection.prepare_cached("SELECT ? > unknown_report_id FROM device")?;
+        Ok(bitmap.get(index).is_none_or(|byte| byte & mask == 0)
+            && statement.query_row([id], |row| row.get(0))?)
     }
 }

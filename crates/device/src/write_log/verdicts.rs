@@ -36,7 +36,9 @@ impl WriteLog {
                     }
                     records.reports.push(report);
                 }
-                None if id > self.verdicts.verified_id && is_loss(rejection) || self.queue.is_unreported(id)? => {
+                None if id > self.verdicts.verified_id && is_loss(rejection)
+                    || self.queue.is_unreported(id)? =>
+                {
                     lost.push((id, rejection))
                 }
                 _ => {}

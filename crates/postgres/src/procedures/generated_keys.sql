@@ -117,13 +117,13 @@ DECLARE
     mutation muster.mutations := (SELECT own FROM muster.mutations AS own WHERE id = mutation_id);
     reachable_ids oid[];
 BEGIN
-    IF mutation.statements @> '[{"uses": [{"column": null}]}]' THEN
+    IF mutation.statements @> '[{"names": {"parameter_uses": [{"column": null}]}}]' THEN
         reachable_ids := muster.list_reachable_tables(muster.read_reachable_code(mutation.statements));
     END IF;
     RETURN QUERY
     WITH RECURSIVE uses AS MATERIALIZED (
         SELECT (usage -> 'number')::integer AS number, usage, own
-        FROM jsonb_array_elements(mutation.statements) AS own, jsonb_array_elements(own -> 'uses') AS usage WHERE usage ? 'number'),
+        FROM jsonb_array_elements(mutation.statements) AS own, jsonb_array_elements(own #> '{names,parameter_uses}') AS usage WHERE usage ? 'number'),
     columns (number, table_id, column_number, is_referenced) AS (
         SELECT number, attrelid, attnum, false FROM uses, jsonb_array_elements_text(usage -> 'tables') AS name, LATERAL (
             SELECT * FROM pg_attribute WHERE attrelid = to_regclass(name) AND attname = (usage ->> 'column')::name OFFSET 0) AS own_column

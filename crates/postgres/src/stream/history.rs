@@ -82,9 +82,12 @@ impl HistoryMonitor {
         crate::schema::require_current_schema(client).await?;
         let ReleasedHistory { position, mark, earlier_epochs, .. } = self.get_released_history();
         let (lsn, marked_lsn) = (PgLsn::from(position.lsn), PgLsn::from(mark.lsn));
-        let (known_epoch, epochs) = (position.epoch.cast_signed(), Vec::from(earlier_epochs.map(u64::cast_signed)));
+        let (known_epoch, epochs) =
+            (position.epoch.cast_signed(), Vec::from(earlier_epochs.map(u64::cast_signed)));
         let sql = "SELECT muster.detect_restore($1, $2, $3, $4, $5)";
-        let row = client.query_one(sql, &[&known_epoch, &lsn, &marked_lsn, &mark.time_us, &epochs]).await?;
+        let row = client
+            .query_one(sql, &[&known_epoch, &lsn, &marked_lsn, &mark.time_us, &epochs])
+            .await?;
         self.0.lock().unwrap().is_continued = row.get(0);
         self.refresh_state(client, epoch).await
     }

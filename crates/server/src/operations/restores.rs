@@ -23,6 +23,8 @@ pub struct Retirement {
     /// Its id, as `muster definitions` shows it.
     pub retired_definition: String,
     pub name: String,
+    /// The Unix microseconds of the last deployment under which it was retired.
+    pub deployed_at_us: Option<i64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +43,9 @@ pub async fn list_revocations(client: &Client) -> Result<Vec<RevocationEntry>, S
         .await?;
     let revocations =
         rows.iter().map(|row| Revocation { subject: row.get(0), device_id: row.get(1) });
+    let sql =
+        "SELECT (extract(epoch FROM max(deployed_at)) * 1000000)::bigint FROM muster.catalogs";
+    let deployed_at_us = client.query_one(sql, &[]).await?.get(0);
     let mut names = BTreeMap::new();
     for catalog in list_catalogs(client).await? {
         let definitions = catalog.definitions.into_iter();
@@ -48,42 +53,49 @@ pub async fn list_revocations(client: &Client) -> Result<Vec<RevocationEntry>, S
             definitions.filter(|own| own.is_retired || catalog.is_retired && !own.is_shared);
         names.extend(retired.map(|own| (own.id, own.name.to_string())));
     }
-    let retirements =
-        names.into_iter().map(|(retired_definition, name)| Retirement { retired_definition, name });
+    let retirements = names.into_iter().map(|(retired_definition, name)| Retirement {
+        retired_definition,
+        name,
+        deployed_at_us,
+    });
     Ok(revocations
         .map(RevocationEntry::Revocation)
         .chain(retirements.map(RevocationEntry::Retirement))
         .collect())
 }
 
+pub struct Declaration {
+    /// The revocations that the database lacked.
+    pub added_count: u64,
+    /// The listed retirements that a later deployment in the backup has undone.
+    pub undone_retirements: Vec<Retirement>,
+}
+
 /// Adds `revocations` and lets the other devices replay their lost writes, in one transaction.
-/// Returns how many revocations the database lacked. `revocations` is the operator's whole list,
+/// `revocations` is the operator's whole list,
 /// and the call fails if the database has others.
 pub async fn declare_restore(
     client: &mut Client,
     revocations: &[RevocationEntry],
-) -> Result<u64, ServerError> {
-    let (mut subjects, mut device_ids, mut retired_ids) = (Vec::new(), Vec::new(), Vec::new());
+) -> Result<Declaration, ServerError> {
+    let (mut subjects, mut device_ids, mut retirements) = (Vec::new(), Vec::new(), Vec::new());
     for entry in revocations {
         match entry {
             RevocationEntry::Revocation(own) => {
                 subjects.push(&own.subject);
                 device_ids.push(own.device_id);
             }
-            RevocationEntry::Retirement(own) => retired_ids.push(&own.retired_definition),
+            RevocationEntry::Retirement(own) => retirements.push(own),
         }
     }
+    let catalogs = if retirements.is_empty() { Vec::new() } else { list_catalogs(client).await? };
     // An operator who does not deploy the lost catalogs again has gone back to the backup's.
-    if !retired_ids.is_empty()
-        && let Some(newest) = list_catalogs(client).await?.pop()
-    {
-        retired_ids.retain(|&id| newest.definitions.iter().all(|own| own.id != *id));
+    if let Some(newest) = catalogs.last() {
+        retirements.retain(|entry| {
+            newest.definitions.iter().all(|own| own.id != entry.retired_definition)
+        });
     }
     let transaction = client.transaction().await?;
-    let sql = "INSERT INTO muster.definitions (id, is_checked, decision)
-        SELECT DISTINCT decode(id, 'hex'), false, 'retire' FROM unnest($1::text[]) AS id
-        ON CONFLICT (id) DO UPDATE SET decision = 'retire'";
-    transaction.execute(sql, &[&retired_ids]).await?;
     let sql = "SELECT subject, device_id FROM muster.revocations
         EXCEPT SELECT * FROM unnest($1::text[], $2::uuid[]) ORDER BY 1, 2";
     let unlisted = transaction.query(sql, &[&subjects, &device_ids]).await?;
@@ -102,6 +114,21 @@ pub async fn declare_restore(
     let rows = transaction.query(sql, &[&subjects, &device_ids]).await?;
     let added_count = rows.iter().filter(|row| row.get(0)).count() as u64;
     transaction.batch_execute("SELECT muster.declare_restore()").await?;
+    let mut undone_retirements = Vec::new();
+    for retirement in retirements {
+        let id = &retirement.retired_definition;
+        let holders = catalogs.iter().filter(|own| own.definitions.iter().any(|own| own.id == *id));
+        let catalog_ids = Vec::from_iter(holders.map(|own| &own.id));
+        // A deployment after the backup's last mark only repeats a lost one.
+        let sql = "INSERT INTO muster.definitions (id, is_checked, decision)
+            SELECT decode($1, 'hex'), false, 'retire' WHERE NOT EXISTS (
+                SELECT FROM muster.catalogs WHERE encode(id, 'hex') = ANY ($2) AND muster.get_microseconds(deployed_at) > $3
+                AND deployed_at < (SELECT max(marked_at) FROM muster.clock_marks WHERE epoch <> muster.get_epoch()))
+            ON CONFLICT (id) DO UPDATE SET decision = 'retire'";
+        if transaction.execute(sql, &[id, &catalog_ids, &retirement.deployed_at_us]).await? == 0 {
+            undone_retirements.push(retirement.clone());
+        }
+    }
     transaction.commit().await?;
-    Ok(added_count)
+    Ok(Declaration { added_count, undone_retirements })
 }

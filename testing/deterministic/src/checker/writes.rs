@@ -49,7 +49,8 @@ impl World {
         {
             let mut decisions = self.primary.iter_all_decisions();
             if decisions.any(|decision| {
-                decision.cursor == write.cursor && matches!(decision.verdict, Verdict::Tombstone | Verdict::Rejected)
+                decision.cursor == write.cursor
+                    && matches!(decision.verdict, Verdict::Tombstone | Verdict::Rejected)
             }) {
                 lost_count += 1;
                 if write.reported_at.is_none() {
