@@ -6,10 +6,15 @@
 
 **Cause.** A device has no ICU, so it only predicts where a written text sorts. It keeps such a row rather than cut one that may belong within the limit.
 
-**Open.** The limit conflicts with P3. Let a list with `LIMIT 1` show row A, and let the device insert row B offline. Take two versions of the collation
-that order the two texts differently, which the device cannot tell apart. If it shows only A, its write is invisible under the version that puts B first.
-If it shows only B, then under the other version A leaves and returns, although it never left the server's result. Only showing both is right under each.
+**Fix.** A member that only the prediction moves beyond the limit may not have made room, so no spare row enters for it.
+The result then is incomplete, and awaits confirmation. The rule compares the row with its confirmed position, so it needs
+no history and gives the same rows after a restart. A row that an exact sort value moves still makes room.
 
-An edit of a shown row could keep the limit by bringing in no spare row, and marking the list as incomplete. That was not tried.
+**Rejected.** Cutting the row by the prediction. Under a collation that keeps it within the limit, it would leave and return.
 
-**Test.** `collated_list_exceeds_limit.py` is expected to fail.
+**Cost.** If the prediction is right, the next row enters only with the confirmation.
+
+**Limit.** The other cases of [the display rules](../../docs/display-rules.md#limit) can still exceed a limit. So can a row
+of such a list that an exact sort value moves beyond it, which stays until its verdict.
+
+**Test.** `collated_list_exceeds_limit.py`.

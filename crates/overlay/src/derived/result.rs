@@ -310,12 +310,14 @@ impl DerivedResult {
                 get_key: &|row| Key::from_slice(row.get_key()),
                 find_row: &|key| self.entries.get(key)?.row.as_ref(),
                 is_written: &is_written,
+                find_member: &|key| self.entries.get(key)?.member.as_ref(),
             };
             let advanced_from =
                 self.last.as_ref().filter(|_| has_advanced).map(|last| &last.result.rows);
             let selection = window.select_rows(&rows, advanced_from, false);
             self.is_history_changed |=
                 selection.is_overflow_changed || !self.retained_keys.is_empty();
+            result.is_complete &= !selection.may_lack_row;
             result.has_more_rows = selection.rows.len() < self.rows.len();
             result.is_awaiting_confirmation |= selection.is_uncertain;
             result.rows = selection.rows;

@@ -500,6 +500,7 @@ impl Display {
                     identities.find_real_key(key).is_some()
                         || rows.log.is_written(&RowId { table, key: key.clone() }, &rows.range)
                 },
+                find_member: &|key| members.get_row(key),
             };
             let selection = match self.entries.is_empty() && !may_remove_rows {
                 true => window.select_members(&self.rows),
@@ -508,6 +509,7 @@ impl Display {
             self.is_history_changed |= selection.is_overflow_changed;
             result.is_complete |= selection.is_full
                 && !self.watched_roots.iter().any(|key| self.entries[key].is_beyond_window);
+            result.is_complete &= !selection.may_lack_row;
             result.has_more_rows |= selection.rows.len() < self.rows.len();
             self.has_lost_row &= !result.is_complete;
             result.is_awaiting_confirmation |= selection.is_uncertain || self.has_lost_row;

@@ -47,6 +47,8 @@ pub(crate) struct WindowRows<'a> {
     pub find_row: &'a dyn Fn(&Key) -> Option<&'a Arc<Row>>,
     /// Whether a pending mutation writes the root of the candidate with a key.
     pub is_written: &'a dyn Fn(&Key) -> bool,
+    /// The confirmed row of the written candidate with a key.
+    pub find_member: &'a dyn Fn(&Key) -> Option<&'a Arc<Row>>,
 }
 
 pub(crate) struct Selection {
@@ -55,6 +57,8 @@ pub(crate) struct Selection {
     pub is_full: bool,
     /// The device cannot tell which rows the LIMIT cuts.
     pub is_uncertain: bool,
+    /// A row is left out that may belong in place of one whose order is predicted.
+    pub may_lack_row: bool,
     pub is_overflow_changed: bool,
 }
 
@@ -160,6 +164,7 @@ impl Window {
             is_full: rows.len() == self.limit,
             rows,
             is_uncertain: false,
+            may_lack_row: false,
             is_overflow_changed,
         }
     }
@@ -215,6 +220,38 @@ impl Window {
             }
         }
 
+        // Whether the `count` known sort keys of a row leave it possibly before `bound`.
+        let may_precede = |row: &Row, count: usize, bound: Option<&Arc<Row>>| {
+            let mut prefix = Vec::new();
+            let is_encoded =
+                encode_sort_key(&plan.order[..count], row.get_fields(), &mut prefix).is_ok();
+            self.limit > 0
+                && (!is_encoded || bound.is_none_or(|bound| &prefix[..] <= bound.get_sort_key()))
+        };
+        // A member that only a predicted order moves beyond the limit may not have made room.
+        let is_moved_by_prediction = |(key, (row, is_held)): &(&Key, &(&Arc<Row>, bool))| {
+            let exact_count = plan.order.iter().position(|key| !key.collation.is_exact());
+            *is_held
+                && exact_count.is_some_and(|count| may_precede(row, count, last_row))
+                && (rows.find_member)(key).is_some_and(|member| !is_beyond(member, last_row))
+        };
+        let moved_members = selected
+            .iter()
+            .filter(is_moved_by_prediction)
+            .filter_map(|(key, _)| (rows.find_member)(key));
+        let moved_members = Vec::from_iter(moved_members);
+        let mut may_lack_row = false;
+        for index in self.limit.saturating_sub(moved_members.len())..self.limit {
+            let Some(row) = candidates.get(index).filter(|row| !row.has_pending_writes()) else {
+                continue;
+            };
+            let preceding =
+                moved_members.iter().filter(|own| own.get_sort_key() < row.get_sort_key());
+            if index + preceding.count() >= self.limit {
+                may_lack_row |= selected.remove(&(rows.get_key)(row)).is_some();
+            }
+        }
+
         // An unwritten row beyond the limit follows the members that precede it, up to the cutoff.
         let unwritten_rows =
             selected.values().map(|(row, _)| *row).filter(|row| !row.has_pending_writes());
@@ -228,14 +265,6 @@ impl Window {
             selected.entry((rows.get_key)(row)).or_insert((row, false));
         }
 
-        // Whether the `count` known sort keys of a row leave it possibly before `bound`.
-        let may_precede = |row: &Row, count: usize, bound: Option<&Arc<Row>>| {
-            let mut prefix = Vec::new();
-            let is_encoded =
-                encode_sort_key(&plan.order[..count], row.get_fields(), &mut prefix).is_ok();
-            self.limit > 0
-                && (!is_encoded || bound.is_none_or(|bound| &prefix[..] <= bound.get_sort_key()))
-        };
         let mut lists: Vec<RowList> = (self.unordered_rows.iter().enumerate())
             .map(|(count, list)| {
                 list.take_prefix(|row| may_precede(row, count, cutoff.filter(|_| !may_remove_rows)))
@@ -294,7 +323,9 @@ impl Window {
                 || last_row.is_some_and(|row| {
                     members.is_none_or(|own| own.is_inside_window(row.get_sort_key()))
                 }),
+            may_lack_row,
             is_uncertain: result.len() > self.limit
+                || may_lack_row
                 || has_cut_unproven_row
                 || (result.len() < candidates.len()
                     || members.is_some_and(|own| !own.is_exhaustive))
