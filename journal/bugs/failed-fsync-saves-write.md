@@ -11,7 +11,8 @@ the failed transaction. A disk that keeps the first write through a power loss a
 
 **Regression.** Once the WAL was emptied after each write, that page needed an fsync of the WAL's header first, which
 failed too. The first script then failed before its transaction, and so passed. The independent test of the clients
-found this. The page is now written without any fsync.
+found this. The page is now written without any fsync, and after any request that fails in this way, because a failed
+`discard_write` took effect too.
 
 **Cost.** None expected: it runs only after a failed commit.
 

@@ -33,4 +33,5 @@ definitions (`released_store_is_loading_after_update.py` and its control).
 **Tests.** `crates/device/tests/device/updates.rs`, whose seeded test changes the catalog between all forms, and the
 scripts `composed_parts_swapped`, `composed_emptied_by_update`, `deployment_empties_composed_list`,
 `derived_emptied_by_update`, `derived_query_is_wrong_after_update`, `derived_keeps_old_columns` and
-`grown_claim_empties_derived_list`.
+`grown_claim_empties_derived_list`. On the source of 5416902, the seeded test fails in its second history: a plain list
+that becomes composed is `loading` with no rows.

@@ -1,4 +1,4 @@
-"""A `mutate` that fails because the disk starts to report errors at its second fsync has saved nothing, also after a crash.
+"""A request that fails because the disk starts to report errors at its second fsync has saved nothing, also after a crash.
 
 The first fsync is that of the WAL's header, and the second that of the transaction. It needs `cc`.
 
@@ -38,6 +38,17 @@ def check(cluster, has_trigger):
     device.wait_until_settled()
     quantity, expected = cluster.run_sql("SELECT quantity FROM tickets WHERE id = 1"), "11" if reply.get("ok") else "1"
     require_promise(quantity == expected, f"mutate answered {reply}, and the quantity is {quantity}; expected {expected}")
+
+    device.restart("--offline")
+    mutation_id = device.send_request("mutate", mutation="add_quantity", args={"id": 2, "amount": 1})["mutation_id"]
+    fault_path.touch()
+    reply = device.try_request("discard_write", mutation_id=mutation_id)
+    assert not reply.get("ok"), reply
+    device.stop()
+    fault_path.unlink()
+    device.start()
+    device.wait_until_settled()
+    require_promise(not device.get_rejections(), "a discard_write that failed has discarded the write")
 
 
 run_reproducer(check)

@@ -55,6 +55,8 @@ pub(crate) struct Query {
     pub confirmed: Option<Confirmed>,
     /// The store has a membership that the claims do not cover, so `confirmed` is `None`.
     pub is_hidden: bool,
+    /// The same holds for an input of the earlier version that it has last shown.
+    pub has_hidden_version: bool,
     pub subscription: Option<Subscription>,
     pub window_size: WindowSize,
     /// `Some` once a node has served the target's plan as a large set.
@@ -156,6 +158,7 @@ impl Query {
             target: None,
             confirmed: None,
             is_hidden: false,
+            has_hidden_version: false,
             subscription: None,
             window_size: WindowSize::default(),
             needs_replacement: false,

@@ -45,6 +45,9 @@ impl Device {
             let Some(request) = self.waiting_requests.pop_front() else { return };
             let is_subscribe = matches!(request, Request::Subscribe { .. });
             let response = self.run_request(request);
+            if matches!(response, Err(Error::Store(_))) {
+                self.writes.queue.overwrite_failed_commit();
+            }
             if !is_subscribe {
                 self.publish_changes();
             }

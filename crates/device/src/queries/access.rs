@@ -78,7 +78,7 @@ impl Queries {
     }
 
     pub fn has_hidden_queries(&self) -> bool {
-        self.by_id.values().any(|query| query.is_hidden)
+        self.by_id.values().any(|query| query.is_hidden || query.has_hidden_version)
     }
 
     /// A node has verified the claims. Deletes the stored queries and the downloads that they do not
@@ -112,7 +112,9 @@ impl Queries {
             self.reload_membership(log, id);
         }
         self.forget_derived_rows(|parent| parent.is_hidden);
-        self.by_id.values_mut().for_each(|query| query.is_hidden = false);
+        self.by_id
+            .values_mut()
+            .for_each(|query| (query.is_hidden, query.has_hidden_version) = (false, false));
         Ok(has_deleted)
     }
 

@@ -15,6 +15,9 @@ const UNSAVED_DURATION_MAX: Duration = Duration::from_secs(10);
 impl Queries {
     pub(super) fn get_query_status(&self, query: &Query) -> QueryStatus {
         let status = self.get_current_version_status(query);
+        if status == QueryStatus::Loading && query.has_hidden_version {
+            return QueryStatus::Hidden;
+        }
         if !query.shows_earlier_version() || matches!(status, QueryStatus::Error { .. }) {
             return status;
         }

@@ -259,6 +259,7 @@ impl Queries {
 
     /// Returns whether the store has an earlier version with its inputs.
     fn load_earlier_version(&mut self, log: &mut WriteLog, id: QueryId) -> Result<bool, Error> {
+        self.get_query(id).has_hidden_version = false;
         let Query { name, key, definition_id, .. } = &self.by_id[&id];
         for (definition, was_shown) in
             self.store.load_earlier_definitions((name, key), *definition_id)?
@@ -327,6 +328,8 @@ impl Queries {
                 derived.get_compatibility(&own.binding.plan) == Compatibility::Partial
             });
         }
+        self.get_query(id).has_hidden_version |=
+            was_shown && input_ids.iter().any(|own| self.by_id[own].is_hidden);
         if !earlier.is_computed() {
             self.release_readers(input_ids);
             return result.map(|()| false);

@@ -266,7 +266,7 @@ impl Queue {
 
     /// If only its fsync has failed, a transaction is whole in the WAL, and the recovery after a crash
     /// would commit it. The next one starts at the same offset, and so breaks its chain of checksums.
-    fn overwrite_failed_commit(&self) {
+    pub fn overwrite_failed_commit(&self) {
         let sql = format!("PRAGMA user_version = {}", FORMAT.migrations.len());
         // Otherwise the fsync of an empty WAL's header could fail before the frame is written.
         let _ = self.connection.pragma_update(None, "synchronous", "OFF");
