@@ -5,8 +5,8 @@
 -- definition. The three arrays of dependencies say which mutation rests on which earlier one.
 -- A status is `committed`, `behind`, `previous_behind` or `restore_not_declared`, with the sequence
 -- of that stream. If a mutation must wait, the error names the constraint `muster_wait`. If it needs a
--- transaction of its own and has none, the error is MU102, and its detail lists the ids of all such.
--- If it has one, `statuses` ends with the further element `exclusive`.
+-- transaction of its own and has none, the error is MU102, its detail lists the ids of all such, and its
+-- hint the leading ones. If it has one, `statuses` ends with the further element `exclusive` or `leading`.
 CREATE OR REPLACE FUNCTION muster.apply_pushes(
     subjects text[], device_ids uuid[], stream_ids uuid[], previous_stream_ids uuid[],
     previous_sequences bigint[], first_sequences bigint[], mutation_counts integer[],
@@ -53,6 +53,10 @@ DECLARE
     checked_ids bigint[] := '{}';
     states jsonb[] := '{}';
     exclusive_ids bigint[];
+    leading_ids bigint[] := '{}';
+    -- The only mutation is exclusive.
+    is_alone boolean;
+    has_backlog_epochs boolean;
     own_checks jsonb;
     known_position jsonb;
     known_at_us bigint;
@@ -142,9 +146,10 @@ BEGIN
         END LOOP;
     END IF;
 
+    has_backlog_epochs := EXISTS (SELECT FROM muster.backlog_epochs WHERE subject = ANY (subjects) AND stream_id = ANY (stream_ids));
     FOREACH checked_id IN ARRAY distinct_mutation_ids LOOP
         CONTINUE WHEN array_position(mutation_ids, checked_id) IS NULL;
-        state := muster.get_state(checked_id);
+        state := muster.get_state(checked_id, mutation_count > 1);
         checked_ids := checked_ids || checked_id;
         states := states || state;
         IF state -> 'is_outdated' = 'true' THEN
@@ -152,17 +157,26 @@ BEGIN
         END IF;
         IF state -> 'is_exclusive' = 'true' OR state ->> 'search_path' <> current_setting('search_path') THEN
             exclusive_ids := exclusive_ids || checked_id;
+            PERFORM muster.check_column_version(state ->> 'column_version');
+            IF state ? 'leading_proof' AND state ->> 'search_path' = current_setting('search_path') AND NOT has_backlog_epochs THEN
+                leading_ids := leading_ids || checked_id;
+            END IF;
         END IF;
     END LOOP;
-    IF exclusive_ids IS NOT NULL THEN
-        IF mutation_count > 1 THEN
+    is_alone := exclusive_ids IS NOT NULL AND mutation_count = 1;
+    FOR index IN 1 .. CASE WHEN exclusive_ids IS NULL OR is_alone THEN 0 ELSE mutation_count END LOOP
+        CONTINUE WHEN (mutation_ids[index] = ANY (exclusive_ids)) IS NOT TRUE OR codes[index] IS NOT NULL;
+        IF mutation_ids[index] <> ALL (leading_ids) OR push_indexes[index] = push_indexes[index - 1]
+            OR checks[index]::jsonb - 'shown_rows' <> '{}'
+        THEN
             RAISE 'a mutation needs a transaction of its own, and the node will repeat the push'
-            USING ERRCODE = 'MU102', DETAIL = array_to_string(exclusive_ids, ' ');
+            USING ERRCODE = 'MU102', DETAIL = array_to_string(exclusive_ids, ' '), HINT = array_to_string(leading_ids, ' ');
         END IF;
-        PERFORM muster.check_column_version(state ->> 'column_version');
+    END LOOP;
+    IF is_alone THEN
         -- A mutation that shares its transaction reads no claims but those of its parameters.
         PERFORM set_config('search_path', state ->> 'search_path', true), muster.set_claims(claims[push_indexes[1]], false);
-        statuses := statuses || 'exclusive'::text;
+        statuses := statuses || CASE WHEN leading_ids = '{}' THEN 'exclusive' ELSE 'leading' END;
     -- Most databases have none, and starting the aggregation costs more than the scan.
     ELSIF EXISTS (SELECT FROM pg_constraint WHERE condeferrable) THEN
         SELECT bool_or(condeferred),
@@ -173,7 +187,7 @@ BEGIN
         FROM (SELECT connamespace, conname, bool_or(condeferred) AS condeferred
               FROM pg_constraint WHERE condeferrable GROUP BY connamespace, conname) AS names;
     END IF;
-    IF EXISTS (SELECT FROM muster.backlog_epochs WHERE subject = ANY (subjects) AND stream_id = ANY (stream_ids)) THEN
+    IF has_backlog_epochs THEN
         FOR index IN 1 .. mutation_count LOOP
             checks[index] := coalesce((
                 SELECT (jsonb_build_object('known_epoch', epoch) || coalesce(checks[index], '{}')::jsonb)::text
@@ -288,7 +302,7 @@ BEGIN
                         END IF;
                     END IF;
                     -- Check what the mutation's own commit would, then restore the role or the modes.
-                    IF exclusive_ids IS NOT NULL THEN
+                    IF is_alone THEN
                         SET CONSTRAINTS ALL IMMEDIATE;
                         PERFORM set_config('role', node_role, true);
                     ELSIF has_deferred_constraints THEN
@@ -299,7 +313,9 @@ BEGIN
                         END IF;
                     END IF;
                     mutation_index := mutation_index + step_length;
-                    EXIT WHEN mutation_index > run_end OR codes[mutation_index] IS NOT NULL;
+                    -- A leading write has a run of its own, because repeating it would skip values of its sequences.
+                    EXIT WHEN mutation_index > run_end OR codes[mutation_index] IS NOT NULL
+                        OR leading_ids && ARRAY[mutation_ids[mutation_index - 1], mutation_ids[mutation_index]];
                 END LOOP;
             EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
                 -- Running the steps again after a timeout would only wait again.
@@ -328,7 +344,10 @@ BEGIN
                     rejection_reason := muster.describe_error(
                         SQLSTATE, SQLERRM, error_context, rejection_code IS NOT NULL);
                     rejection_detail := left(concat_ws(E'\n', SQLERRM, nullif(rejection_detail, '')), 4000);
-                    IF rejection_code IS NULL THEN
+                    -- Another device's row may have the same time. The node repeats each push alone.
+                    IF rejection_code IS NULL OR SQLSTATE IN ('23505', '23P01') AND cardinality(subjects) > 1
+                        AND mutation_ids[mutation_index] = ANY (leading_ids)
+                    THEN
                         RAISE USING ERRCODE = SQLSTATE, MESSAGE = rejection_reason,
                                     DETAIL = rejection_detail, CONSTRAINT = 'muster_wait';
                     END IF;
@@ -350,17 +369,19 @@ BEGIN
         has_new_rejections := true;
     END LOOP;
 
-    IF exclusive_ids IS NOT NULL AND clock_timestamp() >= lock_deadline THEN
+    IF is_alone AND clock_timestamp() >= lock_deadline THEN
         PERFORM muster.refuse_timeout_handlers(exclusive_ids[1]);
     END IF;
     PERFORM muster.mark_push();
 
-    -- A statement may have waited for DDL that the first check could not see yet.
+    -- A statement may have waited for DDL that the first check could not see yet. A write that is alone may run DDL itself.
     FOR index IN 1 .. cardinality(checked_ids) LOOP
-        IF muster.get_cached_state(checked_ids[index]) - 'name_version' - 'column_version'
-            <> states[index] - 'name_version' - 'column_version'
+        state := muster.get_cached_state(checked_ids[index]);
+        IF state ? 'change' OR state -> 'is_outdated' <> states[index] -> 'is_outdated' OR NOT is_alone AND (
+            state - 'name_version' - 'column_version' <> states[index] - 'name_version' - 'column_version'
+            OR state #>> '{leading_proof,version}' <> muster.read_proof_version(state -> 'leading_proof'))
         THEN
-            RAISE serialization_failure USING MESSAGE = 'the schema changed during the push';
+            RAISE serialization_failure USING MESSAGE = 'the schema changed during the push', CONSTRAINT = 'muster_wait';
         END IF;
     END LOOP;
 END $$;

@@ -104,6 +104,7 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("replays.sql")
         + include_str!("checks.sql")
         + include_str!("sharing.sql")
+        + include_str!("leading_writes.sql")
         + include_str!("bindings.sql")
         + include_str!("claims.sql")
         + include_str!("states.sql")

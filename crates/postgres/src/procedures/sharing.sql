@@ -17,16 +17,18 @@ CREATE OR REPLACE FUNCTION muster.is_native(routine pg_proc) RETURNS boolean LAN
 RETURN (routine).oid < 16384 OR (routine).prokind = 'f'
     AND (routine).prolang IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'));
 
+CREATE OR REPLACE FUNCTION muster.is_shareable_function(routine pg_proc) RETURNS boolean LANGUAGE sql STABLE
+RETURN muster.is_native(routine) AND ((routine).provolatile = 'i' OR (routine).proname ~ (
+    '^((timestamptz|timestamp|date|interval)(_(pl|mi|eq|ne|lt|le|gt|ge|trunc|part)\w*)?'
+    '|extract|timezone|make_timestamptz|concat(_ws)?|format|textanycat|anytextcat|to_char'
+    '|(to_jsonb?|jsonb?_(build_\w+|agg|object_agg))|array_to_string|\w*to_ts(vector|query)'
+    '|gen_random_uuid|uuid_generate_v4|uuidv[47]|random|clock_timestamp)$'));
+
 CREATE OR REPLACE FUNCTION muster.is_shareable_expression(tree text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     -- A system column such as xmin has a negative number.
     RETURN tree !~ '\{(SQLVALUEFUNCTION|COERCETODOMAIN|NEXTVALUEEXPR|TABLESAMPLECLAUSE) |:varattno -' AND NOT EXISTS (
-        SELECT FROM muster.list_called_functions(tree) AS own
-        WHERE NOT muster.is_native(own) OR provolatile <> 'i'
-          AND proname !~ ('^((timestamptz|timestamp|date|interval)(_(pl|mi|eq|ne|lt|le|gt|ge|trunc|part)\w*)?'
-                          '|extract|timezone|make_timestamptz|concat(_ws)?|format|textanycat|anytextcat|to_char'
-                          '|(to_jsonb?|jsonb?_(build_\w+|agg|object_agg))|array_to_string|\w*to_ts(vector|query)'
-                          '|gen_random_uuid|uuid_generate_v4|uuidv[47]|random|clock_timestamp)$')
+        SELECT FROM muster.list_called_functions(tree) AS own WHERE NOT muster.is_shareable_function(own)
     ) AND NOT EXISTS (
         -- A cast through text can parse 'now'.
         SELECT FROM regexp_matches(tree, ':resulttype (\d+) :resultcollid \d+ :coerceformat', 'g') AS own
@@ -35,8 +37,10 @@ BEGIN
         WHERE coalesce(element.typcategory, t.typcategory) NOT IN ('B', 'E', 'N', 'S', 'U'));
 END $$;
 
--- The expressions that the table of `statement` adds to it, as one text of pg_node_trees.
-CREATE OR REPLACE FUNCTION muster.list_table_expressions(statement jsonb) RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- The expressions that the table of `statement` adds to it, as one text of pg_node_trees. It omits
+-- a default of `time_columns` that is only the time.
+CREATE OR REPLACE FUNCTION muster.list_table_expressions(statement jsonb, time_columns name[]) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
     table_id oid := to_regclass(statement ->> 'table');
 BEGIN
@@ -46,37 +50,52 @@ BEGIN
         -- The columns that a conflict assigns may still get their defaults from the insert.
         WHERE attrelid = table_id AND (attgenerated <> '' OR statement #> '{names,words}' ? 'default'
             OR statement ->> 'action' = 'Insert' AND (NOT statement -> 'assigned' ? attname OR statement -> 'updated' ? attname))
+          AND (attname = ANY (time_columns) AND adbin::text ~ '^\{(FUNCEXPR :funcid 1299|SQLVALUEFUNCTION) [^{]*$') IS NOT TRUE
         UNION ALL SELECT conbin::text FROM pg_constraint WHERE conrelid = table_id
         UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = table_id
     ) AS expressions (tree) WHERE statement ->> 'action' <> 'Delete');
 END $$;
 
--- `binding` is the result of muster.resolve_statement. Everything else that this reads belongs to one
--- of its tables, so that a change discards the plans which name them.
-CREATE OR REPLACE FUNCTION muster.is_shareable(statement jsonb, binding jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+-- The bits of pg_trigger.tgtype for the changes that `statement` makes.
+CREATE OR REPLACE FUNCTION muster.get_events(statement jsonb) RETURNS integer LANGUAGE sql IMMUTABLE
+RETURN CASE statement ->> 'action' WHEN 'Delete' THEN 8 WHEN 'Update' THEN 16
+       ELSE CASE statement -> 'updated' WHEN '[]' THEN 4 ELSE 4 | 16 END END;
+
+-- A cascade is none, because it reaches the triggers of other tables.
+CREATE OR REPLACE FUNCTION muster.is_checking_trigger(is_internal boolean, function_name name) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN is_internal AND function_name ~ '^(RI_FKey_(check|noaction|restrict)_|unique_key_recheck$)';
+
+CREATE OR REPLACE FUNCTION muster.is_plain_table(table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN NOT EXISTS (SELECT FROM pg_class WHERE oid = table_id AND (relkind <> 'r' OR relhasrules OR relhassubclass OR relispartition));
+END $$;
+
+-- A domain can get a constraint or a default with no change to the table.
+CREATE OR REPLACE FUNCTION muster.has_complex_column(table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM pg_attribute JOIN pg_type AS own ON own.oid = atttypid JOIN pg_type AS t ON t.oid IN (own.oid, own.typelem)
+        WHERE attrelid = table_id AND t.oid >= 10000 AND t.typtype NOT IN ('b', 'e'));
+END $$;
+
+-- Whether the statement is shareable, apart from what its target adds. `binding` is the result of muster.resolve_statement.
+CREATE OR REPLACE FUNCTION muster.has_shareable_text(statement jsonb, binding jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN to_regclass(statement ->> 'table') IS NOT NULL AND statement -> 'role' = 'null'
+        AND statement #> '{names,has_time_literal}' = 'false' AND binding -> 'is_shareable' = 'true' AND NOT EXISTS (
+            SELECT FROM jsonb_array_elements(binding -> 'tables') AS own WHERE NOT muster.is_plain_table(to_regclass(own ->> 'identity')));
+END $$;
+
+-- Everything that this reads belongs to the target, so that a change discards the plans which name it.
+CREATE OR REPLACE FUNCTION muster.has_shareable_target(statement jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
     table_id oid := to_regclass(statement ->> 'table');
-    -- The bits of pg_trigger.tgtype.
-    events integer := CASE statement ->> 'action' WHEN 'Delete' THEN 8 WHEN 'Update' THEN 16
-                      ELSE CASE statement -> 'updated' WHEN '[]' THEN 4 ELSE 4 | 16 END END;
 BEGIN
-    RETURN table_id IS NOT NULL AND statement -> 'role' = 'null' AND statement #> '{names,has_time_literal}' = 'false'
-        AND binding -> 'is_shareable' = 'true'
-        AND muster.is_shareable_expression(muster.list_table_expressions(statement))
-        AND NOT EXISTS (
-            SELECT FROM jsonb_array_elements(binding -> 'tables') AS own
-            JOIN pg_class ON oid = to_regclass(own ->> 'identity')
-            WHERE relkind <> 'r' OR relhasrules OR relhassubclass OR relispartition)
-        -- A cascade reaches the triggers of other tables.
+    RETURN muster.is_shareable_expression(muster.list_table_expressions(statement, '{}'))
         AND NOT EXISTS (
             SELECT FROM pg_trigger JOIN pg_proc AS p ON p.oid = tgfoid
-            WHERE tgrelid = table_id AND tgtype & events <> 0
-              AND (NOT tgisinternal OR proname !~ '^(RI_FKey_(check|noaction|restrict)_|unique_key_recheck$)'))
-        -- A domain can get a constraint or a default with no change to the table.
-        AND NOT EXISTS (
-            SELECT FROM pg_attribute JOIN pg_type AS own ON own.oid = atttypid
-            JOIN pg_type AS t ON t.oid IN (own.oid, own.typelem)
-            WHERE attrelid = table_id AND events <> 8 AND t.oid >= 10000 AND t.typtype NOT IN ('b', 'e'));
+            WHERE tgrelid = table_id AND tgtype & muster.get_events(statement) <> 0 AND NOT muster.is_checking_trigger(tgisinternal, proname))
+        AND (statement ->> 'action' = 'Delete' OR NOT muster.has_complex_column(table_id));
 END $$;
 
 -- Lets the application's SQL read the claims, in both forms that PostgREST has had, or clears them.

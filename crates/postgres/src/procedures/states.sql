@@ -2,6 +2,7 @@
 --   search_path    that of its deployment
 --   change         the result of muster.compare_bindings, for which it waits
 --   is_exclusive   it needs a transaction of its own
+--   leading_proof  the result of muster.prove_leading, with which it can share one after all
 --   is_outdated    it must run dynamically
 --   effect_scope   the result of muster.describe_effect_scope
 --   name_version   the result of muster.read_name_version for `words` and `has_application_calls`
@@ -42,6 +43,7 @@ DECLARE
     binding jsonb;
     change jsonb;
     is_exclusive boolean := false;
+    may_lead boolean := true;
     is_outdated boolean;
     has_application_calls boolean := false;
     words name[] := '{}';
@@ -66,12 +68,18 @@ BEGIN
             binding := muster.resolve_statement_as_owner(mutation_id, index + 1, muster.list_argument_types(statement));
             change := muster.compare_bindings(mutation.bindings -> index, binding);
         END IF;
-        is_exclusive := is_exclusive OR muster.is_shareable(statement, binding) IS NOT TRUE;
+        IF muster.has_shareable_text(statement, binding) THEN
+            is_exclusive := is_exclusive OR muster.has_shareable_target(statement) IS NOT TRUE;
+            -- A node keeps the leading writes of one row apart by its key.
+            may_lead := may_lead AND statement -> 'has_unknown_targets' = 'false';
+        ELSE
+            SELECT true, false INTO is_exclusive, may_lead;
+        END IF;
         -- Its function parses a literal only once, and has copies of the conditions with claims.
         is_outdated := is_outdated OR statement #> '{names,has_time_literal}' = 'true'
             OR (statement #> '{names,has_repeated_calls}' = 'true' AND binding -> 'has_volatile_calls' = 'true') IS TRUE;
         has_application_calls := has_application_calls OR (binding -> 'has_application_calls' = 'true') IS TRUE OR EXISTS (
-            SELECT FROM muster.list_called_functions(muster.list_table_expressions(statement)) AS own
+            SELECT FROM muster.list_called_functions(muster.list_table_expressions(statement, '{}')) AS own
             WHERE NOT muster.is_native(own));
         words := ARRAY(SELECT unnest(words) UNION SELECT jsonb_array_elements_text(statement #> '{names,calls}')
                        UNION SELECT own ->> 'name' FROM jsonb_array_elements(binding -> 'tables') AS own ORDER BY 1);
@@ -83,6 +91,7 @@ BEGIN
     RETURN jsonb_strip_nulls(jsonb_build_object(
         'effect_scope', effect_scope - 'names',
         'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
+        'leading_proof', CASE WHEN is_exclusive AND may_lead AND change IS NULL THEN muster.prove_leading(mutation.statements) END,
         'words', words::text, 'has_application_calls', has_application_calls,
         'may_hide_types', is_exclusive AND EXISTS (
             SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND prosrc ~* '(%\s*type|\mothers)\M'),
@@ -97,14 +106,15 @@ BEGIN
     RETURN muster.read_state(mutation_id);
 END $$;
 
--- The present state, or the error with which the mutation waits.
-CREATE OR REPLACE FUNCTION muster.get_state(mutation_id bigint) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- The present state, or the error with which the mutation waits. Only a shared transaction rests on its `leading_proof`.
+CREATE OR REPLACE FUNCTION muster.get_state(mutation_id bigint, is_shared boolean) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
     state jsonb;
 BEGIN
     state := muster.get_cached_state(mutation_id);
     IF state ->> 'name_version' <> muster.read_name_version(
         (state ->> 'words')::name[], (state -> 'has_application_calls')::boolean)
+        OR is_shared AND state #>> '{leading_proof,version}' <> muster.read_proof_version(state -> 'leading_proof')
     THEN
         DISCARD PLANS;
         state := muster.get_cached_state(mutation_id);

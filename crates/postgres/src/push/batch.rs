@@ -8,6 +8,7 @@ use tokio_postgres::types::ToSql;
 use uuid::Uuid;
 
 use super::Conditions;
+use super::exclusion::Sharing;
 use super::locks::LockKey;
 use super::queue::{Group, Job};
 use super::request::{Mutation, PushOutcome, PushRequest};
@@ -51,6 +52,7 @@ pub(super) struct Batch {
     lock_keys: Vec<LockKey>,
     savepoint_interval: i32,
     claims: Vec<String>,
+    has_leading_write: bool,
     #[cfg(feature = "test-faults")]
     faults: crate::Faults,
 }
@@ -58,8 +60,8 @@ pub(super) struct Batch {
 pub(super) struct BatchOutcome {
     /// One per push.
     pub outcomes: Vec<PushOutcome>,
-    /// The batch had one mutation, which needs a transaction of its own.
-    pub is_exclusive: bool,
+    /// That of its mutation, if the database has run a batch of one.
+    pub sharing: Option<Sharing>,
 }
 
 impl Batch {
@@ -67,6 +69,7 @@ impl Batch {
         let mut batch = Self {
             lock_keys: group.lock_keys.iter().copied().collect(),
             savepoint_interval: options.push_savepoint_interval.clamp(1, 1 << 16) as i32,
+            has_leading_write: group.has_leading_write,
             #[cfg(feature = "test-faults")]
             faults: options.faults,
             ..Self::default()
@@ -225,12 +228,12 @@ impl Batch {
         let sql = format!("CALL muster.push({PARAMETERS_SQL}, NULL, NULL)");
         session.record_column_version().await?;
         let statement = session.prepare(&sql).await?;
-        // Only a mutation that is alone can be exclusive. The reset is sent with the call, so that a
+        // An exclusive mutation is alone or leading. The reset is sent with the call, so that a
         // paused node keeps no lock of the session either.
         let (row, reset_result) = tokio::join!(
             biased;
             session.get_client().query_one(&statement, &parameters),
-            async { if self.mutation_ids.len() == 1 { session.reset_state().await } else { Ok(()) } },
+            async { if self.mutation_ids.len() == 1 || self.has_leading_write { session.reset_state().await } else { Ok(()) } },
         );
         let row = row.map_err(Error::from);
         session.is_reusable &=
@@ -265,7 +268,11 @@ impl Batch {
 
     fn read_outcomes(&self, row: &tokio_postgres::Row) -> BatchOutcome {
         let (statuses, sequences): (Vec<&str>, Vec<i64>) = (row.get(0), row.get(1));
-        let is_exclusive = statuses.last() == Some(&"exclusive");
+        let sharing = (self.mutation_ids.len() == 1).then(|| match statuses.last().copied() {
+            Some("exclusive") => Sharing::Exclusive,
+            Some("leading") => Sharing::Leading,
+            _ => Sharing::Unrestricted,
+        });
         let outcomes = (statuses.into_iter().zip(sequences).enumerate())
             .map(|(index, (status, sequence))| {
                 let create_cursor = |ids: &[Uuid]| StreamCursor {
@@ -287,6 +294,6 @@ impl Batch {
                 }
             })
             .collect();
-        BatchOutcome { outcomes, is_exclusive }
+        BatchOutcome { outcomes, sharing }
     }
 }

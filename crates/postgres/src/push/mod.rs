@@ -156,7 +156,7 @@ async fn apply_group(shared: &Shared, group: &Group) -> Result<BatchOutcome, Err
             true => apply_batch(shared, &Batch::new(group, &shared.options), session).await,
             false => Ok(BatchOutcome {
                 outcomes: vec![PushOutcome::OtherEpoch(session.epoch); group.jobs.len()],
-                is_exclusive: false,
+                sharing: None,
             }),
         }
     };

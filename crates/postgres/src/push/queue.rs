@@ -11,7 +11,7 @@ use muster_stream::Lane;
 use tokio::sync::oneshot;
 
 use super::batch::BatchOutcome;
-use super::exclusion::ExclusiveMutations;
+use super::exclusion::{ExclusiveMutations, Sharing};
 use super::locks::{LockKey, LockSet};
 use super::request::{PushOutcome, PushRequest};
 use crate::error::Error;
@@ -59,6 +59,8 @@ pub(super) struct Job {
     pub locks: LockSet,
     reply: oneshot::Sender<PushOutcome>,
     arrival: Arrival,
+    /// It counts in place of `arrival` for the next transaction.
+    borrowed_arrival: Option<Arrival>,
     /// The mutations of the next transaction. Those before it are decided.
     pub range: Range<usize>,
     /// `Isolated` or `Slow` if the last transaction failed.
@@ -72,7 +74,7 @@ impl Job {
         let locks = LockSet::new(&request);
         let retry_class = request.is_isolated.then_some(Class::Isolated);
         let arrival = (request.pending_since.unwrap_or_else(Instant::now), 0);
-        Self { request, locks, reply, arrival, range: 0..0, retry_class, key_wait_count: 0 }
+        Self { request, locks, reply, arrival, borrowed_arrival: None, range: 0..0, retry_class, key_wait_count: 0 }
     }
 
     fn set_range(&mut self, start: usize, length_max: usize, limits: GroupLimits) {
@@ -80,14 +82,19 @@ impl Job {
         self.range = self.locks.limit_range(start..end, limits.key_count_max);
     }
 
-    /// Ends the range before its first exclusive mutation, or after it if it is the first. Returns
-    /// whether the job may share its transaction.
-    fn split_range(&mut self, exclusive_mutations: &ExclusiveMutations) -> bool {
-        let index = exclusive_mutations.find_first(&self.request.mutations[self.range.clone()]);
-        if let Some(index) = index {
-            self.range.end = self.range.start + index.max(1);
+    /// Limits the range to what one transaction can hold, and returns how that can be shared.
+    fn split_range(&mut self, exclusive_mutations: &ExclusiveMutations) -> Sharing {
+        let sharing;
+        (self.range, sharing) = exclusive_mutations.limit_range(&self.request, self.range.clone());
+        sharing
+    }
+
+    /// What the range takes of a group's size. It takes all if no other job may join.
+    fn get_group_share(&self, sharing: Sharing, limits: GroupLimits) -> usize {
+        match sharing == Sharing::Exclusive || self.retry_class.is_some() {
+            true => limits.size_max,
+            false => self.range.len().max(1),
         }
-        index != Some(0) && self.retry_class.is_none()
     }
 
     fn get_device_key(&self) -> DeviceKey {
@@ -107,12 +114,14 @@ pub(super) struct Group {
     pub lock_keys: BTreeSet<LockKey>,
     /// The epoch of every job's request.
     pub epoch: Option<u64>,
+    pub has_leading_write: bool,
     size: usize,
     class: Class,
 }
 
 impl Group {
-    fn add_job(&mut self, mut job: Job, class: Class, size: usize) {
+    fn add_job(&mut self, mut job: Job, class: Class, size: usize, sharing: Sharing) {
+        self.has_leading_write |= sharing == Sharing::Leading;
         (self.size, self.epoch, self.class) = (self.size + size, job.request.epoch, class);
         self.lock_keys.extend(job.locks.list_keys(job.range.clone()));
         job.key_wait_count = 0;
@@ -223,7 +232,7 @@ impl Queue {
         let arrival = if first.retry_class.is_some() {
             (Instant::now(), self.arrival_count)
         } else {
-            first.arrival
+            first.borrowed_arrival.unwrap_or(first.arrival)
         };
         self.ready_devices[class as usize].insert((arrival, device));
     }
@@ -282,9 +291,9 @@ impl Queue {
             return;
         };
         if let Some(mut job) = self.jobs_by_device.get_mut(&device).and_then(VecDeque::pop_front) {
-            let can_share = job.split_range(&self.exclusive_mutations);
-            let size = if can_share { job.range.len().max(1) } else { self.limits.size_max };
-            group.add_job(job, class, size);
+            let sharing = job.split_range(&self.exclusive_mutations);
+            let size = job.get_group_share(sharing, self.limits);
+            group.add_job(job, class, size, sharing);
         }
         waiters.into_iter().for_each(|device| self.schedule_device(device));
     }
@@ -301,11 +310,13 @@ impl Queue {
             && let Some(jobs) = self.jobs_by_device.get_mut(device)
             && let Some(job) = jobs.front_mut()
         {
-            let can_share = job.split_range(&self.exclusive_mutations);
-            let size = if can_share { job.range.len().max(1) } else { self.limits.size_max };
+            let sharing = job.split_range(&self.exclusive_mutations);
+            let size = job.get_group_share(sharing, self.limits);
+            let has_common_target = sharing == Sharing::Leading
+                && job.locks.list_row_keys(job.range.start..job.range.start + 1).any(|key| group.lock_keys.contains(&key));
             let list_keys = || job.locks.list_keys(job.range.clone());
             let can_join = group.jobs.is_empty()
-                || job.request.epoch == group.epoch
+                || job.request.epoch == group.epoch && !has_common_target
                     && group.size + size <= self.limits.size_max
                     && group.lock_keys.len() + list_keys().count() <= self.limits.key_count_max
                     && (!needs_common_key || list_keys().any(|key| group.lock_keys.contains(&key)));
@@ -330,7 +341,7 @@ impl Queue {
                 }
             } else if let Some(job) = jobs.pop_front() {
                 ready_devices.remove(&entry);
-                group.add_job(job, class, size);
+                group.add_job(job, class, size, sharing);
             }
             start = Bound::Excluded(entry);
         }
@@ -348,14 +359,24 @@ impl Queue {
         let is_shared = group.jobs.len() > 1;
         let must_split =
             result.as_ref().is_err_and(|error| self.exclusive_mutations.record_refusal(error));
+        if is_shared && group.has_leading_write && !must_split && result.as_ref().is_err_and(|own| !own.is_outdated_session()) {
+            self.exclusive_mutations.suspend_leading_writes(Instant::now());
+        }
+        let first_arrival = group.jobs.iter().map(|job| (job.arrival.0, 0)).min();
         for (index, mut job) in group.jobs.into_iter().enumerate() {
             let device = job.get_device_key();
             let outcome = match &result {
-                Ok(BatchOutcome { outcomes, is_exclusive }) => {
-                    if let [mutation] = &job.request.mutations[job.range.clone()] {
-                        self.exclusive_mutations.record_commit(mutation, *is_exclusive);
+                Ok(BatchOutcome { outcomes, sharing }) => {
+                    if let [mutation] = &job.request.mutations[job.range.clone()] && let Some(sharing) = sharing {
+                        self.exclusive_mutations.record_commit(mutation, *sharing);
                     }
-                    self.handle_outcome(&mut job, outcomes[index].clone())
+                    let outcome = self.handle_outcome(&mut job, outcomes[index].clone());
+                    // Otherwise each job would stop at its first exclusive write until all older ones have ended.
+                    job.borrowed_arrival = first_arrival.filter(|_| {
+                        outcome.is_none() && group.has_leading_write
+                            && self.exclusive_mutations.get_sharing(&job.request, job.range.start) == Sharing::Exclusive
+                    });
+                    outcome
                 }
                 Err(error) if must_split || error.is_outdated_session() => None,
                 Err(error) => handle_error(&mut job, error, is_shared, self.limits),
@@ -469,7 +490,7 @@ mod tests {
             PushOutcome::Committed(StreamCursor { stream_id: StreamId::default(), sequence })
         });
         let outcomes = outcomes.collect();
-        queue.finish_group(group, Ok(BatchOutcome { outcomes, is_exclusive: false }));
+        queue.finish_group(group, Ok(BatchOutcome { outcomes, sharing: None }));
     }
 
     #[test]
