@@ -22,6 +22,21 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.format_relation(id oid) RETURNS text LANGUAGE sql STABLE
 RETURN (pg_identify_object('pg_class'::regclass, id, 0)).identity;
 
+-- Those of the relations `ids` whose schemas `code` can reach under the current search_path. With a schema per
+-- tenant, thousands of others have the same names.
+CREATE OR REPLACE FUNCTION muster.filter_by_schema(ids oid[], code text) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    paths text := concat_ws(' ', current_setting('search_path'), (
+        SELECT string_agg(array_to_string(proconfig, ' '), ' ') FROM pg_proc WHERE proname = ANY (ARRAY(SELECT muster.list_words(code)))));
+BEGIN
+    IF muster.has_dynamic_sql(code) OR code ~* '\m(search_path|set_config|schema)\M' OR paths ~ '\$user' THEN
+        RETURN ids;
+    END IF;
+    RETURN ARRAY(SELECT c.oid FROM pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace
+                 WHERE c.oid = ANY (ids) AND (relkind = 'p' OR nspname = ANY (ARRAY(SELECT muster.list_words(code || ' ' || paths))))
+                 ORDER BY 1);
+END $$;
+
 -- What muster.measure_mutation reads for `statements`, or NULL if they have no recorded effect:
 --   counted_ids            the tables whose rows it counts, unless it `counts_every_table`
 --   has_members            one of those can have partitions or children
@@ -38,7 +53,7 @@ DECLARE
 BEGIN
     IF statements @> '[{"action": "Call"}]' THEN
         code := muster.read_reachable_code(statements);
-        counted_ids := muster.list_named_relations(code, '{r, p}');
+        counted_ids := muster.filter_by_schema(muster.list_named_relations(code, '{r, p}'), code);
         inserted_ids := counted_ids;
     ELSE
         SELECT CASE WHEN bool_or(own -> 'row_count' <> 'null' OR own -> 'has_conflict_clause' = 'true') THEN array_agg(DISTINCT id) END,

@@ -36,6 +36,7 @@ BEGIN
         UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = ANY (table_ids)
         UNION ALL SELECT xmin FROM pg_index WHERE indrelid = ANY (table_ids)
         UNION ALL SELECT xmin FROM pg_trigger WHERE tgrelid = ANY (table_ids)
+        UNION ALL SELECT xmin FROM pg_proc WHERE oid = ANY (ARRAY(SELECT tgfoid FROM pg_trigger WHERE tgrelid = ANY (table_ids) AND NOT tgisinternal))
         UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384) AS objects);
 END $$;

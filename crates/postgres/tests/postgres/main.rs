@@ -13,6 +13,7 @@ mod push_bindings;
 mod push_conditions;
 mod push_differential;
 mod push_forms;
+mod push_leading_writes;
 mod push_replays;
 mod push_sets;
 mod push_verdicts;

@@ -30,6 +30,14 @@ const TABLES_SQL: &str = "
                         UNIQUE (owner, email), UNIQUE (owner, label), UNIQUE (owner, slot) DEFERRABLE);
     CREATE UNIQUE INDEX ON keyed (owner, lower(name));
     CREATE UNIQUE INDEX ON keyed (owner, rank) WHERE id > 1;
+    CREATE TABLE timed (LIKE plain INCLUDING ALL, updated_at timestamptz DEFAULT now(), UNIQUE (owner, updated_at));
+    CREATE TABLE totals (number serial, owner integer, total integer CHECK (total % 5 <> 0));
+    CREATE FUNCTION record_total() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        NEW.updated_at := now();
+        INSERT INTO totals (owner, total) SELECT NEW.owner, sum(value) + NEW.value FROM plain WHERE owner = NEW.owner;
+        RETURN NEW;
+    END $$;
+    CREATE TRIGGER record_total BEFORE UPDATE ON timed FOR EACH ROW EXECUTE FUNCTION record_total();
     CREATE ROLE guest; GRANT ALL ON ALL TABLES IN SCHEMA public TO guest;
     INSERT INTO plain SELECT owner, id, id FROM generate_series(1, 4) AS owner, generate_series(0, 5) AS id;
     INSERT INTO late TABLE plain; INSERT INTO audited TABLE plain; INSERT INTO stops TABLE plain;
@@ -60,7 +68,9 @@ const TABLES_SQL: &str = "
     CREATE PROCEDURE double_value(own integer, INOUT amount integer, OUT total integer) LANGUAGE plpgsql
         AS $$ BEGIN amount := 2 * amount; total := own; END $$;";
 
-const MUTATIONS: [&str; 22] = [
+const MUTATIONS: [&str; 24] = [
+    "INSERT INTO timed (owner, id, value) VALUES (:auth_owner, :a, :b)",
+    "UPDATE timed SET value = value + :b WHERE owner = :auth_owner AND id = :a",
     "UPDATE keyed SET value = value + :b WHERE owner = :auth_owner AND email = ('k' || :a::int)::citext",
     "UPDATE keyed SET value = value + :b WHERE owner = :auth_owner AND label = 'k' || :a::int",
     "UPDATE keyed SET value = value + :b WHERE owner = :auth_owner AND lower(name) = 'k' || :a::int",
@@ -109,7 +119,8 @@ const AMBIGUOUS_MIGRATIONS: [(&str, &str); 2] = [
 const DUMP_SQL: &str = "
     SELECT owner, id, value FROM plain ORDER BY 1, 2; TABLE late ORDER BY 1, 2; TABLE audited ORDER BY 1, 2;
     TABLE stops ORDER BY 1, 2; SELECT owner, id FROM readings ORDER BY owner, taken_at;
-    SELECT owner, code, value FROM codes ORDER BY 1, 2, 3;
+    SELECT owner, code, value FROM codes ORDER BY 1, 2, 3; TABLE keyed ORDER BY 1, 2;
+    SELECT owner, id, value FROM timed ORDER BY owner, updated_at; SELECT owner, total FROM totals ORDER BY owner, number;
     SELECT owner, id, note, role_name FROM history ORDER BY owner, transaction_id";
 
 async fn start_fixture() -> Fixture {
