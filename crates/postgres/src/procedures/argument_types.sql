@@ -32,7 +32,7 @@ CREATE OR REPLACE FUNCTION muster.check_argument_types(mutation_id bigint) RETUR
 LANGUAGE plpgsql VOLATILE AS $$
 BEGIN
     RETURN NOT EXISTS (
-        SELECT FROM muster.mutations, jsonb_path_query(statements, '$[*].uses[*]') AS parameter_use
+        SELECT FROM muster.mutations, jsonb_path_query(statements, '$[*].names.parameter_uses[*]') AS parameter_use
         WHERE id = mutation_id AND muster.resolve_argument_type(parameter_use) <> parameter_use ->> 'type'
     ) AND NOT EXISTS (
         SELECT FROM muster.mutations WHERE id = mutation_id AND column_lists <> muster.format_column_lists(statements));

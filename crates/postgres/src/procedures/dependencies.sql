@@ -236,7 +236,7 @@ BEGIN
         WHERE combination >> ((number - 1) % 4)::integer & 1 = 1))
     FROM muster.list_rejected_statements(rejections) AS rejected_statements, LATERAL (SELECT ARRAY(
              SELECT DISTINCT column_use ->> 'open_comparison'
-             FROM muster.mutations, jsonb_path_query(statements, '$[*].trial.uses[*] ? (@.open_comparison != null)') AS column_use
+             FROM muster.mutations, jsonb_path_query(statements, '$[*].trial.**.uses[*] ? (@.open_comparison != null)') AS column_use
              WHERE id = mutation_id AND muster.format_written_test(column_use, arguments, rejected_statements) IS NOT NULL
          ) OFFSET 0) AS own (open_ids),
          generate_series(0, (1 << least(cardinality(open_ids), 4)) - 1) AS combination,
