@@ -1,6 +1,6 @@
-"""In a mutation that 5416902 deployed, an argument has the type of its first use, and a later statement stores it rounded.
+"""Regression test: in a mutation that 5416902 deployed, an argument has the type of its first use, and a later statement stores it rounded.
 
-The device encodes the argument in that type, so the node never has the exact value. Control: the first use is exact.
+Control: the first use is exact.
 """
 
 import os
@@ -20,10 +20,12 @@ def check(cluster, has_trigger):
                 "--database-url", cluster.database.url)
     cluster.start_node()
     device = cluster.open_device("prices")
-    device.run_mutation("set_price", price=1234567.89)
-    device.wait_until_settled()
-    amount = cluster.run_sql("SELECT amount FROM prices")
-    require_promise(amount == "1234567.89", f"the amount is {amount}; expected 1234567.89")
+    for price in (1234567.89, 12345.67, 1234567.25, 0.01):
+        device.run_mutation("set_price", price=price)
+        device.restart()
+        device.wait_until_settled()
+        amount = cluster.run_sql(f"SELECT amount FROM prices WHERE estimate = {price}::real")
+        require_promise(amount == str(price), f"the amount is {amount}; expected {price}")
 
 
-run_reproducer(check, known_failure="expected 1234567.89")
+run_reproducer(check)

@@ -1,6 +1,6 @@
 //! Decides what happens to the writes that were made under other claims than the token's.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use muster_plan::{ISSUANCE_CLAIMS, JsonObject, MutationPlan, Value};
 use muster_postgres::{Mutation, PushRequest};
@@ -8,7 +8,7 @@ use muster_protocol::{ErrorCode, Push, RecordedClaims, WireError};
 
 use crate::ServerError;
 use crate::auth::TOKEN_SIZE_MAX;
-use crate::claim_history::ClaimHistory;
+use crate::claim_history::{ClaimHistory, infer_recorded_claims};
 use crate::claim_readers::ClaimReaders;
 use crate::claims::is_same_claim;
 use crate::error::create_error;
@@ -68,9 +68,27 @@ impl RecordedClaimList {
 pub(crate) async fn check_changed_claims(
     node: &Node,
     session: &Session,
-    ranges: &[RecordedClaims],
+    push: &Push,
+    mut ranges: Vec<RecordedClaims>,
     request: &mut PushRequest,
 ) -> Result<bool, ServerError> {
+    let may_lack_claims = ranges.is_empty()
+        && push.replay.is_none()
+        && session.is_backlog(push.stream_id, push.first_sequence)
+        && push.dependencies.iter().all(|own| own.get_position().is_none());
+    let mut checked_ids = BTreeSet::new();
+    for index in (0..request.mutations.len()).filter(|_| may_lack_claims) {
+        let Mutation::Run { plan, .. } = &request.mutations[index] else { continue };
+        if !checked_ids.insert(plan.id) {
+            continue;
+        }
+        // Locked tables matter only if the claims have changed.
+        let readers = node.claim_readers.load_readers(&node.control, plan.id).await?;
+        if readers.is_none_or(|own| own.may_read_any()) {
+            ranges = infer_recorded_claims(node, session, push.stream_id).await?;
+            break;
+        }
+    }
     if ranges.is_empty() && request.conditions.values().all(|own| own.recorded_parameters.is_none())
     {
         return Ok(true);
@@ -93,7 +111,13 @@ pub(crate) async fn check_changed_claims(
     for (index, mutation) in request.mutations.iter_mut().enumerate() {
         let Mutation::Run { plan, parameters } = &*mutation else { continue };
         let sequence = request.first_sequence + index as u64;
-        let recorded = match ranges.iter().find(|(sequences, _)| sequences.contains(&sequence)) {
+        let own_parameters = request.conditions.get(&index).and_then(|own| own.recorded_parameters.as_ref()).unwrap_or(parameters);
+        // The claims among its parameters can refute an inferred range.
+        let is_possible = |claims: &JsonObject| {
+            let mut values = plan.parameters.iter().zip(own_parameters);
+            !may_lack_claims || values.all(|(own, value)| !own.is_claim || is_same_claim(own, value, claims))
+        };
+        let recorded = match ranges.iter().find(|(sequences, claims)| sequences.contains(&sequence) && is_possible(claims)) {
             Some((_, claims)) => {
                 let Some(readers) = node.claim_readers.load_readers(&node.control, plan.id).await?
                 else {

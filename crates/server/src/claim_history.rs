@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use muster_plan::{ISSUANCE_CLAIMS, JsonObject};
+use muster_protocol::{RecordedClaims, StreamId};
 use tokio_postgres::types::Type;
 use uuid::Uuid;
 
@@ -10,10 +11,15 @@ use crate::ServerError;
 use crate::node::Node;
 use crate::session::Session;
 
-/// Keeps a device's first set and its 16 newest.
+/// Adds a set unless it is the device's newest. Keeps its first set and its 16 newest.
 const RECORD_SQL: &str = "
     WITH insertion AS (
-        INSERT INTO muster.claim_sets VALUES ($1, $2, sha256(convert_to($3, 'UTF8')), $3)
+        INSERT INTO muster.claim_sets
+        SELECT $1, $2, sha256(coalesce(hash, '') || convert_to($3, 'UTF8')), $3,
+               greatest(now(), presented_at + interval '1 microsecond'), claims, $4::jsonb
+        FROM (SELECT) AS own LEFT JOIN (
+            SELECT * FROM muster.claim_sets WHERE (subject, device_id) = ($1, $2) ORDER BY presented_at DESC LIMIT 1) AS newest ON true
+        WHERE claims IS DISTINCT FROM $3
         ON CONFLICT DO NOTHING RETURNING true)
     DELETE FROM muster.claim_sets WHERE EXISTS (TABLE insertion) AND (subject, device_id) = ($1, $2) AND hash IN (
         SELECT hash FROM (SELECT hash, presented_at FROM muster.claim_sets
@@ -54,20 +60,54 @@ impl ClaimHistory {
 }
 
 /// Does not delay the connection. Without the record, a later change of the claims rejects more writes.
-pub(crate) fn record_claims(node: &Arc<Node>, session: &Session) {
-    let (node, token) = (node.clone(), session.token.load_full());
-    let device_id = Uuid::from_bytes(session.device_id.0);
+pub(crate) fn record_claims(node: &Arc<Node>, session: &Arc<Session>) {
+    let (node, session) = (node.clone(), session.clone());
     tokio::spawn(async move {
-        let mut claims = token.claims.clone();
-        claims.retain(|name, _| !ISSUANCE_CLAIMS.contains(&name.as_str()));
-        let claims = serde_json::Value::Object(claims).to_string();
-        let parameters = [
-            (&&*token.subject as _, Type::TEXT),
-            (&device_id as _, Type::UUID),
-            (&claims as _, Type::TEXT),
-        ];
-        if let Err(error) = node.control.query(RECORD_SQL, &parameters).await {
+        if let Err(error) = insert_claims(&node, &session).await {
             tracing::debug!(%error, "cannot record a device's claims");
         }
     });
+}
+
+async fn insert_claims(node: &Node, session: &Session) -> Result<(), ServerError> {
+    let (token, device_id) = (session.token.load_full(), Uuid::from_bytes(session.device_id.0));
+    let mut claims = token.claims.clone();
+    claims.retain(|name, _| !ISSUANCE_CLAIMS.contains(&name.as_str()));
+    let claims = serde_json::Value::Object(claims).to_string();
+    let sequences = session.streams.iter().filter(|own| own.has_backlog());
+    let sequences = sequences.map(|own| (Uuid::from_bytes(own.stream_id.0).to_string(), own.last_sequence));
+    let sequences = serde_json::Value::from_iter(sequences).to_string();
+    let parameters = [
+        (&&*token.subject as _, Type::TEXT),
+        (&device_id as _, Type::UUID),
+        (&claims as _, Type::TEXT),
+        (&sequences as _, Type::TEXT),
+    ];
+    node.control.query(RECORD_SQL, &parameters).await.map(drop)
+}
+
+/// For a device of release 5416902 or earlier, which does not record its claims. A write that was pending
+/// when it presented new claims counts as made under the previous ones.
+pub(crate) async fn infer_recorded_claims(
+    node: &Node,
+    session: &Session,
+    stream_id: StreamId,
+) -> Result<Vec<RecordedClaims>, ServerError> {
+    insert_claims(node, session).await?;
+    let sql = "SELECT previous_claims, (last_sequences -> $3::text)::bigint FROM muster.claim_sets
+        WHERE (subject, device_id) = ($1, $2) AND last_sequences ? $3::text AND previous_claims IS NOT NULL
+        ORDER BY presented_at";
+    let subject = session.token.load().subject.clone();
+    let [device_id, stream] = [session.device_id.0, stream_id.0].map(Uuid::from_bytes);
+    let parameters = [(&&*subject as _, Type::TEXT), (&device_id as _, Type::UUID), (&stream as _, Type::UUID)];
+    let rows = node.control.query(sql, &parameters).await?;
+    // Of overlapping ranges, the first counts.
+    let create_range = |row: &tokio_postgres::Row| RecordedClaims {
+        stream_id,
+        first_sequence: 1,
+        last_sequence: row.get::<_, i64>(1).cast_unsigned(),
+        claims: row.get(0),
+        token: None,
+    };
+    Ok(rows.iter().map(create_range).collect())
 }

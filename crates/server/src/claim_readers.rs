@@ -23,6 +23,10 @@ pub(crate) struct ClaimReaders {
 }
 
 impl ClaimReaders {
+    pub fn may_read_any(&self) -> bool {
+        !self.all_code.is_empty()
+    }
+
     pub fn may_read(&self, claim: &str) -> bool {
         names_claim(&self.all_code, claim)
     }

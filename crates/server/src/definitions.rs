@@ -7,7 +7,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use muster_plan::{
     Action, Catalog, DefinitionId, MutationPlan, Name, Parameter, QualifiedName, QueryPlan,
-    Statement, Value, bind_parameters, decode_row,
+    Statement, Type, Value, bind_parameters, decode_row,
 };
 use muster_postgres::{Adaptations, DefinitionStates, Mutation};
 use muster_protocol::{
@@ -186,7 +186,7 @@ impl Definitions {
     /// A view that a node has named, with its claims. `None` if its query is not deployed.
     pub fn bind_view(&self, id: DefinitionId, parameters: &[u8], is_set: bool) -> Option<ViewName> {
         let plan = self.queries.get(&id)?.clone();
-        let parameters = decode_parameters(&plan.parameters, parameters).ok()?.into();
+        let parameters = decode_parameters(&plan.parameters, parameters, |_| false).ok()?.into();
         Some(ViewName { plan, parameters, is_set })
     }
 
@@ -210,7 +210,7 @@ impl Definitions {
                     .get(definition)
                     .filter(|_| parameters.len() <= MUTATION_SIZE_MAX);
                 return Ok(discard(plan.and_then(|plan| {
-                    Some((plan.clone(), decode_parameters(&plan.parameters, parameters).ok()?))
+                    Some((plan.clone(), decode_call(plan, parameters).ok()?))
                 })));
             }
         };
@@ -225,7 +225,7 @@ impl Definitions {
             let reason = format!("the arguments exceed {MUTATION_SIZE_MAX} bytes");
             return reject("limit_exceeded", reason);
         }
-        let parameters = match decode_parameters(&plan.parameters, encoded) {
+        let parameters = match decode_call(plan, encoded) {
             Ok(parameters) => parameters,
             Err(reason) => return reject("invalid_arguments", reason),
         };
@@ -256,15 +256,22 @@ fn add_claims(parameters: &[Parameter], claims: &mut Vec<Parameter>) {
     }
 }
 
-fn decode_parameters(parameters: &[Parameter], encoded: &[u8]) -> Result<Vec<Value>, String> {
+fn decode_call(plan: &MutationPlan, encoded: &[u8]) -> Result<Vec<Value>, String> {
+    decode_parameters(&plan.parameters, encoded, |index| plan.is_widened_parameter(index))
+}
+
+fn decode_parameters(parameters: &[Parameter], encoded: &[u8], is_widened: impl Fn(usize) -> bool) -> Result<Vec<Value>, String> {
     let values = decode_row(encoded).map_err(|error| error.to_string())?;
     if values.len() != parameters.len() {
         let expected_count = parameters.len();
         return Err(format!("expected {expected_count} parameters, got {}", values.len()));
     }
     check_decoded_size(&values, MUTATION_SIZE_MAX)?;
-    for (parameter, value) in parameters.iter().zip(&values) {
-        let result = value.check_type(&parameter.value_type);
+    for (index, (parameter, value)) in parameters.iter().zip(&values).enumerate() {
+        let mut result = value.check_type(&parameter.value_type);
+        if result.is_err() && is_widened(index) {
+            result = value.check_type(&Type::Float8);
+        }
         result.map_err(|error| format!("parameter {}: {error}", parameter.name))?;
     }
     Ok(values)

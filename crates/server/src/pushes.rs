@@ -166,7 +166,7 @@ async fn submit_push<'a>(
     let mut is_locked = false;
     if let Ok((request, unbound_error)) = &mut bound {
         request.lost_after_us = request.lost_after_us.max(node.database.get_hold_time());
-        match check_changed_claims(node, session, &claim_ranges, request).await {
+        match check_changed_claims(node, session, &push, claim_ranges, request).await {
             Ok(true) => {}
             Ok(false) => {
                 is_locked = true;

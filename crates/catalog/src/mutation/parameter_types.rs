@@ -1,6 +1,6 @@
 //! Refuses a parameter whose type, which its first use gives it, would change its value for a later statement.
 
-use muster_plan::{MutationPlan, Type};
+use muster_plan::{MutationPlan, Type, is_rounding_type};
 
 use super::bind_statement;
 use crate::binder::{Binder, Mode};
@@ -56,7 +56,7 @@ pub(crate) fn check_parameter_types(
 fn changes_value(first: &Type, later: &Type) -> bool {
     use Type::*;
     match (first.get_scalar_type(), later.get_scalar_type()) {
-        (Float4, Float8 | Numeric(_)) | (Float8, Numeric(_)) => true,
+        (first, later) if is_rounding_type(first, later) => true,
         // The conversion uses the session's time zone.
         (Timestamp, TimestampTz) | (TimestampTz, Timestamp | Date | Time) => true,
         // PostgreSQL compares such a pair as text.

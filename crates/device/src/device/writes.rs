@@ -1,7 +1,7 @@
 //! Saves a write in the write log, and shows it in the queries.
 
 use muster_overlay::Mutation;
-use muster_plan::{bind_parameters, encode_row, parse_arguments};
+use muster_plan::encode_row;
 use muster_protocol::{StreamCursor, check_decoded_size};
 
 use super::Device;
@@ -18,8 +18,7 @@ impl Device {
         let catalog = self.queries.get_catalog().ok_or(Error::NoCatalog)?;
         let plan =
             catalog.find_mutation(name).ok_or_else(|| Error::UnknownMutation(name.into()))?.clone();
-        let parameters = parse_arguments(&plan.parameters, &arguments)
-            .and_then(|values| bind_parameters(&plan.parameters, values, self.queries.get_claims()))
+        let parameters = plan.bind_arguments(&arguments, self.queries.get_claims())
             .map_err(|error| Error::from_arguments(&plan.name, error))?;
         let encoded_parameters = encode_row(&parameters);
         if encoded_parameters.len() > MUTATION_SIZE_MAX {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use muster_plan::{DefinitionId, Value, encode_row};
 use muster_protocol::{
-    Checkpoint, ClientMessage, Dependency, Push, PushReply, PushSummary, PushedMutation, Receipt,
+    Checkpoint, ClientMessage, Dependency, Position, Push, PushReply, PushSummary, PushedMutation, Receipt,
     RecordedClaims, Replay, StreamCursor, StreamState,
 };
 
@@ -162,6 +162,8 @@ impl WriteLog {
                 .extend(Dependency::from_shown_rows(index, &self.dependencies.list_shown_rows(id)));
         }
         let ids = first_id..first_id + mutations.len() as u64;
+        // Any position tells the node that this device sends the earlier claims of its backlog itself.
+        dependencies.push(Dependency::from_position(0, Position::default()));
         let positions = self.queue.load_shown_positions(first_id..=ids.end - 1)?.into_iter();
         let positions = positions.skip_while(|(_, own)| [0, self.push_epoch].contains(&own.epoch));
         dependencies.extend(

@@ -117,7 +117,7 @@ fn format_float(float_type: &Type, value: f64) -> String {
         return value.to_string().replace("inf", "Infinity");
     }
     let (fixed, scientific, fixed_exponent_end) = match float_type {
-        Type::Float4 => ((value as f32).to_string(), format!("{:e}", value as f32), 6),
+        Type::Float4 if f64::from(value as f32) == value => ((value as f32).to_string(), format!("{:e}", value as f32), 6),
         _ => (value.to_string(), format!("{value:e}"), 15),
     };
     match scientific.split_once('e').map(|(mantissa, exponent)| (mantissa, exponent.parse::<i32>()))

@@ -29,6 +29,9 @@ CREATE TABLE muster.claim_sets (
     hash         bytea NOT NULL,
     claims       text NOT NULL,
     presented_at timestamptz NOT NULL DEFAULT now(),
+    -- The device's claims before these, and by stream id its last write when it first presented these.
+    previous_claims text,
+    last_sequences  jsonb,
     PRIMARY KEY (subject, device_id, hash)
 );
 
