@@ -89,25 +89,50 @@ impl MutationPlan {
     /// Its value can be any `double precision`. Release 5416902 deployed such mutations.
     pub fn is_widened_parameter(&self, index: usize) -> bool {
         let Parameter { value_type, is_claim, .. } = &self.parameters[index];
-        *value_type == Type::Float4 && !is_claim && self.statements.iter().any(|statement| {
-            let uses = statement.create_outline(&self.parameters).parameter_uses.into_iter();
-            uses.filter(|own| own.parameter == index).filter_map(|own| own.column).any(|(name, relations)| {
-                let mut columns = statement.get_table().into_iter().flat_map(|own| &own.columns);
-                relations == [0] && columns.any(|own| own.name == name && is_rounding_type(value_type, &own.value_type))
+        *value_type == Type::Float4
+            && !is_claim
+            && self.statements.iter().any(|statement| {
+                let uses = statement.create_outline(&self.parameters).parameter_uses.into_iter();
+                uses.filter(|own| own.parameter == index).filter_map(|own| own.column).any(
+                    |(name, relations)| {
+                        let mut columns =
+                            statement.get_table().into_iter().flat_map(|own| &own.columns);
+                        relations == [0]
+                            && columns.any(|own| {
+                                own.name == name && is_rounding_type(value_type, &own.value_type)
+                            })
+                    },
+                )
             })
-        })
     }
 
     /// The values of all parameters for a new write.
-    pub fn bind_arguments(&self, arguments: &JsonObject, claims: &JsonObject) -> Result<Vec<Value>, ArgumentError> {
-        let mut values = bind_parameters(&self.parameters, parse_arguments(&self.parameters, arguments)?, claims)?;
-        for (index, value) in values.iter_mut().enumerate().filter(|(own, _)| self.is_widened_parameter(*own)) {
+    pub fn bind_arguments(
+        &self,
+        arguments: &JsonObject,
+        claims: &JsonObject,
+    ) -> Result<Vec<Value>, ArgumentError> {
+        let mut values = bind_parameters(
+            &self.parameters,
+            parse_arguments(&self.parameters, arguments)?,
+            claims,
+        )?;
+        for (index, value) in
+            values.iter_mut().enumerate().filter(|(own, _)| self.is_widened_parameter(*own))
+        {
             // A node of release 5416902 accepts only a `real`, so the value stays one if its text is exact.
-            let rounded = value.to_postgres_text(&Type::Float4).and_then(|own| Value::parse(&Type::Float8, &own).ok());
-            if let Ok(exact) = Value::from_json(&Type::Float8, &arguments[&*self.parameters[index].name])
+            let rounded = value
+                .to_postgres_text(&Type::Float4)
+                .and_then(|own| Value::parse(&Type::Float8, &own).ok());
+            if let Ok(exact) =
+                Value::from_json(&Type::Float8, &arguments[&*self.parameters[index].name])
                 && rounded.is_some_and(|own| own != exact)
             {
-                *value = exact;
+                // A `real` has a shorter text, so its successor stands for it with all digits.
+                *value = match exact {
+                    Value::Float(number) if exact == *value => Value::Float(number.next_up()),
+                    _ => exact,
+                };
             }
         }
         Ok(values)

@@ -330,11 +330,14 @@ impl Reader<'_> {
         }
         let column_type = columns[*index].value_type.strip_modifier();
         let is_argument = value.len() == 1
-            || value.len() == 3 && self.is_at(value.start + 1, &["+", "-"]) && self.get_name(value.start).as_ref() == Some(name);
+            || value.len() == 3
+                && self.is_at(value.start + 1, &["+", "-"])
+                && self.get_name(value.start).as_ref() == Some(name);
         for position in value {
             if let Token::Parameter(parameter) = self.tokens[position]
                 && let own_type = self.parameters[parameter].value_type.strip_modifier()
-                && (own_type == column_type || is_argument && is_rounding_type(&own_type, &column_type))
+                && (own_type == column_type
+                    || is_argument && is_rounding_type(&own_type, &column_type))
             {
                 self.set_column(position, name, vec![0]);
             }
@@ -461,7 +464,10 @@ impl Reader<'_> {
 
 /// Whether `own` cannot hold all digits of a value of `other`.
 pub fn is_rounding_type(own: &Type, other: &Type) -> bool {
-    matches!((own, other), (Type::Float4, Type::Float8 | Type::Numeric(_)) | (Type::Float8, Type::Numeric(_)))
+    matches!(
+        (own, other),
+        (Type::Float4, Type::Float8 | Type::Numeric(_)) | (Type::Float8, Type::Numeric(_))
+    )
 }
 
 /// Whether `expr` combines the old value of the target's `column` with an amount or an element.

@@ -130,11 +130,11 @@ impl DatabaseSession {
         Ok(self.get_client().batch_execute(&sql).await?)
     }
 
-    /// Sets `muster.column_version` once, for `muster.check_column_version`.
+    /// Reads `muster.column_version` once, for `muster.check_column_version`. Only the first reset sets it:
+    /// no function of the application has run before, so each new session can apply one write.
     pub async fn record_column_version(&mut self) -> Result<(), Error> {
         if !self.has_column_version {
-            let sql =
-                "SELECT set_config('muster.column_version', muster.read_column_version(), false)";
+            let sql = "SELECT muster.read_column_version()";
             let row = self.get_client().query_typed_one(sql, &[]).await?;
             self.reset_sql +=
                 &format!("; SET muster.column_version = {}", quote_literal(row.get(0)));

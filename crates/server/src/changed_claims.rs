@@ -111,13 +111,21 @@ pub(crate) async fn check_changed_claims(
     for (index, mutation) in request.mutations.iter_mut().enumerate() {
         let Mutation::Run { plan, parameters } = &*mutation else { continue };
         let sequence = request.first_sequence + index as u64;
-        let own_parameters = request.conditions.get(&index).and_then(|own| own.recorded_parameters.as_ref()).unwrap_or(parameters);
+        let own_parameters = request
+            .conditions
+            .get(&index)
+            .and_then(|own| own.recorded_parameters.as_ref())
+            .unwrap_or(parameters);
         // The claims among its parameters can refute an inferred range.
         let is_possible = |claims: &JsonObject| {
             let mut values = plan.parameters.iter().zip(own_parameters);
-            !may_lack_claims || values.all(|(own, value)| !own.is_claim || is_same_claim(own, value, claims))
+            !may_lack_claims
+                || values.all(|(own, value)| !own.is_claim || is_same_claim(own, value, claims))
         };
-        let recorded = match ranges.iter().find(|(sequences, claims)| sequences.contains(&sequence) && is_possible(claims)) {
+        let recorded = match ranges
+            .iter()
+            .find(|(sequences, claims)| sequences.contains(&sequence) && is_possible(claims))
+        {
             Some((_, claims)) => {
                 let Some(readers) = node.claim_readers.load_readers(&node.control, plan.id).await?
                 else {

@@ -75,7 +75,8 @@ async fn insert_claims(node: &Node, session: &Session) -> Result<(), ServerError
     claims.retain(|name, _| !ISSUANCE_CLAIMS.contains(&name.as_str()));
     let claims = serde_json::Value::Object(claims).to_string();
     let sequences = session.streams.iter().filter(|own| own.has_backlog());
-    let sequences = sequences.map(|own| (Uuid::from_bytes(own.stream_id.0).to_string(), own.last_sequence));
+    let sequences =
+        sequences.map(|own| (Uuid::from_bytes(own.stream_id.0).to_string(), own.last_sequence));
     let sequences = serde_json::Value::from_iter(sequences).to_string();
     let parameters = [
         (&&*token.subject as _, Type::TEXT),
@@ -99,7 +100,8 @@ pub(crate) async fn infer_recorded_claims(
         ORDER BY presented_at";
     let subject = session.token.load().subject.clone();
     let [device_id, stream] = [session.device_id.0, stream_id.0].map(Uuid::from_bytes);
-    let parameters = [(&&*subject as _, Type::TEXT), (&device_id as _, Type::UUID), (&stream as _, Type::UUID)];
+    let parameters =
+        [(&&*subject as _, Type::TEXT), (&device_id as _, Type::UUID), (&stream as _, Type::UUID)];
     let rows = node.control.query(sql, &parameters).await?;
     // Of overlapping ranges, the first counts.
     let create_range = |row: &tokio_postgres::Row| RecordedClaims {

@@ -209,9 +209,9 @@ impl Definitions {
                     .mutations
                     .get(definition)
                     .filter(|_| parameters.len() <= MUTATION_SIZE_MAX);
-                return Ok(discard(plan.and_then(|plan| {
-                    Some((plan.clone(), decode_call(plan, parameters).ok()?))
-                })));
+                return Ok(discard(
+                    plan.and_then(|plan| Some((plan.clone(), decode_call(plan, parameters).ok()?))),
+                ));
             }
         };
         let Some(plan) = self.mutations.get(definition) else {
@@ -260,7 +260,11 @@ fn decode_call(plan: &MutationPlan, encoded: &[u8]) -> Result<Vec<Value>, String
     decode_parameters(&plan.parameters, encoded, |index| plan.is_widened_parameter(index))
 }
 
-fn decode_parameters(parameters: &[Parameter], encoded: &[u8], is_widened: impl Fn(usize) -> bool) -> Result<Vec<Value>, String> {
+fn decode_parameters(
+    parameters: &[Parameter],
+    encoded: &[u8],
+    is_widened: impl Fn(usize) -> bool,
+) -> Result<Vec<Value>, String> {
     let values = decode_row(encoded).map_err(|error| error.to_string())?;
     if values.len() != parameters.len() {
         let expected_count = parameters.len();

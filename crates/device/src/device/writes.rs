@@ -18,7 +18,8 @@ impl Device {
         let catalog = self.queries.get_catalog().ok_or(Error::NoCatalog)?;
         let plan =
             catalog.find_mutation(name).ok_or_else(|| Error::UnknownMutation(name.into()))?.clone();
-        let parameters = plan.bind_arguments(&arguments, self.queries.get_claims())
+        let parameters = plan
+            .bind_arguments(&arguments, self.queries.get_claims())
             .map_err(|error| Error::from_arguments(&plan.name, error))?;
         let encoded_parameters = encode_row(&parameters);
         if encoded_parameters.len() > MUTATION_SIZE_MAX {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use muster_plan::{DefinitionId, Value, encode_row};
 use muster_protocol::{
-    Checkpoint, ClientMessage, Dependency, Position, Push, PushReply, PushSummary, PushedMutation, Receipt,
-    RecordedClaims, Replay, StreamCursor, StreamState,
+    Checkpoint, ClientMessage, Dependency, Position, Push, PushReply, PushSummary, PushedMutation,
+    Receipt, RecordedClaims, Replay, StreamCursor, StreamState,
 };
 
 use super::WriteLog;

@@ -116,8 +116,15 @@ fn format_float(float_type: &Type, value: f64) -> String {
     if !value.is_finite() {
         return value.to_string().replace("inf", "Infinity");
     }
+    let is_real = |own: f64| f64::from(own as f32) == own;
     let (fixed, scientific, fixed_exponent_end) = match float_type {
-        Type::Float4 if f64::from(value as f32) == value => ((value as f32).to_string(), format!("{:e}", value as f32), 6),
+        // See `MutationPlan::bind_arguments`.
+        Type::Float4 if !is_real(value) && is_real(value.next_down()) => {
+            return format_float(&Type::Float8, value.next_down());
+        }
+        Type::Float4 if is_real(value) => {
+            ((value as f32).to_string(), format!("{:e}", value as f32), 6)
+        }
         _ => (value.to_string(), format!("{value:e}"), 15),
     };
     match scientific.split_once('e').map(|(mantissa, exponent)| (mantissa, exponent.parse::<i32>()))

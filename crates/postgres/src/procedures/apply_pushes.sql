@@ -167,11 +167,12 @@ BEGIN
     FOR index IN 1 .. CASE WHEN exclusive_ids IS NULL OR is_alone THEN 0 ELSE mutation_count END LOOP
         CONTINUE WHEN (mutation_ids[index] = ANY (exclusive_ids)) IS NOT TRUE OR codes[index] IS NOT NULL;
         IF mutation_ids[index] <> ALL (leading_ids) OR push_indexes[index] = push_indexes[index - 1]
-            OR checks[index]::jsonb - 'shown_rows' <> '{}'
+            OR checks[index]::jsonb - 'shown_rows' IS DISTINCT FROM '{"is_leading": true}'
         THEN
             RAISE 'a mutation needs a transaction of its own, and the node will repeat the push'
             USING ERRCODE = 'MU102', DETAIL = array_to_string(exclusive_ids, ' '), HINT = array_to_string(leading_ids, ' ');
         END IF;
+        checks[index] := nullif(checks[index]::jsonb - 'is_leading', '{}');
     END LOOP;
     IF is_alone THEN
         -- A mutation that shares its transaction reads no claims but those of its parameters.
@@ -238,7 +239,7 @@ BEGIN
     WHILE mutation_index <= mutation_count LOOP
         IF has_new_rejections AND cardinality(dependent_indexes) > 0 THEN
             FOR dependent_index, rejected_writes IN
-                SELECT index, muster.describe_rejections(array_agg(rejection))
+                SELECT index, muster.describe_rejections(jsonb_agg(rejection))
                 FROM unnest(dependent_indexes, dependency_stream_ids, dependency_sequences)
                      AS dependency (index, stream_id, sequence),
                      LATERAL (SELECT r AS rejection FROM muster.rejections AS r

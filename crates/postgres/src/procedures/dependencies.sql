@@ -77,23 +77,21 @@ END $$;
 
 -- The `rejected_writes` of a mutation whose rejected dependencies are `listed`. A device lists only the first 128
 -- rejected writers of a column, so that many stand for all its rejections since, and too many of those for any value.
-CREATE OR REPLACE FUNCTION muster.describe_rejections(listed muster.rejections[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION muster.describe_rejections(listed jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    IF cardinality(listed) >= 128 THEN
-        listed := ARRAY(
-            SELECT own FROM muster.rejections AS own
-            LEFT JOIN (SELECT stream_id, min(sequence) AS first_sequence FROM unnest(listed) GROUP BY 1) AS streams USING (stream_id)
-            WHERE (subject, device_id) = (listed[1].subject, listed[1].device_id)
+    IF jsonb_array_length(listed) >= 128 THEN
+        WITH streams AS MATERIALIZED (
+            SELECT stream_id, min(sequence) AS first_sequence, min(rejected_at) AS first_time
+            FROM jsonb_populate_recordset(NULL::muster.rejections, listed) GROUP BY 1)
+        SELECT CASE WHEN count(*) < 2000 THEN jsonb_agg(later) ELSE '[{}]' END INTO listed FROM (
+            SELECT own.* FROM muster.rejections AS own LEFT JOIN streams USING (stream_id)
+            WHERE (subject, device_id) = (listed #>> '{0,subject}', (listed #>> '{0,device_id}')::uuid)
               -- The margin is for the clock of another primary.
               AND (sequence >= first_sequence OR rejected_at >= (
-                  SELECT min(other.rejected_at) - interval '1 hour' FROM unnest(listed) AS other WHERE other.stream_id <> own.stream_id))
-            LIMIT greatest(cardinality(listed), 2000));
-        IF cardinality(listed) >= 2000 THEN
-            RETURN '[{}]';
-        END IF;
+                  SELECT min(other.first_time) - interval '1 hour' FROM streams AS other WHERE other.stream_id <> own.stream_id))
+            LIMIT 2000) AS later;
     END IF;
-    RETURN (SELECT jsonb_agg(jsonb_build_object('code', code, 'mutation', mutation, 'arguments', arguments, 'shown_rows', shown_rows))
-            FROM unnest(listed));
+    RETURN (SELECT jsonb_agg(own) FROM jsonb_to_recordset(listed) AS own (code text, mutation text, arguments jsonb, shown_rows jsonb));
 END $$;
 
 -- Whether a rejected statement or row writes the column, which is NULL for the whole row.

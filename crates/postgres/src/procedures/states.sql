@@ -35,6 +35,22 @@ BEGIN
     END IF;
 END $$;
 
+-- The reachable code omits the functions of policies, constraints, views and operators, so each that anything but
+-- a trigger uses counts too.
+CREATE OR REPLACE FUNCTION muster.may_hide_types(statements jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    pattern CONSTANT text := '(%\s*type|\mothers)\M';
+    code text;
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND prosrc ~* pattern) THEN
+        RETURN false;
+    END IF;
+    code := concat_ws(' ', muster.read_reachable_code(statements), muster.append_called_code((
+        SELECT string_agg(DISTINCT format('%I()', proname), ' ') FROM pg_proc AS p JOIN pg_depend ON (refclassid, refobjid) = (p.tableoid, p.oid)
+        WHERE p.oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND classid NOT IN ('pg_trigger'::regclass, 'pg_event_trigger'::regclass))));
+    RETURN code ~* pattern OR muster.has_dynamic_sql(code);
+END $$;
+
 CREATE OR REPLACE FUNCTION muster.read_state(mutation_id bigint) RETURNS jsonb
 LANGUAGE plpgsql VOLATILE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -93,8 +109,7 @@ BEGIN
         'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
         'leading_proof', CASE WHEN is_exclusive AND may_lead AND change IS NULL THEN muster.prove_leading(mutation.statements) END,
         'words', words::text, 'has_application_calls', has_application_calls,
-        'may_hide_types', is_exclusive AND EXISTS (
-            SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND prosrc ~* '(%\s*type|\mothers)\M'),
+        'may_hide_types', CASE WHEN is_exclusive THEN muster.may_hide_types(mutation.statements) END,
         'column_version', CASE WHEN is_exclusive THEN muster.read_column_version() END,
         'name_version', muster.read_name_version(words, has_application_calls)));
 END $$;

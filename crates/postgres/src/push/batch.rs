@@ -77,6 +77,13 @@ impl Batch {
         for job in &group.jobs {
             let start = batch.codes.len();
             batch.add_push(&job.request, job.range.clone());
+            if job.is_leading && (job.range.len() > 1 || group.jobs.len() > 1) {
+                batch.checks.resize(batch.checks.len().max(start + 1), None);
+                let checks = batch.checks[start].as_deref().and_then(|own| own.parse().ok());
+                let mut checks: serde_json::Value = checks.unwrap_or_default();
+                checks["is_leading"] = true.into();
+                batch.checks[start] = Some(checks.to_string());
+            }
             if options.has_set_based_pushes {
                 batch.mark_sets(job, start);
             }

@@ -38,7 +38,9 @@ impl ExclusiveMutations {
             .as_db_error()
             .filter(|own| own.code().code() == "MU102" && own.constraint().is_none());
         let Some(refusal) = refusal.filter(|own| own.detail().is_some()) else { return false };
-        for (ids, sharing) in [(refusal.detail(), Sharing::Exclusive), (refusal.hint(), Sharing::Leading)] {
+        for (ids, sharing) in
+            [(refusal.detail(), Sharing::Exclusive), (refusal.hint(), Sharing::Leading)]
+        {
             let ids = ids.unwrap_or_default().split(' ').filter_map(|id| id.parse::<i64>().ok());
             self.by_id.extend(ids.map(|id| (id, sharing)));
         }
@@ -64,7 +66,11 @@ impl ExclusiveMutations {
     }
 
     /// The longest start of `range` that can be in one transaction, and the sharing of its first write.
-    pub fn limit_range(&self, request: &PushRequest, range: Range<usize>) -> (Range<usize>, Sharing) {
+    pub fn limit_range(
+        &self,
+        request: &PushRequest,
+        range: Range<usize>,
+    ) -> (Range<usize>, Sharing) {
         let mut sharings = range.clone().map(|index| self.get_sharing(request, index));
         match sharings.next().unwrap_or(Sharing::Unrestricted) {
             Sharing::Exclusive => (range.start..range.start + 1, Sharing::Exclusive),
@@ -76,11 +82,19 @@ impl ExclusiveMutations {
     }
 
     pub fn get_sharing(&self, request: &PushRequest, index: usize) -> Sharing {
-        let Mutation::Run { plan, .. } = &request.mutations[index] else { return Sharing::Unrestricted };
+        let Mutation::Run { plan, .. } = &request.mutations[index] else {
+            return Sharing::Unrestricted;
+        };
         match self.by_id.get(&get_mutation_id(plan)) {
             Some(Sharing::Leading)
-                if request.conditions.get(&index).is_some_and(|own| !own.can_run_in_set() || own.known_state.is_some())
-                    || self.suspension.is_some_and(|(start, length)| start.elapsed() < length) => Sharing::Exclusive,
+                if request
+                    .conditions
+                    .get(&index)
+                    .is_some_and(|own| !own.can_run_in_set() || own.known_state.is_some())
+                    || self.suspension.is_some_and(|(start, length)| start.elapsed() < length) =>
+            {
+                Sharing::Exclusive
+            }
             sharing => sharing.copied().unwrap_or(Sharing::Unrestricted),
         }
     }

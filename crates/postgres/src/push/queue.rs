@@ -63,6 +63,8 @@ pub(super) struct Job {
     borrowed_arrival: Option<Arrival>,
     /// The mutations of the next transaction. Those before it are decided.
     pub range: Range<usize>,
+    /// The first of them is a leading write.
+    pub is_leading: bool,
     /// `Isolated` or `Slow` if the last transaction failed.
     retry_class: Option<Class>,
     /// How often it has had to wait for a key since its last transaction.
@@ -74,7 +76,17 @@ impl Job {
         let locks = LockSet::new(&request);
         let retry_class = request.is_isolated.then_some(Class::Isolated);
         let arrival = (request.pending_since.unwrap_or_else(Instant::now), 0);
-        Self { request, locks, reply, arrival, borrowed_arrival: None, range: 0..0, retry_class, key_wait_count: 0 }
+        Self {
+            request,
+            locks,
+            reply,
+            arrival,
+            borrowed_arrival: None,
+            is_leading: false,
+            range: 0..0,
+            retry_class,
+            key_wait_count: 0,
+        }
     }
 
     fn set_range(&mut self, start: usize, length_max: usize, limits: GroupLimits) {
@@ -121,7 +133,8 @@ pub(super) struct Group {
 
 impl Group {
     fn add_job(&mut self, mut job: Job, class: Class, size: usize, sharing: Sharing) {
-        self.has_leading_write |= sharing == Sharing::Leading;
+        job.is_leading = sharing == Sharing::Leading;
+        self.has_leading_write |= job.is_leading;
         (self.size, self.epoch, self.class) = (self.size + size, job.request.epoch, class);
         self.lock_keys.extend(job.locks.list_keys(job.range.clone()));
         job.key_wait_count = 0;
@@ -313,10 +326,14 @@ impl Queue {
             let sharing = job.split_range(&self.exclusive_mutations);
             let size = job.get_group_share(sharing, self.limits);
             let has_common_target = sharing == Sharing::Leading
-                && job.locks.list_row_keys(job.range.start..job.range.start + 1).any(|key| group.lock_keys.contains(&key));
+                && job
+                    .locks
+                    .list_row_keys(job.range.start..job.range.start + 1)
+                    .any(|key| group.lock_keys.contains(&key));
             let list_keys = || job.locks.list_keys(job.range.clone());
             let can_join = group.jobs.is_empty()
-                || job.request.epoch == group.epoch && !has_common_target
+                || job.request.epoch == group.epoch
+                    && !has_common_target
                     && group.size + size <= self.limits.size_max
                     && group.lock_keys.len() + list_keys().count() <= self.limits.key_count_max
                     && (!needs_common_key || list_keys().any(|key| group.lock_keys.contains(&key)));
@@ -359,7 +376,11 @@ impl Queue {
         let is_shared = group.jobs.len() > 1;
         let must_split =
             result.as_ref().is_err_and(|error| self.exclusive_mutations.record_refusal(error));
-        if is_shared && group.has_leading_write && !must_split && result.as_ref().is_err_and(|own| !own.is_outdated_session()) {
+        if is_shared
+            && group.has_leading_write
+            && !must_split
+            && result.as_ref().is_err_and(|own| !own.is_outdated_session())
+        {
             self.exclusive_mutations.suspend_leading_writes(Instant::now());
         }
         let first_arrival = group.jobs.iter().map(|job| (job.arrival.0, 0)).min();
@@ -367,14 +388,18 @@ impl Queue {
             let device = job.get_device_key();
             let outcome = match &result {
                 Ok(BatchOutcome { outcomes, sharing }) => {
-                    if let [mutation] = &job.request.mutations[job.range.clone()] && let Some(sharing) = sharing {
+                    if let [mutation] = &job.request.mutations[job.range.clone()]
+                        && let Some(sharing) = sharing
+                    {
                         self.exclusive_mutations.record_commit(mutation, *sharing);
                     }
                     let outcome = self.handle_outcome(&mut job, outcomes[index].clone());
                     // Otherwise each job would stop at its first exclusive write until all older ones have ended.
                     job.borrowed_arrival = first_arrival.filter(|_| {
-                        outcome.is_none() && group.has_leading_write
-                            && self.exclusive_mutations.get_sharing(&job.request, job.range.start) == Sharing::Exclusive
+                        outcome.is_none()
+                            && group.has_leading_write
+                            && self.exclusive_mutations.get_sharing(&job.request, job.range.start)
+                                == Sharing::Exclusive
                     });
                     outcome
                 }

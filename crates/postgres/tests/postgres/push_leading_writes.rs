@@ -45,11 +45,14 @@ impl Backlogs {
     /// Returns when the edits of different devices have shared a transaction.
     async fn start() -> Self {
         let fixture = start_fixture().await;
-        let options = Options { push_connection_count: 1, ..Options::new(&fixture.server.get_url()) };
+        let options =
+            Options { push_connection_count: 1, ..Options::new(&fixture.server.get_url()) };
         let mut backlogs = Self { node: Node::start(options).await, fixture, round_count: 0 };
         backlogs.node.events.close();
         let deadline = Instant::now() + TIMEOUT;
-        while backlogs.fixture.run_sql("SELECT count(DISTINCT updated_at) = count(*) FROM history") == "t" {
+        while backlogs.fixture.run_sql("SELECT count(DISTINCT updated_at) = count(*) FROM history")
+            == "t"
+        {
             assert!(Instant::now() < deadline, "each edit has had a transaction of its own");
             backlogs.push_round().await;
         }
@@ -61,10 +64,15 @@ impl Backlogs {
         let pushes = (1..=DEVICE_COUNT).map(|device| {
             let (catalog, editor) = (&self.fixture.catalog, i64::from(device));
             let mutations = (0..BACKLOG_LENGTH as i64).map(|index| match index % 2 {
-                0 => create_mutation(catalog, "edit", &[("editor", editor), ("id", (editor / 2 + index) % 12)]),
+                0 => create_mutation(
+                    catalog,
+                    "edit",
+                    &[("editor", editor), ("id", (editor / 2 + index) % 12)],
+                ),
                 _ => create_mutation(catalog, "delete", &[("id", -1)]),
             });
-            let request = create_push(device, self.round_count * BACKLOG_LENGTH + 1, mutations.collect());
+            let request =
+                create_push(device, self.round_count * BACKLOG_LENGTH + 1, mutations.collect());
             push_until_decided(&self.node.database, request)
         });
         join_all(pushes).await;
@@ -91,7 +99,9 @@ async fn times_of_each_device_and_each_row_ascend_in_shared_transactions() {
 #[tokio::test(flavor = "multi_thread")]
 async fn time_of_another_devices_write_violates_no_unique_index() {
     let mut backlogs = Backlogs::start().await;
-    backlogs.fixture.run_sql("UPDATE history SET updated_at = NULL; CREATE UNIQUE INDEX ON history (updated_at)");
+    backlogs.fixture.run_sql(
+        "UPDATE history SET updated_at = NULL; CREATE UNIQUE INDEX ON history (updated_at)",
+    );
     backlogs.push_round().await;
 }
 
