@@ -9,10 +9,15 @@
 **Fix.** `muster check` binds each later statement by itself, and refuses a pair of types that changes the value, with a
 cast or a second parameter as the rewrite. No one type is right for both `timestamp` and `timestamptz`, so the definition is ambiguous.
 
-**Open.** A deployed definition keeps its type. The device stores 1234567.89 and 1234567.90 as the same `real`, so no node
-can recover the argument. Suspending the definition would also block its exact writes, and a new type needs a new id.
+A deployed definition keeps its parameter's type. If a `real` is assigned or added to a wider column, that column's type now
+parses the argument's text, and the device sends all digits in the `real`'s eight bytes. It does so only if a `real` would
+lose some, because a node of 5416902 rejects such a value. The device's prediction is still rounded.
+
+**Open.** The SDK of 5416902 stores 1234567.89 and 1234567.90 as the same `real`, so no node can recover the argument.
+Suspending the definition would also block its exact writes. Deployed pairs of time types or of `text` and `citext` keep the
+meaning that they had at their deployment.
 
 **Cost.** A new refusal.
 
 **Test.** `parameter_is_refused_if_its_first_type_would_change_it_for_a_later_statement`.
-`deployed_argument_keeps_lossy_type.py` is expected to fail.
+`deployed_argument_keeps_lossy_type.py`. `old_device_rounds_argument.py` is expected to fail.

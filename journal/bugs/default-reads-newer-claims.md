@@ -15,14 +15,16 @@ A trial for every change would triple the work of each backlog for issuers that 
 cannot infer the claims from the connections alone, because a device also writes between a new token and its next connection.
 
 **Limits.** Code is matched as text, so a claim whose name is computed, or a function that only an operator or a cast calls, is
-missed. SQL that stores the whole token gets the pushing one. Devices of protocol 1 and 2 send no earlier claims, so the
-bug stays open for them: the script `default_reads_newer_claims_of_old_device` is expected to fail.
+missed. SQL that stores the whole token gets the pushing one.
 
-**Why `muster.claim_sets` cannot fix those.** An offline device that writes and then gets a new token sends the same frames
-as one that gets the token and then writes. The first write must be rejected and the second applied. The recorded sets
-are equal too, so they could only reject both. A new device with the second history also speaks protocol 2, and would
-lose its valid writes in the same way.
+**Earlier SDKs** send no earlier claims. A device that writes and then gets a new token sends the same frames as one that
+gets the token and then writes, so no node can be right in both cases. The first order is the usual one, and stored a wrong
+value silently. Nodes therefore record which writes were pending when a device presented new claims, and take those for
+writes under the previous claims, unless a claim among their parameters refutes that. In the second order a valid write is
+now rejected and reported: `old_device_write_under_new_claims_is_rejected.py` is expected to fail. A current SDK marks each
+push with a position, and is exempt. Nothing is known of claims that a device presented only to nodes of 5416902.
 
 **Cost.** Protocol version 3, which only a frame with the new message has, and a table in the device's queue file.
+The mark is one dependency per push, and an old device's backlog needs two queries if its mutations can read claims.
 
-**Tests.** The scripts `default_reads_newer_claims` and `changed_claims_reach_triggers_and_policies`.
+**Tests.** The scripts `default_reads_newer_claims`, `default_reads_newer_claims_of_old_device` and `changed_claims_reach_triggers_and_policies`.

@@ -16,8 +16,18 @@ At a load average of 40, b9b0b7c passed that workload in 5 s. With 100 ms per co
 
 **Cause.** Each write that can observe its transaction waits for its own commit, and a device's writes apply in order. Every update of Wicklow's `jobs` fires a trigger that reads `now()`.
 
-**Open.** `limits.pipelined_commits` removes that wait. It settled the single device within 30 s, but only 74 of the 130 in `overload.toml`, against 23 without it. It stays off by default, because
-other readers of the database could then see a write that a failover undoes. Sharing a transaction between such writes is the bug that was fixed. A cheaper procedure alone cannot close the gap: of
-2.2 ms per write on one connection without a standby, it took 0.7 ms and the session's reset 0.1 ms. The workload is unchanged.
+In `overload.toml`, e051899 made 12,555 transactions for about half of the 65,000 writes. Of 286 samples of the push connection, 41% waited for the WAL or the standby,
+42% ran the procedure, and the rest were the reset and round trips. So neither a cheaper procedure nor a free commit was enough.
 
-**Test.** `slow_commits_delay_trigger_backlog.py` is expected to fail.
+**Fix, for many devices.** A write whose triggers are proven harmless can be its device's first in a shared transaction (`leading_writes.sql`). That workload then needs about 700
+transactions. Only a modification time can be equal, on different rows of different devices. A history row's own `now()` is not allowed, since two devices could then tie for the latest
+status of one job. A job whose next write is exclusive takes the next turn, or the group would shrink to one device. The first version missed a replaced trigger function, which its test found.
+
+**Open, for one device.** Its writes must get different values of `now()`, so they need different transactions. PostgreSQL shows a row to the next transaction only once everyone
+can see it. So each write waits for the commit before it, or other readers see a write that a failover can undo. `limits.pipelined_commits` chooses the second, and settled the single
+device within 30 s. It stays off by default, because a delay is the lesser fault. A schema with another `now()` early in the search path was considered, and misses defaults and
+`CURRENT_TIMESTAMP`. Mutations that call functions, or whose triggers are not proven, also still commit alone across devices.
+
+**Cost.** Two reads of the catalog rows behind the proof per shared transaction and leading mutation.
+
+**Tests.** `push_leading_writes.rs` and `push_differential.rs`. `slow_commits_delay_trigger_backlog.py` is expected to fail.

@@ -17,9 +17,13 @@ and before it reports an error of its data. If the hash differs, the node repeat
 were found only if their plans were cached. A mutation now always ends in the node's role.
 
 **The first fix was incomplete.** Its independent test, by a model, widened a column of the trigger's own table. That
-renewed no state and raised no error, so `%TYPE` stored 1.2345 as 1.2300. If any function has `%TYPE` or `WHEN OTHERS`,
-each exclusive write now compares the hash.
+renewed no state and raised no error, so `%TYPE` stored 1.2345 as 1.2300. If a write can reach a function with `%TYPE` or `WHEN OTHERS`,
+it now compares the hash each time.
 
-**Cost.** One scan of `pg_attribute` per session, per new state and per such error, or per exclusive write in such a database.
+**A regression,** found by an independent test of the core, by a model: while unrelated tables were created every 10 ms, each new
+session was outdated before its first write. Any such function in the database was enough. A session's first write is now exempt,
+since it has cached no types (`unrelated_ddl_starves_exclusive_writes.py`).
+
+**Cost.** One scan of `pg_attribute` per session, per new state and per such error, or per write that reaches such a function.
 
 **Tests.** `widened_column_blocks_writes_with_trigger.py`; `trigger_rounds_to_old_column_type.py`; `push_differential.rs`.

@@ -15,14 +15,18 @@ def create_depot_token(cluster, depot_id):
     return cluster.create_token(1, extra_claims=["--claim", f"depot_id={depot_id}"])
 
 
+def use_released_program(cluster):
+    release_directory = cluster.directory / "release"
+    release_directory.mkdir()
+    (release_directory / "muster").symlink_to(os.environ["MUSTER_RELEASE"])
+    os.environ["PATH"] = f"{release_directory}:{os.environ['PATH']}"
+
+
 def open_depot_device(cluster, is_released):
     """Starts the cluster, and a device of depot 3 that has the SDK of 5416902 if `is_released`."""
     cluster.start(SCHEMA, QUERIES, MUTATIONS)
     if is_released:
-        release_directory = cluster.directory / "release"
-        release_directory.mkdir()
-        (release_directory / "muster").symlink_to(os.environ["MUSTER_RELEASE"])
-        os.environ["PATH"] = f"{release_directory}:{os.environ['PATH']}"
+        use_released_program(cluster)
     device = cluster.open_device("usages", token=create_depot_token(cluster, 3))
     cluster.wait_for_value("SELECT count(*) FROM muster.claim_sets", 1)
     return device

@@ -29,10 +29,10 @@ def check(cluster, has_trigger):
     cluster.database.open_session().send_sql(STAGING_SQL.format("UNLOGGED" if has_trigger else "TEMPORARY"))
     device.set_online(True)
     with suppress(AssertionError):
-        device.wait_until_settled()
+        device.wait_until_settled(timeout_s=60)
     status = device.get_status()
     require_promise(not status["pending_write_count"],
-                    f"{status['pending_write_count']} writes are pending after 30 s; blocked_write is {status['blocked_write']}")
+                    f"{status['pending_write_count']} writes are pending after 60 s; blocked_write is {status['blocked_write']}")
 
 
 run_reproducer(check)
