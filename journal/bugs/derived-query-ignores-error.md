@@ -8,6 +8,8 @@
 
 **Fix.** An error in the filter, the order or a shown column of a confirmed row gives the status `error`. The other rows
 stay, and an unknown value is no longer reported as NULL. A first attempt kept a row whose sort key failed, which then
-appeared beyond the `LIMIT`. Only rows with an unknown value are evaluated a second time.
+appeared beyond the `LIMIT`.
+
+**Cost.** Rows with an unknown value are evaluated a second time. Not measured.
 
 **Tests.** `derived_error_ignored.py`, `a_derived_query_reports_an_error_only_if_postgres_would`.

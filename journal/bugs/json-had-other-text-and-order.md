@@ -11,7 +11,8 @@ arrays. A device sorts distinct documents as PostgreSQL does under `"C"`, which 
 database collation, the plan first sorts by the object's scalar members, with ranks. Distinct whole rows sort by their columns.
 
 **Limits.** Under such a collation, strings from the first array or document member on, and those of a plan of 5416902, are
-compared by bytes. SQL does not define this order, and the manual says so.
+compared by bytes. SQL does not define this order, and the manual says so. A device of 5416902 lacks the order of
+documents and the line breaks.
 
 **Cost.** A query with `json_agg(t)`, `to_json(t)` or `row_to_json(t)` gets a new plan, so its deployment needs `--keep-old`.
 Under a linguistic collation, the members of distinct objects are sent twice.

@@ -19,6 +19,8 @@ the first new deployment of its name has one.
 
 Two forms concern access. A claim with a dot is marked as literal when the catalog is loaded, if the recorded text of a
 policy names it. A query whose device tested a policy with a scalar subquery fails, also under its deployed ids.
+The recorded texts include other roles' policies, which at first failed a right plan, as the independent test of this fix found. A policy
+now counts only if the query reads its subquery's tables, and the new deployment has other plans.
 
 **Rejected.** Suspension, as for the access check. It goes by the ids of parts, which a wrong and a right composed query
 share, and `--keep-old=NAME` would serve the wrong plan again. Regrouping the plan would make the right ones wrong.
@@ -36,4 +38,5 @@ of the application has it. Deploying that version's SQL again resumes it. If the
 constructs to a query, its old version fails. If it adds the parentheses that the old plan assumed, that plan is served.
 
 **Tests.** `released_plans_fail_or_match.py`, `released_plan_keeps_wrong_precedence.py`, `released_plan_ignores_altered_column.py`,
-`released_policy_reads_nested_claim.py`, `released_policy_is_evaluated_on_device.py`. Expected to fail: `released_plan_omits_cast.py`.
+`released_policy_reads_nested_claim.py`, `released_policy_is_evaluated_on_device.py`,
+`policy_of_other_role_fails_released_plan.py`. Expected to fail: `released_plan_omits_cast.py`.

@@ -11,7 +11,7 @@ use muster_plan::{
 use crate::expr_tree::{collect_columns, strip_error_check};
 use crate::schema::CLOCK_TABLE;
 use crate::stored::list_parts;
-use crate::syntax::{NodeKind, parse_expression};
+use crate::syntax::{FromItem, NodeKind, parse_expression};
 use crate::unmatched_values::list_unmatched_columns;
 
 /// Returns the query of each such part, with the reason.
@@ -31,11 +31,15 @@ pub(crate) fn find_undeclared_inputs(catalog: &Catalog) -> Vec<(DefinitionId, St
     problems
 }
 
-/// Whether release 5416902 left the policy `condition` to the device, because it has a scalar subquery.
-pub fn is_tested_on_device(condition: &str) -> bool {
-    let reads_table =
-        |kind: &NodeKind| matches!(kind, NodeKind::ScalarSubquery(own) if !own.from.is_empty());
-    parse_expression(condition).is_some_and(|node| node.contains(reads_table))
+/// Whether the policy `condition` has a scalar subquery on tables that the query `name` reads. Release
+/// 5416902 left such a policy to the device.
+pub fn is_tested_on_device(catalog: &Catalog, name: &str, condition: &str) -> bool {
+    let is_read = |item: &FromItem| {
+        let mut sources = catalog.iter_parts(name).flat_map(|plan| &plan.sources);
+        item.name.last().is_none_or(|table| sources.any(|own| *own.table.name.name == **table))
+    };
+    let is_compiled = |kind: &NodeKind| matches!(kind, NodeKind::ScalarSubquery(own) if !own.from.is_empty() && own.from.iter().all(is_read));
+    parse_expression(condition).is_some_and(|node| node.contains(is_compiled))
 }
 
 /// A field of a part whose values the result can leave out.

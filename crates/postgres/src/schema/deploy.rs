@@ -54,7 +54,10 @@ pub async fn deploy_with_decisions(
         );
     }
     // It warns of the old queries that nodes will fail.
-    Deployments::default().refresh(client).await
+    if let Err(error) = Deployments::default().refresh(client).await {
+        tracing::warn!(%error, "the catalog is deployed, but the earlier ones cannot be checked");
+    }
+    Ok(())
 }
 
 /// The script that does what [`deploy_with_decisions`] would, for an administrator to review and run.

@@ -57,7 +57,7 @@ impl ReferenceCatalogs {
         Ok(Self { catalogs, policies: policies.collect() })
     }
 
-    /// The conditions of the policies that are compiled into the query `name`.
+    /// The conditions that may be compiled into the query `name`. They include those of other roles.
     fn iter_policies(&self, catalog: &Catalog, name: &str) -> impl Iterator<Item = &String> {
         self.policies.iter().filter_map(move |(table, condition)| {
             let parts = catalog.iter_parts(name);
@@ -69,13 +69,17 @@ impl ReferenceCatalogs {
     /// Whether the device tests a policy of the query `name`, on rows that it has already received.
     fn has_policy_on_device(&self, catalog: &Catalog, name: &str) -> bool {
         catalog.find_composed_query(name).is_some_and(|own| blocks::has_subquery_filter(&own.block))
-            && self.iter_policies(catalog, name).any(|own| is_tested_on_device(own))
+            && self.iter_policies(catalog, name).any(|own| is_tested_on_device(catalog, name, own))
+            && !catalog.iter_parts(name).all(|own| self.has_plan(own))
     }
 
     /// Whether `plan` must also fail for a device that ignores the adapted catalog.
     pub fn sends_hidden_rows(&self, catalog: &Catalog, plan: &QueryPlan) -> bool {
-        self.has_policy_on_device(catalog, plan.get_definition_name())
-            && self.catalogs.iter().flat_map(|own| &own.queries).all(|own| own.id != plan.id)
+        self.has_policy_on_device(catalog, plan.get_definition_name()) && !self.has_plan(plan)
+    }
+
+    fn has_plan(&self, plan: &QueryPlan) -> bool {
+        self.catalogs.iter().flat_map(|own| &own.queries).any(|own| own.id == plan.id)
     }
 
     fn has_catalog(&self, id: DefinitionId) -> bool {
@@ -128,7 +132,9 @@ impl ReferenceCatalogs {
             // The query's own SQL can read the token as a policy does.
             let reference = self.catalogs.iter().find_map(|own| own.iter_parts(name).next());
             let mut parameters = reference.iter().flat_map(|own| &own.parameters);
-            is_in_policy || parameters.any(|own| own.has_literal_dots && own.name == claim.name)
+            !self.has_plan(plan)
+                && (is_in_policy
+                    || parameters.any(|own| own.has_literal_dots && own.name == claim.name))
         };
         for catalog in catalogs.iter_mut().filter(|own| !self.has_catalog(own.id)) {
             let original = catalog.clone();
