@@ -39,8 +39,8 @@ fn read_state(cluster: &Cluster) -> State {
     pairs.map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
 }
 
-/// A mutation, its arguments, the office's SQL for it, and its group. An option is not inserted again
-/// once it was deleted after a restore, which `replay_effects` shows as an open bug.
+/// A mutation, its arguments, the office's SQL for it, and its group. If `is_restored`, an option is
+/// not inserted again once it was deleted: the node may miss that deletion, which is an open bug.
 fn choose_write(
     cluster: &Cluster,
     random: &mut StdRng,
@@ -95,8 +95,9 @@ fn choose_write(
 
 /// Three restores, from a disk or a dump, with devices that return in any order. In the end the
 /// database has the first effect of each write that is neither lost nor reported, in their order.
+/// With `has_reinsertions`, nobody writes before the node follows the restored database.
 /// Returns the number of reported writes.
-fn check_history(seed: u64) -> usize {
+fn check_history(seed: u64, has_reinsertions: bool) -> usize {
     let mut random = StdRng::seed_from_u64(seed);
     let (mut cluster, mut devices) = start_with_backup::<3>();
     let mut expected = read_state(&cluster);
@@ -104,6 +105,8 @@ fn check_history(seed: u64) -> usize {
     let mut dump = uses_dumps.then(|| dump_database(&cluster));
     let (mut writes, mut saved_count, mut is_online) = (Vec::<Write>::new(), 0, [true; 3]);
     let mut deleted_ids = BTreeSet::new();
+    // The number of writes before each restore, and before its backup.
+    let mut restores = Vec::new();
     for round in 0..3 {
         for _ in 0..random.random_range(8..16) {
             let index = random.random_range(0..4);
@@ -114,7 +117,7 @@ fn check_history(seed: u64) -> usize {
                 &cluster,
                 &mut random,
                 writes.len().to_string(),
-                round > 0,
+                round > 0 && !has_reinsertions,
                 &mut deleted_ids,
             );
             let old = read_state(&cluster);
@@ -140,6 +143,10 @@ fn check_history(seed: u64) -> usize {
             restore_while_offline(&mut cluster, &mut devices);
         }
         cluster.declare_restore();
+        if has_reinsertions {
+            cluster.nodes[0].restart_empty();
+        }
+        restores.push((writes.len(), saved_count));
         is_online = [false; 3];
         writes[saved_count..].iter_mut().for_each(|write| write.is_lost = write.origin.is_none());
     }
@@ -149,13 +156,13 @@ fn check_history(seed: u64) -> usize {
 
     let rejections = devices.each_mut().map(DeviceProcess::get_rejections);
     let get_writer = |write: &Write| write.origin.map(|(index, _)| index);
-    for write in writes.iter().filter(|write| !write.is_lost) {
+    for (write_index, write) in writes.iter().enumerate().filter(|(_, write)| !write.is_lost) {
         let rejection = (write.origin)
             .and_then(|(index, id)| rejections[index].iter().find(|own| own["mutation_id"] == id));
         if let Some(rejection) = rejection {
             let is_contested = (writes.iter())
                 .any(|other| other.group == write.group && get_writer(other) != get_writer(write));
-            assert!(is_contested, "seed {seed}: {rejection}");
+            assert!(is_contested, "seed {seed}, write {write_index}, restores {restores:?}: {rejection}");
             continue;
         }
         for (name, value) in &write.effect {
@@ -166,13 +173,22 @@ fn check_history(seed: u64) -> usize {
         }
     }
     let history = Vec::from_iter(writes.iter().map(|own| (own.origin, own.is_lost, &own.effect)));
-    assert_eq!(read_state(&cluster), expected, "seed {seed}: {history:?} {rejections:?}");
+    assert_eq!(read_state(&cluster), expected, "seed {seed}, restores {restores:?}: {history:?} {rejections:?}");
     rejections.iter().map(Vec::len).sum()
 }
 
-/// `MUSTER_HISTORY_COUNT` sets the number of seeds, and `MUSTER_HISTORY_SEED` the first.
 #[test]
 fn each_confirmed_write_has_its_first_effect_or_is_reported() {
+    check_histories(false);
+}
+
+#[test]
+fn no_replay_undoes_a_deletion_if_rows_are_inserted_and_deleted_repeatedly() {
+    check_histories(true);
+}
+
+/// `MUSTER_HISTORY_COUNT` sets the number of seeds, and `MUSTER_HISTORY_SEED` the first.
+fn check_histories(has_reinsertions: bool) {
     let read_number =
         |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let first_seed = read_number("MUSTER_HISTORY_SEED", 0);
@@ -180,7 +196,7 @@ fn each_confirmed_write_has_its_first_effect_or_is_reported() {
     let report_count: usize = std::thread::scope(|scope| {
         let check_seeds = |index| {
             let seeds = seeds.clone().skip(index).step_by(THREAD_COUNT);
-            scope.spawn(|| seeds.map(check_history).sum::<usize>())
+            scope.spawn(move || seeds.map(|seed| check_history(seed, has_reinsertions)).sum::<usize>())
         };
         let threads = Vec::from_iter((0..THREAD_COUNT).map(check_seeds));
         threads.into_iter().map(|thread| thread.join().unwrap()).sum()
