@@ -9,4 +9,6 @@
 
 **Tried.** Dropping old push functions by name failed, because both signatures existed.
 
+**Cost.** None expected: it only adds statements to a migration.
+
 **Test.** `dump_from_before_upgrade_cannot_be_declared.py`.

@@ -6,4 +6,6 @@
 
 **Fix.** Each record has its time, and says nothing about a write that is later.
 
+**Cost.** One column per record of a replayed row.
+
 **Test.** `earlier_restore_lets_replay_overwrite.py`.

@@ -7,4 +7,6 @@ old shard once more.
 
 **Fix.** The shard keeps the device's last key, and the command lists those that no shard has acquired for another.
 
+**Cost.** One column per device, and one query per pair of shards in an assignment.
+
 **Test.** `killed_fence_and_assign_lose_and_repeat_nothing`.

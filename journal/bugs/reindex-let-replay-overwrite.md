@@ -7,5 +7,7 @@
 **Fix.** The first mark after a load records it once per table, as the earliest of the primary key, the publication's
 entry and the event trigger. So a rebuilt index before that mark does no harm either.
 
+**Cost.** One row per table after a dump is loaded.
+
 **Test.** `reindex_after_dump_restore_lets_replay_overwrite.py`, and
 `upgrade_between_restore_and_replay.py` for the same mistake after `pg_upgrade`.

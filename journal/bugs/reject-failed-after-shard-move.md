@@ -6,4 +6,6 @@
 
 **Fix.** The takeover moves it.
 
+**Cost.** None expected: a takeover carries at most one more row per stream.
+
 **Test.** `reject_fails_after_shard_move.py`.

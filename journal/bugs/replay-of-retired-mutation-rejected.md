@@ -12,4 +12,6 @@ a device could run an unsafe one. Retiring is also how an operator keeps the wri
 database. Both intentions leave the same database, file and devices, so only a new option could tell them apart, and
 the reported rejection is the safe default.
 
+**Cost.** None: nothing changed.
+
 **Test.** `replay_of_retired_mutation_is_rejected.py`, which is expected to fail.

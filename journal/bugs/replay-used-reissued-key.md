@@ -13,7 +13,8 @@ generated keys, and the replay restarts the sequence there for its own transacti
 taken would reject most inserts on a busy table. I expected the epoch in `Hello` to identify the writes that were
 pending at the restore, but a test showed that it does not for a device that replays, so the time of its last lost write
 is used there. For a random default, the replay runs a second form of the insert that supplies the first key. That
-cannot reach into a function, and a policy's role may not read the key: the writes to such a row are still reported.
+cannot reach into a function, so the writes to such a row are still reported. A policy's role may not read the key, so its
+first run supplies a random UUID too, for one more catalog lookup (`policy_role_insert_gets_new_key_in_replay.py`).
 Changing the column's default for the replay would lock the whole table.
 
 **Cost.** Inserts with a generated key record their effect, and never run as a set. A replay blocks the sequence until

@@ -7,4 +7,6 @@
 
 **Fix.** The takeover copies the former, and `assign` the latter.
 
+**Cost.** A takeover also carries the device's claim sets. That was not timed.
+
 **Test.** `shard_move_drops_proof_of_claims.py`.

@@ -162,7 +162,10 @@ fn check_history(seed: u64, has_reinsertions: bool) -> usize {
         if let Some(rejection) = rejection {
             let is_contested = (writes.iter())
                 .any(|other| other.group == write.group && get_writer(other) != get_writer(write));
-            assert!(is_contested, "seed {seed}, write {write_index}, restores {restores:?}: {rejection}");
+            assert!(
+                is_contested,
+                "seed {seed}, write {write_index}, restores {restores:?}: {rejection}"
+            );
             continue;
         }
         for (name, value) in &write.effect {
@@ -173,7 +176,11 @@ fn check_history(seed: u64, has_reinsertions: bool) -> usize {
         }
     }
     let history = Vec::from_iter(writes.iter().map(|own| (own.origin, own.is_lost, &own.effect)));
-    assert_eq!(read_state(&cluster), expected, "seed {seed}, restores {restores:?}: {history:?} {rejections:?}");
+    assert_eq!(
+        read_state(&cluster),
+        expected,
+        "seed {seed}, restores {restores:?}: {history:?} {rejections:?}"
+    );
     rejections.iter().map(Vec::len).sum()
 }
 
@@ -196,7 +203,9 @@ fn check_histories(has_reinsertions: bool) {
     let report_count: usize = std::thread::scope(|scope| {
         let check_seeds = |index| {
             let seeds = seeds.clone().skip(index).step_by(THREAD_COUNT);
-            scope.spawn(move || seeds.map(|seed| check_history(seed, has_reinsertions)).sum::<usize>())
+            scope.spawn(move || {
+                seeds.map(|seed| check_history(seed, has_reinsertions)).sum::<usize>()
+            })
         };
         let threads = Vec::from_iter((0..THREAD_COUNT).map(check_seeds));
         threads.into_iter().map(|thread| thread.join().unwrap()).sum()

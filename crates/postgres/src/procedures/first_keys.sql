@@ -14,6 +14,24 @@ BEGIN
               AND CASE attgenerated WHEN '' THEN muster.append_called_code(pg_get_expr(adbin, 0)) ~* 'random|uuid|\mnow\M|_timestamp' END);
 END $$;
 
+-- A policy's role may be unable to read the row that it inserts. If the default of `key_column` is a random
+-- UUID, this adds one to `keys` for statement `index` to supply: the first one in a replay, or else a new one.
+CREATE OR REPLACE FUNCTION muster.add_random_key(keys jsonb, index integer, table_id regclass, key_column name, role_name name)
+RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (
+        SELECT FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), pg_roles AS own
+        WHERE (attrelid, attname, rolname) = (table_id, key_column, role_name) AND has_column_privilege(own.oid, table_id, attnum, 'INSERT')
+          AND pg_get_expr(adbin, adrelid) ~ '^((pg_catalog|public|extensions)\.)?(gen_random_uuid|uuid_generate_v4|uuidv4)\(\)$')
+    THEN
+        keys := coalesce(keys, '{}') || jsonb_build_object(index, coalesce(
+            nullif(current_setting('muster.first_keys', true), '')::jsonb -> index::text,
+            jsonb_build_array(jsonb_build_object(key_column, pg_catalog.gen_random_uuid()))));
+        PERFORM set_config('muster.inserted_keys', keys::text, true);
+    END IF;
+    RETURN keys;
+END $$;
+
 -- Keeps other transactions from the sequence until the commit. Unlike those of setval, the effects of
 -- ALTER SEQUENCE are undone by a rollback. Returns false if the sequence cannot be altered.
 CREATE OR REPLACE FUNCTION muster.lock_sequence(sequence_id regclass) RETURNS boolean LANGUAGE plpgsql

@@ -14,7 +14,7 @@ use muster_plan::{
 use self::description::{
     create_counted_select, describe_role, describe_statement, find_counted_source,
 };
-use self::returned_keys::create_hashing_sql;
+use self::returned_keys::{create_hashing_sql, create_key_preparation};
 pub(crate) use self::upgrade::{create_push_upgrade_sql, create_row_count_sql};
 use crate::sql::join;
 
@@ -149,6 +149,7 @@ fn create_mutation_function(
     let mut body =
         "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_hash bigint; muster_keys jsonb; muster_role text := current_setting('role');\nBEGIN\n".to_owned();
     if let Some(role) = &plan.policy_role {
+        body += &create_key_preparation(plan, &role.name);
         body += &format!(
             "muster_role := muster.assume_role({});\n",
             quote_literal(&describe_role(role).to_string())

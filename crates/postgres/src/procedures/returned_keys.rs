@@ -2,7 +2,7 @@
 
 use muster_catalog::order_guards;
 use muster_plan::{
-    Action, MutationPlan, Statement, StatementOutline, quote_identifier, quote_literal,
+    Action, MutationPlan, Statement, StatementOutline, Type, quote_identifier, quote_literal,
 };
 
 use super::description::find_counted_source;
@@ -13,9 +13,15 @@ const RECORDED_KEY_COUNT_MAX: usize = 16;
 
 /// The first branches of an IF, for a statement without a key. An insert also adds its rows' keys to the
 /// setting `muster.inserted_keys`, and another statement appends their hash to `muster.row_hashes`. A
-/// policy's role may be unable to read those.
+/// policy's role may be unable to read those, so its insert gets the key of [`create_key_preparation`].
 pub(super) fn create_hashing_sql(plan: &MutationPlan, index: usize) -> Option<String> {
     let statement = &plan.statements[index];
+    if let Some((_, insert_sql)) = create_role_insert(plan, index) {
+        return Some(format!(
+            "IF muster_keys ? '{index}' THEN\n{}\n;\nGET DIAGNOSTICS muster_row_count = ROW_COUNT;\n",
+            order_guards(&insert_sql, &plan.parameters)
+        ));
+    }
     let table =
         statement.get_table().filter(|_| !statement.has_key() && plan.policy_role.is_none())?;
     let outline = statement.create_outline(&plan.parameters);
@@ -51,7 +57,12 @@ pub(super) fn create_hashing_sql(plan: &MutationPlan, index: usize) -> Option<St
     };
     let table_sql = format!("{}::regclass", quote_literal(&table.name.to_sql()));
     let mut sql = "IF ".to_owned();
-    if let Some((names, insert_sql)) = create_insert_with_first_key(statement, &outline, index) {
+    if let Some((names, insert_sql)) = create_insert_with_first_key(
+        statement,
+        &outline,
+        index,
+        "current_setting('muster.first_keys')::jsonb",
+    ) {
         sql += &format!(
             "coalesce(current_setting('muster.first_keys', true), '') <> '' \
              AND muster.can_supply_key({index}, {table_sql}, ARRAY[{}]::name[]) THEN\n{}ELSIF ",
@@ -66,12 +77,42 @@ pub(super) fn create_hashing_sql(plan: &MutationPlan, index: usize) -> Option<St
     ))
 }
 
+/// The statements that fill `muster_keys` before a mutation assumes its policy's role.
+pub(super) fn create_key_preparation(plan: &MutationPlan, role_name: &str) -> String {
+    let create_call = |index: usize| {
+        Some(format!(
+            "muster_keys := muster.add_random_key(muster_keys, {index}, {}::regclass, {}, {});\n",
+            quote_literal(&plan.statements[index].get_table()?.name.to_sql()),
+            quote_literal(create_role_insert(plan, index)?.0),
+            quote_literal(role_name)
+        ))
+    };
+    (0..plan.statements.len()).filter_map(create_call).collect()
+}
+
+/// For an insert under a policy's role that omits one `uuid` of the primary key: that column, and the SQL
+/// that takes its value from `muster_keys`.
+fn create_role_insert(plan: &MutationPlan, index: usize) -> Option<(&str, String)> {
+    let statement = &plan.statements[index];
+    let table =
+        statement.get_table().filter(|_| plan.policy_role.is_some() && !statement.has_key())?;
+    let outline = statement.create_outline(&plan.parameters);
+    if statement.action != Action::Insert || find_counted_source(statement, &outline).is_some() {
+        return None;
+    }
+    let (names, sql) = create_insert_with_first_key(statement, &outline, index, "muster_keys")?;
+    let [name] = names[..] else { return None };
+    (table.columns.iter().any(|own| &*own.name == name && own.value_type == Type::Uuid))
+        .then_some((name, sql))
+}
+
 /// The columns of the primary key that an insert of one row leaves to their defaults, and its SQL with
-/// the values that the setting `muster.first_keys` has for them.
+/// the values that the JSON of `keys_sql` has for them.
 fn create_insert_with_first_key<'a>(
     statement: &'a Statement,
     outline: &StatementOutline,
     index: usize,
+    keys_sql: &str,
 ) -> Option<(Vec<&'a str>, String)> {
     let (list_start, values_start) =
         outline.list_starts.filter(|_| statement.row_count.is_none())?;
@@ -81,7 +122,7 @@ fn create_insert_with_first_key<'a>(
         Vec::from_iter(columns.filter(|own| !outline.assigned_columns.contains(&own.name)));
     let values = join(&omitted, |column| {
         format!(
-            "(current_setting('muster.first_keys')::jsonb -> '{index}' -> 0 ->> {})::{}",
+            "({keys_sql} -> '{index}' -> 0 ->> {})::{}",
             quote_literal(&column.name),
             column.value_type.strip_modifier().to_sql()
         )
