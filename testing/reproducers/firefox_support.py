@@ -5,6 +5,7 @@ Every request to a host other than loopback goes to a loopback proxy port on whi
 
 import json
 import os
+import runpy
 import shutil
 import signal
 import subprocess
@@ -12,11 +13,14 @@ import urllib.error
 import urllib.request
 from contextlib import suppress
 
-from clients_support import StaticServer, Tab
+import clients_support
+from clients_support import Browser, StaticServer, Tab
 from harness import find_free_port, wait_until
 
 
 class Firefox:
+    open_client = Browser.open_client
+
     def __init__(self, cluster, preferences=None):
         self.cluster, self.server, port = cluster, StaticServer(cluster.stack), find_free_port()
         self.url, home = f"http://127.0.0.1:{port}", cluster.directory / f"firefox{port}"
@@ -75,5 +79,15 @@ class FirefoxTab(Tab):
         source = f"(async () => formatJson(await ({expression})))()"
         return json.loads(self.send_command("/execute/sync", {"script": "return window.eval(arguments[0])", "args": [source]}) or "null")
 
+    def set_frozen(self, is_frozen):
+        """Firefox freezes no tab, so this only sends the event on which the client ends or starts its worker."""
+        self.evaluate_expression(f"document.dispatchEvent(new Event('{'freeze' if is_frozen else 'resume'}'))")
+
     def close(self):
         self.send_command("/window", method="DELETE")
+
+
+def run_in_firefox(script_name):
+    """Runs a reproducer that was written for Chromium and uses none of its DevTools commands."""
+    clients_support.Browser, clients_support.Tab = Firefox, FirefoxTab
+    runpy.run_module(script_name)
