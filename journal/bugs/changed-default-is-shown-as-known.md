@@ -3,7 +3,19 @@
 **Found by** reading. A catalog has each constant default as a literal, and the device shows it like an argument.
 
 **Open.** An offline device gets the same messages with and without the migration, so it cannot know the value. It could only mark every default as predicted.
-I did not build that. A predicted value removes no row and displaces none, so every list that filters or sorts by a column such as `status DEFAULT 'open'` would
-await confirmation after each insert, and a composed query would admit that row whatever its filter. The stored row is PostgreSQL's in either case.
+The stored row is PostgreSQL's in either case.
+
+**Failed attempt.** The compiler made each constant default a prediction, like `now()`. The script then passed. But a prediction removes no row and displaces
+none, so lists became wrong without any migration. With five pending inserts:
+
+| Query | Now | With the attempt |
+|---|---|---|
+| `ORDER BY priority, id LIMIT 3`, with `priority DEFAULT 1` | The right 3 rows | 8 rows, awaiting confirmation |
+| `WHERE NOT is_archived ORDER BY id DESC LIMIT 3`, with `DEFAULT false` | The right 3 rows | 8 rows, awaiting confirmation |
+
+That is worse than the bug, so it was taken back. It also missed a column that gets its first default.
+
+**Not built.** A mark that decides nothing would need a second kind of prediction in rows, images, derived and composed queries, and lists would still follow the
+old default. Nodes could adapt the catalog, which would help a device that connects between the migration and the insert.
 
 **Test.** `changed_default_is_shown_as_known.py` is expected to fail.

@@ -8,4 +8,6 @@
 `Subscription` can unsubscribe before its channel closes, so that a later subscription with the same id starts from the
 old result. The first subscription of a query now always gets a new channel. That race was not reproduced.
 
+**Cost.** `close` makes one more call of the device.
+
 **Test.** `shared_scenarios_pass` checks the status after `close`.

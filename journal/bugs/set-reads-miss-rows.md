@@ -10,4 +10,6 @@ tab took over, pages of different results had the same `revision`, so a reader s
 **Fix.** The key is padded, and compared by SQL equality. Revisions come from one counter per device, which is never
 below the wall clock in microseconds.
 
+**Cost.** `get_row` decodes the keys that it compares. No time was measured.
+
 **Tests.** `get_row_misses_equal_key.py`, `web_takeover_repeats_set_revision.py`.

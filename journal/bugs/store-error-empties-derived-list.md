@@ -10,4 +10,6 @@ recovery also stopped the background work that would have scanned again.
 
 **Fix.** A finished scan adopts the reloaded pages if their digests are equal. Otherwise the work resumes after 1 s.
 
+**Cost.** None expected: it runs only after a failed write.
+
 **Tests.** `store_error_empties_derived_list.py`, `full_disk_empties_derived_list.py`.

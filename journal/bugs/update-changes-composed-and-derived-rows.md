@@ -27,7 +27,10 @@ was measured.
 
 **Still open.** A store of 5416902 shows `loading` if the update that brings this SDK also changes which rows a parent or
 a part selects. No fix exists: that release did not store a bundled catalog, so the earlier definition is on neither the
-disk nor the new application, and no server has confirmed the rows of the new one. An update of the SDK alone stores the
+disk nor the new application, and no server has confirmed the rows of the new one. Running the new definition on the old parent can show a row that
+neither version has. An old filter `priority < 2` and an old filter `priority < 3` leave the same store. If the new one is
+`priority < 3` and the parent gains `minutes > 0`, a job with priority 2 and no minutes is right after the second, and a
+ghost after the first. An update of the SDK alone stores the
 definitions (`released_store_is_loading_after_update.py` and its control).
 
 **Tests.** `crates/device/tests/device/updates.rs`, whose seeded test changes the catalog between all forms, and the

@@ -291,3 +291,15 @@ fn a_damaged_description_of_a_page_or_an_index_hides_no_row() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the set has no rows")]
+fn a_set_with_a_damaged_page_keeps_its_other_rows_offline() {
+    let mut backend = Backend::start(Source::DerivedFromSet, 250, &["depot_jobs"]);
+    let damage = "UPDATE page_data SET entries = substr(entries, 2) WHERE id = (SELECT min(id) FROM page_data)";
+    for (sql, message) in [("", "the control failed"), (damage, "the set has no rows")] {
+        run_confirmed_sql(&mut backend.script, sql);
+        backend.restart_offline(&["depot_jobs"]);
+        assert!(backend.script.get_result("depot_jobs").row_count > 0, "{message}");
+    }
+}
