@@ -493,14 +493,29 @@ impl Registry {
         let is_small_list =
             is_subscribed && registered.hydration.is_none() && size <= SMALL_VIEW_BYTES_MAX;
         let total_max = match registered.hydration {
-            // Large views leave room for the small ones of other devices.
-            Some(_) if size > SMALL_VIEW_BYTES_MAX => budget - budget / 32,
+            // Large views leave room for the small ones of other devices. Those may exceed the
+            // budget, and must not lock out a large view that is lost or new in this partition.
+            Some(_) if size > SMALL_VIEW_BYTES_MAX => {
+                let large_bytes_max = budget - budget / 32;
+                let small_bytes = match is_subscribed && self.memory_bytes > large_bytes_max {
+                    true => (self.views.values().filter(|own| !own.subscribers.is_empty()))
+                        .map(|own| own.memory_bytes)
+                        .filter(|&own| own <= SMALL_VIEW_BYTES_MAX)
+                        .sum(),
+                    false => 0,
+                };
+                large_bytes_max.saturating_add(small_bytes).min(self.subscribed_bytes_max - budget / 32)
+            }
             // A small list that a device is showing outlasts the views that have filled the budget.
             _ if is_small_list => {
                 self.subscribed_bytes_max.saturating_add(budget / 32 + self.excess_bytes + size)
             }
             _ => self.subscribed_bytes_max.saturating_add(size.min(SMALL_VIEW_BYTES_MAX)),
         };
+        // Fetching a large view again costs more than an early visit of every view.
+        if size > SMALL_VIEW_BYTES_MAX && self.memory_bytes > total_max {
+            self.next_reclaim_at = self.now;
+        }
         self.reclaim_memory(total_max);
         if self.memory_bytes > total_max {
             self.fail_view(id, &ViewError::OutOfMemory);

@@ -162,3 +162,26 @@ fn transaction_that_enters_many_views_meets_the_memory_budget_before_its_end() {
     let statistics = script.engine.get_statistics();
     assert!(statistics.view_count < view_count - 500, "{statistics:?}");
 }
+
+#[test]
+fn small_views_above_the_budget_leave_room_for_a_large_one() {
+    const BUDGET: usize = 16 << 20;
+    let mut script = Script::new(EngineOptions { memory_bytes_max: BUDGET, ..Default::default() });
+    let get_size = |script: &Script| script.engine.get_statistics().memory_bytes;
+    script.plan = compile_range_query();
+    for session in 2..1000 {
+        script.sites = (0..4000).map(|id| (id, session as i64)).collect();
+        script.connect(session, session as i64);
+        script.run_for(SECOND / 10);
+        if get_size(&script) > BUDGET {
+            break;
+        }
+    }
+    let small_size = get_size(&script);
+    script.take_checkpoints();
+    script.sites = (0..20_000).map(|id| (id, 1)).collect();
+    script.connect(1, 1);
+    script.run_for(SECOND);
+    assert!(script.take_checkpoints().iter().any(|(session, _)| *session == 1));
+    assert!(get_size(&script) > small_size + (1 << 20), "{small_size}, {}", get_size(&script));
+}
