@@ -10,6 +10,9 @@ found none for a domain or for the action of a foreign key, allowed one space, a
 
 **Fix.** It attributes all four to the write. A default that violates its domain is excluded before, and still waits.
 
+**The first fix went too far,** as its independent test showed, by a model. It blamed any update trigger for a row that the upsert had inserted, and the write
+for a new domain column behind an insert without a column list. The trigger must now name the column, and such an insert waits.
+
 **Cost.** None expected: the function runs only after an error.
 
-**Test.** `own_violation_blocks_queue.py`.
+**Tests.** `own_violation_blocks_queue.py`, `update_trigger_rejects_upsert_after_migration.py` and `new_domain_column_rejects_write_with_trigger.py`.

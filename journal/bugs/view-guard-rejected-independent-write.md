@@ -23,9 +23,13 @@ caught it, and a relation that cannot be traced now fails the trial.
 
 **Open.** If the device never had the column that selects the group, nobody knows in which group the application saw the
 row, and the write is rejected (`unknown_group_rejects_independent_write.py`). So it is if a view cannot be expanded:
-a policy role would see other rows than the view's owner, and the nodes' role may lack a privilege.
+a policy role would see other rows than the view's owner, and the nodes' role may lack a privilege. The independent test of the fix, by a
+model, found no overwrite in 60 cases, and more such rejections. Those after an upsert by primary key and after an update of a
+whole group are fixed. An upsert by another key, a move between groups, a view with `ONLY`, and one that groups a written table by
+its primary key alone still reject.
 
 **Cost.** Three more runs of a write whose first trial fails.
 
-**Tests.** `view_guard_rejects_independent_write.py`, `many_rejections_reject_independent_writes.py`, and
+**Tests.** `view_guard_rejects_independent_write.py`, `traced_guard_rejects_independent_write.py`,
+`many_rejections_reject_independent_writes.py`, and
 `indirect_guard_dependency.py`, which no longer excuses six of its guards.

@@ -77,7 +77,7 @@ impl Dependency {
 pub struct ShownRow {
     /// As SQL, with its schema.
     pub table: String,
-    /// The primary key. It is empty if the statement's arguments give it.
+    /// The primary key. It is empty if the statement's arguments give it, or if it has many rows, whose common values these are.
     pub predicted_key: BTreeMap<String, String>,
     pub values: BTreeMap<String, String>,
 }

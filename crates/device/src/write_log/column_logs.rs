@@ -26,6 +26,8 @@ pub(super) struct Writer {
     pub is_decisive: bool,
     /// Its rejection stands for the rows with its unique keys, and not for every row.
     pub is_insert: bool,
+    /// `selector` describes a row that the mutation creates.
+    pub is_new_row: bool,
     /// The number of updated columns when its own dependencies were derived.
     pub updated_column_count: usize,
 }
@@ -104,7 +106,7 @@ impl ColumnLog {
         let writers = writers[writers.partition_point(|own| own.id < id)..].iter();
         writers
             .take_while(move |own| own.id == id)
-            .filter(|own| !own.is_insert)
+            .filter(|own| !own.is_new_row)
             .map(|own| &*own.selector)
     }
 

@@ -161,6 +161,7 @@ impl Dependencies {
                     selector: selector.clone(),
                     is_decisive,
                     is_insert,
+                    is_new_row: keyless_kind == WriterKind::KeylessInsert,
                     updated_column_count,
                 };
                 logs.entry((name.clone(), kind)).or_default().writers.push(writer);
@@ -283,9 +284,9 @@ impl Dependencies {
     /// The rows with which the server tells whether a guard depends on mutation `id`.
     pub fn list_shown_rows(&self, id: MutationId) -> Vec<ShownRow> {
         let mut rows = Vec::new();
-        for TableWriters { table, logs, .. } in &self.tables {
+        for TableWriters { table, logs, updated_columns, .. } in &self.tables {
             for selector in logs.values().flat_map(|own| own.iter_compared_rows(id)) {
-                let row = selector.describe_row(table).filter(|own| !rows.contains(own));
+                let row = selector.describe_row(table, updated_columns).filter(|own| !own.values.is_empty() && !rows.contains(own));
                 rows.extend(row);
             }
         }

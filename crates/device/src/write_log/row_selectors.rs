@@ -60,15 +60,14 @@ impl RowSelector {
             && values.filter(is_constant).eq(other_values.filter(is_constant))
     }
 
-    /// The only row, with its short values.
-    pub fn describe_row(&self, table: &Table) -> Option<ShownRow> {
-        self.key.as_ref()?;
+    /// The short values of the only row. Without a key, those that all rows have outside `updated_columns`.
+    pub fn describe_row(&self, table: &Table, updated_columns: &[Name]) -> Option<ShownRow> {
         let mut values = BTreeMap::new();
         // The value of an image precedes that of a condition. No text of a selector's value depends on its type.
         for own in self.values.iter().rev().filter(|own| own.is_exact) {
             values.insert(own.column.to_string(), own.value.to_postgres_text(&Type::Text(None))?);
         }
-        values.retain(|_, text| text.len() <= SHOWN_VALUE_SIZE_MAX);
+        values.retain(|name, text| text.len() <= SHOWN_VALUE_SIZE_MAX && (self.key.is_some() || updated_columns.iter().all(|own| **own != **name)));
         let key = table.key.iter().filter(|_| self.is_key_predicted).map(|&own| {
             let name = &*table.columns[own].name;
             Some((name.to_owned(), values.get(name)?.clone()))

@@ -12,6 +12,13 @@ BEGIN
             FROM jsonb_each_text(nullif(statement -> 'key', 'null')));
 END $$;
 
+-- The values that all rows of an update or delete have before and after it.
+CREATE OR REPLACE FUNCTION muster.create_selection(statement jsonb, arguments text[]) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN muster.create_key(jsonb_build_object('key', statement -> 'exact_equalities'), arguments)
+        - ARRAY(SELECT jsonb_array_elements_text(statement -> 'written'));
+END $$;
+
 -- The known values that an insert has in each unique index. The row that already has them is the one
 -- that an upsert updates, and the one that a later guard finds in place of the inserted row.
 CREATE OR REPLACE FUNCTION muster.list_unique_keys(statement jsonb, arguments text[]) RETURNS SETOF jsonb
@@ -44,8 +51,9 @@ BEGIN
         SELECT shown FROM jsonb_array_elements(nullif(rejection -> 'shown_rows', 'null')) AS shown
         WHERE shown -> 'table' = part -> 'table' AND CASE
             WHEN shown -> 'predicted_key' <> '{}' THEN part -> 'key' = 'null' AND part ->> 'action' <> 'Insert'
+            WHEN part -> 'key' = 'null' THEN shown -> 'values' @> muster.create_selection(part, own)
             ELSE part -> 'has_unknown_targets' = 'false' AND shown -> 'values' @> muster.create_key(part, own) END
-        LIMIT 1)
+        ORDER BY shown -> 'predicted_key' = '{}' LIMIT 1)
     FROM jsonb_array_elements(rejections) AS rejection
     LEFT JOIN definitions ON name = rejection ->> 'mutation' AND rejection -> 'arguments' ?& parameter_names,
     LATERAL (SELECT ARRAY(SELECT rejection -> 'arguments' ->> own_name FROM unnest(parameter_names) AS own_name)) AS a (own);

@@ -80,6 +80,11 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         })
         .map(|(name, index)| (&**name, index + 1))
         .collect();
+    let equalities = outline.relations.iter().take(1).flat_map(|own| &own.equalities);
+    description["exact_equalities"] = equalities
+        .filter(|(name, _)| statement.action != Action::Insert && columns().any(|own| own.name == *name))
+        .map(|(name, index)| (&**name, index + 1))
+        .collect();
     description["inputs"] = describe_inputs(plan, statement, &outline);
     description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);

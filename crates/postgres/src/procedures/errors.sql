@@ -121,8 +121,13 @@ BEGIN
         WHEN state IN ('23503', '23505') THEN true
         -- A BEFORE ROW trigger may have computed the values from the mutation's.
         ELSE is_validated AND EXISTS (
-            SELECT FROM pg_trigger WHERE tgrelid = failed.oid AND tgtype & 3 = 3
-            AND tgtype & CASE WHEN statement ->> 'action' <> 'Insert' THEN 16 WHEN statement -> 'updated' = '[]' THEN 4 ELSE 4 | 16 END <> 0)
+            SELECT FROM pg_trigger WHERE tgrelid = failed.oid AND tgtype & 3 = 3 AND (
+                tgtype & CASE statement ->> 'action' WHEN 'Insert' THEN 4 ELSE 16 END <> 0
+                -- An upsert may have inserted its row, so an update trigger counts only if it names the column.
+                OR statement -> 'updated' <> '[]' AND tgtype & 16 <> 0 AND EXISTS (
+                    SELECT FROM pg_attribute, muster.append_called_code(tgfoid::regproc || '()') AS source
+                    WHERE attrelid = failed.oid AND attname = ANY (violated.names) AND muster.has_word(source, attname)
+                      AND (atthasdef OR state <> '23502'))))
     END;
 END $$;
 
@@ -150,7 +155,9 @@ BEGIN
         JOIN pg_type AS t ON t.oid = atttypid
         LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
         WHERE attgenerated = '' AND (may_name_default AND (atthasdef OR typdefaultbin IS NOT NULL)
-                                     OR is_insert AND NOT assigned ? attname AND (atthasdef OR typtype = 'd'))
+                                     OR is_insert AND NOT assigned ? attname AND (atthasdef OR typtype = 'd')
+                                     -- An insert without a column list may omit the last columns.
+                                     OR assigned IS NULL AND typtype = 'd')
     LOOP
         BEGIN
             -- A variable gets the assignment cast, and the error undoes the default's side effects.

@@ -11,19 +11,22 @@ BEGIN
         SELECT jsonb_agg(DISTINCT jsonb_strip_nulls(jsonb_build_object('table', statement -> 'table') || own))
         FROM muster.list_rejected_calls(rejections), LATERAL (
             SELECT CASE WHEN statement -> 'has_unknown_targets' = 'false' THEN jsonb_strip_nulls(muster.create_key(statement, arguments))
+                        WHEN shown_row -> 'predicted_key' = '{}' THEN muster.create_selection(statement, arguments)
                         ELSE coalesce(shown_row -> 'predicted_key', '{}') END,
-                   ARRAY(SELECT jsonb_array_elements_text(statement -> 'updated' || (statement -> 'generated'))) OFFSET 0
-        ) AS target (key, updated), LATERAL (
+                   ARRAY(SELECT jsonb_array_elements_text(statement -> 'updated' || (statement -> 'generated'))),
+                   CASE WHEN statement -> 'has_unknown_targets' = 'false' OR shown_row -> 'predicted_key' <> '{}'
+                        THEN coalesce(shown_row -> 'values', '{}') ELSE '{}' END OFFSET 0
+        ) AS target (key, updated, known), LATERAL (
             SELECT jsonb_build_object(
                 'written', statement -> 'written' || '"*"',
                 'values', muster.create_key(jsonb_build_object('key', statement -> 'inserted_arguments'), arguments))
             WHERE statement ->> 'action' = 'Insert'
             UNION ALL
-            SELECT jsonb_build_object('written', '["*"]'::jsonb, 'values', coalesce(shown_row -> 'values', '{}') || key)
+            SELECT jsonb_build_object('written', '["*"]'::jsonb, 'values', known || key)
             WHERE statement ->> 'action' = 'Delete'
             UNION ALL
             SELECT jsonb_build_object(
-                'written', updated, 'updated', updated, 'key', key, 'values', (coalesce(shown_row -> 'values', '{}') || key) - updated)
+                'written', updated, 'updated', updated, 'key', key, 'values', (known || key) - updated)
             WHERE statement -> 'updated' <> '[]'
             UNION ALL
             SELECT '{"values": {}}' WHERE statement IS NULL) AS r (own));
