@@ -504,7 +504,9 @@ impl Registry {
                         .sum(),
                     false => 0,
                 };
-                large_bytes_max.saturating_add(small_bytes).min(self.subscribed_bytes_max - budget / 32)
+                large_bytes_max
+                    .saturating_add(small_bytes)
+                    .min(self.subscribed_bytes_max - budget / 32)
             }
             // A small list that a device is showing outlasts the views that have filled the budget.
             _ if is_small_list => {

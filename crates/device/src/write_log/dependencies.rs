@@ -286,7 +286,9 @@ impl Dependencies {
         let mut rows = Vec::new();
         for TableWriters { table, logs, updated_columns, .. } in &self.tables {
             for selector in logs.values().flat_map(|own| own.iter_compared_rows(id)) {
-                let row = selector.describe_row(table, updated_columns).filter(|own| !own.values.is_empty() && !rows.contains(own));
+                let row = selector
+                    .describe_row(table, updated_columns)
+                    .filter(|own| !own.values.is_empty() && !rows.contains(own));
                 rows.extend(row);
             }
         }

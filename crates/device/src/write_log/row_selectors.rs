@@ -67,7 +67,10 @@ impl RowSelector {
         for own in self.values.iter().rev().filter(|own| own.is_exact) {
             values.insert(own.column.to_string(), own.value.to_postgres_text(&Type::Text(None))?);
         }
-        values.retain(|name, text| text.len() <= SHOWN_VALUE_SIZE_MAX && (self.key.is_some() || updated_columns.iter().all(|own| **own != **name)));
+        values.retain(|name, text| {
+            text.len() <= SHOWN_VALUE_SIZE_MAX
+                && (self.key.is_some() || updated_columns.iter().all(|own| **own != **name))
+        });
         let key = table.key.iter().filter(|_| self.is_key_predicted).map(|&own| {
             let name = &*table.columns[own].name;
             Some((name.to_owned(), values.get(name)?.clone()))

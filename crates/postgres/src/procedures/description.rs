@@ -82,7 +82,9 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         .collect();
     let equalities = outline.relations.iter().take(1).flat_map(|own| &own.equalities);
     description["exact_equalities"] = equalities
-        .filter(|(name, _)| statement.action != Action::Insert && columns().any(|own| own.name == *name))
+        .filter(|(name, _)| {
+            statement.action != Action::Insert && columns().any(|own| own.name == *name)
+        })
         .map(|(name, index)| (&**name, index + 1))
         .collect();
     description["inputs"] = describe_inputs(plan, statement, &outline);
