@@ -14,7 +14,12 @@ no history and gives the same rows after a restart. A row that an exact sort val
 
 **Cost.** If the prediction is right, the next row enters only with the confirmation.
 
-**Limit.** The other cases of [the display rules](../../docs/display-rules.md#limit) can still exceed a limit. So can a row
-of such a list that an exact sort value moves beyond it, which stays until its verdict.
+**Regression.** At first the rule also removed shown rows, such as an insert that had just been confirmed. The independent
+test of this fix found that. A shown row now stays, and is stored as overflow.
 
-**Test.** `collated_list_exceeds_limit.py`.
+**Open.** If an insert or another writer then adds a row within the limit, the list has one row too many. Either the edited row or
+the last other one is beyond the limit, by a collation that the device lacks. Whichever it cuts can return with the verdict.
+`collated_list_exceeds_limit_after_insert.py` is expected to fail. A row of such a list that an exact sort value moves
+beyond the limit also stays until its verdict.
+
+**Tests.** `collated_list_exceeds_limit.py` and `collated_list_drops_accepted_insert.py`.

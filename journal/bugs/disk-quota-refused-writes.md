@@ -4,7 +4,8 @@
 
 **Cause.** SQLite reports `EDQUOT` as an I/O error, and only `ENOSPC` as a full disk.
 
-**Fix.** An I/O error is `StoreFull` if the thread's last system error is `EDQUOT`.
+**Fix.** A failed write is `StoreFull` if the thread's last system error is `EDQUOT`. A failed fsync is not, because its
+transaction is whole and must be overwritten.
 
 **Cost.** None expected: only errors are affected.
 

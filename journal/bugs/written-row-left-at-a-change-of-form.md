@@ -23,6 +23,8 @@ written row or if either version has the written table's keys only as hashes (`w
   verdicts, and a composed row is pending through its totals.
 - Passing on the rows of a parent whose derived query had no result any more brought back a closed job. The seeded test
   found that.
+- Giving a parent any row of the old version showed a closed job among the open ones. The independent test of this fix
+  found that (`change_of_form_adds_ghost_to_parent.py`). The old condition must now imply the parent's.
 
 **Wrong guess.** That rows cannot be converted because a new parent or part need not have them. It retains them as a list does.
 

@@ -118,9 +118,12 @@ impl From<rusqlite::Error> for Error {
         match (&error, error.sqlite_error_code()) {
             (_, Some(DatabaseBusy | DatabaseLocked)) => Self::StoreInUse,
             (_, Some(DiskFull)) => Self::StoreFull,
-            // SQLite takes only ENOSPC for a full disk, and not EDQUOT.
-            (_, Some(SystemIoFailure))
-                if std::io::Error::last_os_error().kind() == std::io::ErrorKind::QuotaExceeded =>
+            // SQLite takes only ENOSPC for a full disk, and not EDQUOT. A failed fsync is no
+            // `StoreFull`, because its transaction is whole.
+            (Sqlite::SqliteFailure(failure, _), _)
+                if failure.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_WRITE
+                    && std::io::Error::last_os_error().kind()
+                        == std::io::ErrorKind::QuotaExceeded =>
             {
                 Self::StoreFull
             }

@@ -22,12 +22,23 @@ pub struct InheritedRows {
 
 impl InheritedRows {
     fn is_related(&self, condition: &CompiledQuery) -> bool {
-        let mut conjuncts = 0..condition.plan.sources[0].filter.len();
         condition.sources[0].table.id == self.query.sources[0].table.id
-            && (!self.needs_implication
-                || condition.sources.iter().all(|own| self.query.reads_table(own.table.id))
-                    && conjuncts
-                        .all(|index| is_implied((&self.condition, 0), (condition, 0), index)))
+            && (!self.needs_implication || self.implies_condition(condition))
+    }
+
+    /// `condition` must have the same root table.
+    fn implies_condition(&self, condition: &CompiledQuery) -> bool {
+        condition.sources.iter().zip(&condition.plan.sources).enumerate().all(
+            |(index, (own, source))| {
+                let premises = self.condition.iter_sources(own.table.id);
+                premises.filter(|premise| (*premise == 0) == (index == 0)).any(|premise| {
+                    source.residual.len() <= self.condition.plan.sources[premise].residual.len()
+                        && (0..source.filter.len()).all(|conjunct| {
+                            is_implied((&self.condition, premise), (condition, index), conjunct)
+                        })
+                })
+            },
+        )
     }
 }
 
@@ -64,7 +75,10 @@ impl Overlay {
         }
         let rows = inherited.rows.clone().convert(&inherited.query, &registered.query);
         let keys: Vec<Key> = rows.iter_keys().collect();
-        registered.add_shown_rows(&self.log, rows);
+        // A parent is a query of its own, which must get no row that has never matched it.
+        if derived.is_none() || inherited.implies_condition(&registered.query) {
+            registered.add_shown_rows(&self.log, rows);
+        }
         let parent = self.get_result(id)?;
         derived?.add_shown_roots(self, (self.get_members(id)?, &parent), &keys);
         Some(())

@@ -240,15 +240,22 @@ impl Window {
             .filter(is_moved_by_prediction)
             .filter_map(|(key, _)| (rows.find_member)(key));
         let moved_members = Vec::from_iter(moved_members);
-        let mut may_lack_row = false;
+        let (mut may_lack_row, mut overflow_keys) = (false, HashSet::default());
         for index in self.limit.saturating_sub(moved_members.len())..self.limit {
             let Some(row) = candidates.get(index).filter(|row| !row.has_pending_writes()) else {
                 continue;
             };
             let preceding =
                 moved_members.iter().filter(|own| own.get_sort_key() < row.get_sort_key());
-            if index + preceding.count() >= self.limit {
-                may_lack_row |= selected.remove(&(rows.get_key)(row)).is_some();
+            if index + preceding.count() < self.limit {
+                continue;
+            }
+            // A shown row stays. As overflow, it also stays after a restart.
+            let key = (rows.get_key)(row);
+            if self.shown_roots.contains_key(&key) {
+                overflow_keys.insert(key);
+            } else {
+                may_lack_row |= selected.remove(&key).is_some();
             }
         }
 
@@ -306,14 +313,8 @@ impl Window {
                         .is_none_or(|count| !may_precede(row, count, last_row))
             }))
             .map(|(key, (row, is_held))| {
-                (
-                    key,
-                    ShownRoot {
-                        is_beyond_limit: is_beyond(row, last_row),
-                        is_held,
-                        is_moved: false,
-                    },
-                )
+                let is_beyond_limit = is_beyond(row, last_row) || overflow_keys.contains(&key);
+                (key, ShownRoot { is_beyond_limit, is_held, is_moved: false })
             })
             .collect();
         let has_overflow =
