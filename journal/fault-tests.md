@@ -285,7 +285,7 @@ The test now disconnects that standby first, and passes with the delay too. Its 
 | The narrowed link between pending writes | Stricter than its parent, and looser than the original rule. No test shows that unrelated writes stay unlinked |
 | H10 disconnects the other standby first; the restarted node's test waits for a whole hint | As strict |
 | `overload.toml`: `push_memory_mb` from 1 to 16 (52d7dac) | Looks weaker. The node refuses a value below 16 |
-| `bulk_transactions.toml`: from 1.5 million rows and 300 devices to 400,000 and 100 (928ac3b) | Looks weaker, and was not restored |
+| `bulk_transactions.toml`: from 1.5 million rows and 300 devices to 400,000 and 100 (928ac3b) | Weaker, and restored in 1972193 |
 
 The targeting of `relay_node_*`, F12's `drop_connections` and the process that a database partition freezes have had no review.
 

@@ -17,6 +17,9 @@ them. The check now refuses the join if the claim's column has one of six usual 
 The rule follows references from the joined table, and holds across `OR` and statements. Counting the tenant's column of every restricted table was dropped: where
 `company_id` names a customer, it refused a team's invoices, depending on the order of the joins.
 
+An independent test, by a model, broke that attempt twice: a shared `company_id` was exempt beside `tenant_id` (`shared_key_named_company_restricts.py`), and a note counted as
+its author's depot's (`author_reference_suspends_site_notes.py`). Only required references to something other than a person now make a row a tenant's.
+
 **What stays.** `school_categories (school_id, category_id)` and `members (user_id, team_id)` are the same schema and query under other names. One leaks, and the other
 is how the manual grants a team's rows, so no check of the SQL can refuse only the first.
 

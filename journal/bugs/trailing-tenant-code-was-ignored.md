@@ -12,6 +12,9 @@ assumed harmless.
 `name` or `email`, or follows a column with a tenant's name. That also accepts a link by `account_id` of `UNIQUE (name,
 account_id)` again, which the rule of position had refused.
 
+**Wrong guess.** A label can be the scope, as in the primary key `(username, list_id)`, which an independent test showed
+(`composite_key_scoped_by_username_restricts.py`). It now counts if it starts a primary key, or names a user in one or at the start of any key.
+
 **Cost.** None at run time. A link by the first column of such a key needs its foreign key, or the whole key.
 
 **Tests.** `composite_key_with_trailing_code_restricts.py`, `access_proofs.rs`.

@@ -1,5 +1,6 @@
 //! Compiles a mutation's statements to the effect that a device predicts.
 
+mod captured_names;
 mod conflict;
 mod parameter_types;
 mod planner;
@@ -13,6 +14,7 @@ use muster_plan::{
     Value,
 };
 
+pub(crate) use self::captured_names::find_captured_name;
 pub(crate) use self::parameter_types::check_parameter_types;
 pub(crate) use self::subject::parse_mutation;
 use self::target_rows::{TargetRows, classify_target_rows, has_version_guard};

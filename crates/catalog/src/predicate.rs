@@ -112,6 +112,14 @@ impl ExposedColumns {
                 assignments.map(|(own, _)| format!("{index} {}", rows[0].table.columns[*own].name)),
             );
         }
+        // An upsert may insert a column and not update it.
+        for (index, statement) in plan.statements.iter().enumerate() {
+            for name in statement.create_outline(&plan.parameters).updated_columns {
+                if columns.contains(&format!("{index} {name}")) {
+                    columns.insert(format!("updated {index} {name}"));
+                }
+            }
+        }
         Self(columns)
     }
 

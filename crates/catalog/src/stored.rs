@@ -16,7 +16,9 @@ use crate::annotations::{
 use crate::binder::{Block, Relation};
 use crate::diagnostic::{Problem, Result};
 use crate::expr_tree::rewrite_leaves;
-use crate::mutation::{compile_mutation, list_unrecognized_guards, parse_mutation};
+use crate::mutation::{
+    compile_mutation, find_captured_name, list_unrecognized_guards, parse_mutation,
+};
 use crate::query::plan_hashing;
 use crate::schema::{CLOCK_TABLE, Schema};
 use crate::source::{DefinitionSource, tokenize};
@@ -49,8 +51,19 @@ pub fn find_unsafe_definitions(
     let problems =
         problems.filter(|(id, own)| own.exemption.is_some() || !checked_ids.contains(id));
     let problems = problems.map(|(id, problem)| (id, problem.message));
+    let captures = catalog.mutations.iter().filter_map(|plan| {
+        let source =
+            DefinitionSource { name: plan.name.to_string(), line: 1, sql: restore_sql(plan) };
+        let name = find_captured_name(&schema, &parse_mutation(&schema, &source).ok()?)?;
+        Some((
+            plan.id,
+            format!(
+                "{name} in its subquery is a column of an outer table, as after a column is renamed"
+            ),
+        ))
+    });
     let mut reasons = BTreeMap::<_, BTreeSet<_>>::new();
-    for (id, message) in problems.chain(find_undeclared_inputs(catalog)) {
+    for (id, message) in problems.chain(captures).chain(find_undeclared_inputs(catalog)) {
         reasons.entry(id).or_default().insert(message);
     }
     reasons.into_iter().map(|(id, own)| (id, Vec::from_iter(own).join("; "))).collect()

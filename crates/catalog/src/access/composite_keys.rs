@@ -4,7 +4,7 @@
 use muster_plan::Type;
 
 use super::keys::{is_row_key, list_ancestors, list_terminal_columns};
-use super::names::{has_label_name, has_tenant_name};
+use super::names::{has_label_name, has_tenant_name, has_user_name};
 use super::references::TableColumn;
 use crate::schema::{Schema, TableSchema};
 
@@ -49,10 +49,17 @@ pub(super) fn classify_column<'a>(
         // Any column but a label can be the scope, unless it follows a tenant's column.
         let get_position =
             |own: TableColumn| key.iter().position(|&index| index == Some(own.index));
+        let is_primary = key.iter().flatten().eq(&terminal.table.primary_key);
         let may_be_scope = |own| {
-            is_reference(own)
-                || !(has_label_name(own)
-                    || (has_tenant_name(terminal) && get_position(terminal) < get_position(own)))
+            let is_later = get_position(terminal) < get_position(own);
+            // A label that starts a primary key, or names a user in one, can be the owner.
+            let is_label = has_label_name(own)
+                && if is_primary {
+                    is_later && !has_user_name(own)
+                } else {
+                    is_later || !has_user_name(own)
+                };
+            is_reference(own) || !(is_label || (has_tenant_name(terminal) && is_later))
         };
         let has_shared_scope =
             || siblings.iter().flatten().any(|own| may_be_scope(*own) && is_in_both_tables(*own));

@@ -58,6 +58,10 @@ pub(super) fn is_shared_by_tenants<'a>(
     let has_membership = owner_columns.iter().copied().any(is_membership);
     let implied = TableColumn::iter_columns(from.table)
         .filter(|&own| has_tenant_name(own) && !has_membership);
+    // A link by a tenant's column is shared only beside another tenant's claim.
+    let may_be_tenant =
+        |own: &TableColumn| may_be_tenant(own) && (has_tenant_name(*own) || !has_tenant_name(to));
+    let implied = implied.filter(|_| !has_tenant_name(to));
     let mut tenants = owner_columns.iter().copied().filter(may_be_tenant).chain(implied);
     tenants.any(|own| is_shared_by_owners(schema, [from, to], own))
 }
@@ -72,10 +76,12 @@ fn is_shared_by_owners<'a>(
     let is_owner = |column: TableColumn<'a>| {
         column.get_schema().name == owner.get_schema().name || owner_keys.contains(&column)
     };
-    if to.is_unique() || is_owner(to) || is_owner(from) || has_tenant_name(to) {
+    if to.is_unique() || is_owner(to) || is_owner(from) {
         return false;
     }
-    let belongs_to_owner = |table| list_reachable_columns(schema, table).into_iter().any(is_owner);
+    let reaches_owner = |table, is_followed| {
+        list_reachable_columns(schema, table, is_followed).into_iter().any(is_owner)
+    };
     let keys = [from, to].into_iter().flat_map(|own| {
         list_ancestors(schema, own)
             .into_iter()
@@ -88,16 +94,22 @@ fn is_shared_by_owners<'a>(
     {
         return false;
     }
-    belongs_to_owner(to.table) && !keys.into_iter().any(|own| belongs_to_owner(own.table))
+    // A row does not belong to the tenant of its author, or of an optional parent.
+    reaches_owner(to.table, |own| !own.get_schema().is_nullable && !has_user_name(own))
+        && !keys.into_iter().any(|own| reaches_owner(own.table, |_| true))
 }
 
-/// The columns of `table`, and of each table to which references lead from it.
-fn list_reachable_columns<'a>(schema: &'a Schema, table: &'a TableSchema) -> Vec<TableColumn<'a>> {
+/// The columns of `table`, and of each table to which references that satisfy `is_followed` lead.
+fn list_reachable_columns<'a>(
+    schema: &'a Schema,
+    table: &'a TableSchema,
+    is_followed: fn(TableColumn) -> bool,
+) -> Vec<TableColumn<'a>> {
     let mut columns = Vec::from_iter(TableColumn::iter_columns(table));
     let mut table_names = BTreeSet::from([&table.name]);
     let mut index = 0;
     while let Some(&column) = columns.get(index) {
-        for parent in list_ancestors(schema, column) {
+        for parent in list_ancestors(schema, column).into_iter().filter(|_| is_followed(column)) {
             if table_names.insert(&parent.table.name) {
                 columns.extend(TableColumn::iter_columns(parent.table));
             }

@@ -89,7 +89,7 @@ impl Binder<'_> {
                     "pass a value by position",
                 ))
             }
-            NodeKind::Column(name) => self.read_column(self.find_column(name, line)?, line),
+            NodeKind::Column(name) => self.read_named_column(name, line),
             NodeKind::Parameter(index) => Ok(Typed {
                 value_type: self.parameter_types[*index].clone(),
                 ..Typed::create_untyped(Expr::Parameter(*index), line)

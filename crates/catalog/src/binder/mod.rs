@@ -93,6 +93,8 @@ pub(crate) struct Binder<'a> {
     pub generated_columns: BTreeMap<ColumnRef, Expr>,
     /// The columns that the SQL casts to another type than text.
     pub cast_columns: BTreeSet<ColumnRef>,
+    /// Each outer column that a subquery names without a qualifier, with the relations of that subquery.
+    pub unqualified_outer_columns: Vec<(ColumnRef, Vec<usize>)>,
     /// How many calls outside subqueries were left to the server and could be aggregates.
     /// A SELECT with an aggregate has a row even if its WHERE matches none.
     pub possible_aggregate_count: usize,
@@ -153,6 +155,7 @@ impl<'a> Binder<'a> {
             non_null_columns: BTreeSet::new(),
             generated_columns: BTreeMap::new(),
             cast_columns: BTreeSet::new(),
+            unqualified_outer_columns: Vec::new(),
             possible_aggregate_count: 0,
             clock_type: None,
             subject_parameter: None,
@@ -283,6 +286,17 @@ impl<'a> Binder<'a> {
         }
         let names = levels.iter().take(1).flatten().map(|column| &*self.get_column(*column).name);
         Err(create_missing_column_problem(&name.join("."), names, line))
+    }
+
+    fn read_named_column(&mut self, name: &[String], line: usize) -> Result<Typed> {
+        let column = self.find_column(name, line)?;
+        if let ([_], Some(Namespace { relations, .. })) = (name, self.namespaces.last())
+            && !relations.is_empty()
+            && !relations.contains(&column.source)
+        {
+            self.unqualified_outer_columns.push((column, relations.clone()));
+        }
+        self.read_column(column, line)
     }
 
     fn find_column_among(

@@ -1,6 +1,8 @@
 //! Rewrites the scalar subqueries of a policy as EXISTS. A device would evaluate a scalar subquery,
 //! and so receive the rows that the policy hides.
 
+use muster_plan::CompareOperator::{Equal, IsDistinctFrom};
+
 use crate::composition::has_one_row_at_most;
 use crate::schema::Schema;
 use crate::syntax::{Node, NodeKind, Select, SelectItem};
@@ -10,11 +12,35 @@ pub(super) fn rewrite_scalar_subqueries(schema: &Schema, condition: &mut Node) {
     if let NodeKind::And(operands) | NodeKind::Or(operands) = &mut condition.kind {
         return operands.iter_mut().for_each(|own| rewrite_scalar_subqueries(schema, own));
     }
+    rewrite_null_safe_test(schema, condition);
     if let Some(mut select) = take_subquery(schema, condition, true) {
         select.condition = Node::conjoin(select.condition.into_iter().chain([condition.clone()]));
         condition.kind = NodeKind::Exists(Select { limit: None, ..select }.into());
     }
     rewrite_nested_conditions(schema, condition);
+}
+
+/// A subquery is distinct from a constant unless it has a row that equals it, as in `IS NOT TRUE`.
+fn rewrite_null_safe_test(schema: &Schema, node: &mut Node) {
+    match &mut node.kind {
+        NodeKind::Not(operand) => rewrite_null_safe_test(schema, operand),
+        NodeKind::Compare(IsDistinctFrom, left, right) if is_non_null_constant(right) => {
+            let kind = NodeKind::Compare(Equal, left.clone(), right.clone());
+            let mut equality = Node { kind, line: node.line };
+            rewrite_scalar_subqueries(schema, &mut equality);
+            if let NodeKind::Exists(_) = equality.kind {
+                node.kind = NodeKind::Not(equality.into());
+            }
+        }
+        _ => {}
+    }
+}
+
+fn is_non_null_constant(node: &Node) -> bool {
+    match &node.kind {
+        NodeKind::Cast(operand, _) => is_non_null_constant(operand),
+        kind => matches!(kind, NodeKind::Bool(_) | NodeKind::Number(_) | NodeKind::String(_)),
+    }
 }
 
 fn rewrite_nested_conditions(schema: &Schema, node: &mut Node) {
@@ -44,6 +70,7 @@ fn take_subquery(schema: &Schema, node: &mut Node, is_condition: bool) -> Option
             *node = column.clone();
             Some(select)
         }
+        Compare(IsDistinctFrom, ..) => None,
         CompareArray { is_all, .. } if *is_all || !is_condition => None,
         Compare(..) | CompareArray { .. } | Cast(..) | Not(_) => {
             node.get_parts_mut().0.into_iter().find_map(|own| take_subquery(schema, own, false))

@@ -34,7 +34,7 @@ const SCHEMA: &str = "
     CREATE TABLE kinds (id int PRIMARY KEY);
     CREATE TABLE assets (id int PRIMARY KEY, tenant_id int, kind_id int REFERENCES kinds, task_id int REFERENCES tasks);
     CREATE TABLE lessons (id int PRIMARY KEY, school_id int, user_id int, kind_id int REFERENCES kinds);
-    CREATE TABLE pupils (id int PRIMARY KEY, lesson_id int REFERENCES lessons, kind_id int REFERENCES kinds);
+    CREATE TABLE pupils (id int PRIMARY KEY, lesson_id int NOT NULL REFERENCES lessons, kind_id int REFERENCES kinds);
     CREATE TABLE skills (tutor_id int, kind_id int REFERENCES kinds, PRIMARY KEY (tutor_id, kind_id));
     CREATE TABLE tickets (id int PRIMARY KEY, tenant_id int, user_id int, kind_id int, batch_id int, thread_id uuid);
     CREATE TABLE purchases (purchase_order_id int, client text, user_id int, PRIMARY KEY (purchase_order_id, client));

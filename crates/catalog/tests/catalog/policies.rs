@@ -52,6 +52,8 @@ const SCHEMA: &str = "
     CREATE POLICY rank ON boards USING ((SELECT rank FROM profiles WHERE id = auth.uid()) IN ('admin', 'owner'));
     CREATE POLICY teams ON boards USING (team_id = ANY ((SELECT teams FROM profiles WHERE id = auth.uid())::int[])
         AND NOT (SELECT is_banned FROM profiles WHERE id = auth.uid()));
+    CREATE POLICY guest ON boards USING (id = 5 AND (SELECT is_banned FROM profiles WHERE id = auth.uid()) IS NOT FALSE
+        OR id = 10 AND (SELECT is_banned FROM profiles WHERE id = auth.uid()) IS FALSE);
     CREATE POLICY many_rows ON drafts USING (team_id = (SELECT team_id FROM members WHERE user_id = auth.uid() LIMIT 1));
     CREATE POLICY missing_row ON sheets USING ((SELECT team_id FROM profiles WHERE id = auth.uid()) IS NULL);
     ALTER TABLE boards ENABLE ROW LEVEL SECURITY; ALTER TABLE drafts ENABLE ROW LEVEL SECURITY;

@@ -145,6 +145,7 @@ fn released_catalog_is_served_except_for_definitions_that_fail_the_access_check(
     device.wait_until("the unsafe query is retired", |device, _| {
         device.get_result(queries[2])["message"].to_string().contains("is retired")
     });
+    assert_contains(&device.wait_for_query_error(queries[2]), "is retired");
     assert_eq!(device.get_result(queries[2])["rows"], json!([]));
     let rejections = device.get_rejections().into_iter();
     let rejections: Json = rejections.map(|own| json!([own["mutation"], own["code"]])).collect();

@@ -16,11 +16,15 @@ const BOUND_TABLES_SQL: &str = "
          pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace
     WHERE id = ANY ($1) AND c.oid = to_regclass(identity #>> '{}') AND c.oid >= 16384";
 
-/// The schemas in which a query's functions resolve names. A search path skips one without USAGE.
+/// The schemas in which a query's functions resolve names, and those of the functions, operators and
+/// types of some mutations. A search path skips one without USAGE.
 const PATH_SCHEMAS_SQL: &str = "
     SELECT DISTINCT nspname::text FROM muster.catalogs AS own, pg_namespace
     WHERE to_jsonb(own) -> 'search_path' ? nspname AND retired_deployment IS DISTINCT FROM deployment
       AND EXISTS (SELECT FROM muster.tables AS t WHERE to_jsonb(t) -> 'has_calls' = 'true')
+    UNION
+    SELECT nspname::text FROM muster.mutations AS own, pg_namespace
+    WHERE id = ANY ($1) AND jsonb_path_query_array(to_jsonb(own), '$.bindings[*].objects[*].schema') ? nspname
     ORDER BY 1";
 
 /// The statements for the definitions that are served, without the objects that no longer exist.
@@ -69,7 +73,7 @@ pub(super) async fn list_application_grants(
             grants.push(format!("GRANT {} TO {role}", quote_identifier(name)));
         }
     }
-    for row in client.query(PATH_SCHEMAS_SQL, &[]).await? {
+    for row in client.query(PATH_SCHEMAS_SQL, &[&ids]).await? {
         grants.push(format!("GRANT USAGE ON SCHEMA {} TO {role}", quote_identifier(row.get(0))));
     }
     for (table, privileges) in privileges {
