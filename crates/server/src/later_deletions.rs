@@ -143,6 +143,9 @@ pub(crate) async fn record_deletions(node: Arc<Node>) {
         {
             Ok(rows) if rows[0].get(0) => {
                 lock(state).queue.drain(..batch.len());
+                if batch.len() < BATCH_LENGTH_MAX {
+                    recorded_position.send_replace(position);
+                }
                 continue;
             }
             Ok(_) => {}
