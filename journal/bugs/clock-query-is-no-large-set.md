@@ -13,10 +13,15 @@ expressions. The part now has the query's order, so that pages are read in it.
 
 **Wrong guess.** That a device applies pending writes only to sets of one table. The overlay needed no change.
 
+**Two bugs of the first version,** which the independent test of this fix found. The clock's part stayed staged, so the result was `loading`
+until the next minute; the long timeouts of the first tests hid that. It now subscribes again with the set. And a later version of
+the query that cannot read a set still asked for one.
+
 **Rejected.** Letting the node convert the part at 10,000 rows. It does not know what a device computes from the part, and a device
 of 5416902 would compose the first 100 rows.
 
 **Cost.** The node fetches the rows twice for a device's first download, and holds them in memory, up to a quarter of `view_memory_mb`.
 A plan of 5416902 with a descending order still fails until it is deployed again.
 
-**Tests.** `clock_query_not_a_set.py`; `clock_list_becomes_set.py`.
+**Tests.** `clock_query_not_a_set.py`; `clock_list_becomes_set.py`; `clock_set_stays_loading.py`;
+`query_after_clock_set_stays_loading.py`.

@@ -224,6 +224,10 @@ impl Query {
         self.name.split(muster_plan::PART_SEPARATOR).next().unwrap_or_default()
     }
 
+    pub fn asks_for_set(&self) -> bool {
+        self.working_set.is_some() || self.requests_set
+    }
+
     pub fn get_record_id(&self) -> Option<RecordId> {
         self.confirmed.as_ref()?.record_id
     }

@@ -44,6 +44,15 @@ impl Queries {
             Ok(())
         });
         let composed = added.and_then(|()| Composed::new(plan, &arguments, &inputs, &part_ids));
+        // An earlier version may have read one of the parts as a large set.
+        let set_part_id = composed.as_ref().ok().and_then(Composed::find_set_part_id);
+        for &part_id in part_ids.iter().filter(|&&own| Some(own) != set_part_id) {
+            if self.by_id[&part_id].asks_for_set() {
+                self.end_subscription(part_id);
+                let part = self.get_query(part_id);
+                (part.requests_set, part.working_set) = (false, None);
+            }
+        }
         composed.map(Some).inspect_err(|_| self.release_dependents(part_ids))
     }
 
@@ -56,10 +65,8 @@ impl Queries {
     pub(super) fn remove_incomplete_parts(&self, query_ids: &mut BTreeSet<QueryId>) {
         let used = self.by_id.values().filter(|query| query.is_used());
         for composed in used.filter_map(|query| query.composed.as_ref()) {
-            // A large set has its own confirmations, but the list that it replaces is shown until the first.
-            let first = &self.by_id[&composed.part_ids[0]];
-            let has_set = first.working_set.is_some()
-                && first.confirmed.as_ref().is_none_or(|own| own.set.is_some());
+            // A large set has its own confirmations.
+            let has_set = self.by_id[&composed.part_ids[0]].asks_for_set();
             if !has_set && !composed.part_ids.iter().all(|id| query_ids.contains(id)) {
                 query_ids.retain(|id| !composed.part_ids.contains(id));
             }
@@ -87,9 +94,15 @@ impl Queries {
     /// Makes part `id` subscribe as a large set. Returns false if it cannot, or already did.
     pub(super) fn request_set_part(&mut self, id: QueryId) -> bool {
         let used = self.by_id.values().filter(|query| query.is_used());
-        let mut part_ids = used.filter_map(|query| query.composed.as_ref()?.find_set_part_id());
-        part_ids.any(|own| own == id)
-            && !std::mem::replace(&mut self.get_query(id).requests_set, true)
+        let mut queries = used.filter_map(|query| query.composed.as_ref());
+        let composed = queries.find(|own| own.find_set_part_id() == Some(id));
+        let Some(part_ids) = composed.map(|own| own.part_ids.clone()) else { return false };
+        if std::mem::replace(&mut self.get_query(id).requests_set, true) {
+            return false;
+        }
+        // The clock's part has waited for this one, and no later checkpoint need name it.
+        part_ids.into_iter().for_each(|own| self.end_subscription(own));
+        true
     }
 
     /// The part of `composed` whose large set is its result.
@@ -100,7 +113,8 @@ impl Queries {
             is_part_compatible(&composed.plan.parts[0], &composed.part_plans[0], stored)
                 && stored.output == composed.part_plans[0].output
                 && composed.plan.can_be_large_set(stored);
-        is_compatible.then_some(part)
+        let has_clock = composed.part_ids.iter().all(|id| self.by_id[id].confirmed.is_some());
+        (is_compatible && has_clock).then_some(part)
     }
 
     /// The large set that is the result of `query`: its own, or that of its part.
@@ -131,7 +145,9 @@ impl Queries {
             .collect::<Option<_>>()?;
         // Parts that were stored at different times would show a state that the database never had.
         let get_position = |id| get_confirmed(id).map(|own| own.checkpoint.position);
-        ids.iter().all(|id| get_position(id) == get_position(&ids[0])).then_some(ids)
+        let has_one_position = ids.iter().all(|id| get_position(id) == get_position(&ids[0]));
+        // While a list becomes a large set, the clock advances. No row is computed from it.
+        (has_one_position || composed.find_set_part_id().is_some()).then_some(ids)
     }
 
     fn update_composed(&mut self, id: QueryId, composed: &mut Composed) {

@@ -177,6 +177,7 @@ impl Queries {
                 let earlier_input_ids = self.keep_shown_version(id);
                 let query = self.get_query(id);
                 query.is_hidden |= is_hidden;
+                query.requests_set = false;
                 query.working_set.take_if(|set| {
                     Some(set.format.plan.id) != target.as_ref().map(|target| target.plan.id)
                 });
@@ -220,7 +221,7 @@ impl Queries {
                 definition: query.window_size.get_definition_id(&target.plan),
                 arguments,
                 digest,
-                is_large_set: set.is_some() || query.requests_set,
+                is_large_set: query.asks_for_set(),
             });
             query.subscription = Some(Subscription {
                 id,
