@@ -11,7 +11,8 @@ clock's row. A part was never a large set.
 set when the node refuses the list for its size. The node copies the set from its view, as it does for delegated
 expressions. The part now has the query's order, so that pages are read in it.
 
-**Wrong guess.** That a device applies pending writes only to sets of one table. The overlay needed no change.
+**Wrong guess.** That a device applies pending writes only to sets of one table. The overlay needed one exception: the clock's row is
+usually older than the set's confirmation, and must still admit a written row.
 
 **Two bugs of the first version,** which the independent test of this fix found. The clock's part stayed staged, so the result was `loading`
 until the next minute; the long timeouts of the first tests hid that. It now subscribes again with the set. And a later version of

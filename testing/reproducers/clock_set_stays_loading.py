@@ -1,4 +1,5 @@
-"""A large set that reads the time is `current` within 30 s on a quiet server, and has no rows while it is `loading`.
+"""A large set that reads the time is `current` within 30 s on a quiet server, has no rows while it is `loading`,
+and shows an offline insert.
 
 Control: the rows stay within the limit of a list.
 """
@@ -14,7 +15,7 @@ QUERY = "SELECT id, report FROM visits WHERE owner_id = :auth_owner_id AND close
 
 def check(cluster, has_trigger):
     cluster.start_database(SCHEMA)
-    cluster.deploy_application({"recent_visits": QUERY}, {})
+    cluster.deploy_application({"recent_visits": QUERY}, {"add_visit": "INSERT INTO visits VALUES (:id, :auth_owner_id, :closed_at, 'new')"})
     cluster.start_node(view_size_mb=1 if has_trigger else 64)
     device = cluster.open_device()
     # An advance of muster.clock would cause a checkpoint.
@@ -25,6 +26,12 @@ def check(cluster, has_trigger):
     results = [(own["status"], own["row_count"], own["is_complete"]) for own in device.list_results("recent_visits")]
     is_valid = all(own[1:] == (0, False) for own in results if own[0] == "loading")
     require_promise(is_current and is_valid, f"status, row_count and is_complete within 30 s are {results}")
+    cluster.run_sql("DELETE FROM visits WHERE id = 1")
+    device.wait_until_settled()
+    device.set_online(False)
+    device.run_mutation("add_visit", id=-1, closed_at="2001-01-01T00:00:00Z")
+    device.run_mutation("add_visit", id=0, closed_at="2200-01-01T00:00:00Z")
+    require_promise(is_true_within(lambda: device.get_ids("recent_visits")[:2] == [0, 2], 30), "the set does not show exactly the recent insert")
 
 
 run_reproducer(check)

@@ -11,17 +11,18 @@ CREATE TABLE visits (id int PRIMARY KEY, owner_id int NOT NULL, closed_at timest
 INSERT INTO visits SELECT n, 1, now() - CASE WHEN n > 10 THEN interval '30 days' ELSE n * interval '1 hour' END, repeat(md5(n::text), 30)
 FROM generate_series(1, 2500) n"""
 QUERY = """-- inputs: visits
-SELECT id, report FROM visits WHERE owner_id = :auth_owner_id AND closed_at > now() - interval '{} days' ORDER BY {}"""
+SELECT id, report FROM visits WHERE owner_id = :auth_owner_id AND closed_at > now() - interval '{} days' {}"""
 
 
 def check(cluster, has_trigger):
     cluster.start_database(SCHEMA)
-    cluster.deploy_application({"recent_visits": QUERY.format(90, "id")}, {})
+    cluster.deploy_application({"recent_visits": QUERY.format(90, "ORDER BY id")}, {})
     node = cluster.start_node(view_size_mb=1 if has_trigger else 64)
     device = cluster.open_device()
     device.subscribe("recent_visits")
     device.wait_until_settled(timeout_s=90)
-    refusal = try_deployment(cluster, {"recent_visits": QUERY.format(7, "closed_at DESC")}, {}, "--retire-old")
+    # The node holds every row that passes the other conditions, so the time alone would not make it small.
+    refusal = try_deployment(cluster, {"recent_visits": QUERY.format(7, "AND id <= 10 ORDER BY closed_at DESC")}, {}, "--retire-old")
     assert not refusal, refusal
     node.stop()
     node.start()

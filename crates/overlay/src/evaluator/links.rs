@@ -197,7 +197,9 @@ impl<'a> Evaluator<'a> {
             }
             verdict.before = Truth::NotTrue;
         }
+        // The only partner of a large set is the clock, which no confirmation of the set advances.
         if verdict.after == Truth::True
+            && !self.rows.members.is_partial
             && !state.is_written
             && !state.confirmed_sources.contains(&source)
         {
