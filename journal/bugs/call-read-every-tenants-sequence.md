@@ -6,10 +6,11 @@
 
 **Cause.** The recorded effect of a call covered each table with a name in the function's text, in any schema.
 
-**Fix.** It covers the schemas that the code or a search path names.
+**Fix.** It covers the schemas that the code or a search path names. The first version missed a name such as `"tenant-a"`, which an independent
+test found, by a model. Such schemas are now always covered.
 
 **Limits.** Code with `EXECUTE`, or that may change the search path, still covers every schema.
 
 **Cost.** None expected: the result is part of the cached state.
 
-**Test.** `call_locks_sequences_of_other_schemas.py`.
+**Tests.** `call_locks_sequences_of_other_schemas.py` and `quoted_schema_hides_effect_of_call.py`.

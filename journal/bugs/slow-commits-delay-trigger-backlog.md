@@ -22,6 +22,8 @@ In `overload.toml`, e051899 made 12,555 transactions for about half of the 65,00
 **Fix, for many devices.** A write whose triggers are proven harmless can be its device's first in a shared transaction (`leading_writes.sql`). That workload then needs about 700
 transactions. Only a modification time can be equal, on different rows of different devices. A history row's own `now()` is not allowed, since two devices could then tie for the latest
 status of one job. A job whose next write is exclusive takes the next turn, or the group would shrink to one device. The first version missed a replaced trigger function, which its test found.
+It also let another trigger copy `NEW.updated_at` into a common parent's history, whose `CHECK` then rejected 200 of 240 valid writes. An independent test, by a model, found that
+(`shared_time_rejects_leading_writes.py`). No other code may name the column now, and a leading write that raises any error is repeated alone.
 
 **Open, for one device.** Its writes must get different values of `now()`, so they need different transactions. PostgreSQL shows a row to the next transaction only once everyone
 can see it. So each write waits for the commit before it, or other readers see a write that a failover can undo. `limits.pipelined_commits` chooses the second, and settled the single

@@ -346,9 +346,7 @@ BEGIN
                         SQLSTATE, SQLERRM, error_context, rejection_code IS NOT NULL);
                     rejection_detail := left(concat_ws(E'\n', SQLERRM, nullif(rejection_detail, '')), 4000);
                     -- Another device's row may have the same time. The node repeats each push alone.
-                    IF rejection_code IS NULL OR SQLSTATE IN ('23505', '23P01') AND cardinality(subjects) > 1
-                        AND mutation_ids[mutation_index] = ANY (leading_ids)
-                    THEN
+                    IF rejection_code IS NULL OR cardinality(subjects) > 1 AND mutation_ids[mutation_index] = ANY (leading_ids) THEN
                         RAISE USING ERRCODE = SQLSTATE, MESSAGE = rejection_reason,
                                     DETAIL = rejection_detail, CONSTRAINT = 'muster_wait';
                     END IF;

@@ -33,7 +33,8 @@ BEGIN
         RETURN ids;
     END IF;
     RETURN ARRAY(SELECT c.oid FROM pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace
-                 WHERE c.oid = ANY (ids) AND (relkind = 'p' OR nspname = ANY (ARRAY(SELECT muster.list_words(code || ' ' || paths))))
+                 WHERE c.oid = ANY (ids) AND (relkind = 'p' OR nspname !~ '^[a-z0-9_]+$'
+                     OR nspname = ANY (ARRAY(SELECT muster.list_words(code || ' ' || paths))))
                  ORDER BY 1);
 END $$;
 

@@ -61,6 +61,7 @@ DECLARE
     events integer;
     statement jsonb;
     time_columns name[];
+    all_time_columns name[] := '{}';
     code text;
     own_trigger record;
 BEGIN
@@ -89,6 +90,7 @@ BEGIN
             END IF;
             codes := codes || ARRAY(SELECT code EXCEPT SELECT unnest(codes));
         END LOOP;
+        all_time_columns := all_time_columns || time_columns;
         IF NOT muster.is_plain_table(table_id) OR events & 20 <> 0 AND (
             muster.has_complex_column(table_id) OR NOT muster.is_leading_expression(muster.list_table_expressions(coalesce(
                 statement, jsonb_build_object('table', table_id::regclass, 'action', 'Insert', 'assigned', '[]'::jsonb)), time_columns)))
@@ -129,6 +131,10 @@ BEGIN
             END IF;
         END LOOP;
     END LOOP;
+    -- Other code could copy the time to a row that several devices write.
+    IF all_time_columns && all_words THEN
+        RETURN NULL;
+    END IF;
     RETURN (
         SELECT proof || jsonb_build_object('version', muster.read_proof_version(proof)) FROM jsonb_build_object(
             'words', ARRAY(SELECT DISTINCT unnest(all_words) ORDER BY 1)::text,

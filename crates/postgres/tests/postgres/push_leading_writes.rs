@@ -12,12 +12,12 @@ const BACKLOG_LENGTH: u64 = 24;
 
 const TABLES_SQL: &str = "
     CREATE TABLE cards (id integer PRIMARY KEY, editor integer, value integer, updated_at timestamptz DEFAULT now());
-    CREATE TABLE history (number serial PRIMARY KEY, id integer, editor integer, updated_at timestamptz, note text);
+    CREATE TABLE history (number serial PRIMARY KEY, id integer, editor integer, value integer, card_time timestamptz, note text);
     INSERT INTO cards SELECT generate_series(0, 11), 0, 0;
     CREATE FUNCTION set_time() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.updated_at := now(); RETURN NEW; END $$;
     CREATE TRIGGER set_time BEFORE UPDATE ON cards FOR EACH ROW EXECUTE FUNCTION set_time();
     CREATE FUNCTION record_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-        INSERT INTO history (id, editor, updated_at) VALUES (NEW.id, NEW.editor, NEW.updated_at); RETURN NULL;
+        INSERT INTO history (id, editor, value, card_time) VALUES (NEW.*); RETURN NULL;
     END $$;
     CREATE TRIGGER record_history AFTER UPDATE ON cards FOR EACH ROW EXECUTE FUNCTION record_history();
     CREATE FUNCTION extend_setting() RETURNS text LANGUAGE sql
@@ -50,7 +50,7 @@ impl Backlogs {
         let mut backlogs = Self { node: Node::start(options).await, fixture, round_count: 0 };
         backlogs.node.events.close();
         let deadline = Instant::now() + TIMEOUT;
-        while backlogs.fixture.run_sql("SELECT count(DISTINCT updated_at) = count(*) FROM history")
+        while backlogs.fixture.run_sql("SELECT count(DISTINCT card_time) = count(*) FROM history")
             == "t"
         {
             assert!(Instant::now() < deadline, "each edit has had a transaction of its own");
@@ -89,8 +89,8 @@ async fn times_of_each_device_and_each_row_ascend_in_shared_transactions() {
     backlogs.push_round().await;
     for column in ["editor", "id"] {
         let sql = format!(
-            "SELECT bool_and(updated_at > previous) FROM (
-                 SELECT *, lag(updated_at) OVER (PARTITION BY {column} ORDER BY number) AS previous FROM history) AS own"
+            "SELECT bool_and(card_time > previous) FROM (
+                 SELECT *, lag(card_time) OVER (PARTITION BY {column} ORDER BY number) AS previous FROM history) AS own"
         );
         assert_eq!(backlogs.fixture.run_sql(&sql), "t", "{column}");
     }
@@ -100,7 +100,7 @@ async fn times_of_each_device_and_each_row_ascend_in_shared_transactions() {
 async fn time_of_another_devices_write_violates_no_unique_index() {
     let mut backlogs = Backlogs::start().await;
     backlogs.fixture.run_sql(
-        "UPDATE history SET updated_at = NULL; CREATE UNIQUE INDEX ON history (updated_at)",
+        "UPDATE history SET card_time = NULL; CREATE UNIQUE INDEX ON history (card_time)",
     );
     backlogs.push_round().await;
 }
@@ -136,8 +136,9 @@ async fn only_triggers_that_cannot_observe_the_transaction_are_proven() {
         "INSERT INTO history (id) VALUES (1) ON CONFLICT (number) DO UPDATE SET id = 2;",
     ];
     let refused = [
-        "INSERT INTO history (updated_at) VALUES (now());",
-        "INSERT INTO history (updated_at) VALUES (CURRENT_TIMESTAMP);",
+        "INSERT INTO history (card_time) VALUES (now());",
+        "INSERT INTO history (card_time) VALUES (NEW.updated_at);",
+        "INSERT INTO history (card_time) VALUES (CURRENT_TIMESTAMP);",
         "INSERT INTO events (id) VALUES (NEW.id);",
         "UPDATE cards SET value = 0 WHERE id = NEW.id + 1;",
         "PERFORM extend_setting();",

@@ -163,7 +163,9 @@ CREATE TABLE muster.push_marks (
     marked_at  timestamptz NOT NULL,
     next_xid   bigint NOT NULL,
     own_xid    xid NOT NULL,
-    PRIMARY KEY (started_at, process_id)
+    -- An open snapshot keeps every version of a row, and each push would visit them all.
+    period     bigint NOT NULL DEFAULT extract(epoch FROM now())::bigint / 4,
+    PRIMARY KEY (started_at, process_id, period)
 ) WITH (fillfactor = 10);
 
 -- The exception block is a subtransaction, whose xid is above those of the push's mutations.
@@ -173,7 +175,7 @@ DECLARE
     location tid;
 BEGIN
     INSERT INTO muster.push_marks VALUES (pg_postmaster_start_time(), pg_backend_pid(), clock_timestamp(), 0, '0')
-    ON CONFLICT (started_at, process_id) DO UPDATE SET marked_at = excluded.marked_at
+    ON CONFLICT (started_at, process_id, period) DO UPDATE SET marked_at = excluded.marked_at
     RETURNING ctid INTO location;
     UPDATE muster.push_marks
     SET own_xid = xmin, next_xid = pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - age(xmin)
