@@ -348,6 +348,7 @@ async fn fault_skips_deduplication() {
 #[tokio::test(flavor = "multi_thread")]
 async fn session_does_not_mark_all_its_pushes_in_one_row() {
     let fixture = Fixture::start().await;
-    let condition = "(SELECT count(*) > 1 FROM muster.mark_push() LEFT JOIN muster.push_marks ON true)";
+    let condition =
+        "(SELECT count(*) > 1 FROM muster.mark_push() LEFT JOIN muster.push_marks ON true)";
     wait_for_sql(&fixture.connect().await, condition).await;
 }

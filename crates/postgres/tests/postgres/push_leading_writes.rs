@@ -99,9 +99,9 @@ async fn times_of_each_device_and_each_row_ascend_in_shared_transactions() {
 #[tokio::test(flavor = "multi_thread")]
 async fn time_of_another_devices_write_violates_no_unique_index() {
     let mut backlogs = Backlogs::start().await;
-    backlogs.fixture.run_sql(
-        "UPDATE history SET card_time = NULL; CREATE UNIQUE INDEX ON history (card_time)",
-    );
+    backlogs
+        .fixture
+        .run_sql("UPDATE history SET card_time = NULL; CREATE UNIQUE INDEX ON history (card_time)");
     backlogs.push_round().await;
 }
 
