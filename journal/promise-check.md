@@ -94,7 +94,8 @@ put the primary back on the machine that the next fault hit. A power loss drops 
 | 18 | Yes | 704 | 22,400 | 1,863 | 186,604 | 0 |
 
 No node exited by itself. Patroni elected a new primary 19 to 22 s after each of the four faults of the primary. On PostgreSQL 15 one
-write then waited 38 s through the 30 s pause; that was not examined.
+write then waited 38 s through the 30 s pause. One later run of `database_primary_pause.toml` with a pause of 30 s, on one machine
+and PostgreSQL 15, did not repeat that: its slowest backlog settled in 23 s.
 
 ## Whether it can fail
 

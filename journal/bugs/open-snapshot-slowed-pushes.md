@@ -6,7 +6,8 @@
 
 **Cause.** Each push updated its session's one row twice, and no version could be pruned.
 
-**Fix.** A session takes a new row every 4 s.
+**Fix.** A session takes a new row every 4 s. With only that, the series still grew from 2.8 to 7.4 s. With sequential scans of the
+small table disabled too, they took 3.8, 3.2, 3.6 and 4.1 s.
 
 **Cost.** Up to 15 rows per session, since marks expire after a minute.
 

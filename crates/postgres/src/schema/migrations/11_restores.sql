@@ -170,7 +170,7 @@ CREATE TABLE muster.push_marks (
 
 -- The exception block is a subtransaction, whose xid is above those of the push's mutations.
 CREATE FUNCTION muster.mark_push() RETURNS void LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
     location tid;
 BEGIN
