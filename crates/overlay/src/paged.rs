@@ -31,6 +31,19 @@ impl Overlay {
         keys
     }
 
+    /// The entry keys of the rows of `table` that have left a written join or subquery since its last
+    /// result. A large set may show that they are now linked to a written row.
+    pub fn list_deleted_keys(&self, table: &QualifiedName) -> Vec<Vec<u8>> {
+        let open = self.queries.values().filter_map(|own| own.members.as_ref().zip(own.display.as_ref()));
+        let open = open.filter(|(Members { query, progress, .. }, _)| {
+            query.sources.len() > 1
+                && query.plan.sources[0].table.name == *table
+                && query.is_written(&self.log, progress.watermark)
+        });
+        let rows = open.flat_map(|(members, display)| display.iter_deleted_members(members));
+        rows.map(|row| row.get_key().to_vec()).collect()
+    }
+
     /// The entry keys of the root rows of `plan` to which the logged mutations link a written row.
     pub fn list_linked_keys(
         &mut self,

@@ -241,6 +241,7 @@ impl Queries {
             |query: &Query| query.subscription.as_ref().is_some_and(|own| own.base.is_some());
         query_ids.retain(|id| self.by_id.get(id).is_some_and(has_base));
         self.remove_incomplete_parts(&mut query_ids);
+        let mut set_ids = Vec::new();
         // Until a replay is complete, a membership would hide writes that were confirmed before.
         let result = match is_replay {
             true => Ok(()),
@@ -249,6 +250,7 @@ impl Queries {
                 (position, self.convert_time(time_ms), watermark),
                 Vec::from_iter(query_ids),
                 &rejected_ids,
+                &mut set_ids,
             ),
         };
         if is_replay || result.is_err() {
@@ -256,6 +258,7 @@ impl Queries {
         } else {
             self.store_staged_confirmations(log);
         }
+        set_ids.into_iter().for_each(|id| self.overlay.remove_query(id));
         self.prune_log(log);
         self.publish_results(log);
         reports.into_iter().for_each(|report| self.emit_event(Event::Rejection(report)));
@@ -263,12 +266,14 @@ impl Queries {
     }
 
     /// Rolls back `rejected_ids` in every query, and moves `query_ids` to their staged memberships.
+    /// `set_ids` gets the result of [`Self::add_prepared_sets`].
     fn advance_lists(
         &mut self,
         log: &mut WriteLog,
         (position, confirmed_at, watermark): (Position, Time, MutationId),
         mut query_ids: Vec<QueryId>,
         rejected_ids: &[MutationId],
+        set_ids: &mut Vec<QueryId>,
     ) -> Result<(), Error> {
         let ordinal = self.ordinals.assign_ordinal(position);
         let checkpoint = CheckpointRecord {
@@ -287,6 +292,7 @@ impl Queries {
         let result = updates.collect::<Result<Vec<_>, _>>().and_then(|updates| {
             self.advance_overlay((ordinal, watermark), rejected_ids.to_vec(), updates)
         });
+        *set_ids = self.add_prepared_sets();
         self.commit_memberships(log, &query_ids, result)?;
         query_ids.iter().for_each(|&id| self.get_query(id).mark_current(confirmed_at.monotonic));
         self.add_composed_ids(&mut query_ids);

@@ -9,7 +9,7 @@ use muster_plan::Truth;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{Changes, Display, Environment};
-use crate::Progress;
+use crate::{Progress, Row};
 use crate::affected_roots::AffectedRoots;
 use crate::entry::EntryPath;
 use crate::log::Log;
@@ -89,6 +89,12 @@ impl Display {
         for (key, row) in changes {
             self.changes.former_members.entry(key.clone()).or_insert_with(|| row.clone());
         }
+    }
+
+    /// The entries that `members` has lost since the last result.
+    pub fn iter_deleted_members<'a>(&'a self, members: &'a Members) -> impl Iterator<Item = &'a Arc<Row>> {
+        let former = self.changes.former_members.iter();
+        former.filter(|(key, _)| members.get_row(key).is_none()).filter_map(|(_, row)| row.as_ref())
     }
 
     /// Call before `members` changes, and `record_changed_rows` afterwards.

@@ -173,7 +173,7 @@ impl<'a> Decider<'a> {
         let reason = if is_disproved {
             None
         } else if is_written_after(watermark)
-            || newer_truth == Truth::True && entry.depends_on_evidence
+            || newer_truth == Truth::True && (entry.depends_on_evidence || may_gain_later())
             || may_match
                 && (entry.member.is_some()
                     || outcome.may_gain

@@ -15,8 +15,10 @@ use crate::Row;
 use crate::compiled::{CompiledQuery, Origin, Reads};
 use crate::entry::EntryPath;
 use crate::prediction::evaluate_field;
+use crate::proof::{Prover, Standard};
+use crate::query_rows::QueryRows;
 use crate::row_state::Phase;
-use crate::tables::{Datum, Key, RowId, UNKNOWN_DATUM, encode_lookup_key, is_unknown};
+use crate::tables::{ANY_ORDINAL, Datum, Key, RowId, UNKNOWN_DATUM, encode_lookup_key, is_unknown};
 
 /// What is known of the row of the root or of one join.
 #[derive(Clone, Default)]
@@ -32,6 +34,8 @@ struct SourceValues {
     is_null: bool,
     /// The query's own membership has the row at this source.
     is_confirmed: bool,
+    /// A pending insert has copied a shown value of the row from a table that the query reads.
+    has_origin: bool,
 }
 
 impl SourceValues {
@@ -122,7 +126,7 @@ impl Decider<'_> {
         }));
         let is_copied = |own: &SourceValues| {
             let is_new = |row| self.rows.get_state(row).is_new;
-            own.row.as_ref().is_some_and(|row| !own.is_confirmed && !is_new(row))
+            own.has_origin || own.row.as_ref().is_some_and(|row| !own.is_confirmed && !is_new(row))
         };
         entry.has_copied_values = sources.iter().any(is_copied);
         if values == row.get_fields()[..values.len()]
@@ -253,10 +257,30 @@ impl Decider<'_> {
         })
     }
 
+    /// Appends the values that the insert of `row` would copy at the query's position, where its origins
+    /// may have changed. Returns [`SourceValues::has_origin`].
+    fn add_copied_data(&self, source: usize, row: &RowId, data: &mut Vec<(usize, Datum)>) -> bool {
+        let (QueryRows { query, log, .. }, state) = (self.rows, self.rows.get_state(row));
+        let insert = log.get_mutation(state.replacement_id).filter(|_| state.is_new);
+        let Some(write) = insert.and_then(|own| own.find_only_write(row)) else { return false };
+        let mut columns = list_shown_columns(query, source);
+        // No change of another table decides the root again.
+        columns.retain(|&column| {
+            write.find_copied_column(column).is_some_and(|own| query.reads_table(own.0.table))
+        });
+        for &column in &columns {
+            let prover = Prover::new(self.get_current_snapshot(), Standard::Strict);
+            let datum = prover.prove_copy(row, column);
+            data.extend((!is_unknown(&datum.value) && datum.ordinal != ANY_ORDINAL).then_some((column, datum)));
+        }
+        !columns.is_empty()
+    }
+
     fn load_values(&self, source: usize, previous: &Previous, own: &mut SourceValues) {
         let Some(row) = &own.row else { return };
         let (query, mut data) = (self.rows.query, collect_data(self.rows, row));
         own.is_confirmed = self.rows.get_state(row).confirmed_sources.contains(&source);
+        own.has_origin = self.add_copied_data(source, row, &mut data);
         let path = previous.row.filter(|_| !own.is_confirmed).and_then(|shown| match source {
             0 => Some(EntryPath::new(query, shown.get_fields())),
             _ => find_partner(query, shown, source).filter(|own| own.1 == row.key).map(|own| own.0),

@@ -29,6 +29,11 @@ impl Prover<'_> {
             .map_or(Cow::Borrowed(datum), Cow::Owned)
     }
 
+    /// Returns the value that the writes copy to `column` of `row` at this position.
+    pub fn prove_copy(&self, row: &RowId, column: usize) -> Datum {
+        self.prove_datum(&self.snapshot.get_row(row.clone()), column).into_owned()
+    }
+
     /// The rows of `source` whose link a write may have copied from one of `keys`. The log indexes
     /// such a row by the value that the device saw, which may be outdated.
     pub(super) fn list_copies(&self, source: usize, keys: &HashSet<Key>) -> Vec<Key> {
