@@ -15,12 +15,27 @@ impl LoggedMutation {
         query: &CompiledQuery,
         is_relevant: impl Fn(&RowId) -> bool,
     ) -> Truth {
+        self.test_effect(query, is_relevant, true)
+    }
+
+    /// Whether the writes to `row` leave every condition of `query` as it was.
+    pub fn keeps_conditions(&self, query: &CompiledQuery, row: &RowId) -> bool {
+        let test_effect = |adds_rows| self.test_effect(query, |own| own == row, adds_rows);
+        [true, false].map(test_effect) == [Truth::NotTrue; 2]
+    }
+
+    fn test_effect(
+        &self,
+        query: &CompiledQuery,
+        is_relevant: impl Fn(&RowId) -> bool,
+        adds_rows: bool,
+    ) -> Truth {
         let query = query.unhashed.as_deref().unwrap_or(query);
         let mut truth = Truth::NotTrue;
         for write in self.writes.iter().filter(|write| is_relevant(&write.row)) {
             let before = self.images.get(&write.row).cloned().unwrap_or_default();
             for source in query.iter_sources(write.row.table) {
-                let own = test_write(query, source, write, &before);
+                let own = test_write(query, source, write, &before, adds_rows);
                 truth = combine_truths(truth, own, Truth::True);
             }
         }
@@ -28,10 +43,16 @@ impl LoggedMutation {
     }
 }
 
-fn test_write(query: &CompiledQuery, source: usize, write: &Write, before: &Image) -> Truth {
+fn test_write(
+    query: &CompiledQuery,
+    source: usize,
+    write: &Write,
+    before: &Image,
+    adds_rows: bool,
+) -> Truth {
     let compiled = &query.sources[source];
-    let [admits_by_gain, admits_by_loss] =
-        [false, true].map(|own| compiled.is_positive != Some(own));
+    let [counts_gain, counts_loss] =
+        [!adds_rows, adds_rows].map(|own| compiled.is_positive != Some(own));
     let mut after = before.clone();
     write.apply_to_image(&mut after);
     let is_changed = |column: usize| {
@@ -40,8 +61,8 @@ fn test_write(query: &CompiledQuery, source: usize, write: &Write, before: &Imag
     };
     let mut columns = compiled.relation_columns.iter().chain(&compiled.order_columns).copied();
     match write.action {
-        Action::Insert if admits_by_gain => return Truth::True,
-        Action::Delete if admits_by_loss => return Truth::True,
+        Action::Insert if counts_gain => return Truth::True,
+        Action::Delete if counts_loss => return Truth::True,
         Action::Update if columns.any(is_changed) => return Truth::True,
         Action::Update => {}
         _ => return Truth::NotTrue,
@@ -51,8 +72,8 @@ fn test_write(query: &CompiledQuery, source: usize, write: &Write, before: &Imag
             let get_value = |column| -> &Value { image.get_datum(column).get_certain_value() };
             query.test_filter_conjuncts(source, index..index + 1, get_value)
         });
-        let may_gain = admits_by_gain && old != Truth::True && new != Truth::NotTrue;
-        let may_lose = admits_by_loss && old != Truth::NotTrue && new != Truth::True;
+        let may_gain = counts_gain && old != Truth::True && new != Truth::NotTrue;
+        let may_lose = counts_loss && old != Truth::NotTrue && new != Truth::True;
         match old {
             _ if !may_gain && !may_lose => Truth::NotTrue,
             Truth::Unknown => Truth::Unknown,

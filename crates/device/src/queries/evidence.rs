@@ -9,10 +9,10 @@ use muster_overlay::{Membership, Progress};
 use muster_plan::{QualifiedName, QueryPlan};
 
 use super::Queries;
-use crate::{MutationId, QueryId};
 use crate::query::{Confirmed, Query};
 use crate::sets::{SetError, ShownSet};
 use crate::write_log::WriteLog;
+use crate::{MutationId, QueryId};
 
 pub(super) struct Evidence {
     /// Its id in the overlay.
@@ -95,26 +95,41 @@ impl Queries {
         for set_id in Vec::from_iter(self.by_id.keys().copied()) {
             let Query { subscription, working_set, target, .. } = &self.by_id[&set_id];
             let prepared = subscription.as_ref().and_then(|own| own.prepared_set.as_ref());
-            let (Some(prepared), Some(working), Some(binding)) = (prepared, working_set, target.clone()) else {
+            let (Some(prepared), Some(working), Some(binding)) =
+                (prepared, working_set, target.clone())
+            else {
                 continue;
             };
             let table = &binding.plan.sources[0].table.name;
-            if self.faults.is_light() || prepared.watermark < self.log_start || tables.iter().all(|own| own.0 != *table) {
+            if self.faults.is_light()
+                || prepared.watermark < self.log_start
+                || tables.iter().all(|own| own.0 != *table)
+            {
                 continue;
             }
             let ordinal = self.ordinals.assign_ordinal(prepared.position);
             let progress = Progress { watermark: prepared.watermark, ordinal };
-            let mut set = ShownSet::new(working.format.clone(), &binding, progress, (prepared.pages.clone(), None));
+            let mut set = ShownSet::new(
+                working.format.clone(),
+                &binding,
+                progress,
+                (prepared.pages.clone(), None),
+            );
             let mut keys = self.overlay.list_written_keys(table, MutationId::MAX);
             keys.extend(self.overlay.list_deleted_keys(table));
             // Storing the confirmation finds a damaged page again.
-            let Ok(entries) = set.load_entries(&self.store, keys, self.by_id[&set_id].get_shown_set()) else {
+            let Ok(entries) =
+                set.load_entries(&self.store, keys, self.by_id[&set_id].get_shown_set())
+            else {
                 continue;
             };
             let id = self.create_query_id();
-            if self.overlay.add_query(id, binding.plan.clone(), binding.parameters.to_vec()).is_ok() {
+            if self.overlay.add_query(id, binding.plan.clone(), binding.parameters.to_vec()).is_ok()
+            {
                 self.overlay.set_partial(id);
-                let _ = self.overlay.set_membership(id, Membership { entries, is_exhaustive: true, progress });
+                let _ = self
+                    .overlay
+                    .set_membership(id, Membership { entries, is_exhaustive: true, progress });
                 ids.push(id);
             }
         }

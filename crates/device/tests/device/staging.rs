@@ -77,3 +77,19 @@ fn later_checkpoints_extend_the_wait_for_a_verdict_to_at_most_two_seconds() {
     }
     assert_eq!(backend.get_rows("peer_jobs"), "1");
 }
+
+#[test]
+fn a_row_stays_if_a_set_that_is_confirmed_with_its_list_links_it_to_a_written_row() {
+    // With priority 2, the set shows that the claim does not bring job 2 back.
+    for (priority, expected) in [(4, true), (2, false)] {
+        let mut backend = start_with_peer_jobs(Source::Set);
+        backend.restart_offline(&["peer_jobs", "depot_jobs"]);
+        backend.connect();
+        backend.send_checkpoint();
+        backend.mutate("claim_job", 0);
+        backend.update_job(2, &[("priority", Value::Int(priority))]);
+        backend.send_checkpoint();
+        backend.script.advance_time(SECOND);
+        assert_eq!(backend.get_rows("peer_jobs").contains('2'), expected, "priority {priority}");
+    }
+}

@@ -9,7 +9,6 @@ use muster_plan::Truth;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{Changes, Display, Environment};
-use crate::{Progress, Row};
 use crate::affected_roots::AffectedRoots;
 use crate::entry::EntryPath;
 use crate::log::Log;
@@ -19,6 +18,7 @@ use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
 use crate::row_state::{Phase, RowState};
 use crate::tables::{Key, RowId};
+use crate::{Progress, Row};
 
 /// The base rows that a change may affect, each with its state before the change. The state is
 /// `None` for a row that the query reads only as a root.
@@ -92,7 +92,10 @@ impl Display {
     }
 
     /// The entries that `members` has lost since the last result.
-    pub fn iter_deleted_members<'a>(&'a self, members: &'a Members) -> impl Iterator<Item = &'a Arc<Row>> {
+    pub fn iter_deleted_members<'a>(
+        &'a self,
+        members: &'a Members,
+    ) -> impl Iterator<Item = &'a Arc<Row>> {
         let former = self.changes.former_members.iter();
         former.filter(|(key, _)| members.get_row(key).is_none()).filter_map(|(_, row)| row.as_ref())
     }

@@ -79,7 +79,15 @@ impl<'a> Decider<'a> {
     pub fn decide_keyed_root(&self, key: &'a Key, previous: &Previous<'a>) -> Option<PendingEntry> {
         let entry = self.decide_from(key, previous)?;
         let has_new_values = |row: &&Arc<Row>| {
-            entry.history.is_some()
+            let mut fields = self.rows.query.field_reads.iter().zip(row.get_fields());
+            let lacks_partner = fields.any(|(reads, value)| {
+                is_unknown(value)
+                    && reads
+                        .columns
+                        .iter()
+                        .any(|own| self.rows.query.sources[own.source].parent > 0)
+            });
+            (entry.history.is_some() || lacks_partner)
                 && self.rows.query.sources.len() > 1
                 && previous.row.is_none_or(|shown| shown.get_fields() != row.get_fields())
         };
@@ -142,6 +150,8 @@ impl<'a> Decider<'a> {
                 && entry.history.is_none()
                 && previous.entry.is_none_or(|own| own.history.is_none())
         });
+        let resumed_row =
+            resumed_row.or_else(|| self.resume_written_row(key, &evaluator, previous));
         if entry.row.is_some() && member.is_none() || is_disputed {
             self.apply_newer_data(key, &evaluator, previous, &mut entry);
         }
@@ -246,6 +256,34 @@ impl<'a> Decider<'a> {
         is_needed.then_some(entry)
     }
 
+    /// Returns the row that the query showed for a root with an undecided write, if the writes that
+    /// were rejected since neither admitted nor removed it.
+    fn resume_written_row(
+        &self,
+        key: &Key,
+        evaluator: &Evaluator,
+        previous: &Previous,
+    ) -> Option<Arc<Row>> {
+        let (QueryRows { query, members, log, range, .. }, disputed_rows) =
+            (self.rows, &evaluator.inputs.disputed_rows);
+        let is_unaffected = |(_, row): &(usize, RowId)| {
+            log.iter_rollbacks(row, range).all(|own| own.keeps_conditions(query, row))
+        };
+        let may_have_been_shown = self.is_resumed
+            && !self.has_hashed_removal
+            && previous.entry.is_none_or(|own| own.history.is_none())
+            && !disputed_rows.is_empty()
+            && disputed_rows.iter().all(is_unaffected)
+            && log.is_written(&self.get_root_id(key), &log.get_range(self.environment.decided_id));
+        let rows = may_have_been_shown.then(|| QueryRows::new(members, log, &[]))?;
+        let member = members.get_row(key);
+        let mut evaluator = Evaluator::new(&rows, key, member).with_restored_values();
+        let estimate = evaluator.estimate_root();
+        let is_match =
+            estimate.after == Truth::True && (member.is_some() || estimate.before != Truth::True);
+        is_match.then(|| evaluator.create_row())
+    }
+
     /// Whether the query was open at the rejection of the writes to a member's rows, and they left it in the
     /// result. A crash can follow the commit of their verdicts and precede that of the result.
     fn was_shown_with_rejected_writes(&self, evaluator: &Evaluator) -> bool {
@@ -275,10 +313,10 @@ impl<'a> Decider<'a> {
 
     /// Whether the store says that the result which is being replayed did not have the root.
     fn is_refusal_replayed(&self, previous: &Previous) -> bool {
-        let history = previous.entry.and_then(|entry| entry.history.as_ref());
-        history.is_some_and(|own| {
-            own.retention.is_none() && Some(own.shown_id) == self.rows.log.visible_id
-        })
+        // An entry from the store has no inputs.
+        let stored = previous.entry.filter(|entry| entry.written_rows.is_empty());
+        self.rows.log.visible_id.is_some()
+            && stored.is_some_and(|own| own.history.is_some() && own.row.is_none())
     }
 
     fn has_copied_link(&self, key: &Key) -> bool {

@@ -271,7 +271,10 @@ impl Decider<'_> {
         for &column in &columns {
             let prover = Prover::new(self.get_current_snapshot(), Standard::Strict);
             let datum = prover.prove_copy(row, column);
-            data.extend((!is_unknown(&datum.value) && datum.ordinal != ANY_ORDINAL).then_some((column, datum)));
+            data.extend(
+                (!is_unknown(&datum.value) && datum.ordinal != ANY_ORDINAL)
+                    .then_some((column, datum)),
+            );
         }
         !columns.is_empty()
     }

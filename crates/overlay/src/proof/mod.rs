@@ -354,7 +354,7 @@ impl<'a> Prover<'a> {
         let residual = &self.query.plan.sources[source].residual;
         residual.iter().fold(Outcome::TRUE, |outcome, conjunct| {
             let own = match source {
-                0 if !is_fact => self.test_root_conjunct(conjunct),
+                0 => self.test_root_conjunct(conjunct),
                 _ => self.test_condition(conjunct),
             };
             outcome.and(if is_fact { own.with_fact(Truth::True) } else { own })

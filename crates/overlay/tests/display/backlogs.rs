@@ -40,3 +40,40 @@ fn accepted_rows_of_a_job_whose_claim_is_rejected_leave_with_their_verdicts() {
         }
     }
 }
+
+#[test]
+fn written_rows_stay_if_their_lists_are_closed_while_a_write_to_their_job_is_rejected() {
+    let queries = ["my_open_job_notes", "my_open_job_tasks"];
+    let mut wicklow = Wicklow::new();
+    wicklow.put_job(1, json!({}));
+    wicklow.put_task(11, 1);
+    wicklow.synchronize();
+    let (job_id, id) = (format_uuid(1), format_uuid(11));
+    for name in ["hold_job", "create_note", "complete_task"] {
+        wicklow.mutate(name, json!({"job_id": job_id, "note_id": id, "task_id": id}));
+    }
+    queries.iter().for_each(|query| wicklow.set_open(query, false));
+    wicklow.reassign_job(1, 2);
+    wicklow.decide_mutation(true);
+    wicklow.synchronize();
+    for query in queries {
+        wicklow.set_open(query, true);
+        assert_eq!(wicklow.get_ids(query), json!([11]), "{query}");
+    }
+}
+
+#[test]
+fn pending_copy_follows_a_change_of_its_origin() {
+    let sql = "SELECT id, site_id FROM jobs WHERE technician_id = :auth_technician_id ORDER BY id";
+    let mut wicklow = Wicklow::with_definitions(&[("my_jobs", sql)], &[]);
+    wicklow.put_job(1, json!({}));
+    wicklow.synchronize();
+    let arguments = json!({
+        "job_id": format_uuid(2), "parent_job_id": format_uuid(1), "task_id": format_uuid(21),
+        "priority": 2, "title": "Return", "task_label": "Fit",
+    });
+    wicklow.mutate("create_follow_up_job", arguments);
+    wicklow.put_job(1, json!({"site_id": 2}));
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_column("my_jobs", "site_id"), json!([2, 2]));
+}

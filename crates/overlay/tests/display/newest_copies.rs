@@ -165,3 +165,21 @@ fn statement_on_many_rows_changes_a_large_set() {
         "the statement is not shown"
     );
 }
+
+#[test]
+fn row_behind_a_rejection_does_not_mix_its_old_values_with_newer_ones() {
+    let queries = [
+        ("titles", "SELECT id, title FROM jobs"),
+        ("details", "SELECT id, title, priority FROM jobs"),
+    ];
+    let mut wicklow = Wicklow::with_definitions(&queries, &[]);
+    wicklow.put_job(1, json!({}));
+    wicklow.synchronize();
+    wicklow.mutate("start_job", json!({"job_id": format_uuid(1)}));
+    wicklow.put_job(1, json!({"title": "Flood", "priority": 1}));
+    wicklow.decide_mutation(true);
+    wicklow.synchronize_except(&["details"]);
+    let values = ["title", "priority"].map(|column| wicklow.get_column("details", column));
+    assert_eq!(values, [json!(["Leak"]), json!([3])]);
+    assert!(wicklow.get_result("details").is_awaiting_confirmation);
+}
