@@ -30,6 +30,8 @@ fn list_data(state: &RowState, constant_ordinal: u64) -> Vec<(usize, Datum)> {
 pub(super) fn collect_data(rows: &QueryRows, row: &RowId) -> Vec<(usize, Datum)> {
     let (estimate, ordinal) = (rows.get_state(row), rows.members.progress.ordinal);
     let is_usable = |members: &&Members| match estimate.confirmed_sources.is_empty() {
+        // A replayed result would take the effect of a later write for another writer's change.
+        _ if rows.log.visible_id.is_some_and(|id| id < members.progress.watermark) => false,
         true => members.progress.ordinal >= ordinal || members.is_partial,
         false => members.progress == rows.members.progress,
     };

@@ -79,15 +79,7 @@ impl<'a> Decider<'a> {
     pub fn decide_keyed_root(&self, key: &'a Key, previous: &Previous<'a>) -> Option<PendingEntry> {
         let entry = self.decide_from(key, previous)?;
         let has_new_values = |row: &&Arc<Row>| {
-            let mut fields = self.rows.query.field_reads.iter().zip(row.get_fields());
-            let lacks_partner = fields.any(|(reads, value)| {
-                is_unknown(value)
-                    && reads
-                        .columns
-                        .iter()
-                        .any(|own| self.rows.query.sources[own.source].parent > 0)
-            });
-            (entry.history.is_some() || lacks_partner)
+            entry.history.is_some()
                 && self.rows.query.sources.len() > 1
                 && previous.row.is_none_or(|shown| shown.get_fields() != row.get_fields())
         };

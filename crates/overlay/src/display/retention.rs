@@ -76,10 +76,14 @@ impl<'a> Decider<'a> {
         ];
         let has_rejected_link =
             previous.entry.iter().flat_map(|own| &own.written_rows).any(is_link_rolled_back);
-        if has_rejected_link {
+        if has_rejected_link && !was_member {
+            former_entries = [None; 2];
+        } else if has_rejected_link {
             former_entries.reverse();
         }
-        let earlier_entry = earlier.filter(|_| is_relinked).map(|own| &own.former_entry);
+        let earlier_entry = earlier
+            .filter(|_| is_relinked && (was_member || !has_rejected_link))
+            .map(|own| &own.former_entry);
         // A retained row can have taken a link from a newer copy that no membership has any more.
         let newer_entry = earlier
             .filter(|own| !is_relinked && own.former_entry.get_fields() != shown.get_fields())

@@ -50,6 +50,7 @@ test_scripts! {
     rejected_insert_is_no_partner_of_a_confirmed_row,
     rejected_insert_leaves_although_it_has_a_pending_update,
     rejected_insert_leaves_although_its_partner_is_written,
+    rejected_link_keeps_no_row_that_was_never_a_member,
     rejected_move_keeps_no_deleted_row_beyond_the_window,
     rejected_move_of_a_partner_keeps_no_deleted_row_beyond_the_window,
     rejected_move_returns_no_row_to_a_reopened_window,
@@ -61,7 +62,6 @@ test_scripts! {
     reopened_query_continues_without_the_lookups_of_later_writes,
     reopened_query_keeps_a_refusal_from_before_its_last_write,
     reopened_query_keeps_a_written_row_behind_two_rejections,
-    reopening_finds_no_further_value_of_a_second_join,
     restart_admits_no_row_that_was_written_before_the_first_sync,
     restart_admits_no_row_through_a_write_with_an_unknown_link,
     restart_does_not_skip_the_absence_of_an_updated_row,
@@ -119,6 +119,8 @@ test_scripts! {
     row_stays_if_no_other_can_follow_the_window,
     #[should_panic(expected = "rule: Retention")]
     row_that_an_accepted_write_removes_leaves_although_another_witness_is_written,
+    #[should_panic(expected = "rule: Restart")]
+    reopening_finds_no_further_value_of_a_second_join,
     #[should_panic(expected = "rule: Count")]
     count_with_hashed_keys_retains_the_same_undecided_rows_as_its_list,
 }

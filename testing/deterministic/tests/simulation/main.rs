@@ -17,6 +17,16 @@ fn promises_hold_and_every_branch_is_reached() {
     assert_eq!(coverage.get_unreached(), []);
 }
 
+/// `journal/bugs/rare-histories-lose-or-keep-a-row.md` lists what each of these has found.
+#[test]
+fn promises_hold_in_rare_histories() {
+    for seed in [18_049_910, 53_007_845, 53_010_468, 53_011_950, 60_000_087, 62_000_086, 64_000_676]
+    {
+        let violations = run_history(seed, Options::default()).violations;
+        assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+    }
+}
+
 #[test]
 fn seed_determines_every_frame() {
     for seed in 0..60 {
