@@ -53,7 +53,11 @@ data in both. History 1 is the common one, so the row leaves.
 **An edit in a list that is behind.** A count has confirmed that a job is reassigned, and I edit the job in a list that has not. When the list catches up, P3 keeps the row until the verdict.
 The count agrees with the list only if it admits a row that its own membership disproves. So the two differ, and the list awaits confirmation.
 
-`conflicts.rs` and the script `member_stays_if_its_partner_is_outdated_in_a_large_set` in `crates/overlay/tests/display` have tests that are expected to fail. That of the
+Both judges recognize the outdated partner by exactly that twin: the real database with the set's values, which must give the same memberships at the list's position and exclude the row. If another
+member shows the partner's new value, there is no such twin, and the row stays. The overlay's judge also accepts a twin that differs in a link which no membership has shown, or which changed
+after a lagging list's position, and one that owes the row to any write that was rejected while the row was shown.
+
+`conflicts.rs` in `crates/overlay/tests/display` has tests that are expected to fail. That of the
 erased image is in `crates/device/tests/device/erased_images.rs`. A checkpoint now waits 1 s for verdicts, and a window grows unless its query forbids that, so the first four cases need a later verdict or such a window.
 Between 1 s and 5 s the wait is a choice, and no proof covers it.
 

@@ -1,12 +1,20 @@
-# An edited row leaves when a write to its parent is rejected
+# An edited row left when a write to its parent was rejected
 
 **Found by** the promise check, with one exemption removed (`../check-exemptions.md`).
 
-**Symptom.** A technician starts a job and completes its task, and the office takes the job away. The task leaves with the rejection of the start, before its own verdict.
+**Symptom.** A technician starts a job and completes its task, and the office takes the job away. The task left with the rejection of the start, before its own verdict.
 
-**Cause.** By reading: another list shows that the job's status fails the condition, and the rollback changes that column. `find_reason` takes that for a removal by the
-device itself, although the row would not match with the rejected write either.
+**Cause.** Another list shows that the job's status fails the condition, and the rollback changes that column. `find_reason` took that for a removal by the
+device itself, although the start had not brought the row in.
 
-**Open.** No fix was tried. A rollback should not count against a former member that has an undecided write.
+**Fix.** `admission.rs` tests a write on the image that it stored: did it change a condition in the direction that adds rows? If no rejected write did, the rollback
+only reveals another writer's change, and that removes no row with an undecided write. I first meant to ask whether the row would match with the rejected write. The
+device cannot tell that if no list selects the job's technician.
 
-**Test.** `edited_task_stays_when_the_start_of_its_unassigned_job_is_rejected` is expected to fail.
+The first run without the exemption found a second case, once in 146,997 results. A list was closed during the rejection, and omitted a pending note when it was opened again.
+Such a row now counts as shown if the rejected writes changed no condition.
+
+**Cost.** None expected: the test runs only at a rejection, and when a query is opened behind one.
+
+**Tests.** `edited_task_stays_when_the_start_of_its_unassigned_job_is_rejected` and
+`written_rows_stay_if_their_lists_are_closed_while_a_write_to_their_job_is_rejected`.

@@ -4,7 +4,6 @@ Found by the project's own checks, which a model ran. None has a cause, a fix or
 
 | Run | What it showed |
 |---|---|
-| `storm_faults.toml` on 4460ae7, at a load average of up to 480 on 32 cores | 40 of 500 devices missed the deadline. One of 715,722 results had a ghost: `my_open_job_part_usage`, with 165 pending writes, had a row that was no member and that no write admitted. On a quiet machine, 0ad542b passed with 486,557 results. |
+| `storm_faults.toml` on 4460ae7, at a load average of up to 480 on 32 cores | 40 of 500 devices missed the deadline. Its one ghost is probably `rejected-claim-left-a-ghost.md`. On a quiet machine, 0ad542b passed with 486,557 results. |
 | A run with late verdicts on b9b0b7c, at a load average above 100 | 33 of 60 devices missed the deadline, with violations of P1 and P4 that may follow from that. |
-| Overlay seed 38217880 | It passes on b9b0b7c and fails on 8c712ba. |
-| The independent record of writes, on b9b0b7c | A reopened composed `sum` that was behind differed from its watermark, unmarked. A join that had just been subscribed again briefly lacked a pending insert. |
+| The independent record of writes, on b9b0b7c | A join that had just been subscribed again briefly lacked a pending insert. |

@@ -77,3 +77,20 @@ fn pending_copy_follows_a_change_of_its_origin() {
     wicklow.synchronize();
     assert_eq!(wicklow.get_column("my_jobs", "site_id"), json!([2, 2]));
 }
+
+#[test]
+#[should_panic(expected = "the part has its old price")]
+fn pending_copy_follows_a_table_that_its_list_does_not_read() {
+    let mut wicklow = Wicklow::new();
+    wicklow.put_job(1, json!({}));
+    wicklow.synchronize();
+    let (job_id, usage_id) = (format_uuid(1), format_uuid(31));
+    wicklow.mutate(
+        "log_part",
+        json!({"job_id": job_id, "usage_id": usage_id, "part_id": 1, "quantity": 1}),
+    );
+    wicklow.put_row("parts", json!({"id": 1, "list_price": "12.00"}));
+    wicklow.synchronize();
+    let prices = wicklow.get_column("my_open_job_part_usage", "unit_price");
+    assert_eq!(prices, json!(["12.00"]), "the part has its old price");
+}

@@ -1,0 +1,16 @@
+# A pending `INSERT ... SELECT` kept a value that its origin no longer had
+
+**Found by** the deterministic simulation, seed 53010468.
+
+**Symptom.** A follow-up job showed its parent's old site beside the parent's new one. A later increment of such a value took the row out of a derived list.
+
+**Cause.** The proofs computed a copied value again at the query's position, but the shown row came from the write's image.
+
+**Fix.** The proven value is one more copy for `display/values.rs`, and the newest wins.
+
+**Cost.** A checkpoint that changes the query's tables decides such rows again.
+
+**Open.** A value from a table that the query does not read, or one that an expression computes, keeps what the device saw at the write. No change of that table decides the row again, so
+following it would have let a restart change the row.
+
+**Tests.** `pending_copy_follows_a_change_of_its_origin`. `pending_copy_follows_a_table_that_its_list_does_not_read` is expected to fail.
