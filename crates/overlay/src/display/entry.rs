@@ -27,6 +27,8 @@ pub(crate) struct PendingEntry {
     pub has_copied_link: bool,
     /// It depends on a row with a rejected write that the membership does not reflect.
     pub is_disputed: bool,
+    /// One such row is a partner or a witness.
+    pub has_disputed_partner: bool,
     /// `row` is proven not to match, and stays only because its root is written.
     pub is_disproved: bool,
     /// The device cannot tell whether the root is in the result.

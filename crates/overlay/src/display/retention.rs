@@ -118,8 +118,7 @@ impl<'a> Decider<'a> {
         let (rows, members) = (self.rows, self.rows.members);
         let (root, ordinal) = (self.get_root_id(key), members.progress.ordinal);
         // An assumed link removes a member only together with a rejected write to the linked row.
-        let has_disputed_partner = entry.is_disputed && rows.find_dispute(&root).is_none();
-        let newer_truth = match entry.member.is_some() && !has_disputed_partner {
+        let newer_truth = match entry.member.is_some() && !entry.has_disputed_partner {
             true => find_newest_proven_truth(self.retention_snapshots, ordinal, key),
             false => find_newest_truth(self.retention_snapshots, ordinal, Standard::Strict, key),
         };
@@ -130,7 +129,7 @@ impl<'a> Decider<'a> {
         // A rollback then only reveals another writer's change, which removes no written row.
         let ignores_rollbacks = is_undecided
             && entry.member.is_none()
-            && !self.may_rest_on_rejection(previous, retention);
+            && !self.may_rest_on_rejection(key, previous, retention);
         let no_rollbacks = Rollbacks::default();
         let rollbacks = if ignores_rollbacks { &no_rollbacks } else { previous.recent.rollbacks };
         let mut prover = Prover::new(self.get_retention_snapshot(), Standard::Retention)
@@ -230,16 +229,18 @@ impl<'a> Decider<'a> {
 
     /// Whether a write that has just been rejected may have brought the root in. A former member needed
     /// that only if the device knew it to fail before the write.
-    fn may_rest_on_rejection(&self, previous: &Previous, retention: &Retention) -> bool {
-        let rows = previous.list_input_rows();
-        // The estimate reads no row of a hashed table.
-        let is_input = |row: &RowId| {
-            rows.is_empty()
-                || rows.contains(row)
-                || self.rows.query.hashed_tables.contains(&row.table)
-        };
+    fn may_rest_on_rejection(&self, key: &Key, previous: &Previous<'a>, retention: &Retention) -> bool {
+        if previous.recent.rollbacks.mutations.is_empty() {
+            return false;
+        }
+        // The last known links say which rows the root was shown with.
+        let mut prover = Prover::new(self.get_retention_snapshot(), Standard::Retention)
+            .with_history(self.rows.query, &retention.former_entry, previous.recent);
+        prover.test_root(key);
+        let mut rows = prover.take_visited_rows();
+        rows.extend(previous.entry.iter().flat_map(|own| own.written_rows.clone()));
         previous.recent.rollbacks.mutations.iter().any(|mutation| {
-            let truth = mutation.test_admission(self.rows.query, is_input);
+            let truth = mutation.test_admission(self.rows.query, |row| rows.contains(row));
             truth == Truth::True || truth == Truth::Unknown && !retention.was_member
         })
     }

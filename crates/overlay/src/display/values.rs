@@ -34,8 +34,8 @@ struct SourceValues {
     is_null: bool,
     /// The query's own membership has the row at this source.
     is_confirmed: bool,
-    /// A pending insert has copied a shown value of the row from a table that the query reads.
-    has_origin: bool,
+    /// The rows of the query's tables from which a pending insert has copied shown values of the row.
+    origins: Vec<RowId>,
 }
 
 impl SourceValues {
@@ -126,9 +126,10 @@ impl Decider<'_> {
         }));
         let is_copied = |own: &SourceValues| {
             let is_new = |row| self.rows.get_state(row).is_new;
-            own.has_origin || own.row.as_ref().is_some_and(|row| !own.is_confirmed && !is_new(row))
+            !own.origins.is_empty() || own.row.as_ref().is_some_and(|row| !own.is_confirmed && !is_new(row))
         };
         entry.has_copied_values = sources.iter().any(is_copied);
+        entry.watched_rows.extend(sources.iter().flat_map(|own| own.origins.clone()));
         if values == row.get_fields()[..values.len()]
             && predicted_fields == row.get_predicted_fields()
             // Otherwise the last result has supplied values, and a restart needs them.
@@ -258,32 +259,29 @@ impl Decider<'_> {
     }
 
     /// Appends the values that the insert of `row` would copy at the query's position, where its origins
-    /// may have changed. Returns [`SourceValues::has_origin`].
-    fn add_copied_data(&self, source: usize, row: &RowId, data: &mut Vec<(usize, Datum)>) -> bool {
+    /// may have changed. Returns [`SourceValues::origins`].
+    fn add_copied_data(&self, source: usize, row: &RowId, data: &mut Vec<(usize, Datum)>) -> Vec<RowId> {
         let (QueryRows { query, log, .. }, state) = (self.rows, self.rows.get_state(row));
         let insert = log.get_mutation(state.replacement_id).filter(|_| state.is_new);
-        let Some(write) = insert.and_then(|own| own.find_only_write(row)) else { return false };
-        let mut columns = list_shown_columns(query, source);
+        let Some(write) = insert.and_then(|own| own.find_only_write(row)) else { return Vec::new() };
+        let (mut columns, mut origins) = (list_shown_columns(query, source), Vec::new());
         // No change of another table decides the root again.
         columns.retain(|&column| {
-            write.find_copied_column(column).is_some_and(|own| query.reads_table(own.0.table))
+            let origin = write.find_copied_column(column).filter(|own| query.reads_table(own.0.table));
+            origin.map(|(row, _)| origins.push(row)).is_some()
         });
-        for &column in &columns {
-            let prover = Prover::new(self.get_current_snapshot(), Standard::Strict);
-            let datum = prover.prove_copy(row, column);
-            data.extend(
-                (!is_unknown(&datum.value) && datum.ordinal != ANY_ORDINAL)
-                    .then_some((column, datum)),
-            );
-        }
-        !columns.is_empty()
+        let mut prover = Prover::new(self.get_current_snapshot(), Standard::Strict);
+        let copies = columns.into_iter().map(|column| (column, prover.prove_copy(row, column)));
+        data.extend(copies.filter(|(_, own)| !is_unknown(&own.value) && own.ordinal != ANY_ORDINAL));
+        origins.extend(prover.take_visited_rows());
+        origins
     }
 
     fn load_values(&self, source: usize, previous: &Previous, own: &mut SourceValues) {
         let Some(row) = &own.row else { return };
         let (query, mut data) = (self.rows.query, collect_data(self.rows, row));
         own.is_confirmed = self.rows.get_state(row).confirmed_sources.contains(&source);
-        own.has_origin = self.add_copied_data(source, row, &mut data);
+        own.origins = self.add_copied_data(source, row, &mut data);
         let path = previous.row.filter(|_| !own.is_confirmed).and_then(|shown| match source {
             0 => Some(EntryPath::new(query, shown.get_fields())),
             _ => find_partner(query, shown, source).filter(|own| own.1 == row.key).map(|own| own.0),

@@ -94,3 +94,38 @@ fn pending_copy_follows_a_table_that_its_list_does_not_read() {
     let prices = wicklow.get_column("my_open_job_part_usage", "unit_price");
     assert_eq!(prices, json!(["12.00"]), "the part has its old price");
 }
+
+/// Job 1 has the tasks 11 and 12, and job 2 is nobody's.
+fn create_wicklow_with_tasks() -> Wicklow {
+    let mut wicklow = Wicklow::new();
+    wicklow.put_job(1, json!({}));
+    wicklow.put_job(2, json!({"technician_id": null, "status": "unassigned"}));
+    [11, 12].into_iter().for_each(|id| wicklow.put_task(id, 1));
+    wicklow.synchronize();
+    wicklow
+}
+
+#[test]
+fn retained_task_stays_when_the_claim_of_another_job_is_rejected_too() {
+    let mut wicklow = create_wicklow_with_tasks();
+    for (name, id) in [("claim_job", 2), ("start_job", 1), ("complete_task", 11)] {
+        wicklow.mutate(name, json!({"job_id": format_uuid(id), "task_id": format_uuid(id)}));
+    }
+    wicklow.put_job(1, json!({"technician_id": null, "status": "unassigned"}));
+    wicklow.synchronize();
+    (0..2).for_each(|_| wicklow.decide_mutation(true));
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_ids("my_open_job_tasks"), json!([11]));
+}
+
+#[test]
+fn task_leaves_a_lagging_list_with_its_job_when_the_writes_to_both_are_rejected() {
+    let mut wicklow = create_wicklow_with_tasks();
+    for (name, id) in [("start_job", 1), ("complete_task", 11)] {
+        wicklow.mutate(name, json!({"job_id": format_uuid(id), "task_id": format_uuid(id)}));
+    }
+    wicklow.reassign_job(1, 2);
+    (0..2).for_each(|_| wicklow.decide_mutation(true));
+    wicklow.synchronize_except(&["my_open_job_tasks"]);
+    assert_eq!(wicklow.get_ids("my_open_job_tasks"), json!([]));
+}

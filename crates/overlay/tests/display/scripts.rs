@@ -19,6 +19,7 @@ test_scripts! {
     assumed_link_removes_no_member_behind_a_rejection,
     complete_list_excludes_the_unlinked_row_of_a_rejected_write,
     conjuncts_that_contradict_each_other_disprove_a_witness,
+    copy_gets_its_values_when_a_write_loads_its_origin,
     copy_is_decided_again_when_its_origin_is_written,
     copy_leaves_with_its_origin,
     copy_of_a_deleted_witness_keeps_its_root,
