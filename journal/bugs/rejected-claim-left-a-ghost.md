@@ -14,6 +14,9 @@ the later writes' images need it, so nothing more is stored.
 
 My first version ignored that a later write can replace the rejected value, and that the restored image can still match. Each made a row flicker in the next sweep.
 
+The promise check found a similar ghost in a list that was behind: a task stayed without its job if the writes to both were rejected. The rejected write to the job now lets the task's last known
+link remove it (`task_leaves_a_lagging_list_with_its_job_when_the_writes_to_both_are_rejected`).
+
 **Cost.** If the job was the technician's all along, in a status that no list has, the part leaves and returns. That is the conflict of a rejection in `../overlay-conflicts.md`.
 
 **Test.** `accepted_rows_of_a_job_whose_claim_is_rejected_leave_with_their_verdicts` tries every placement of the checkpoints.

@@ -8,6 +8,9 @@
 
 **Fix.** Such a write reads every page of the table's sets, and stores an image of each match, as it does for a list. It decodes only the entries that pass one equality of the condition.
 
+The independent test of these fixes found that, on a full disk, those images evicted the set and the write still failed. The write is now saved without them
+(`keyless_write_evicts_set_on_full_disk.py`).
+
 **Cost.** The write takes as long as reading the set, and so does an upsert whose conflict is on another key than the primary one. That time was not measured.
 
 **Open.** With over 10,000 matches the set stays unchanged and awaits confirmation. The images would be in memory and in the queue, and replaying a row scans its mutation's

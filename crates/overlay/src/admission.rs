@@ -75,6 +75,9 @@ fn test_write(
         let may_gain = counts_gain && old != Truth::True && new != Truth::NotTrue;
         let may_lose = counts_loss && old != Truth::NotTrue && new != Truth::True;
         match old {
+            // Several increments can change a condition that none of them changes alone.
+            Truth::NotTrue if counts_gain && new == old => Truth::Unknown,
+            Truth::True if counts_loss && adds_rows && new == old => Truth::Unknown,
             _ if !may_gain && !may_lose => Truth::NotTrue,
             Truth::Unknown => Truth::Unknown,
             _ => Truth::True,

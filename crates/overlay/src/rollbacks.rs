@@ -24,6 +24,8 @@ pub(crate) struct Rollbacks {
     increments: HashMap<(RowId, usize), [Value; 2]>,
     /// The rejected mutations.
     pub mutations: Vec<Arc<LoggedMutation>>,
+    /// The mutations that were rejected earlier, and whose values the images of `mutations` can have.
+    pub earlier_mutations: Vec<Arc<LoggedMutation>>,
 }
 
 /// Returns the entry of [`Rollbacks::increments`] for the mutations `ids` that write `row`.
@@ -84,6 +86,7 @@ impl Rollbacks {
 
     pub fn merge(&mut self, other: &Rollbacks) {
         self.mutations.extend_from_slice(&other.mutations);
+        self.earlier_mutations.extend_from_slice(&other.earlier_mutations);
         for (row, columns) in &other.confirmed_rows {
             self.confirmed_rows.entry(row.clone()).or_default().extend(columns);
         }
@@ -100,6 +103,10 @@ impl Rollbacks {
         let Some(&first_id) = rejected_ids.iter().min() else { return };
         let rejected = rejected_ids.iter().filter_map(|&id| log.get_mutation(id));
         self.mutations.extend(rejected.clone().cloned());
+        let decided_id = rejected.clone().map(|own| own.decided_id).min().unwrap_or(first_id);
+        let earlier_ids =
+            log.list_rejections_after(decided_id).into_iter().filter(|&id| id < first_id);
+        self.earlier_mutations.extend(earlier_ids.filter_map(|id| log.get_mutation(id).cloned()));
         let mut last_ids = HashMap::<_, MutationId>::default();
         for (id, write) in rejected.flat_map(|own| own.writes.iter().map(|write| (own.id, write))) {
             if write.action != Action::Update && !is_repeated_deletion(log, write, id) {

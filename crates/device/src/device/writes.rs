@@ -32,19 +32,29 @@ impl Device {
         let mutation_id = self.writes.get_last_id() + 1;
         let name = plan.name.clone();
         let mutation = Mutation { id: mutation_id, plan, parameters };
-        let images = self
-            .update_queries(|queries, log| queries.prepare_write(log, &mutation))
-            .map_err(|error| Error::from_arguments(&name, error))?;
+        let prepare_write = |device: &mut Self, searches_sets| {
+            (device.update_queries(|queries, log| {
+                queries.prepare_write(log, &mutation, searches_sets)
+            }))
+            .map_err(|error| Error::from_arguments(&name, error))
+        };
+        let mut images = prepare_write(self, true)?;
         self.queries.is_starting = false;
         let shown = (self.queries.get_ordinal(), self.queries.find_shown_position(&mutation));
         // A store that has a write must know its subject.
         self.flush_access()?;
         self.update_queries(Queries::restore_reserve);
-        let append = |device: &mut Self| {
-            device.writes.append_mutation(&mutation, &encoded_parameters, &images, shown)
-        };
-        let StreamCursor { stream_id, sequence } =
-            self.repeat_while_full(append, Queries::free_disk_space)?.ok_or(Error::StoreFull)?;
+        let mut cursor =
+            self.writes.append_mutation(&mutation, &encoded_parameters, &images, shown);
+        if matches!(cursor, Ok(None) | Err(Error::StoreFull)) {
+            // The images of a large set's rows justify neither an eviction nor a refusal.
+            images = prepare_write(self, false)?;
+            let append = |device: &mut Self| {
+                device.writes.append_mutation(&mutation, &encoded_parameters, &images, shown)
+            };
+            cursor = self.repeat_while_full(append, Queries::free_disk_space);
+        }
+        let StreamCursor { stream_id, sequence } = cursor?.ok_or(Error::StoreFull)?;
         self.update_queries(|queries, _| queries.show_write(mutation, &images));
         // The write is saved even if it must stay in the WAL.
         let truncate_log = |device: &mut Self| device.writes.queue.truncate_log();

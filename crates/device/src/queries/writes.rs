@@ -20,6 +20,8 @@ use crate::{Error, MutationId, QueryId, RejectionReport};
 struct SetLookup<'a> {
     store: &'a ConfirmedStore,
     sets: Vec<&'a ShownSet>,
+    /// A statement without a key finds its rows in `sets`.
+    is_searched: bool,
     /// The table and the entry key of each row that was asked for.
     read_keys: RefCell<Vec<(QualifiedName, Vec<u8>)>>,
 }
@@ -38,7 +40,7 @@ impl RowLookup for SetLookup<'_> {
     }
 
     fn list_queries(&self, table: &QualifiedName) -> Vec<StoredQuery> {
-        self.iter_sets(table).map(|set| set.query.clone()).collect()
+        self.iter_sets(table).filter(|_| self.is_searched).map(|set| set.query.clone()).collect()
     }
 
     fn visit_entries(&self, table: &QualifiedName, index: usize, visitor: &mut EntryVisitor) {
@@ -61,6 +63,7 @@ impl Queries {
         &mut self,
         log: &mut WriteLog,
         mutation: &Mutation,
+        searches_sets: bool,
     ) -> Result<MutationImages, OverlayError> {
         self.record_written_tables(mutation);
         self.update_evidence(log);
@@ -68,7 +71,12 @@ impl Queries {
         let open = self.by_id.values().filter_map(|query| query.confirmed.as_ref());
         let memberships = open.chain(self.evidence.values().map(|evidence| &evidence.confirmed));
         let sets = memberships.filter_map(|confirmed| confirmed.set.as_ref()).collect();
-        let lookup = SetLookup { store: &self.store, sets, read_keys: RefCell::default() };
+        let lookup = SetLookup {
+            store: &self.store,
+            sets,
+            is_searched: searches_sets,
+            read_keys: RefCell::default(),
+        };
         let images = self.overlay.prepare_mutation(mutation, &lookup)?;
         let read_keys = lookup.read_keys.into_inner();
         let loaded = self.load_set_entries(|_, table| {

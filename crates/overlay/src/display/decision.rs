@@ -113,7 +113,8 @@ impl<'a> Decider<'a> {
             member: member.cloned(),
             depends_on_evidence: is_disputed,
             is_disputed,
-            has_disputed_partner: (evaluator.inputs.disputed_rows.iter()).any(|(_, row)| *row != self.get_root_id(key)),
+            has_disputed_partner: (evaluator.inputs.disputed_rows.iter())
+                .any(|(_, row)| *row != self.get_root_id(key)),
             has_copied_link: member.is_none() && self.has_copied_link(key),
             has_changed_link: evaluator.inputs.has_changed_link,
             ..PendingEntry::default()

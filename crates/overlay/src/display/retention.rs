@@ -229,7 +229,12 @@ impl<'a> Decider<'a> {
 
     /// Whether a write that has just been rejected may have brought the root in. A former member needed
     /// that only if the device knew it to fail before the write.
-    fn may_rest_on_rejection(&self, key: &Key, previous: &Previous<'a>, retention: &Retention) -> bool {
+    fn may_rest_on_rejection(
+        &self,
+        key: &Key,
+        previous: &Previous<'a>,
+        retention: &Retention,
+    ) -> bool {
         if previous.recent.rollbacks.mutations.is_empty() {
             return false;
         }
@@ -239,10 +244,16 @@ impl<'a> Decider<'a> {
         prover.test_root(key);
         let mut rows = prover.take_visited_rows();
         rows.extend(previous.entry.iter().flat_map(|own| own.written_rows.clone()));
-        previous.recent.rollbacks.mutations.iter().any(|mutation| {
-            let truth = mutation.test_admission(self.rows.query, |row| rows.contains(row));
-            truth == Truth::True || truth == Truth::Unknown && !retention.was_member
-        })
+        // A write that repeats a rejected one changes nothing in its own image.
+        let Rollbacks { mutations, earlier_mutations, .. } = previous.recent.rollbacks;
+        let has_other_cause =
+            retention.was_member || self.rows.get_state(&self.get_root_id(key)).is_new;
+        mutations.iter().chain(earlier_mutations.iter().filter(|_| !has_other_cause)).any(
+            |mutation| {
+                let truth = mutation.test_admission(self.rows.query, |row| rows.contains(row));
+                truth == Truth::True || truth == Truth::Unknown && !retention.was_member
+            },
+        )
     }
 
     /// Whether a write to one of `rows` that is still applied may have brought a root in.
@@ -304,6 +315,28 @@ impl<'a> Decider<'a> {
         (evaluator.estimate_root().after, evaluator.inputs.written_rows)
     }
 
+    /// Whether a rejected write had assigned the value by which an existing root, or its only partner,
+    /// passed a filter. A job that is claimed and then closed is in the closed list through both writes.
+    fn has_lost_required_value(&self, key: &Key, previous: &Previous) -> bool {
+        let query = self.rows.query.unhashed.as_deref().unwrap_or(self.rows.query);
+        let (root, rollbacks) = (self.get_root_id(key), previous.recent.rollbacks);
+        let is_lost = |row: &RowId| {
+            query.iter_sources(row.table).any(|source| {
+                let own = &query.sources[source];
+                let is_required = match source {
+                    0 => *row == root,
+                    _ => own.is_monotone && own.table.is_key_covered(&own.link_columns),
+                };
+                is_required
+                    && query
+                        .iter_filter_columns(source)
+                        .any(|column| rollbacks.has_column(row, column))
+            })
+        };
+        !self.rows.get_state(&root).is_new
+            && previous.entry.iter().flat_map(|own| &own.written_rows).chain([&root]).any(is_lost)
+    }
+
     /// Whether a non-member may have owed its presence to a write that has just been rejected.
     fn is_admission_rolled_back(
         &self,
@@ -340,7 +373,10 @@ impl<'a> Decider<'a> {
         match truth {
             Truth::True => false,
             // The row is the effect of that other write too, so it leaves only on some evidence.
-            Truth::Unknown if self.has_admitting_write(&input_rows) => {
+            Truth::Unknown
+                if self.has_admitting_write(&input_rows)
+                    && !self.has_lost_required_value(key, previous) =>
+            {
                 let ordinal = ordinal.saturating_sub(1);
                 find_newest_truth(self.retention_snapshots, ordinal, Standard::Strict, key)
                     == Truth::NotTrue

@@ -126,7 +126,8 @@ impl Decider<'_> {
         }));
         let is_copied = |own: &SourceValues| {
             let is_new = |row| self.rows.get_state(row).is_new;
-            !own.origins.is_empty() || own.row.as_ref().is_some_and(|row| !own.is_confirmed && !is_new(row))
+            !own.origins.is_empty()
+                || own.row.as_ref().is_some_and(|row| !own.is_confirmed && !is_new(row))
         };
         entry.has_copied_values = sources.iter().any(is_copied);
         entry.watched_rows.extend(sources.iter().flat_map(|own| own.origins.clone()));
@@ -260,19 +261,29 @@ impl Decider<'_> {
 
     /// Appends the values that the insert of `row` would copy at the query's position, where its origins
     /// may have changed. Returns [`SourceValues::origins`].
-    fn add_copied_data(&self, source: usize, row: &RowId, data: &mut Vec<(usize, Datum)>) -> Vec<RowId> {
+    fn add_copied_data(
+        &self,
+        source: usize,
+        row: &RowId,
+        data: &mut Vec<(usize, Datum)>,
+    ) -> Vec<RowId> {
         let (QueryRows { query, log, .. }, state) = (self.rows, self.rows.get_state(row));
         let insert = log.get_mutation(state.replacement_id).filter(|_| state.is_new);
-        let Some(write) = insert.and_then(|own| own.find_only_write(row)) else { return Vec::new() };
+        let Some(write) = insert.and_then(|own| own.find_only_write(row)) else {
+            return Vec::new();
+        };
         let (mut columns, mut origins) = (list_shown_columns(query, source), Vec::new());
         // No change of another table decides the root again.
         columns.retain(|&column| {
-            let origin = write.find_copied_column(column).filter(|own| query.reads_table(own.0.table));
+            let origin =
+                write.find_copied_column(column).filter(|own| query.reads_table(own.0.table));
             origin.map(|(row, _)| origins.push(row)).is_some()
         });
         let mut prover = Prover::new(self.get_current_snapshot(), Standard::Strict);
         let copies = columns.into_iter().map(|column| (column, prover.prove_copy(row, column)));
-        data.extend(copies.filter(|(_, own)| !is_unknown(&own.value) && own.ordinal != ANY_ORDINAL));
+        data.extend(
+            copies.filter(|(_, own)| !is_unknown(&own.value) && own.ordinal != ANY_ORDINAL),
+        );
         origins.extend(prover.take_visited_rows());
         origins
     }

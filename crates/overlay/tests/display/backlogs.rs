@@ -129,3 +129,16 @@ fn task_leaves_a_lagging_list_with_its_job_when_the_writes_to_both_are_rejected(
     wicklow.synchronize_except(&["my_open_job_tasks"]);
     assert_eq!(wicklow.get_ids("my_open_job_tasks"), json!([]));
 }
+
+#[test]
+fn closed_job_leaves_with_the_rejection_of_its_claim() {
+    let mut wicklow = create_wicklow_with_tasks();
+    for name in ["claim_job", "start_job", "close_job"] {
+        wicklow.mutate(name, json!({"job_id": format_uuid(2)}));
+    }
+    assert_eq!(wicklow.get_ids("my_recently_closed_jobs"), json!([2]));
+    wicklow.reassign_job(2, 2);
+    wicklow.decide_mutation(true);
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_ids("my_recently_closed_jobs"), json!([]));
+}
