@@ -14,12 +14,13 @@ device cannot tell that if no list selects the job's technician.
 The first run without the exemption found a second case, once in 146,997 results. A list was closed during the rejection, and omitted a pending note when it was opened again.
 Such a row now counts as shown if the rejected writes changed no condition.
 
-Judging each write alone was wrong in three ways, which the promise check and the independent test of these fixes found:
+Judging each write alone was wrong in four ways, which the promise check and the independent test of these fixes found:
 
 | History | Correction | Test |
 |---|---|---|
 | The claim of another job is rejected in the same checkpoint | Only the rows that the last known links reach count | `retained_task_stays_when_the_claim_of_another_job_is_rejected_too` |
 | Two decrements admit a row together | A change of a condition that stays false may admit | `row_stays_after_rejection_of_partial_admission.py` |
+| A later write copies the rejected value | A value of the condition that is computed again counts | `row_stays_after_copied_value_is_rejected.py` |
 | A job is started twice, so the second image shows no change | The earlier rejections whose values that image has count too | `row_stays_after_repeated_write_is_rejected.py` |
 
 **Cost.** None expected: the test runs only at a rejection, and when a query is opened behind one.

@@ -121,6 +121,11 @@ impl ImageSource for Capture<'_> {
             }
             None => find_rows(&[], &[]),
         };
+        // Only the search finds a set's other rows, whichever of them happen to be loaded.
+        images.retain(|(row, _)| {
+            let mut lists = self.local.memberships.iter().filter(|own| !own.is_partial);
+            self.local.log.has_row(row) || lists.any(|own| own.get_image(row).0.is_some())
+        });
         match self.local.list_stored_targets(statement, parameters) {
             Ok(keys) => images.extend(keys.iter().map(|key| {
                 let row = RowId { table: table.id, key: encode_key(key) };

@@ -176,6 +176,10 @@ impl Rollbacks {
         self.rows.get(row).is_some_and(|columns| columns.contains(&None))
     }
 
+    pub fn iter_columns(&self, row: &RowId) -> impl Iterator<Item = usize> {
+        self.rows.get(row).into_iter().flatten().flatten().copied()
+    }
+
     pub fn iter_rows(&self) -> impl Iterator<Item = &RowId> {
         self.rows.keys()
     }

@@ -244,6 +244,17 @@ impl<'a> Decider<'a> {
         prover.test_root(key);
         let mut rows = prover.take_visited_rows();
         rows.extend(previous.entry.iter().flat_map(|own| own.written_rows.clone()));
+        let is_recomputed = |row: &RowId| {
+            let state = self.rows.get_state(row);
+            previous.recent.rollbacks.iter_columns(row).any(|column| {
+                state.get_write_id(column) > 0
+                    && self.rows.query.is_predicate_column(row.table, column)
+            })
+        };
+        // A remaining write has computed a value of the condition from a rejected one.
+        if rows.iter().any(is_recomputed) {
+            return true;
+        }
         // A write that repeats a rejected one changes nothing in its own image.
         let Rollbacks { mutations, earlier_mutations, .. } = previous.recent.rollbacks;
         let has_other_cause =
