@@ -14,6 +14,11 @@ server has no election, so its other devices continue as before. The record also
 had written to a copy could stop the original. The position alone is not enough, because a second recovery ends beyond
 it. Ending the change stream would have been simpler, but devices would not learn why they wait.
 
+An independent test, by a model, found that my first version also stopped a shard whose restore was declared before its nodes
+left the old cluster, and one to which a node returned from a copy. A server whose epoch is older than the node's is now no
+restore, and a declaration in any later epoch counts (`declaration_before_cutover_holds_shard.py` and
+`node_from_copy_holds_original_shard.py`).
+
 **Open.** If every node has lost its disk too, the shard equals one that crashed at the time of the old disk, and must be
 served. For the same reason an empty node serves until one that remembers connects.
 

@@ -14,6 +14,9 @@ change stream shows, for the tables into which a mutation inserts. A replayed in
 tables that no query reads, but would stay in the application's schema and dumps, and would make its deleting mutations
 commit one at a time. I did not build them.
 
+An independent test, by a model, found that my first version took a row that one replay inserted and deleted for another writer's
+(`replay_takes_own_deletion_for_another_writers.py`). A transaction in which every device replays is now skipped whole.
+
 **Open.** After a deletion that no node saw, the database equals one in which nothing happened. An insert within a function
 or trigger is not checked, because its key is unknown.
 

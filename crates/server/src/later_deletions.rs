@@ -56,6 +56,7 @@ impl LaterDeletions {
         }
         let (definitions, Transaction { xid, position, .. }) =
             (node.definitions.load(), transaction);
+        let device_count = std::cell::LazyCell::new(|| count_devices(transaction));
         for change in &transaction.changes {
             let Some(key) = find_deleted_key(&definitions, change) else { continue };
             if state.queue.len() >= QUEUE_LENGTH_MAX {
@@ -66,7 +67,7 @@ impl LaterDeletions {
             }
             let table = change.get_table().to_sql();
             state.queue.push_back(
-                json!({"table": table, "key": key, "xid": xid, "epoch": position.epoch}),
+                json!({"table": table, "key": key, "xid": xid, "epoch": position.epoch, "device_count": *device_count}),
             );
         }
         state.position = *position;
@@ -108,6 +109,16 @@ impl State {
     fn is_active(&self) -> bool {
         self.active_until.is_some_and(|time| Instant::now() < time)
     }
+}
+
+/// The devices whose writes `transaction` has decided.
+fn count_devices(transaction: &Transaction) -> usize {
+    let device_ids = transaction.changes.iter().filter_map(|change| {
+        let Change::Row { relation, new: Some(row), .. } = change else { return None };
+        let Some(&muster_plan::Value::Uuid(id)) = row.get(1) else { return None };
+        ((&*relation.name.schema, &*relation.name.name) == ("muster", "write_streams")).then_some(id)
+    });
+    std::collections::BTreeSet::from_iter(device_ids).len()
 }
 
 /// The key that `change` removes from a table into which some mutation inserts.

@@ -47,7 +47,7 @@ BEGIN
         last_xid := first_xid;
     END IF;
     INSERT INTO muster.replayed_transactions
-    SELECT id, device, latest_us, first_xid FROM generate_series(muster.extend_xid(first_xid), muster.extend_xid(last_xid)) AS id
+    SELECT id, device, latest_us, first_xid, top_id FROM generate_series(muster.extend_xid(first_xid), muster.extend_xid(last_xid)) AS id
     WHERE pg_xact_status(id::text::xid8) = 'in progress' AND id::text NOT IN (
         SELECT transactionid::text FROM pg_locks
         WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid())
@@ -72,7 +72,8 @@ BEGIN
     END IF;
 END $$;
 
--- A node reports the rows that were deleted after a restore, each with its `table`, `key`, `xid` and `epoch`.
+-- A node reports the rows that were deleted after a restore, each with its `table`, `key`, `xid` and `epoch`,
+-- and the `device_count` of its transaction.
 -- The nil device stands for their writers. Returns false, and does nothing, if one is not visible yet.
 CREATE OR REPLACE FUNCTION muster.record_deletions(deletions jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
@@ -82,8 +83,9 @@ DECLARE
     row_ids bytea[] := '{}';
 BEGIN
     FOR own IN
-        SELECT "table", key, muster.extend_xid(xid) AS full_xid
-        FROM jsonb_to_recordset(deletions) AS deletion ("table" text, key jsonb, xid xid, epoch bigint) WHERE epoch = current_epoch
+        SELECT "table", key, device_count, muster.extend_xid(xid) AS full_xid
+        FROM jsonb_to_recordset(deletions) AS deletion ("table" text, key jsonb, xid xid, epoch bigint, device_count bigint)
+        WHERE epoch = current_epoch
     LOOP
         IF NOT pg_visible_in_snapshot(own.full_xid::text::xid8, (SELECT pg_current_snapshot())) THEN
             RETURN false;
@@ -93,9 +95,10 @@ BEGIN
         EXCEPTION WHEN data_exception OR integrity_constraint_violation OR invalid_schema_name OR syntax_error_or_access_rule_violation THEN
             CONTINUE;  -- The table has changed since.
         END;
-        -- A replay has recorded its own deletions, with their first times.
+        -- A replay has recorded its own deletions, with their first times, unless it has also inserted the row.
         CONTINUE WHEN EXISTS (SELECT FROM muster.replayed_transactions WHERE id = own.full_xid)
-            AND EXISTS (SELECT FROM muster.replayed_rows WHERE row_id = deleted_id);
+            AND (EXISTS (SELECT FROM muster.replayed_rows WHERE row_id = deleted_id) OR own.device_count = (
+                SELECT count(DISTINCT device_id) FROM muster.replayed_transactions WHERE top_level_id = own.full_xid));
         row_ids := row_ids || deleted_id;
     END LOOP;
     INSERT INTO muster.replayed_assignments

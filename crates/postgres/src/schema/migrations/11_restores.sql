@@ -23,8 +23,10 @@ CREATE TABLE muster.replayed_transactions (
     id            bigint PRIMARY KEY,
     device_id     uuid NOT NULL,
     decided_at_us bigint NOT NULL,
-    own_xid       xid
+    own_xid       xid,
+    top_level_id  bigint
 );
+CREATE INDEX ON muster.replayed_transactions (top_level_id);
 
 -- Generated keys -----------------------------------------------------------------------------------
 
@@ -309,8 +311,12 @@ BEGIN
     PERFORM muster.mark_clock();
     IF known_epoch IN (0, current_epoch) THEN
         RETURN true;
+    ELSIF muster.get_epoch_time(known_epoch) IS NOT NULL AND current_epoch < known_epoch THEN
+        RETURN false;  -- This server was already running, so the node has followed a copy of it.
     END IF;
-    SELECT greatest(known_marked_at_us, muster.get_microseconds(marked_at), muster.get_epoch_time(known_epoch)),
+    -- A restored cluster can start, and get its declaration, while nodes still follow the old one.
+    SELECT greatest(least(known_marked_at_us, (SELECT min(muster.get_epoch_time(epoch)) FROM muster.clock_marks WHERE epoch > known_epoch)),
+                    muster.get_microseconds(marked_at), muster.get_epoch_time(known_epoch)),
            epoch IS NULL OR marked_lsn < known_marked_lsn OR pg_last_wal_replay_lsn() < known_lsn AND clock_marks.xmin = own_xid
     INTO known_at_us, is_lost FROM (SELECT) AS one LEFT JOIN muster.clock_marks ON epoch = known_epoch AND NOT is_start;
     is_loaded := (SELECT xmin = own_xid FROM muster.clock_marks WHERE epoch <> current_epoch ORDER BY marked_at DESC LIMIT 1) IS FALSE;
