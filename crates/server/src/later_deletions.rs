@@ -116,7 +116,8 @@ fn count_devices(transaction: &Transaction) -> usize {
     let device_ids = transaction.changes.iter().filter_map(|change| {
         let Change::Row { relation, new: Some(row), .. } = change else { return None };
         let Some(&muster_plan::Value::Uuid(id)) = row.get(1) else { return None };
-        ((&*relation.name.schema, &*relation.name.name) == ("muster", "write_streams")).then_some(id)
+        ((&*relation.name.schema, &*relation.name.name) == ("muster", "write_streams"))
+            .then_some(id)
     });
     std::collections::BTreeSet::from_iter(device_ids).len()
 }
