@@ -3,7 +3,7 @@
 
 CREATE OR REPLACE FUNCTION muster.list_words(code text) RETURNS SETOF name LANGUAGE sql IMMUTABLE BEGIN ATOMIC
     SELECT lower(match[1])::name FROM regexp_matches(code, '[\w$]+', 'g') AS match
-    UNION SELECT match[1]::name FROM regexp_matches(code, '"(?=([^"]+)")', 'g') AS match;
+    UNION SELECT part::name FROM string_to_table(code, '"') AS part;
 END;
 
 -- The text of `code`, and of all functions, triggers, defaults, constraints, rules and policies that it can reach.

@@ -6,7 +6,7 @@ CREATE OR REPLACE FUNCTION muster.list_named_relations(code text, kinds "char"[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     words name[] := ARRAY(SELECT lower(match[1]) FROM regexp_matches(code, '[\w$]+', 'g') AS match
-                          UNION SELECT match[1] FROM regexp_matches(code, '"(?=([^"]+)")', 'g') AS match);
+                          UNION SELECT string_to_table(code, '"'));
 BEGIN
     RETURN ARRAY(
         SELECT DISTINCT coalesce(pg_partition_root(oid)::oid, oid) FROM pg_class

@@ -11,7 +11,9 @@ RETURN CASE WHEN code !~* '/\*|\\|\$\w*\$|\mu&|\r(?!\n)' THEN (
 
 -- Whether the result of muster.strip_code has only queries, changes of rows and PL/pgSQL's control flow without handlers.
 CREATE OR REPLACE FUNCTION muster.has_only_plain_statements(code text) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN code !~* '\m(current_(date|time|timestamp)|localtime(stamp)?|[xc](min|max)|pg_\w+|muster|information_schema)\M'
+-- muster.list_words would split a name with a quote or, in some locales, with a non-ASCII letter.
+RETURN code !~ '""|[^[:ascii:]]'
+    AND code !~* '\m(current_(date|time|timestamp)|localtime(stamp)?|[xc](min|max)|pg_\w+|muster|information_schema)\M'
     AND regexp_replace(code, '\m(do\s+nothing|do\s+update\s+set|update(\s+[\w."]+){1,4}\s+set|raise\s+exception)\M', ' ', 'gi')
     !~* ('(?<!\.)\m(abort|alter|analy[sz]e|call|checkpoint|close|cluster|comment|commit|copy|create|(ref)?cursor|deallocate'
          '|discard|do|drop|exception|execute|explain|fetch|grant|import|(un)?listen|load|lock|move|notify|open|prepare|reassign'
