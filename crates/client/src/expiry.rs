@@ -64,10 +64,13 @@ impl ExpiringOutputs {
     pub fn update_statuses(&mut self, now: Duration) {
         let mut changes = Vec::new();
         for (id, result) in &mut self.results {
-            let status = self.expirations[id].get_status(now);
+            let expiration = self.expirations[id];
+            let status = expiration.get_status(now);
             if result.status != status {
                 let previous = Some(result.clone());
-                Arc::make_mut(result).status = status;
+                let own = Arc::make_mut(result);
+                own.status = status;
+                (own.position, own.watermark) = (Some(expiration.position), expiration.watermark);
                 changes.push(ResultChange { result: result.clone(), previous });
             }
         }
@@ -84,5 +87,54 @@ impl ExpiringOutputs {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Position;
+
+    #[test]
+    fn a_restored_result_has_the_position_of_the_checkpoint_that_confirmed_it() {
+        let create_expirations = |number| {
+            let (deadline, position) =
+                (Duration::from_secs(number), Position { epoch: 1, lsn: number });
+            BTreeMap::from([(
+                1,
+                Expiration { deadline, confirmed_at_ms: 0, position, watermark: number },
+            )])
+        };
+        let result = Arc::new(QueryResult {
+            query_id: 1,
+            name: "jobs".into(),
+            arguments: Arc::default(),
+            status: QueryStatus::Current,
+            is_complete: true,
+            has_more_rows: false,
+            is_awaiting_confirmation: false,
+            columns: Arc::default(),
+            rows: Default::default(),
+            row_count: 0,
+            large_set: None,
+            position: Some(Position { epoch: 1, lsn: 1 }),
+            watermark: 1,
+        });
+        let event = Event::Notification(vec![ResultChange { result, previous: None }]);
+        let (mut outputs, now) = (ExpiringOutputs::default(), Duration::from_secs(2));
+        outputs.add_outputs([Output::Event(event)].into_iter(), create_expirations(1), now);
+        outputs.add_outputs(std::iter::empty(), create_expirations(3), now);
+        let states = std::iter::from_fn(|| match outputs.poll_output()? {
+            Output::Event(Event::Notification(changes)) => {
+                let result = &changes[0].result;
+                Some((
+                    result.status == QueryStatus::Current,
+                    result.position?.lsn,
+                    result.watermark,
+                ))
+            }
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(states), [(false, 1, 1), (true, 3, 3)]);
     }
 }

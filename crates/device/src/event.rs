@@ -164,6 +164,9 @@ pub struct Expiration {
     /// A monotonic time.
     pub deadline: std::time::Duration,
     pub confirmed_at_ms: u64,
+    /// With `watermark`, later than the last result's if a checkpoint has changed none of its rows.
+    pub position: Position,
+    pub watermark: MutationId,
 }
 
 impl Expiration {

@@ -28,7 +28,9 @@ impl Queries {
             QueryStatus::Stale { confirmed_at_ms } => {
                 let source_ids = self.by_id[&id].list_input_ids().into_iter().chain([id]);
                 let deadline = source_ids.filter_map(|own| self.by_id[&own].current_until).min()?;
-                Some((id, Expiration { deadline, confirmed_at_ms }))
+                let checkpoint = self.get_source(&self.by_id[&id]).confirmed.as_ref()?.checkpoint;
+                let (position, watermark) = (checkpoint.position, checkpoint.watermark);
+                Some((id, Expiration { deadline, confirmed_at_ms, position, watermark }))
             }
             _ => None,
         };
