@@ -15,6 +15,12 @@ A timer alone was not enough. The stalled call computes its results with the tim
 `current` again, and the driver therefore checks every output. It also restores `current` if a confirmation arrives
 before the device has noticed the deadline, because the device then sees no change to publish.
 
+**Regressions.** Runs of `workloads/faults/overload.toml` found two. A restored result had the position of its last
+notification, which the checker reported as a step back. And a result that expired inside the device without a notification
+left the driver's list, so it stayed `stale` after the next confirmation. The device now lists every result that it has last
+published as `current`, with its newest position.
+
 **Cost.** Two more evaluations of each query's status per call. No time was measured.
 
-**Test.** `stalled_disk_keeps_result_current.py`.
+**Tests.** `stalled_disk_keeps_result_current.py`, `a_restored_result_has_the_position_of_the_checkpoint_that_confirmed_it`
+and `a_result_that_has_expired_without_a_notification_keeps_its_expiration`.

@@ -18,16 +18,22 @@ use crate::{AppliedCheckpoint, Event, Expiration, MutationId, QueryId, QueryStat
 impl Queries {
     /// When a node last confirmed each subscribed query that is current.
     pub fn list_expirations(&mut self) -> BTreeMap<QueryId, Expiration> {
-        let subscribed = self.by_id.iter().filter(|(_, query)| query.subscriber_count > 0);
-        let current =
-            subscribed.filter(|(_, query)| self.get_query_status(query) == QueryStatus::Current);
-        let ids = Vec::from_iter(current.map(|(&id, _)| id));
+        let is_current = |status: &QueryStatus| *status == QueryStatus::Current;
+        // A result can expire and be confirmed again between two notifications.
+        let shown = self
+            .by_id
+            .iter()
+            .filter(|(_, query)| query.shown.as_ref().is_some_and(|own| is_current(&own.status)));
+        let ids = Vec::from_iter(
+            shown.map(|(&id, query)| (id, is_current(&self.get_query_status(query)))),
+        );
         // The time is that of the status that the query has once it expires.
         let now = std::mem::replace(&mut self.now.monotonic, Duration::MAX);
-        let get_time = |id| match self.get_query_status(&self.by_id[&id]) {
+        let get_time = |(id, is_current)| match self.get_query_status(&self.by_id[&id]) {
             QueryStatus::Stale { confirmed_at_ms } => {
                 let source_ids = self.by_id[&id].list_input_ids().into_iter().chain([id]);
-                let deadline = source_ids.filter_map(|own| self.by_id[&own].current_until).min()?;
+                let deadline = source_ids.filter_map(|own| self.by_id[&own].current_until).min();
+                let deadline = deadline.filter(|_| is_current).unwrap_or_default();
                 let checkpoint = self.get_source(&self.by_id[&id]).confirmed.as_ref()?.checkpoint;
                 let (position, watermark) = (checkpoint.position, checkpoint.watermark);
                 Some((id, Expiration { deadline, confirmed_at_ms, position, watermark }))

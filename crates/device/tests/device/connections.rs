@@ -302,3 +302,14 @@ fn revocation_wipes_confirmed_data_and_keeps_writes() {
     assert_eq!((script.get_rows("stock"), script.get_rows("depots")), (vec![], vec![]));
     assert_eq!(script.get_status().pending_write_count, 1);
 }
+
+#[test]
+fn a_result_that_has_expired_without_a_notification_keeps_its_expiration() {
+    let mut script = Script::start(&[("stock", &[])]);
+    script.run(|device, mut now| {
+        (now.monotonic, now.unix_ms) = (now.monotonic + SECOND * 5, now.unix_ms + 5000);
+        device.poll_action(now);
+        let expirations = Vec::from_iter(device.list_expirations().into_values());
+        assert!(matches!(expirations[..], [own] if own.deadline <= now.monotonic));
+    });
+}
