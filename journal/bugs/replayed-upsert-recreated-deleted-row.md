@@ -16,7 +16,7 @@ commit one at a time. I did not build them.
 
 An independent test, by a model, found that my first version took a row that one replay inserted and deleted for another writer's
 (`replay_takes_own_deletion_for_another_writers.py`). A transaction in which every device replays is now skipped whole. Steady
-deletions also kept a replay waiting, because it needed an empty queue (`steady_deletions_block_replayed_insert.py`).
+deletions also kept a replay waiting, because it needed an empty queue. That fix has no test in the repository.
 
 **Open.** After a deletion that no node saw, the database equals one in which nothing happened. An insert within a function
 or trigger is not checked, because its key is unknown.
