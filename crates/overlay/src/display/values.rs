@@ -18,7 +18,9 @@ use crate::prediction::evaluate_field;
 use crate::proof::{Prover, Standard};
 use crate::query_rows::QueryRows;
 use crate::row_state::Phase;
-use crate::tables::{ANY_ORDINAL, Datum, Key, RowId, UNKNOWN_DATUM, encode_lookup_key, is_unknown};
+use crate::tables::{
+    ANY_ORDINAL, Datum, Key, Presence, RowId, UNKNOWN_DATUM, encode_lookup_key, is_unknown,
+};
 
 /// What is known of the row of the root or of one join.
 #[derive(Clone, Default)]
@@ -273,10 +275,15 @@ impl Decider<'_> {
             return Vec::new();
         };
         let (mut columns, mut origins) = (list_shown_columns(query, source), Vec::new());
+        let is_deleted = |origin: &RowId| {
+            let image = insert.and_then(|own| own.images.get(origin));
+            image.is_some_and(|own| own.presence == Presence::Absent)
+        };
         // No change of another table decides the root again.
         columns.retain(|&column| {
-            let origin =
-                write.find_copied_column(column).filter(|own| query.reads_table(own.0.table));
+            let origin = write
+                .find_copied_column(column)
+                .filter(|own| query.reads_table(own.0.table) && !is_deleted(&own.0));
             origin.map(|(row, _)| origins.push(row)).is_some()
         });
         let mut prover = Prover::new(self.get_current_snapshot(), Standard::Strict);

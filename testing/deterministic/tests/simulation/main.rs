@@ -20,8 +20,10 @@ fn promises_hold_and_every_branch_is_reached() {
 /// `journal/bugs/rare-histories-lose-or-keep-a-row.md` lists what each of these has found.
 #[test]
 fn promises_hold_in_rare_histories() {
-    for seed in [18_049_910, 53_007_845, 53_010_468, 53_011_950, 60_000_087, 62_000_086, 64_000_676]
-    {
+    for seed in [
+        18_049_910, 53_007_845, 53_010_468, 53_011_950, 60_000_087, 62_000_086, 64_000_134,
+        64_000_676,
+    ] {
         let violations = run_history(seed, Options::default()).violations;
         assert!(violations.is_empty(), "seed {seed}: {violations:?}");
     }
