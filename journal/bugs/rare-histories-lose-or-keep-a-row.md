@@ -25,15 +25,7 @@
 **Cost.** An undecidable pending insert can now outlast the rejection of the write that admitted it, until its own verdict. P3 wins over that rule. A changed large set reads
 more entries, and a query that is behind a rejection stores more rows.
 
-**The rest is open.** 25 of the 42 recorded overlay seeds pass, and 15 of the 16 simulation seeds, of which 10 already did because their histories have changed. None of the others is a proved conflict.
-
-| Rule | Recorded seeds that still fail |
-|---|---|
-| `Flicker` | 31003709, 31016499, 31059301, 31132959, 31147089, 31204571, 31245543, 31574247, 31590471, 31693131, 31817981, 31905139, 31942599, 31998491, 32028633, 33008339 |
-| `Restart` | 31146091 |
-| `NoGhost` | 18049910. Probably, a list and then a large set are confirmed in one step, and the list retains a written row from the result between them |
-
-The fixes did not lower the rate on new seeds, because nearly each failure has a cause of its own. Each sweep ran on a later build than the one above it, and the last ones have stricter judges.
+Those fixes did not lower the rate on new seeds, because nearly each failure has a cause of its own. Each sweep ran on a later build than the one above it, and the last ones have stricter judges.
 
 | First seed | Histories | Failures |
 |---|---|---|
@@ -47,5 +39,38 @@ The fixes did not lower the rate on new seeds, because nearly each failure has a
 | 52,000,000 | 35,750 | 4 |
 | 53,000,000 | 25,750 | 5. In 53018180, a restored device misses the rejection of its own replay |
 | 54,000,000 | 17,500 | 5 |
+
+## A second attempt, by rules
+
+17 recorded overlay seeds still failed. These rules replaced single cases, and each has scripts.
+
+| Rule | Seeds |
+|---|---|
+| At a rejection, a row that another pending write may have admitted leaves only on evidence, or if the rejected write had assigned a value that it needs | 31003709, 31132959, 31574247, 31905139, 31942599, 32028633 and others |
+| A link that is only assumed removes no member without a rejection, and hides no pending witness. A copied or rejected link is not assumed | 31693131, 33008339, 40546334, 47021265 |
+| A row's newest sort values say whether it is just beyond the window | 31204571 |
+| An undecided row is decided again when a write stores a new partner, and every row at the first checkpoint after a write to a linked table. A proof admits a row only through writes that the estimate reaches | 38217880, 40412870, 40595067 |
+| A stored row is decided a second time, as a restart would | 40129402, 40148239 |
+| The replay of a closed query uses no lookup and no membership of a later write, and keeps its stored refusals | 40526148, 42126916, 45022600, simulation 64000676 |
+| A cached replay and a fresh one skip the same images. Another member proves a member's disjunction too | 31146091, simulation 62000086 |
+
+The first rule at first lacked its last clause, and the judge accepted that, because it accepts any row with a pending write. It kept rejected inserts, and a closed job whose claim was
+rejected. The simulation and the fleet's checker found those. So a rule that keeps more rows needs those checks, and not only the sweeps.
+
+**Cost.** `cargo bench -p muster-overlay` showed no difference above its noise, in two alternating runs at a load average of 90, before the later corrections. It does not measure the first checkpoint after a write to a linked table.
+
+**The rest is open.** Of the recorded overlay seeds, two fail. In 31245543, only `has_more_rows` and another list together imply that the row matches. In 31590471, two other lists do. A device could deduce
+that, so neither is a conflict, but it would need the judge's solver. These new seeds fail too:
+
+| Rule | Seeds |
+|---|---|
+| `Flicker` | 43070963, 44142119, 48142582, 51100283 |
+| `Restart` | 45001719, 48184371, 50063854, 50113242, 52049538, 52121588 |
+| `Prediction` | 48040400, 52112444 |
+| `Soundness`, `StaleGhost` | 52123888, 52267275. Both are in a reopened list |
+| Simulation, not traced | 66010424 (`NoFlicker`), 69001715 (`NoGhost`), 70014202 (`Rollback`) |
+
+Seeds 52049538 and 52112444 pass without these rules. In the first, a reopened list keeps a stored refusal that a restart drops. In the second, a pending insert stays for its written witness.
+On the last code, 5 of 303,104 overlay histories from 52,000,000 failed, and 1 of 18,000 simulated ones from 70,000,000. The machine had no time for more.
 
 The scripts at the end of `crates/overlay/tests/display/scripts.rs` are expected to fail.

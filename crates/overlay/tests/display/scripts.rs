@@ -122,6 +122,10 @@ test_scripts! {
     row_that_an_accepted_write_removes_leaves_although_another_witness_is_written,
     #[should_panic(expected = "rule: Restart")]
     reopening_finds_no_further_value_of_a_second_join,
+    #[should_panic(expected = "rule: Restart")]
+    restart_adds_no_pending_row_beyond_the_limit,
+    #[should_panic(expected = "rule: Restart")]
+    member_follows_a_hashed_partner_once_a_set_shows_its_link,
     #[should_panic(expected = "rule: Count")]
     count_with_hashed_keys_retains_the_same_undecided_rows_as_its_list,
 }
