@@ -68,9 +68,10 @@ that, so neither is a conflict, but it would need the judge's solver. These new 
 | `Restart` | 45001719, 48184371, 50063854, 50113242, 52049538, 52121588 |
 | `Prediction` | 48040400, 52112444 |
 | `Soundness`, `StaleGhost` | 52123888, 52267275. Both are in a reopened list |
+| Not traced | 52303562 (`Flicker`), 52483443 (`RollbackGhost`), 52502493 (`Prediction`) |
 | Simulation, not traced | 66010424 (`NoFlicker`), 69001715 (`NoGhost`), 70014202 (`Rollback`) |
 
 Seeds 52049538 and 52112444 pass without these rules. In the first, a reopened list keeps a stored refusal that a restart drops. In the second, a pending insert stays for its written witness.
-On the last code, 5 of 303,104 overlay histories from 52,000,000 failed, and 1 of 18,000 simulated ones from 70,000,000. The machine had no time for more.
+On the last code, 8 of 565,248 overlay histories from 52,000,000 failed, and 1 of 35,000 simulated ones from 70,000,000. The machine had no time for more.
 
 The scripts at the end of `crates/overlay/tests/display/scripts.rs` are expected to fail.
