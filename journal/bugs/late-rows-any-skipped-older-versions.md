@@ -10,6 +10,9 @@ only the newest version of the mutation.
 **Fix.** Every deployment applies them to the statements that the upgrade has changed. It reads those from
 `muster.mutations`: classifying them again would let a later index change an old mutation's meaning.
 
+**Wrong guess.** A later version without a key also has `RowCount::Any`, and so removed the older one's guard, as an independent test showed
+(`later_bulk_version_removes_guard.py`). Only a statement that would otherwise need a row counts as annotated.
+
 **Cost.** A deployment reads all catalogs once more.
 
 **Tests.** `late_rows_any_skips_older_version.py`.
