@@ -17,7 +17,8 @@ use muster_plan::{
 pub(crate) use self::captured_names::find_captured_name;
 pub(crate) use self::parameter_types::check_parameter_types;
 pub(crate) use self::subject::parse_mutation;
-use self::target_rows::{TargetRows, classify_target_rows, has_version_guard};
+pub use self::target_rows::has_version_guard;
+use self::target_rows::{TargetRows, classify_target_rows};
 use crate::access::{self, FreeValue, References, Write, check_guard_order, check_mutation_access};
 use crate::annotations::format_identifier;
 use crate::binder::{

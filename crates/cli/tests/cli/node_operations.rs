@@ -9,11 +9,15 @@ const JOBS: &str = "my_open_jobs_by_priority";
 
 /// Changes rows without an event in the change stream, as only an administrator can.
 fn create_hidden_update(table: &str, assignment: &str) -> String {
+    // From PostgreSQL 18 on, the decoder keeps its cache after a direct change of `pg_publication_rel`.
+    let reset_cache = "UPDATE pg_namespace SET nspname = nspname WHERE nspname = 'pg_toast'";
     format!(
         "BEGIN;
          UPDATE pg_publication_rel SET prrelid = 0 WHERE prrelid = '{table}'::regclass;
+         {reset_cache};
          UPDATE {table} SET {assignment};
          UPDATE pg_publication_rel SET prrelid = '{table}'::regclass WHERE prrelid = 0;
+         {reset_cache};
          COMMIT"
     )
 }

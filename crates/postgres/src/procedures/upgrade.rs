@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_catalog::{Schema, load_schema, require_guarded_rows};
+use muster_catalog::{Schema, has_version_guard, load_schema, require_guarded_rows};
 use muster_plan::{Catalog, DefinitionId, MutationPlan, RowCount, Statement, quote_literal};
 use tokio_postgres::Client;
 
@@ -68,7 +68,8 @@ pub(crate) async fn create_row_count_sql(
 }
 
 /// `plan` is `deployed` with a required row for each unrecognized guard. A catalog does not show whether
-/// such a statement had "-- rows: any", so without `next_catalog` a write that finds no row waits.
+/// such a statement had "-- rows: any", so without `next_catalog` a write that finds no row waits,
+/// unless the statement has a version guard, whose failure is a conflict.
 fn create_guarded_plan_sql(
     schema: &Schema,
     deployed: &MutationPlan,
@@ -86,7 +87,9 @@ fn create_guarded_plan_sql(
         // "-- rows: any" also counts for the earlier versions of its mutation, which nobody can annotate.
         if next.is_some_and(|own| allows_any_row_count(schema, own, statement)) {
             statement.row_count = earlier.row_count;
-        } else if next_catalog.is_none() {
+        } else if next_catalog.is_none()
+            && !has_version_guard(&statement.create_outline(&deployed.parameters))
+        {
             undecided_numbers.push(number);
         }
     }
