@@ -95,7 +95,14 @@ fn node_with_an_empty_disk_refuses_a_revocation_that_a_restore_has_lost() {
     let mut cluster = Cluster::start(1);
     cluster.database.get_process().save_disk().unwrap();
     cluster.run_command(&["revoke", "--subject", SUBJECT]);
+    // A running node would tell the restored database of the revocation.
+    cluster.nodes[0].process.kill().unwrap();
     cluster.restore_database();
     cluster.nodes[0].restart_empty();
-    assert!(read_refusal(&cluster).is_some(), "the node serves a revoked subject");
+    let mut refusal = None;
+    wait_until("the node has read the revocations", || {
+        refusal = read_refusal(&cluster);
+        refusal != Some(ErrorCode::Unavailable)
+    });
+    assert!(refusal.is_some(), "the node serves a revoked subject");
 }
