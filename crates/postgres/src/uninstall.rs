@@ -38,9 +38,13 @@ pub async fn uninstall(url: &str) -> Result<(), Error> {
             drop_unused_slots(&connection.client).await?;
             drop_standby_slot(&connection.client).await
         };
-        result = result.and(drop_slots.await.map_err(|error| Error::Setting {
-            problem: format!("Muster is removed, except for its slots on {endpoint}: {error}"),
-            fix: "run this command again when that server is up".into(),
+        result = result.and(drop_slots.await.map_err(|error| {
+            let (cause, fix) = match error {
+                Error::Setting { problem, fix } => (problem, fix),
+                _ => (error.to_string(), "run this command again when that server is up".into()),
+            };
+            let problem = format!("Muster is removed, except for its slots on {endpoint}: {cause}");
+            Error::Setting { problem, fix }
         }));
     }
     result

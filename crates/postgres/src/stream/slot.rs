@@ -92,16 +92,16 @@ pub(super) async fn is_irreplaceable(client: &Client, name: &str) -> Result<bool
 
 /// Does nothing if the slot is in use or does not exist.
 pub(super) async fn drop_slot(client: &Client, name: &str) -> Result<(), Error> {
-    match client.execute("SELECT pg_drop_replication_slot($1::text)", &[&name]).await {
-        Err(error)
-            if !matches!(
-                error.code(),
-                Some(&SqlState::UNDEFINED_OBJECT | &SqlState::OBJECT_IN_USE)
-            ) =>
-        {
-            Err(error.into())
-        }
-        _ => Ok(()),
+    let sql = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+               WHERE slot_name = $1::text";
+    let Err(error) = client.execute(sql, &[&name]).await else { return Ok(()) };
+    match error.code() {
+        Some(&SqlState::UNDEFINED_OBJECT | &SqlState::OBJECT_IN_USE) => Ok(()),
+        Some(&SqlState::INSUFFICIENT_PRIVILEGE) => Err(Error::Setting {
+            problem: format!("this role lacks REPLICATION, so it cannot drop slot {name}"),
+            fix: format!("run this as the nodes' role: SELECT pg_drop_replication_slot('{name}')"),
+        }),
+        _ => Err(error.into()),
     }
 }
 

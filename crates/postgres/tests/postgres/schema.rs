@@ -250,3 +250,23 @@ async fn uninstall_leaves_nothing_behind() {
     assert_eq!(fixture.run_sql(sql), "000d");
     uninstall(&url).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uninstall_needs_the_replication_attribute_only_for_a_remaining_slot() {
+    let fixture = Fixture::start().await;
+    fixture.run_sql("CREATE ROLE app LOGIN REPLICATION PASSWORD 'secret'");
+    fixture.run_sql("CREATE DATABASE app OWNER app");
+    let url = format!("postgres://app:secret@127.0.0.1:{}/app", fixture.server.get_port());
+    let client = connect(&url).await.unwrap();
+    client.batch_execute(SCHEMA).await.unwrap();
+    deploy(&url, QUERIES, MUTATIONS).await;
+    drop(Node::start(Options::new(&url)).await);
+    fixture.wait_for_sql("NOT EXISTS (SELECT FROM pg_replication_slots WHERE active)").await;
+    fixture.run_sql("ALTER ROLE app NOREPLICATION");
+    let message = uninstall(&url).await.unwrap_err().to_string();
+    let (_, sql) = message.split_once("as the nodes' role: ").expect(&message);
+    fixture.run_sql(sql);
+    uninstall(&url).await.unwrap();
+    let row = client.query_one("SELECT to_regnamespace('muster') IS NULL", &[]).await.unwrap();
+    assert!(row.get::<_, bool>(0));
+}
