@@ -7,4 +7,6 @@ another user's email address.
 
 **Fix.** The effects are encrypted with keyed BLAKE3, and their signature is the nonce. Their length is still visible.
 
+**Cost.** One keyed hash per receipt with effects; not measured.
+
 **Test.** `receipt_reveals_unselected_key.py`.

@@ -8,4 +8,6 @@ decided again after a checkpoint, was wrong: the result before the restart was t
 
 **Fix.** Only rows of the last result are encoded.
 
+**Cost.** None.
+
 **Test.** `restart_adds_derived_row.py`.

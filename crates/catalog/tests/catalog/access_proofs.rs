@@ -43,6 +43,7 @@ const SCHEMA: &str = "
                         UNIQUE (name, account_id), UNIQUE (account_id, email));
     CREATE TABLE logins (id int PRIMARY KEY, subject text UNIQUE);
     CREATE TABLE seats (id int PRIMARY KEY, tenant_id int, login_id int REFERENCES logins);
+    CREATE TABLE profiles (id int PRIMARY KEY, tenant_id int NOT NULL, login_id int UNIQUE REFERENCES logins);
     CREATE FUNCTION touch(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1';
     CREATE FUNCTION negate(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT -$1';
     CREATE FUNCTION touch(int) RETURNS int LANGUAGE sql AS 'SELECT 1'";
@@ -227,6 +228,7 @@ const SAFE: &[&str] = &[
     "SELECT id FROM tickets WHERE thread_id IN (SELECT thread_id FROM tickets WHERE tenant_id = :auth_tenant)",
     "SELECT id FROM staff WHERE account_id IN (SELECT account_id FROM staff WHERE id = :auth_user)",
     "SELECT id FROM seats WHERE login_id IN (SELECT id FROM logins WHERE subject = :auth_sub) AND EXISTS (SELECT FROM projects WHERE tenant_id = :auth_tenant)",
+    "SELECT s.id, p.id AS profile FROM seats s JOIN logins l ON l.id = s.login_id LEFT JOIN profiles p ON p.login_id = l.id WHERE s.tenant_id = :auth_tenant",
 ];
 
 async fn create_schema() -> Schema {
