@@ -9,12 +9,7 @@ in `muster.earlier_epochs` when it finds one. Without such a node the write is s
 
 **Cost.** Up to 36 rows per restore.
 
-**Open.** The first three are silent, and the others are reported.
+The keys that Muster cannot recognize have [their own page](restore-issued-keys-twice.md).
 
-| Case | Why it stays |
-|---|---|
-| The application kept a key outside the results, as in a draft | The call equals one that means the row which has the key now, and that must be applied. |
-| Another program takes keys from a sequence that is not the column's default | The schema equals one with natural keys, where a pending increment of a row that the office has edited must be applied. |
-| A key is stored in a column with no foreign key and another name | It equals a quantity with that value. |
-| A write took several values of a sequence while another writer did | A session has only its last value. Finding the others needs a read of the tables in each write, which was [removed for its cost](recorded-effect-read-tables-and-catalogs.md). |
-| A counter's last row is edited after the restore | An update and an insert both leave only a new `xmin`, and a counter has no mark. |
+**Open.** A write that took several values of a sequence while another writer did gets new keys, and the writes that name the old
+ones are reported. A session has only its last value.

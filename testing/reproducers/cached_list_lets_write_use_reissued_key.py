@@ -19,7 +19,7 @@ def check(cluster, has_trigger):
     device = cluster.open_device("invoices", "notes")
     device.unsubscribe("invoices")
     device.restart()
-    restore_base_backup(cluster, backup_directory)
+    restore_base_backup(cluster, backup_directory, reissues_keys=True)
     cluster.run_sql(f"{OTHER_INVOICE_SQL}; INSERT INTO notes VALUES (50, 1)")
     device.wait_until_settled()
     device.set_online(False)

@@ -16,7 +16,7 @@ def check(cluster, has_trigger):
     device = cluster.open_device("invoices", "notes")
     device.unsubscribe("notes")
     device.restart()
-    restore_base_backup(cluster, create_base_backup(cluster))
+    restore_base_backup(cluster, create_base_backup(cluster), reissues_keys=True)
     cluster.run_sql("INSERT INTO invoices (customer) VALUES ('new')")
     device.wait_until_settled()
     device.set_online(False)

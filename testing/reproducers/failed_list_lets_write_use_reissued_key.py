@@ -24,7 +24,7 @@ def check(cluster, has_trigger):
     cluster.run_sql("INSERT INTO invoices (customer) VALUES ('lost')")
     device = cluster.open_device("invoices", "notes", options=("--catalog", cluster.export_catalog()))
     device.set_online(False)
-    restore_base_backup(cluster, backup_directory)
+    restore_base_backup(cluster, backup_directory, reissues_keys=True)
     cluster.run_sql(f"{OTHER_INVOICE_SQL}; INSERT INTO notes VALUES (50, 1)")
     if has_trigger:
         device.set_online(True)

@@ -8,6 +8,8 @@ from harness import Cluster, Node, create_data_directory, run_command, wait_unti
 
 # Longer than the half second before a backup in which a changed row counts as written after it.
 CLOCK_MARK_DELAY_S = 1.5
+REWIND_SQL = """SELECT format('SELECT setval(%L, %s, %L);', format('%I.%I', schemaname, sequencename), coalesce(last_value, start_value),
+    last_value IS NOT NULL) FROM pg_sequences WHERE schemaname <> 'muster'"""
 
 
 def run_muster(cluster, *arguments):
@@ -22,8 +24,11 @@ def create_base_backup(cluster, name="backup"):
     return backup_directory
 
 
-def restore_base_backup(cluster, backup_directory, is_declared=True):
-    """Follows docs/restores.md: stops the nodes, restores, declares the restore and starts the nodes."""
+def restore_base_backup(cluster, backup_directory, is_declared=True, reissues_keys=False):
+    """Follows docs/restores.md: stops the nodes, restores, declares the restore and starts the nodes.
+
+    `reissues_keys` sets the sequences back, so that a later insert gets the key that it would have got before the declaration.
+    """
     for node in cluster.nodes:
         node.stop()
     cluster.database.stop("immediate")
@@ -31,7 +36,9 @@ def restore_base_backup(cluster, backup_directory, is_declared=True):
     run_command("cp", "-a", backup_directory, cluster.database.directory)
     cluster.database.start()
     if is_declared:
+        rewind_sql = cluster.run_sql(REWIND_SQL) if reissues_keys else ""
         run_muster(cluster, "restore", "--no-revocations")
+        cluster.run_sql(rewind_sql)
     for node in cluster.nodes:
         node.start()
 
@@ -99,7 +106,7 @@ class ShardSet:
 def restore_with_other_writer(cluster, backup_directory, device, sql):
     """Restores while `device` is offline, runs `sql`, and returns when the device's writes have their verdicts."""
     device.set_online(False)
-    restore_base_backup(cluster, backup_directory)
+    restore_base_backup(cluster, backup_directory, reissues_keys=bool(sql))
     cluster.run_sql(sql)
     device.set_online(True)
     wait_for_database(cluster, device)

@@ -13,7 +13,7 @@ def check(cluster, has_trigger, device_class=Device):
     device, backup_directory = show_lost_invoice(cluster, device_class)
     device.run_mutation("add_note", id=1)
     device.run_mutation("charge_invoice", id=1, amount=500)
-    restore_base_backup(cluster, backup_directory)
+    restore_base_backup(cluster, backup_directory, reissues_keys=True)
     cluster.run_sql(OTHER_INVOICE_SQL)
     session = cluster.database.open_session()
     session.run_sql("BEGIN; LOCK notes IN SHARE MODE")

@@ -35,7 +35,7 @@ def check(cluster, has_trigger):
     device.wait_until_settled()
     device.set_online(False)
 
-    restore_base_backup(cluster, backup_directory)
+    restore_base_backup(cluster, backup_directory, reissues_keys=True)
     if has_trigger:
         cluster.run_sql(OTHER_INVOICE_SQL)
     device.set_online(True)

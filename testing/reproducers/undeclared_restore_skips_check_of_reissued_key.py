@@ -12,7 +12,7 @@ def check(cluster, has_trigger, device_class=Device, prepare_node=wipe_node):
     device, backup_directory = show_lost_invoice(cluster, device_class)
     device.run_mutation("charge_invoice", id=1, amount=500)
     prepare_node(cluster)
-    restore_base_backup(cluster, backup_directory, is_declared=not has_trigger)
+    restore_base_backup(cluster, backup_directory, is_declared=not has_trigger, reissues_keys=True)
     cluster.run_sql(OTHER_INVOICE_SQL)
     device.set_online(True)
     require_other_total(cluster, device, 0)

@@ -16,6 +16,11 @@ pub struct Arguments {
     /// Nobody is revoked. It stands for a file with an empty list.
     #[arg(long, conflicts_with = "revocations")]
     no_revocations: bool,
+    /// How many values each sequence of keys skips, so that no new row gets the key of a lost one.
+    ///
+    /// The default is 100,000, and 100 more per second since the backup. 0 leaves the sequences as they are.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(i64).range(0..))]
+    skip_keys: Option<i64>,
     #[command(flatten)]
     database: DatabaseArguments,
 }
@@ -28,8 +33,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let revocations = revocations.transpose()?.unwrap_or_default();
     let mut client = arguments.database.connect_deployed().await?;
     muster_postgres::migrate(&mut client).await?;
-    let declaration = muster_server::declare_restore(&mut client, &revocations).await?;
+    let declaration =
+        muster_server::declare_restore(&mut client, &revocations, arguments.skip_keys).await?;
     println!("declared a restore; revocations made again: {}", declaration.added_count);
+    for (name, count) in declaration.skipped_counts {
+        match count {
+            Some(count) => println!("sequence {name} skipped {count} values"),
+            None => eprintln!(
+                "warning: sequence {name} may issue the keys of lost rows again; advance it with setval, \
+                 or run this command as a role that may update it and read its tables"
+            ),
+        }
+    }
     for own in declaration.undone_retirements {
         println!(
             "not retired again, because the backup has deployed it since: {} {}",

@@ -66,6 +66,17 @@ pub fn restore_while_offline(cluster: &mut Cluster, devices: &mut [DeviceProcess
     cluster.restore_database();
 }
 
+/// Declares a restore, and sets the sequences back: a later insert gets the key that it would have got
+/// before the declaration. The devices must be offline.
+pub fn declare_and_reissue_keys(cluster: &Cluster) {
+    let rewind_sql = cluster.run_sql(
+        "SELECT format('SELECT setval(%L, %s, %L);', sequencename, coalesce(last_value, start_value), last_value IS NOT NULL)
+         FROM pg_sequences WHERE schemaname = 'public'",
+    );
+    cluster.declare_restore();
+    cluster.run_sql(&rewind_sql);
+}
+
 /// Returns when the database has a verdict on each of the device's writes.
 pub fn reconnect(cluster: &Cluster, device: &mut DeviceProcess) {
     device.set_online(true);

@@ -1,7 +1,8 @@
 //! Replays of writes whose arguments do not determine their effect, such as a generated key.
 
 use crate::device_replays::{
-    dump_database, load_dump, reconnect, restore_while_offline, save_backup,
+    declare_and_reissue_keys, dump_database, load_dump, reconnect, restore_while_offline,
+    save_backup,
 };
 use crate::harness::*;
 
@@ -128,7 +129,7 @@ fn no_older_write_uses_a_key_that_was_issued_again() {
     load_dump(&mut cluster, &dump);
     cluster.run_sql("UPDATE orders SET total = 10; INSERT INTO orders (label) VALUES ('office')");
     cluster.nodes[0].restart_empty();
-    cluster.declare_restore();
+    declare_and_reissue_keys(&cluster);
     reconnect(&cluster, &mut device);
     let names = ["count_order", "rename_order", "add_line", "call_line", "add_line"];
     assert_eq!(list_superseded(&mut device), names);
@@ -262,7 +263,7 @@ fn two_restores_that_lose_two_rows_with_one_key_do_not_merge_their_writes() {
         cluster.run_sql("SELECT setval('orders_id_seq', 99)");
         fill_order(&cluster, &mut devices[index], label);
         restore_while_offline(&mut cluster, &mut devices);
-        cluster.declare_restore();
+        declare_and_reissue_keys(&cluster);
     }
     devices.iter_mut().for_each(|device| reconnect(&cluster, device));
     assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 0, 100 A 1 A+A, 101 b 0");

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::prelude::*;
 
 use crate::device_replays::{
-    dump_database, load_dump, reconnect, restore_while_offline, save_backup,
+    declare_and_reissue_keys, dump_database, load_dump, reconnect, restore_while_offline,
+    save_backup,
 };
 use crate::harness::*;
 use crate::replay_effects::{start_with_backup, write};
@@ -97,7 +98,7 @@ fn choose_write(
 /// database has the first effect of each write that is neither lost nor reported, in their order.
 /// With `has_reinsertions`, nobody writes before the node follows the restored database.
 /// Returns the number of reported writes.
-fn check_history(seed: u64, has_reinsertions: bool) -> usize {
+fn check_history(seed: u64, has_reinsertions: bool, reissues_keys: bool) -> usize {
     let mut random = StdRng::seed_from_u64(seed);
     let (mut cluster, mut devices) = start_with_backup::<3>();
     let mut expected = read_state(&cluster);
@@ -142,7 +143,11 @@ fn check_history(seed: u64, has_reinsertions: bool) -> usize {
         } else {
             restore_while_offline(&mut cluster, &mut devices);
         }
-        cluster.declare_restore();
+        if reissues_keys {
+            declare_and_reissue_keys(&cluster);
+        } else {
+            cluster.declare_restore();
+        }
         if has_reinsertions {
             cluster.nodes[0].restart_empty();
         }
@@ -186,16 +191,21 @@ fn check_history(seed: u64, has_reinsertions: bool) -> usize {
 
 #[test]
 fn each_confirmed_write_has_its_first_effect_or_is_reported() {
-    check_histories(false);
+    check_histories(false, true);
+}
+
+#[test]
+fn each_confirmed_write_has_its_first_effect_or_is_reported_if_no_key_is_reissued() {
+    check_histories(false, false);
 }
 
 #[test]
 fn no_replay_undoes_a_deletion_if_rows_are_inserted_and_deleted_repeatedly() {
-    check_histories(true);
+    check_histories(true, true);
 }
 
 /// `MUSTER_HISTORY_COUNT` sets the number of seeds, and `MUSTER_HISTORY_SEED` the first.
-fn check_histories(has_reinsertions: bool) {
+fn check_histories(has_reinsertions: bool, reissues_keys: bool) {
     let read_number =
         |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let first_seed = read_number("MUSTER_HISTORY_SEED", 0);
@@ -204,7 +214,9 @@ fn check_histories(has_reinsertions: bool) {
         let check_seeds = |index| {
             let seeds = seeds.clone().skip(index).step_by(THREAD_COUNT);
             scope.spawn(move || {
-                seeds.map(|seed| check_history(seed, has_reinsertions)).sum::<usize>()
+                seeds
+                    .map(|seed| check_history(seed, has_reinsertions, reissues_keys))
+                    .sum::<usize>()
             })
         };
         let threads = Vec::from_iter((0..THREAD_COUNT).map(check_seeds));

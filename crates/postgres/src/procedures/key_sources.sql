@@ -69,7 +69,8 @@ BEGIN
 END $$;
 
 -- The code that can compute the column of a new row: its default, a trigger that assigns it, or else,
--- for an integer in the primary key, a mutation or a function that inserts the row and counts.
+-- for an integer in the primary key, a mutation or a function that inserts the row and counts, or a program
+-- that uses the column's own sequence or one with Hibernate's default name.
 CREATE OR REPLACE FUNCTION muster.read_key_source(key pg_attribute, is_integer boolean) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -101,6 +102,13 @@ BEGIN
                   AND own @> '{"action": "Insert", "key": null}' AND own #>> ARRAY['inserted', key.attname::text] IS NULL
                 OFFSET 0) AS inserts
             WHERE muster.append_called_code(source) ~* '\m(nextval|max|count)\s*\(|\+\s*1\M[^;]*\mreturning\M');
+        code := coalesce(code, (
+            SELECT 'nextval ' || min(own.oid::regclass::text) FROM pg_class AS c, pg_class AS own
+            WHERE c.oid = key.attrelid AND own.relkind = 'S' AND own.relnamespace = c.relnamespace
+              AND own.relname = ANY (ARRAY[c.relname || '_seq', concat_ws('_', c.relname, key.attname, 'seq'), 'hibernate_sequence']::name[] || ARRAY(
+                  SELECT relname FROM pg_depend JOIN pg_class ON (classid, objid) = ('pg_class'::regclass, oid)
+                  WHERE (refclassid, refobjid, refobjsubid) = (classid, key.attrelid, key.attnum)))
+              AND EXISTS (SELECT FROM pg_index WHERE indrelid = key.attrelid AND indisprimary AND indnkeyatts = 1)));
     END IF;
     RETURN muster.append_called_code(code);
 END $$;

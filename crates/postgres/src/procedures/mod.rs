@@ -102,6 +102,7 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("generated_keys.sql")
         + include_str!("first_keys.sql")
         + include_str!("replays.sql")
+        + include_str!("declarations.sql")
         + include_str!("checks.sql")
         + include_str!("sharing.sql")
         + include_str!("leading_writes.sql")

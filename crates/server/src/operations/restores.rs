@@ -69,14 +69,39 @@ pub struct Declaration {
     pub added_count: u64,
     /// The listed retirements that a later deployment in the backup has undone.
     pub undone_retirements: Vec<Retirement>,
+    /// By sequence, the number of values that were skipped, or `None` if the role may not advance it.
+    pub skipped_counts: BTreeMap<String, Option<i64>>,
+}
+
+/// Makes each sequence of keys skip `key_count` values, or else an estimate of those that the lost rows had.
+/// Each has its own transaction, because a database can have more sequences than one transaction can lock.
+async fn advance_sequences(
+    client: &Client,
+    key_count: Option<i64>,
+) -> Result<BTreeMap<String, Option<i64>>, ServerError> {
+    let mut skipped_counts = BTreeMap::new();
+    if key_count == Some(0) {
+        return Ok(skipped_counts);
+    }
+    let sql = "SELECT muster.format_relation($1),
+        muster.advance_sequence($1, $2, $3, $4, coalesce($5, muster.estimate_lost_key_count()))";
+    for row in client.query("SELECT * FROM muster.list_key_sequences()", &[]).await? {
+        let (id, table_ids): (u32, Vec<u32>) = (row.get(0), row.get(1));
+        let (column_names, limits): (Vec<&str>, Vec<i64>) = (row.get(2), row.get(3));
+        let row =
+            client.query_one(sql, &[&id, &table_ids, &column_names, &limits, &key_count]).await?;
+        skipped_counts.insert(row.get(0), row.get(1));
+    }
+    Ok(skipped_counts)
 }
 
 /// Adds `revocations` and lets the other devices replay their lost writes, in one transaction.
-/// `revocations` is the operator's whole list,
-/// and the call fails if the database has others.
+/// `revocations` is the operator's whole list, and the call fails if the database has others.
+/// The sequences of keys first skip `skipped_key_count` values, which has a default.
 pub async fn declare_restore(
     client: &mut Client,
     revocations: &[RevocationEntry],
+    skipped_key_count: Option<i64>,
 ) -> Result<Declaration, ServerError> {
     let (mut subjects, mut device_ids, mut retirements) = (Vec::new(), Vec::new(), Vec::new());
     for entry in revocations {
@@ -95,10 +120,9 @@ pub async fn declare_restore(
             newest.definitions.iter().all(|own| own.id != entry.retired_definition)
         });
     }
-    let transaction = client.transaction().await?;
     let sql = "SELECT subject, device_id FROM muster.revocations
         EXCEPT SELECT * FROM unnest($1::text[], $2::uuid[]) ORDER BY 1, 2";
-    let unlisted = transaction.query(sql, &[&subjects, &device_ids]).await?;
+    let unlisted = client.query(sql, &[&subjects, &device_ids]).await?;
     if !unlisted.is_empty() {
         let unlisted =
             unlisted.iter().map(|row| Revocation { subject: row.get(0), device_id: row.get(1) });
@@ -108,6 +132,8 @@ pub async fn declare_restore(
             serde_json::json!(Vec::from_iter(unlisted))
         )));
     }
+    let skipped_counts = advance_sequences(client, skipped_key_count).await?;
+    let transaction = client.transaction().await?;
     // The new time tells the nodes that a revocation which they saw undone is meant.
     let sql = "INSERT INTO muster.revocations SELECT DISTINCT * FROM unnest($1::text[], $2::uuid[])
         ON CONFLICT (subject, device_id) DO UPDATE SET revoked_at = now() RETURNING xmax = 0";
@@ -130,5 +156,7 @@ pub async fn declare_restore(
         }
     }
     transaction.commit().await?;
-    Ok(Declaration { added_count, undone_retirements })
+    let sql = "SET LOCAL lock_timeout = '1s'; SELECT muster.record_backup_keys()";
+    client.batch_execute(sql).await?;
+    Ok(Declaration { added_count, undone_retirements, skipped_counts })
 }

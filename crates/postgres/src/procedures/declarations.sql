@@ -1,0 +1,130 @@
+-- What `muster restore` does for generated keys: it advances the sequences past the keys of the lost rows,
+-- and records the rows that have had their keys since the backup.
+
+-- The highest magnitude of an integer column's values, or NULL for another type.
+CREATE OR REPLACE FUNCTION muster.get_integer_limit(key pg_attribute) RETURNS numeric LANGUAGE sql STABLE AS $$
+    SELECT CASE id WHEN 21 THEN 32767 WHEN 23 THEN 2147483647 WHEN 20 THEN 9223372036854775807 WHEN 1700 THEN
+        CASE WHEN modifier < 4 THEN 1e19 ELSE 10::numeric ^ (((modifier - 4) >> 16) - ((modifier - 4) & 1023)) - 1 END END
+    FROM jsonb_to_record(muster.describe_type(key.atttypid, key.atttypmod)) AS own (id bigint, modifier integer)
+$$;
+
+-- The sequences whose values are keys: those of a unique integer column, and those that nothing in the database
+-- uses, from which another program takes its keys. A computed key, as from `lpad`, may have no room for a higher value.
+CREATE OR REPLACE FUNCTION muster.list_key_sequences()
+RETURNS TABLE (sequence_id oid, table_ids oid[], column_names name[], value_limits bigint[])
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+    WITH uses (sequence_id, table_id, column_number, is_direct) AS (
+        SELECT objid, refobjid, refobjsubid, true FROM pg_depend
+        WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype = 'i' AND refobjsubid > 0
+        UNION ALL
+        SELECT refobjid, adrelid, adnum, pg_get_expr(adbin, 0) ~ '^nextval\(''([^'']|'''')+''::regclass\)$'
+        FROM pg_attrdef AS own JOIN pg_depend ON (classid, objid) = ('pg_attrdef'::regclass, own.oid)
+        JOIN pg_sequence ON (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)),
+    columns AS MATERIALIZED (
+        SELECT uses.*, attname, muster.get_integer_limit(own) AS value_limit,
+               EXISTS (SELECT FROM pg_index WHERE indrelid = table_id AND indisunique AND attnum = ANY (indkey)) AS is_key,
+               (SELECT min(muster.get_integer_limit(other)) FROM pg_constraint JOIN pg_attribute AS other
+                ON (other.attrelid, other.attnum) = (conrelid, conkey[array_position(confkey, own.attnum)])
+                WHERE confrelid = table_id) AS reference_limit
+        FROM uses JOIN pg_attribute AS own ON (attrelid, attnum) = (table_id, column_number)),
+    named (ids) AS MATERIALIZED (
+        SELECT muster.list_named_relations(string_agg(code, E'\n'), '{S}') FROM (
+            SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace
+            UNION SELECT typdefault FROM pg_type
+            UNION SELECT own ->> 'sql' FROM muster.mutations, jsonb_array_elements(statements) AS own
+        ) AS sources (code) WHERE code ~* '\mnextval\M'),
+    -- Any primary key without a default may be the one that a program fills.
+    unfilled (value_limits) AS MATERIALIZED (
+        SELECT array_agg(DISTINCT muster.get_integer_limit(own))
+        FROM pg_constraint JOIN pg_attribute AS own ON attrelid = conrelid AND conkey = ARRAY[attnum]
+        WHERE contype = 'p' AND conrelid >= 16384 AND NOT atthasdef AND attidentity = '')
+    SELECT seqrelid, coalesce(array_agg(table_id) FILTER (WHERE is_key), '{}'), coalesce(array_agg(attname) FILTER (WHERE is_key), '{}'),
+           ARRAY(SELECT least(own, 9223372036854775807)::bigint FROM unnest(CASE count(table_id) WHEN 0 THEN (TABLE unfilled)
+                 ELSE array_agg(value_limit) || array_agg(reference_limit) END) AS own)
+    FROM pg_sequence JOIN pg_class AS c ON c.oid = seqrelid LEFT JOIN columns ON sequence_id = seqrelid
+    WHERE NOT seqcycle AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'e'))
+    GROUP BY seqrelid
+    HAVING CASE count(table_id) WHEN 0 THEN seqrelid <> ALL ((TABLE named)::oid[])
+           ELSE bool_or(is_key) AND bool_and(is_direct AND value_limit IS NOT NULL) END
+    ORDER BY 1
+$$;
+
+-- An estimate of the most values that a sequence has issued since the backup: 100,000, and 100 per second for up
+-- to 7 days. So a second restore of one backup also skips the values that followed the first.
+CREATE OR REPLACE FUNCTION muster.estimate_lost_key_count() RETURNS bigint LANGUAGE sql AS $$
+    SELECT 100000 + greatest(0, least(7 * 86400 * 100, (muster.get_microseconds(clock_timestamp()) - least(
+        (SELECT muster.get_microseconds(max(marked_at)) FROM muster.clock_marks
+         WHERE NOT is_start AND (marked_at < pg_postmaster_start_time() OR NOT xmin = own_xid)),
+        (SELECT muster.get_microseconds(min(marked_at)) FROM muster.clock_marks JOIN muster.detected_restores USING (epoch)
+         WHERE NOT is_start AND NOT muster.is_restore_declared(known_at_us)))) / 10000))
+$$;
+
+-- Advances a row of muster.list_key_sequences by `key_count` values, but by at most a tenth of those before the next
+-- limit or existing key. Programs may hold a key in 32 bits or in a double. Returns the number of skipped values,
+-- or NULL without the privileges.
+CREATE OR REPLACE FUNCTION muster.advance_sequence(
+    sequence_id oid, table_ids oid[], column_names name[], value_limits bigint[], key_count bigint)
+RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+DECLARE
+    options pg_sequence := (SELECT own FROM pg_sequence AS own WHERE seqrelid = sequence_id);
+    direction numeric := sign(options.seqincrement::numeric);
+    issued_key numeric;
+    next_key numeric;
+    distance numeric;
+BEGIN
+    EXECUTE format('SELECT last_value::numeric - (NOT is_called)::integer * $1 FROM %s', sequence_id::regclass)
+    INTO issued_key USING options.seqincrement;
+    SELECT min(own - direction * issued_key) INTO distance
+    FROM unnest(value_limits::numeric[] || ARRAY[2147483647, 9007199254740991,
+                                                 direction * CASE direction WHEN 1 THEN options.seqmax ELSE options.seqmin END]) AS own
+    WHERE own >= direction * issued_key;
+    -- Another shard's range may begin at any multiple of a million, unless the sequence states its own end.
+    IF EXISTS (SELECT FROM muster.shard_keys) AND (CASE direction WHEN 1 THEN options.seqmax IN (2147483647, 9223372036854775807)
+                                                   ELSE options.seqmin + 1 IN (-2147483647, -9223372036854775807) END)
+    THEN
+        distance := least(distance, 1000000 - abs(issued_key) % 1000000);
+    END IF;
+    FOR index IN 1 .. cardinality(table_ids) LOOP
+        EXECUTE format(CASE direction WHEN 1 THEN 'SELECT min(%2$I) FROM %1$s WHERE %2$I > %3$s'
+                       ELSE 'SELECT max(%2$I) FROM %1$s WHERE %2$I < %3$s' END,
+                       table_ids[index]::regclass, column_names[index],
+                       -- The statement's snapshot has no row with a later value of the sequence.
+                       format('(SELECT coalesce(pg_sequence_last_value(%s), %s))', sequence_id, issued_key)) INTO next_key;
+        distance := least(distance, abs(next_key - issued_key));
+    END LOOP;
+    key_count := least(key_count, div(distance, 10 * direction * options.seqincrement));
+    -- Neither call waits for a writer. Other sessions could overtake a short step, which setval would then undo.
+    IF key_count < 100000 THEN
+        PERFORM count(nextval(sequence_id)) FROM generate_series(1, key_count);
+    ELSE
+        PERFORM setval(sequence_id, nextval(sequence_id) + (key_count - 1) * options.seqincrement);
+    END IF;
+    RETURN key_count;
+EXCEPTION WHEN insufficient_privilege THEN
+    RETURN NULL;
+END $$;
+
+-- A key that is not simply a sequence's value has no mark, so only its row's version shows that the backup had it.
+-- This keeps that proof through later updates, for each table's 10,000 newest rows.
+CREATE OR REPLACE FUNCTION muster.record_backup_keys() RETURNS void LANGUAGE plpgsql SET row_security = off SET jit = off AS $$
+DECLARE
+    key record;
+BEGIN
+    FOR key IN
+        SELECT table_id::regclass, key_column
+        FROM (SELECT DISTINCT table_id, key_column FROM muster.mutations, muster.list_key_arguments(id)) AS own,
+             muster.list_generated_keys(table_id) WHERE column_name = key_column AND NOT is_direct
+    LOOP
+        BEGIN
+            INSERT INTO muster.replayed_keys
+            SELECT unnest(key_ids), existed_at_us FROM (
+                SELECT array_agg(key_id) AS key_ids, row_xid, table_id FROM muster.list_key_rows(key.table_id, key.key_column, format(
+                    'ctid = ANY (ARRAY(SELECT ctid FROM %s ORDER BY age(xmin), %I DESC LIMIT 10000))', key.table_id, key.key_column))
+                GROUP BY row_xid, table_id) AS versions, muster.find_version_time(row_xid, table_id) AS existed_at_us
+            WHERE existed_at_us IS NOT NULL ON CONFLICT DO NOTHING;
+        EXCEPTION WHEN insufficient_privilege OR lock_not_available OR deadlock_detected THEN
+            NULL;  -- Its keys stay in doubt after an update.
+        END;
+    END LOOP;
+END $$;
