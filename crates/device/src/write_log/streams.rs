@@ -7,7 +7,7 @@ use muster_protocol::{StreamCursor, StreamId, StreamState};
 use crate::MutationId;
 use crate::store::Stream;
 
-/// The most streams that one connection reports and pushes. Later ones need another connection.
+/// The most streams that one connection pushes. Later ones need another connection.
 const CONNECTION_STREAM_COUNT_MAX: usize = 256;
 
 /// Invariant: the streams partition consecutive mutation ids up to `last_id`, oldest first. The
@@ -65,6 +65,12 @@ impl Streams {
     pub fn select_range(&self, verified_id: MutationId) -> Range<usize> {
         let start = self.find_index(verified_id);
         start..self.streams.len().min(start + CONNECTION_STREAM_COUNT_MAX)
+    }
+
+    /// The streams before `range` that a replay reports too, so that one checkpoint shows how many
+    /// of them the database has lost.
+    pub fn select_earlier_range(range: &Range<usize>) -> Range<usize> {
+        range.start.saturating_sub(CONNECTION_STREAM_COUNT_MAX)..range.start
     }
 
     pub fn get_states(&self, range: Range<usize>, verified_id: MutationId) -> Vec<StreamState> {

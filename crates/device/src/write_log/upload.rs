@@ -11,6 +11,7 @@ use muster_protocol::{
 
 use super::WriteLog;
 use super::push_window::PushWindow;
+use super::streams::Streams;
 use crate::error::ReceiveError;
 use crate::store::Verdicts;
 use crate::{Error, MutationId};
@@ -29,6 +30,8 @@ const LARGE_PUSH_SIZE: usize = 2 << 10;
 pub(super) struct Upload {
     /// The streams that the checkpoints report. No other stream is pushed.
     stream_range: Range<usize>,
+    /// How many of them precede the stream of the last verified mutation.
+    earlier_stream_count: usize,
     window: PushWindow,
     /// The last mutation of those streams when the connection opened.
     backlog_end_id: MutationId,
@@ -45,6 +48,11 @@ impl WriteLog {
     pub fn start_upload(&mut self) -> Vec<StreamState> {
         let verified_id = self.verdicts.verified_id;
         self.upload.stream_range = self.streams.select_range(verified_id);
+        if verified_id < self.verdicts.decided_id {
+            let earlier_range = Streams::select_earlier_range(&self.upload.stream_range);
+            self.upload.stream_range.start = earlier_range.start;
+            self.upload.earlier_stream_count = earlier_range.len();
+        }
         self.upload.backlog_end_id = self.streams.get_range_end(&self.upload.stream_range);
         self.upload.window.skip_through(verified_id);
         self.streams.get_states(self.upload.stream_range.clone(), verified_id)
@@ -245,7 +253,11 @@ impl WriteLog {
         if actual != expected || expected == 0 {
             return Err(ReceiveError::SequenceCount { actual, expected });
         }
-        Ok(self.streams.get_watermark(self.upload.stream_range.clone(), sequences))
+        // A loss ends at the last stream that the database has.
+        let mut verified_sequences = sequences.iter().take(self.upload.earlier_stream_count + 1);
+        let offset = verified_sequences.rposition(|&sequence| sequence > 0).unwrap_or(0);
+        let Range { start, end } = self.upload.stream_range;
+        Ok(self.streams.get_watermark(start + offset..end, &sequences[offset..]))
     }
 
     /// Returns the watermark of `checkpoint`. An error ends the connection.

@@ -132,7 +132,7 @@ impl WriteLog {
     }
 
     /// The database has lost the mutations after `watermark`. The next connection pushes them again,
-    /// and also reports the stream before theirs, which may have lost mutations too. They wait on
+    /// and also reports the streams before theirs, which may have lost mutations too. They wait on
     /// the server until an operator has declared a restore.
     pub fn start_replay(
         &mut self,
