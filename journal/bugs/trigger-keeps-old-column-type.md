@@ -22,7 +22,8 @@ it now compares the hash each time.
 
 **A regression,** found by an independent test of the core, by a model: while unrelated tables were created every 10 ms, each new
 session was outdated before its first write. Any such function in the database was enough. A session's first write is now exempt,
-since it has cached no types (`unrelated_ddl_starves_exclusive_writes.py`).
+since it has cached no types (`unrelated_ddl_starves_exclusive_writes.py`, which allows one failed push per write). Under such DDL a write can still
+cost a new session: 500 writes took 4 s at a load average of 100, and 52 s at one of 170 when their trigger reached the handler.
 
 **Cost.** One scan of `pg_attribute` per session, per new state and per such error, or per write that reaches such a function. With 500 tables
 and an unrelated handler, a write with a trigger now reads under 200 rows of `pg_class` and `pg_attribute`, polls included.
