@@ -279,7 +279,7 @@ impl SetStore {
             return Err(std::io::Error::other("the last attempt to write it failed").into());
         }
         match table.damaged_snapshots.get(set).is_some_and(|name| name == index_name) {
-            true => Err(SetError::Corrupt(format!("index {index_name} names a damaged part"))),
+            true => Err(SetError::Corrupt(format!("index {index_name} names an unreadable part"))),
             false => Ok(()),
         }
     }
@@ -300,7 +300,9 @@ impl SetStore {
         let is_removed = stored.remove_base().is_ok();
         tracing::warn!(query = %stored.plan.name, %error, is_removed, "rebuilding a large set");
         let mut table = self.0.table.lock();
-        if let (SetError::Corrupt(_), Some(download)) = (error, &pack.download) {
+        if let (SetError::Corrupt(_) | SetError::BlobStore(_), Some(download)) =
+            (error, &pack.download)
+        {
             table.damaged_snapshots.insert(set.clone(), download.index_name.clone());
         }
         table.unwritable_sets.extend(matches!(error, SetError::Io(_)).then(|| set.clone()));
