@@ -24,6 +24,7 @@ A trigger on a table makes its mutations run singly, so the first oracle hid set
 | Logical decoding instead of triggers | Not tried: on PostgreSQL 15 the slot does not survive a failover. |
 | A column default with the xid, instead of the insert trigger | Not tried: it loses the order within a transaction. |
 | A CHECK constraint whose function is declared immutable, and writes the history | Chosen, for new notes only: an update evaluates it before it locks the row, and so perhaps twice. The first quick run had 44 set-based writes among 890. |
+| The same through `query_to_xml`, declared immutable | Needed since only functions in C count as shareable. Until then, `create_note` was exclusive, and the check failed because no write was set-based. |
 
 ## Mistakes in the check
 

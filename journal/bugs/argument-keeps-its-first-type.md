@@ -13,11 +13,15 @@ A deployed definition keeps its parameter's type. If a `real` is assigned or add
 parses the argument's text, and the device sends all digits in the `real`'s eight bytes. It does so only if a `real` would
 lose some, because a node of 5416902 rejects such a value. The device's prediction is still rounded.
 
-**Open.** The SDK of 5416902 stores 1234567.89 and 1234567.90 as the same `real`, so no node can recover the argument.
-Suspending the definition would also block its exact writes. Deployed pairs of time types or of `text` and `citext` keep the
+The SDK of 5416902 stores 1234567.89 and 1234567.90 as the same `real`, so no node can recover the argument, and a wait
+would never end. A node rejects such a write if the next value of the `numeric` column gives the same `real`. A replay is exempt.
+
+**Open.** At a large scale that holds for every value, so a node considers only one more decimal than the `real` shows, and
+at least two. 0.50000001 therefore still becomes 0.5, and a `double precision` gets the `real`'s digits. The device sends the
+same bytes as for 0.5, so the only alternative is to reject every write of the mutation. Deployed pairs of time types or of `text` and `citext` keep the
 meaning that they had at their deployment.
 
-**Cost.** A new refusal.
+**Cost.** A new refusal. An old device's exact 1,000,000.00 is rejected too.
 
 **Test.** `parameter_is_refused_if_its_first_type_would_change_it_for_a_later_statement`.
-`deployed_argument_keeps_lossy_type.py`. `old_device_rounds_argument.py` is expected to fail.
+`deployed_argument_keeps_lossy_type.py`. `old_device_rounds_argument.py`. `old_device_drops_distant_digit.py` is expected to fail.

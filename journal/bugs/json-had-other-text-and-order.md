@@ -12,9 +12,11 @@ database collation, the plan first sorts by the object's scalar members, with ra
 
 **Limits.** Under such a collation, strings from the first array or document member on, and those of a plan of 5416902, are
 compared by bytes. SQL does not define this order, and the manual says so. A device of 5416902 lacks the order of
-documents and the line breaks.
+documents and the line breaks. The device aggregates, and an old plan sends it no ranks, so a node could only fail the query.
+That would take a valid result from installed applications.
 
 **Cost.** A query with `json_agg(t)`, `to_json(t)` or `row_to_json(t)` gets a new plan, so its deployment needs `--keep-old`.
 Under a linguistic collation, the members of distinct objects are sent twice.
 
 **Tests.** `row_json_text_has_other_spaces.py`; `distinct_objects_have_other_order.py`; `converted_values_match.py`.
+`released_plan_sorts_distinct_objects_by_bytes.py` is expected to fail.

@@ -29,14 +29,15 @@ share, and `--keep-old=NAME` would serve the wrong plan again. Regrouping the pl
 identifies the construct: the right plan has it too, and so confirmed the wrong one. That unchanged SQL gives the same expression:
 a comparison of 1,400 old plans with PostgreSQL, after a new deployment, found right ones that failed for a cast or a NULL's collation.
 
-**Still open.** If nodes are upgraded without a deployment, the six constructs stay wrong until one. No fix is possible short
-of failing every old query that reads such a column: `released_plan_omits_cast.py` shows that the release gives the same
-catalog with and without the cast. The last two constructs fail with a node's next poll after the DDL, not at its commit.
+**Without a new deployment of its name,** a query with one of the six constructs at first stayed wrong. The release gives the
+same plan with and without them, so now each old query fails that can have had one (`possible_omissions.rs`). The database
+narrows that: the domain or the overload must have existed at the upgrade. Requiring a trailing space in a string beside a
+`char(n)` was tried, but the release had cut it off. The last two constructs fail with a node's next poll after the DDL, not at its commit.
 
-**Cost.** A right query with such a construct fails if nodes are upgraded without a deployment, or if only an older version
+**Cost.** A right query with such a plan fails if nodes are upgraded without a deployment, or if only an older version
 of the application has it. Deploying that version's SQL again resumes it. If the first new deployment adds one of the six
 constructs to a query, its old version fails. If it adds the parentheses that the old plan assumed, that plan is served.
 
 **Tests.** `released_plans_fail_or_match.py`, `released_plan_keeps_wrong_precedence.py`, `released_plan_ignores_altered_column.py`,
 `released_policy_reads_nested_claim.py`, `released_policy_is_evaluated_on_device.py`,
-`policy_of_other_role_fails_released_plan.py`. Expected to fail: `released_plan_omits_cast.py`.
+`policy_of_other_role_fails_released_plan.py`. `released_plan_omits_cast.py`.

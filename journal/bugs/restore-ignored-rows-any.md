@@ -11,9 +11,6 @@ restore, a shard assignment or a node migrated without them, and assumed that th
 **Fix.** Without a catalog, such a statement is undecided: a write that finds no row waits, and asks for `muster
 deploy`, which decides it. Applying it would bring back the vanished edit.
 
-The first version also made a failed version guard wait, which `unrecognized_guard_survives_upgrade.py` caught. Such a write is still rejected and reported, even if its
-statement had the annotation.
-
 **Cost.** Those writes, and their device's later ones, wait for that deployment.
 
 **Tests.** `restore_before_upgrade_ignores_rows_any.py`. As first written, it expected the writes to apply without a

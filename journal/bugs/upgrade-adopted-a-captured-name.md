@@ -11,8 +11,8 @@ annotation, because the old rules fail on the same schema.
 **Fix.** That release recorded no bindings, so the check looks for the trace of a capture: an unqualified outer column
 in a subquery that no comparison relates to the subquery's rows. Such a mutation is suspended.
 
-**Limit.** A column that was added to the subquery's table before the upgrade leaves no such trace: the SQL then looks
-like any other.
+**Limit.** A column that was added to the subquery's table before the upgrade leaves no such trace: see
+`upgrade-adopted-an-added-column.md`.
 
 **Cost.** A mutation that is written so on purpose waits until its SQL is deployed again, or kept by name.
 

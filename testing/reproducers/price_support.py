@@ -5,13 +5,14 @@ import os
 from depot_support import use_released_program
 from harness import require_promise, run_command
 
-SCHEMA = "CREATE TABLE prices (id int PRIMARY KEY, owner_id int NOT NULL, estimate real, amount numeric(12, 2)); INSERT INTO prices VALUES (1, 1);"
+SCHEMA = "CREATE TABLE prices (id int PRIMARY KEY, owner_id int NOT NULL, estimate real, amount {}); INSERT INTO prices VALUES (1, 1);"
 QUERIES = {"prices": "SELECT id FROM prices WHERE owner_id = :auth_owner_id"}
 
 
-def check_prices(cluster, columns, is_released_device=False):
+def check_prices(cluster, columns, prices, is_released_device=False, ambiguous_prices=(), amount_type="numeric(12, 2)"):
+    """Each of `prices` must be stored exactly. One of `ambiguous_prices` may be rejected instead."""
     sql = ";\n".join(f"UPDATE prices SET {column} = :price WHERE id = 1 AND owner_id = :auth_owner_id" for column in columns)
-    cluster.start_database(SCHEMA)
+    cluster.start_database(SCHEMA.format(amount_type))
     cluster.queries = QUERIES
     run_command(os.environ["MUSTER_RELEASE"], "deploy", cluster.write_application(QUERIES, {"set_price": sql}),
                 "--database-url", cluster.database.url)
@@ -19,9 +20,12 @@ def check_prices(cluster, columns, is_released_device=False):
     if is_released_device:
         use_released_program(cluster)
     device = cluster.open_device("prices")
-    for price in (1234567.89, 12345.67, 1234567.25, 0.01):
+    for price in (*prices, *ambiguous_prices):
+        rejection_count = len(device.get_rejections())
         device.run_mutation("set_price", price=price)
         device.restart()
         device.wait_until_settled()
-        amount = cluster.run_sql(f"SELECT amount FROM prices WHERE estimate = {price}::real")
+        if price in ambiguous_prices and "saved price as a real" in str(device.get_rejections()[rejection_count:]):
+            continue
+        amount = cluster.run_sql(f"SELECT amount::float8 FROM prices WHERE estimate = {price}::real")
         require_promise(amount == str(price), f"the amount is {amount}; expected {price}")

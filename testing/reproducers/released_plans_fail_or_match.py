@@ -45,9 +45,12 @@ INCOMPLETE_STATEMENTS = ["SELECT id, ts::seconds AS z FROM p", "SELECT id, z = c
 AMBIGUOUS_STATEMENTS = select_values("-(i ^ 2) + 0", "(@ i) - 5", "t ~ ('a' || 'b')", "t::char(1)", "ch = t", "json_build_object('a', i)::text",
                                      f"ARRAY(SELECT c.k {CHILDREN} ORDER BY c.id)", f"ARRAY(SELECT to_json(c) {CHILDREN} ORDER BY c.id)",
                                      f"CASE WHEN now() > tz THEN ARRAY(SELECT c.k * 2 {CHILDREN} ORDER BY c.id) END", "ch LIKE v")
+# An incomplete statement can have these plans.
+AMBIGUOUS_STATEMENTS += [*select_values("ch = 'a'", "ci = 'a'", "ci = 'a'::text", "ts", "ts::timestamp(0)"),
+                         "SELECT p.id, c.u < 'f' AS z FROM p LEFT JOIN c ON c.p_id = p.id"]
 RIGHT_STATEMENTS = [
-    *select_values("(-i) ^ 2", "-i * 2 + k", "@ (i - 5)", "1 - i ^ 2", "abs(i) - 5", "t ~ 'a'", "t || v || 'a'", "ch = 'a'", "ci = 'a'", "ts",
-                   "t::char(2)", "concat(ch, v)", "j -> 'a' ->> 'b' || 'x'", "json_build_object('a', i)", "ts::timestamp(0)", "ci = 'a'::text",
+    *select_values("(-i) ^ 2", "-i * 2 + k", "@ (i - 5)", "1 - i ^ 2", "abs(i) - 5", "t ~ 'a'", "t || v || 'a'",
+                   "t::char(2)", "concat(ch, v)", "j -> 'a' ->> 'b' || 'x'", "json_build_object('a', i)",
                    f"ARRAY(SELECT c.u {CHILDREN} ORDER BY u)", f"(SELECT array_agg(c.k ORDER BY c.id) {CHILDREN})",
                    f"(SELECT json_agg(s) FROM (SELECT id, t {CHILDREN} ORDER BY id) s)"),
     "SELECT id FROM p WHERE t ~ ('^' || v) OR t !~ ('a' || v)",
@@ -57,7 +60,6 @@ RIGHT_STATEMENTS = [
     "SELECT jsonb_agg(DISTINCT t) AS z, jsonb_agg(DISTINCT jsonb_build_object('a', i, 'b', t)) AS y FROM p",
     "SELECT id, i " + USING_JOIN.format("b"),
     f"SELECT id, i {USING_JOIN.format('n')} WHERE i > 1",
-    "SELECT p.id, c.u < 'f' AS z FROM p LEFT JOIN c ON c.p_id = p.id",
     "SELECT row_to_json(s) ->> 't' AS z FROM (SELECT id, t FROM p) s",
 ]
 NAMES = {sql: f"q{index}" for index, sql in
@@ -93,10 +95,10 @@ def check(cluster, has_trigger):
     cluster.start_node(audit_interval_ms=0)
     if has_trigger:
         device = cluster.open_device(options=("--catalog", cluster.export_catalog()))
-        wrong = WRONG_STATEMENTS + REFUSED_STATEMENTS
+        wrong = WRONG_STATEMENTS + REFUSED_STATEMENTS + INCOMPLETE_STATEMENTS
         require_outcomes(device, session, RIGHT_STATEMENTS, wrong + AMBIGUOUS_STATEMENTS)
         deploy_statements(cluster, "muster", accepted)
-        require_outcomes(device, session, RIGHT_STATEMENTS + AMBIGUOUS_STATEMENTS, wrong + INCOMPLETE_STATEMENTS)
+        require_outcomes(device, session, RIGHT_STATEMENTS + AMBIGUOUS_STATEMENTS, wrong)
         served = [sql for sql in wrong if any(result["status"] == "current" for result in device.list_results(NAMES[sql]))]
         require_promise(not served, f"an old plan was current: {served}")
     require_outcomes(cluster.open_device(owner_id=2), session, accepted, [])

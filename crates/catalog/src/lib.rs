@@ -42,7 +42,7 @@ pub use diagnostic::{Diagnostic, Severity};
 pub use explain::explain_catalog;
 pub use generate::{Language, NameCollision, generate_code};
 pub use guard_order::{order_guards, order_guards_without_repeated_calls};
-pub use mutation::has_version_guard;
+pub use mutation::list_shadowing_columns;
 pub use predicate::{ExposedColumns, Predicate};
 pub use reprinting::normalize_expression;
 pub use role_access::find_role_problem;

@@ -15,10 +15,10 @@ use muster_plan::{
 };
 
 pub(crate) use self::captured_names::find_captured_name;
+pub use self::captured_names::list_shadowing_columns;
 pub(crate) use self::parameter_types::check_parameter_types;
 pub(crate) use self::subject::parse_mutation;
-pub use self::target_rows::has_version_guard;
-use self::target_rows::{TargetRows, classify_target_rows};
+use self::target_rows::{TargetRows, classify_target_rows, has_version_guard};
 use crate::access::{self, FreeValue, References, Write, check_guard_order, check_mutation_access};
 use crate::annotations::format_identifier;
 use crate::binder::{

@@ -1,6 +1,7 @@
 //! Reads what the push functions need to know from the canonical text of a mutation's statement.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
@@ -36,6 +37,64 @@ pub fn list_statement_names(sql: &str) -> StatementNames {
         }
     }
     names
+}
+
+/// A part of a statement in which a column hides those of the same name around it.
+#[derive(Default)]
+pub(crate) struct Scope {
+    pub words: BTreeSet<String>,
+    /// The words that can be columns without a qualifier. `None` for all columns, as in a natural join.
+    pub unqualified_names: Option<BTreeSet<String>>,
+    pub outer_words: BTreeSet<String>,
+    /// Those of `outer_words` that follow AS.
+    pub outer_aliases: BTreeSet<String>,
+}
+
+/// The subqueries of `sql`, and the whole statement if it has a natural join.
+pub(crate) fn list_scopes(sql: &str) -> Vec<Scope> {
+    let tokens = Vec::from_iter(list_tokens(sql).into_iter().map(|(token, _)| token));
+    let has_keyword =
+        |tokens: &[Token], keyword| tokens.iter().any(|own| get_keyword(own) == keyword);
+    let create_scope = |range: Range<usize>| {
+        let (mut scope, mut names) = (Scope::default(), BTreeSet::new());
+        for (index, pair) in (1..).zip(tokens.windows(2)) {
+            let [previous, Token::Word(word)] = pair else { continue };
+            let name = fold_identifier(&word.value, word.quote_style);
+            let is_alias = get_keyword(previous) == Keyword::AS;
+            if range.contains(&index) {
+                let is_prefix = matches!(tokens[index + 1], Token::Period | Token::LParen);
+                names.extend(
+                    (!is_alias && !is_prefix && *previous != Token::Period).then(|| name.clone()),
+                );
+                scope.words.insert(name);
+            // Only the conflict clause of an insert can read its target.
+            } else if get_keyword(previous) != Keyword::INTO
+                || has_keyword(&tokens[..range.start], Keyword::CONFLICT)
+            {
+                scope.outer_aliases.extend(is_alias.then(|| name.clone()));
+                scope.outer_words.insert(name);
+            }
+        }
+        Scope { unqualified_names: Some(names), ..scope }
+    };
+    // For each open parenthesis, its index and whether it has a SELECT of its own.
+    let (mut scopes, mut groups) = (Vec::new(), Vec::new());
+    for (index, token) in tokens.iter().enumerate() {
+        match (token, groups.last_mut()) {
+            (Token::LParen, _) => groups.push((index, false)),
+            (Token::RParen, _) => {
+                let subquery = groups.pop().filter(|(_, has_select)| *has_select);
+                scopes.extend(subquery.map(|(start, _)| create_scope(start..index)));
+            }
+            (_, Some((_, has_select))) => *has_select |= get_keyword(token) == Keyword::SELECT,
+            _ => {}
+        }
+    }
+    if has_keyword(&tokens, Keyword::NATURAL) {
+        let words = list_statement_names(sql).words;
+        scopes.push(Scope { outer_words: words.clone(), words, ..Scope::default() });
+    }
+    scopes
 }
 
 /// Whether the select list of `select_sql` has `*`.

@@ -39,8 +39,9 @@ impl DecisionArguments {
             let is_named = self.keep_old.iter().flatten().any(|own| **own == **name);
             let can_resume = is_named || definition.is_exempted;
             let hint = format!("If it is safe, --keep-old={name} resumes it");
+            let is_unchanged = catalog.mutations.iter().any(|own| own.id == definition.id);
             match (self.find_decision(definition), &definition.suspension) {
-                (Some(Decision::Retire), _) => {
+                (Some(Decision::Retire), _) if !is_unchanged => {
                     eprintln!("retiring the old version of {name}");
                     decisions.push((definition.id, Decision::Retire));
                 }

@@ -88,22 +88,43 @@ impl MutationPlan {
     /// Whether the parameter at `index` is a `real` that a statement assigns to a column with more digits.
     /// Its value can be any `double precision`. Release 5416902 deployed such mutations.
     pub fn is_widened_parameter(&self, index: usize) -> bool {
+        !self.list_wider_types(index).is_empty()
+    }
+
+    /// The types of the columns that make the parameter at `index` a widened one.
+    fn list_wider_types(&self, index: usize) -> Vec<&Type> {
         let Parameter { value_type, is_claim, .. } = &self.parameters[index];
-        *value_type == Type::Float4
-            && !is_claim
-            && self.statements.iter().any(|statement| {
-                let uses = statement.create_outline(&self.parameters).parameter_uses.into_iter();
-                uses.filter(|own| own.parameter == index).filter_map(|own| own.column).any(
-                    |(name, relations)| {
-                        let mut columns =
-                            statement.get_table().into_iter().flat_map(|own| &own.columns);
-                        relations == [0]
-                            && columns.any(|own| {
-                                own.name == name && is_rounding_type(value_type, &own.value_type)
-                            })
-                    },
-                )
-            })
+        let mut types = Vec::new();
+        for statement in self.statements.iter().filter(|_| *value_type == Type::Float4 && !is_claim)
+        {
+            let uses = statement.create_outline(&self.parameters).parameter_uses.into_iter();
+            let names = uses.filter(|own| own.parameter == index).filter_map(|own| own.column);
+            for (name, _) in names.filter(|(_, relations)| *relations == [0]) {
+                let columns = statement.get_table().into_iter().flat_map(|own| &own.columns);
+                types.extend(columns.filter(|own| own.name == name).map(|own| &own.value_type));
+            }
+        }
+        types.retain(|own| is_rounding_type(value_type, own));
+        types
+    }
+
+    /// Whether `value`, for the parameter at `index`, is a `real` that stands for several values of a
+    /// `numeric` column. Every `real` does at some scale, so this considers one more decimal place than
+    /// its text has, and at least two.
+    pub fn is_ambiguous_argument(&self, index: usize, value: &Value) -> bool {
+        let Value::Float(number) = *value else { return false };
+        let real = number as f32;
+        if f64::from(real) != number || !real.is_finite() {
+            return false;
+        }
+        self.list_wider_types(index).into_iter().any(|column_type| {
+            let Type::Numeric(modifier) = column_type else { return false };
+            let text = real.to_string();
+            let scale = text.split_once('.').map_or(2, |(_, fraction)| fraction.len() as i32 + 1);
+            let step = 10_f64.powi(-modifier.map_or(scale, |(_, own)| scale.min(own.into())));
+            let decimal: f64 = text.parse().expect("the text of a float is one");
+            [decimal - step, decimal + step].iter().any(|own| *own as f32 == real)
+        })
     }
 
     /// The values of all parameters for a new write.
@@ -120,13 +141,14 @@ impl MutationPlan {
         for (index, value) in
             values.iter_mut().enumerate().filter(|(own, _)| self.is_widened_parameter(*own))
         {
-            // A node of release 5416902 accepts only a `real`, so the value stays one if its text is exact.
+            // A node of release 5416902 accepts only a `real`, so the value stays one if that determines it.
             let rounded = value
                 .to_postgres_text(&Type::Float4)
                 .and_then(|own| Value::parse(&Type::Float8, &own).ok());
             if let Ok(exact) =
                 Value::from_json(&Type::Float8, &arguments[&*self.parameters[index].name])
-                && rounded.is_some_and(|own| own != exact)
+                && (rounded.is_some_and(|own| own != exact)
+                    || self.is_ambiguous_argument(index, value))
             {
                 // A `real` has a shorter text, so its successor stands for it with all digits.
                 *value = match exact {

@@ -43,7 +43,8 @@ pub(crate) fn bind_push(
                         .to_owned(),
                 call: None,
             }),
-            _ => definitions.bind_mutation(pushed),
+            _ if push.replay.is_some() => definitions.bind_mutation(pushed),
+            _ => definitions.bind_mutation(pushed).map(reject_rounded_argument),
         };
         let mutation = match bound.and_then(|mutation| reserve_array_memory(node, mutation, permit))
         {
@@ -179,6 +180,23 @@ fn find_backlog_state(session: &Session, push: &Push) -> Option<KnownState> {
     let epoch = session.known_epoch.get();
     let time = session.lost_after_us.get().map(|&own| KnownState::Time(own));
     time.or(epoch.map(|&own| KnownState::Epoch(own)))
+}
+
+/// The SDK of 5416902 has saved only the `real` of an argument that a `numeric` column needs whole.
+fn reject_rounded_argument(mutation: Mutation) -> Mutation {
+    let Mutation::Run { plan, parameters } = mutation else { return mutation };
+    let is_ambiguous = |&index: &usize| plan.is_ambiguous_argument(index, &parameters[index]);
+    let Some(index) = (0..parameters.len()).find(is_ambiguous) else {
+        return Mutation::Run { plan, parameters };
+    };
+    Mutation::Reject {
+        code: "invalid_arguments".to_owned(),
+        reason: format!(
+            "the device saved {} as a real, which lacks digits that its numeric column needs; upgrade the application",
+            plan.parameters[index].name
+        ),
+        call: Some((plan, parameters)),
+    }
 }
 
 /// This shard does not have the rows that the write changed.

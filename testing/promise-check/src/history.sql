@@ -52,16 +52,20 @@ BEGIN
 END;
 $$;
 
--- A trigger or a volatile function turns set-based statements off. So that `create_note` uses them,
--- a constraint whose function is declared immutable records new notes. Each update raises the revision.
+-- A trigger turns set-based statements off, as does any function but an immutable one that is written
+-- in C. So that `create_note` uses them, a constraint records new notes through a built-in function
+-- that runs SQL, declared immutable here. Each update raises the revision.
+CREATE FUNCTION promise_check.run_query(text, boolean, boolean, text) RETURNS xml
+LANGUAGE internal IMMUTABLE STRICT AS 'query_to_xml';
 CREATE FUNCTION promise_check.record_new_note(note notes) RETURNS boolean
-LANGUAGE plpgsql IMMUTABLE SET timezone = 'UTC' AS $$
+LANGUAGE plpgsql SET timezone = 'UTC' AS $$
 BEGIN
     PERFORM promise_check.insert_change('notes', NULL, to_jsonb(note)) WHERE note.revision = 1;
     RETURN true;
 END;
 $$;
-ALTER TABLE notes ADD CHECK (promise_check.record_new_note(notes)) NOT VALID;
+ALTER TABLE notes ADD CHECK (promise_check.run_query(
+    format('SELECT WHERE NOT promise_check.record_new_note(%L)', notes), false, false, '') IS NOT NULL) NOT VALID;
 CREATE TRIGGER record_change AFTER UPDATE OR DELETE ON notes
 FOR EACH ROW EXECUTE FUNCTION promise_check.record_change();
 

@@ -1,12 +1,15 @@
-//! Finds the names of a stored mutation that a migration may have moved from a subquery's table to an
-//! outer one, before any release recorded what they meant.
+//! Finds the names of a stored mutation that a migration may have moved between a subquery's table and
+//! an outer one, before any release recorded what they meant.
 
-use muster_plan::{Expr, Name};
+use std::collections::BTreeSet;
+
+use muster_plan::{Expr, MutationPlan, Name, QualifiedName};
 
 use super::bind_statement;
 use crate::binder::{Binder, Mode};
 use crate::definition::ParsedDefinition;
-use crate::schema::Schema;
+use crate::schema::{Schema, TableSchema};
+use crate::statement_text::list_scopes;
 
 /// An unqualified outer column counts as intended only if a comparison relates it to its subquery's rows.
 pub(crate) fn find_captured_name(schema: &Schema, definition: &ParsedDefinition) -> Option<Name> {
@@ -31,4 +34,39 @@ pub(crate) fn find_captured_name(schema: &Schema, definition: &ParsedDefinition)
         })?;
         Some(binder.get_column(*column).name.clone())
     })
+}
+
+/// The columns that an unqualified name in `plan` stands for, although the statement would also be
+/// valid without them. This reads the text, so it includes the subqueries that the binder leaves to the server.
+pub fn list_shadowing_columns(
+    schema: &Schema,
+    plan: &MutationPlan,
+) -> BTreeSet<(QualifiedName, Name)> {
+    let mut columns = BTreeSet::new();
+    for statement in &plan.statements {
+        let is_named = |table: &TableSchema, words: &BTreeSet<String>| {
+            let QualifiedName { schema: schema_name, name } = &table.name;
+            words.contains(&**name)
+                && (words.contains(&**schema_name)
+                    || schema.search_path.contains(schema_name)
+                    || statement.rows.iter().any(|own| own.table.name.schema == *schema_name))
+        };
+        for scope in list_scopes(&statement.sql) {
+            let outer_tables = Vec::from_iter(
+                schema.tables.iter().filter(|own| is_named(own, &scope.outer_words)),
+            );
+            for table in schema.tables.iter().filter(|own| is_named(own, &scope.words)) {
+                let is_shadowing = |name: &&Name| {
+                    scope.unqualified_names.as_ref().is_none_or(|own| own.contains(&***name))
+                        && (scope.outer_aliases.contains(&***name)
+                            || (outer_tables.iter()).any(|own| {
+                                own.name != table.name && own.find_column(name).is_some()
+                            }))
+                };
+                let names = table.columns.iter().map(|own| &own.name).filter(is_shadowing);
+                columns.extend(names.map(|name| (table.name.clone(), name.clone())));
+            }
+        }
+    }
+    columns
 }

@@ -55,7 +55,7 @@ pub(crate) fn classify_target_rows(
 }
 
 /// Whether the statement equates an argument with a column that it increments.
-pub fn has_version_guard(outline: &StatementOutline) -> bool {
+pub(crate) fn has_version_guard(outline: &StatementOutline) -> bool {
     let is_version = |own: &Operand| {
         own.relations.contains(&TARGET) && outline.incremented_columns.contains(&own.name)
     };

@@ -129,6 +129,9 @@ BEGIN
             SELECT coalesce(jsonb_object_agg(concat('statement ', position, ' ', key), hash), '{}')
             FROM (SELECT key, md5(jsonb_agg(v.value ORDER BY v.value)::text) AS hash
                   FROM jsonb_array_elements(written_rows) AS own, jsonb_each(own) AS v GROUP BY key) AS hashes);
+        IF row_count = 0 AND statement ? 'undecided_message' THEN
+            RAISE object_in_use USING MESSAGE = statement ->> 'undecided_message', CONSTRAINT = 'muster_wait';
+        END IF;
         IF row_count <> 1 AND statement -> 'row_count' = 'null' OR row_count = 0 AND statement ->> 'row_count' <> 'Any' THEN
             failed_number := position;
             EXIT;

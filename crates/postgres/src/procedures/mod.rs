@@ -59,7 +59,13 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
         }
     };
     let id = get_mutation_id(plan);
-    let statements = (0..plan.statements.len()).map(|index| describe_statement(plan, index));
+    let statements = (0..plan.statements.len()).map(|index| {
+        let mut description = describe_statement(plan, index);
+        if undecided_numbers.contains(&(index + 1)) {
+            description["undecided_message"] = format_undecided_message(plan, index + 1).into();
+        }
+        description
+    });
     let statements = quote_literal(&serde_json::Value::from_iter(statements).to_string());
     let plan = &move_enum_casts(plan);
     let function_name = format!("muster.mutation_{id:016x}");
@@ -163,10 +169,7 @@ fn create_mutation_function(
             None => counting_sql,
         };
         if undecided_numbers.contains(&number) {
-            let message = quote_literal(&format!(
-                "statement {number} of {} found no row, and the upgrade has yet to decide whether it needs one; run muster deploy",
-                plan.name
-            ));
+            let message = quote_literal(&format_undecided_message(plan, number));
             body += &format!(
                 "IF muster_row_count = 0 THEN \
                      RAISE object_in_use USING MESSAGE = {message}, CONSTRAINT = 'muster_wait'; \
@@ -195,6 +198,13 @@ fn create_mutation_function(
         "CREATE OR REPLACE FUNCTION {function_name}({}) RETURNS text LANGUAGE plpgsql AS {}",
         join(&plan.parameters, |parameter| parameter.value_type.strip_modifier().to_sql()),
         quote_literal(&body)
+    )
+}
+
+fn format_undecided_message(plan: &MutationPlan, number: usize) -> String {
+    format!(
+        "statement {number} of {} found no row, and the upgrade has yet to decide whether it needs one; run muster deploy",
+        plan.name
     )
 }
 

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_catalog::{Schema, has_version_guard, load_schema, require_guarded_rows};
+use muster_catalog::{Schema, load_schema, require_guarded_rows};
 use muster_plan::{Catalog, DefinitionId, MutationPlan, RowCount, Statement, quote_literal};
 use tokio_postgres::Client;
 
 use super::{PlanOrigin, create_functions_sql, create_plan_sql, get_mutation_id};
 use crate::error::Error;
+use crate::schema::{create_captures_sql, load_captures, load_stored_catalogs};
 
 /// The SQL that follows a migration, and creates the functions of every deployed catalog again with
 /// the `search_path` of their deployment. The `muster` schema may have any version. `next_catalog` is
@@ -29,6 +30,7 @@ pub(crate) async fn create_push_upgrade_sql(
         }
         plans_sql += &create_guarded_plan_sql(&schema, deployed, plan, next_catalog);
     }
+    plans_sql += &create_captures_sql(&load_captures(client, &schema).await?);
     Ok(format!(
         "SELECT set_config('muster.search_path', current_setting('search_path'), true);\n\
          SELECT set_config('search_path', {}, true);\n\
@@ -68,15 +70,14 @@ pub(crate) async fn create_row_count_sql(
 }
 
 /// `plan` is `deployed` with a required row for each unrecognized guard. A catalog does not show whether
-/// such a statement had "-- rows: any", so without `next_catalog` a write that finds no row waits,
-/// unless the statement has a version guard, whose failure is a conflict.
+/// such a statement had "-- rows: any", so without `next_catalog` a write that finds no row waits.
 fn create_guarded_plan_sql(
     schema: &Schema,
     deployed: &MutationPlan,
     mut plan: MutationPlan,
     next_catalog: Option<&Catalog>,
 ) -> String {
-    let next = next_catalog.and_then(|own| own.find_mutation(&plan.name));
+    let next = next_catalog.and_then(|own| find_successor(own, deployed));
     let mut undecided_numbers = Vec::new();
     for ((statement, earlier), number) in
         plan.statements.iter_mut().zip(&deployed.statements).zip(1..)
@@ -87,21 +88,25 @@ fn create_guarded_plan_sql(
         // "-- rows: any" also counts for the earlier versions of its mutation, which nobody can annotate.
         if next.is_some_and(|own| allows_any_row_count(schema, own, statement)) {
             statement.row_count = earlier.row_count;
-        } else if next_catalog.is_none()
-            && !has_version_guard(&statement.create_outline(&deployed.parameters))
-        {
+        } else if next_catalog.is_none() {
             undecided_numbers.push(number);
         }
     }
     create_plan_sql(&plan, PlanOrigin::Stored { undecided_numbers: &undecided_numbers })
 }
 
+/// The mutation of `catalog` that has the name of `earlier`, or else its SQL.
+fn find_successor<'a>(catalog: &'a Catalog, earlier: &MutationPlan) -> Option<&'a MutationPlan> {
+    let earlier_texts = || earlier.statements.iter().map(|own| &own.sql);
+    let mut plans = catalog.mutations.iter();
+    let renamed = plans.find(|plan| plan.statements.iter().map(|own| &own.sql).eq(earlier_texts()));
+    catalog.find_mutation(&earlier.name).or(renamed).map(|own| &**own)
+}
+
 /// The mutations of every deployed catalog.
 async fn load_plans(client: &Client) -> Result<BTreeMap<DefinitionId, MutationPlan>, Error> {
     let mut plans = BTreeMap::new();
-    for row in client.query_typed("SELECT content FROM muster.catalogs", &[]).await? {
-        let catalog = Catalog::from_json(row.get::<_, &str>(0).as_bytes());
-        let catalog = catalog.map_err(|error| Error::InvalidCatalog(error.to_string()))?;
+    for catalog in load_stored_catalogs(client).await? {
         plans.extend(catalog.mutations.iter().map(|plan| (plan.id, MutationPlan::clone(plan))));
     }
     Ok(plans)

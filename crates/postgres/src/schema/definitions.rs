@@ -10,6 +10,7 @@ use muster_catalog::{ExposedColumns, Predicate, find_unsafe_definitions, load_sc
 use muster_plan::{Catalog, DefinitionId, MutationPlan, Name, QualifiedName, quote_literal};
 use tokio_postgres::Client;
 
+use super::load_captures;
 use crate::error::Error;
 
 /// Increase it when the access check refuses more, so that deployed definitions are checked again.
@@ -31,12 +32,14 @@ pub struct DefinitionStates {
     pub suspensions: BTreeMap<DefinitionId, String>,
     /// Those that this load has checked without their annotations.
     rechecked_ids: BTreeSet<DefinitionId>,
+    /// The suspended mutations that a deployment of the same SQL does not resume.
+    captured_ids: BTreeSet<DefinitionId>,
     /// Oldest first.
     catalogs: Vec<Catalog>,
 }
 
 /// A served definition that a new catalog removes or may narrow, or a suspended one that it does not
-/// contain.
+/// resume.
 #[derive(Clone, Debug)]
 pub struct OutdatedDefinition {
     pub id: DefinitionId,
@@ -107,6 +110,12 @@ impl DefinitionStates {
             states.suspensions.extend(found.filter(|(id, _)| !settled_ids.contains(id)));
             let ids = unchecked.iter().flat_map(|catalog| list_ids(catalog));
             states.rechecked_ids = ids.filter(|id| !settled_ids.contains(id)).collect();
+            let captures = load_captures(client, &schema).await?.into_iter();
+            for (id, reason) in captures.filter(|(id, _)| states.rechecked_ids.contains(id)) {
+                let suspension = states.suspensions.entry(id);
+                suspension.and_modify(|own| *own += &format!("; {reason}")).or_insert(reason);
+                states.captured_ids.insert(id);
+            }
         }
         Ok(states)
     }
@@ -175,7 +184,10 @@ impl DefinitionStates {
                 outdated.extend(change.map(|change| (old.id, (&*old.name, change, false))));
             }
         }
-        outdated.retain(|&id, _| !self.is_retired(id) && list_ids(catalog).all(|new| new != id));
+        outdated.retain(|&id, _| {
+            !self.is_retired(id)
+                && (self.captured_ids.contains(&id) || list_ids(catalog).all(|new| new != id))
+        });
         let describe = |(id, (name, change, is_query)): (DefinitionId, (&str, _, _))| {
             let suspension = self.suspensions.get(&id);
             let new_ids: Vec<_> = match is_query {
@@ -223,7 +235,8 @@ pub(super) fn create_states_sql(
     decisions: &[(DefinitionId, Decision)],
 ) -> String {
     let checked = list_ids(catalog).map(|id| (id, format!("true, {CHECK_VERSION}, NULL")));
-    let decided = decisions.iter().map(|&(id, decision)| match decision {
+    let decided = decisions.iter().filter(|(id, _)| list_ids(catalog).all(|new| new != *id));
+    let decided = decided.map(|&(id, decision)| match decision {
         Decision::Keep => (id, "false, NULL, 'keep'".to_owned()),
         Decision::Resume => (id, format!("true, {CHECK_VERSION}, 'keep'")),
         Decision::Retire => (id, "false, NULL, 'retire'".to_owned()),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use muster_plan::{Catalog, DefinitionId, HashSecret, QualifiedName, quote_literal};
 use tokio_postgres::{Client, Row};
 
+use super::captures::create_resumption_sql;
 use super::definitions::{Decision, DefinitionStates, create_states_sql};
 use super::{
     BEGIN_SQL, MIGRATIONS, OWNERSHIP_SQL, PUBLICATION_SQL, RECORD_SQL, change_schema,
@@ -128,7 +129,7 @@ fn create_catalog_sql(
              compiler_version = excluded.compiler_version;\n\
          SELECT muster.accept_load(), muster.record_policy_texts();\n\
          SELECT muster.advance_clock() WHERE EXISTS (SELECT FROM muster.clock WHERE instant = '-infinity');\n\n{OWNERSHIP_SQL}\n{RECORD_SQL}",
-        create_push_sql(catalog),
+        create_resumption_sql(decisions) + &create_push_sql(catalog),
         create_calls_sql(catalog),
         states.create_recheck_sql() + &create_states_sql(catalog, decisions),
         u64::from_be_bytes(catalog.id.0),
@@ -184,8 +185,15 @@ pub async fn load_catalogs(client: &Client) -> Result<Vec<Arc<Catalog>>, Error> 
     client.query(sql, &[]).await?.iter().map(read_catalog).collect()
 }
 
+/// Every deployed catalog as it is stored. The `muster` schema may have any version.
+pub(crate) async fn load_stored_catalogs(client: &Client) -> Result<Vec<Catalog>, Error> {
+    let rows = client.query_typed("SELECT content FROM muster.catalogs", &[]).await?;
+    let catalogs = rows.iter().map(|row| Catalog::from_json(row.get::<_, &str>(0).as_bytes()));
+    catalogs.collect::<Result<_, _>>().map_err(|error| Error::InvalidCatalog(error.to_string()))
+}
+
 /// The tables that nodes read. The source of a derived query is not a table.
-fn list_query_tables(catalog: &Catalog) -> impl Iterator<Item = &muster_plan::Table> {
+pub(super) fn list_query_tables(catalog: &Catalog) -> impl Iterator<Item = &muster_plan::Table> {
     (catalog.queries.iter())
         .filter(|plan| plan.parent.is_none())
         .flat_map(|plan| plan.sources.iter().map(|source| &source.table))

@@ -1,5 +1,6 @@
 //! The `muster` schema: its migrations, the deployed catalogs, privileges and removal.
 
+mod captures;
 mod definitions;
 mod deploy;
 mod facts;
@@ -10,7 +11,9 @@ mod subscribers;
 
 use std::time::Duration;
 
+pub(crate) use captures::{create_captures_sql, load_captures};
 pub use definitions::{Decision, DefinitionStates, OutdatedDefinition};
+pub(crate) use deploy::load_stored_catalogs;
 pub use deploy::{create_deployment_sql, deploy_catalog, deploy_with_decisions, load_catalogs};
 pub(crate) use facts::{TableFacts, TypeDescription};
 pub(crate) use generated_columns::check_generated_columns;

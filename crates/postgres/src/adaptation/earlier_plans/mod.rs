@@ -2,12 +2,14 @@
 //!
 //! A catalog has no SQL, and most wrong plans are the right ones for other SQL. Such an *ambiguous*
 //! construct is served only if a deployment with today's compiler has it in a query of the same name.
-//! A construct that the release *omitted* shows only in such a deployment.
+//! A construct that the release *omitted* shows only in such a deployment. Without one, each query
+//! fails that can have had it.
 
 mod blocks;
 mod expressions;
 mod left_joins;
 mod omissions;
+mod possible_omissions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,6 +18,7 @@ use muster_catalog::is_tested_on_device;
 use muster_plan::{Catalog, DefinitionId, Parameter, QualifiedName, QueryPlan, quote_literal};
 use tokio_postgres::Client;
 
+use self::possible_omissions::DatabaseObjects;
 use crate::error::Error;
 use crate::schema::TableFacts;
 
@@ -40,6 +43,7 @@ pub(super) struct ReferenceCatalogs {
     catalogs: Vec<Arc<Catalog>>,
     /// The table and the condition of each policy that a deployment or the migration has recorded.
     policies: Vec<(QualifiedName, String)>,
+    objects: DatabaseObjects,
 }
 
 impl ReferenceCatalogs {
@@ -54,7 +58,8 @@ impl ReferenceCatalogs {
         let rows = client.query(sql, &[]).await?;
         let policies =
             rows.iter().map(|row| (QualifiedName::new(row.get(0), row.get(1)), row.get(2)));
-        Ok(Self { catalogs, policies: policies.collect() })
+        let policies = policies.collect();
+        Ok(Self { catalogs, policies, objects: DatabaseObjects::load(client).await? })
     }
 
     /// The conditions that may be compiled into the query `name`. They include those of other roles.
@@ -105,10 +110,15 @@ impl ReferenceCatalogs {
             let policy = self
                 .has_policy_on_device(catalog, name)
                 .then_some("a policy with a scalar subquery");
-            let description = policy.or(ambiguity.map(|own| own.description)).or_else(|| {
-                let reference = self.catalogs.iter().find(|own| own.has_query(name))?;
-                omissions::find_omission(catalog, reference, name, get_facts)
-            });
+            let description =
+                policy.or(ambiguity.map(|own| own.description)).or_else(|| {
+                    match self.catalogs.iter().find(|own| own.has_query(name)) {
+                        Some(reference) => {
+                            omissions::find_omission(catalog, reference, name, get_facts)
+                        }
+                        None => self.objects.find_possible_omission(catalog, name, get_facts),
+                    }
+                });
             let Some(description) = description else { continue };
             // A node never sees a derived query, so its parent fails.
             let parent = catalog.queries.iter().find(|own| Some(own.id) == plan.parent);

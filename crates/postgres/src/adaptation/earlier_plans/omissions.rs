@@ -12,6 +12,13 @@ use super::expressions::{
 };
 use crate::schema::TableFacts;
 
+pub(super) const COLLATION: &str = "the collation of a comparison";
+pub(super) const WIDENED_CAST: &str = "a cast of a column that has since been widened";
+pub(super) const NULLABLE_COUNT: &str = "the count of a column that can now be NULL";
+pub(super) const DOMAIN_CAST: &str = "a cast to a domain with a time precision";
+pub(super) const OVERLOAD: &str = "the overload of a function for a varchar";
+pub(super) const SUBQUERY_TEXT: &str = "a subquery's text beside a citext or a char(n)";
+
 /// Describes a construct that the query `name` has in `reference`, and lacks in `catalog`.
 pub(super) fn find_omission<'a>(
     catalog: &Catalog,
@@ -24,7 +31,7 @@ pub(super) fn find_omission<'a>(
         .iter()
         .any(|(operands, own)| new.get(operands).is_some_and(|other| own.is_disjoint(other)))
     {
-        return Some("the collation of a comparison");
+        return Some(COLLATION);
     }
     let get_column_facts =
         |table: &QualifiedName, column: &Column| get_facts(table)?.columns.get(&column.name);
@@ -50,7 +57,7 @@ pub(super) fn find_omission<'a>(
                     && let Some((table, column)) = find_column(catalog, plan, operand)
                     && widened.contains(&(table, &column.name, to))
                 {
-                    let description = "a cast of a column that has since been widened";
+                    let description = WIDENED_CAST;
                     let fingerprint = format_fingerprint(plan, operand);
                     constructs.insert(Construct { description, fingerprint });
                 } else if let Some(description) = describe_call(expr) {
@@ -68,7 +75,7 @@ pub(super) fn find_omission<'a>(
             for operand in list_counted_values(plan).into_iter().filter(|_| plan.parent.is_some()) {
                 let column = find_column(catalog, plan, operand);
                 if column.is_some_and(|(table, own)| nullable.contains(&(table, &own.name))) {
-                    let description = "the count of a column that can now be NULL";
+                    let description = NULLABLE_COUNT;
                     let fingerprint = format_fingerprint(plan, operand);
                     constructs.insert(Construct { description, fingerprint });
                 }
@@ -100,23 +107,28 @@ fn list_collations(catalog: &Catalog, name: &str) -> BTreeMap<[String; 2], BTree
     collations
 }
 
-fn describe_call(expr: &Expr) -> Option<&'static str> {
+/// Whether a domain over `value_type` can have a time precision.
+pub(super) fn has_precision(value_type: &Type) -> bool {
     use Type::{Interval, Time, Timestamp, TimestampTz};
+    matches!(value_type.get_scalar_type(), Interval | Time | Timestamp | TimestampTz)
+}
+
+fn describe_call(expr: &Expr) -> Option<&'static str> {
     let Expr::Sql(call) = expr else { return None };
     let is_text_constant = |own| matches!(own, (&Expr::Literal(Value::Text(_), _), &Type::Text(_)));
     // Only a name that is not built in is qualified.
     if &*call.name == SqlCall::CAST
-        && matches!(call.result_type.get_scalar_type(), Interval | Time | Timestamp | TimestampTz)
+        && has_precision(&call.result_type)
         && has_template_text(call, ".")
     {
-        return Some("a cast to a domain with a time precision");
+        return Some(DOMAIN_CAST);
     }
     if has_template_text(call, ".") && has_template_text(call, ")::character varying") {
-        return Some("the overload of a function for a varchar");
+        return Some(OVERLOAD);
     }
     (call.argument_types.iter().any(|own| own.is_citext() || matches!(own, Type::Char(_)))
         && iter_typed_arguments(call).any(is_text_constant))
-    .then_some("a subquery's text beside a citext or a char(n)")
+    .then_some(SUBQUERY_TEXT)
 }
 
 /// The column of a table that `expr` consists of, also through the parent of a derived `plan`.

@@ -1,5 +1,7 @@
 -- What the names of each mutation meant at its deployment. muster.bind_mutations fills both columns.
 ALTER TABLE muster.mutations ADD search_path text, ADD bindings jsonb;
+-- Why a name may have had another meaning at a deployment that recorded none.
+ALTER TABLE muster.mutations ADD capture text;
 
 -- The rows for which the device predicted the write, if the guard of a later write may read them.
 ALTER TABLE muster.rejections ADD shown_rows jsonb;
