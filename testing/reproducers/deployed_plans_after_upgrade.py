@@ -17,7 +17,8 @@ CREATE EXTENSION citext SCHEMA extensions;
 ALTER DATABASE postgres SET search_path = public, extensions;
 CREATE TABLE rates (id int PRIMARY KEY, price int NOT NULL);
 CREATE TABLE jobs (id int PRIMARY KEY, owner_id int NOT NULL, rate_id int REFERENCES rates, email extensions.citext, ended_at timestamptz,
-    rounded_at timestamptz(0) GENERATED ALWAYS AS (ended_at) STORED, copied_at timestamptz GENERATED ALWAYS AS (ended_at) STORED);
+    rounded_at timestamptz(0) GENERATED ALWAYS AS (ended_at) STORED, copied_at timestamptz GENERATED ALWAYS AS (ended_at) STORED,
+    login extensions.citext DEFAULT 'ann@example.com');
 CREATE TABLE visits (id int PRIMARY KEY, job_id int NOT NULL REFERENCES jobs, is_billable boolean NOT NULL);
 INSERT INTO rates VALUES (1, 50);
 INSERT INTO jobs VALUES (1, 1, 1, 'Ann@Example.com', '2030-01-01 10:59:59.7Z');
@@ -27,7 +28,7 @@ OWN_JOBS = "FROM jobs WHERE owner_id = :auth_owner_id"
 PRICES_SQL = """SELECT j.id, v.id AS visit_id, r.price FROM jobs j LEFT JOIN visits v ON v.job_id = j.id
                 LEFT JOIN rates r ON r.id = j.rate_id AND {condition} WHERE j.owner_id = :auth_owner_id ORDER BY j.id, v.id"""
 RIGHT_QUERIES = {
-    "same_address": f"SELECT id {OWN_JOBS} AND email IS NOT DISTINCT FROM 'ann@example.com'",
+    "same_address": f"SELECT id {OWN_JOBS} AND email IS NOT DISTINCT FROM login",
     "positive_prices": PRICES_SQL.format(condition="CASE WHEN r.price > 0 THEN true END"),
     "copied_jobs": f"SELECT id {OWN_JOBS} AND copied_at < '2030-01-01 11:00Z'",
 }

@@ -96,6 +96,7 @@ pub(crate) fn compile_mutation<'a>(
             None => bound.infer_row_count(definition, index)?,
         };
         let mut plan = bound.plan(&text.sql, row_count);
+        plan.is_row_count_declared = declared.is_some();
         plan.generated_columns = bound.list_generated_columns(statement);
         if let syntax::Statement::Insert { target, conflict: Some(clause), .. } = statement {
             let (clause, rules) = ((target, &**clause), definition.access_rules);

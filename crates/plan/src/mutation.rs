@@ -48,6 +48,9 @@ pub struct Statement {
     /// `None` for exactly one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub row_count: Option<RowCount>,
+    /// `row_count` comes from an annotation. Only the deployment that has compiled the plan knows this.
+    #[serde(skip)]
+    pub is_row_count_declared: bool,
     /// Present unless the statement changes the row with its key or is rejected. A device then
     /// predicts it for the rows that it can show to meet these conditions, which read only the target.
     #[serde(default, skip_serializing_if = "Option::is_none")]

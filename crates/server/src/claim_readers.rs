@@ -106,10 +106,12 @@ impl ClaimReaderCache {
         {
             return Ok(Some(readers.clone()));
         }
-        let sql = "SELECT lower(all_code), lower(writing_code) FROM muster.find_claim_readers($1)";
+        let sql = "SELECT all_code, writing_code FROM muster.find_claim_readers($1)";
         let rows = control.query(sql, &[(&i64::from_be_bytes(id.0), Type::INT8)]).await?;
-        let Some(all_code) = rows[0].get(0) else { return Ok(None) };
-        let readers = Arc::new(ClaimReaders { all_code, writing_code: rows[0].get(1) });
+        let texts =
+            [0, 1].map(|index| rows[0].get::<_, Option<&str>>(index).map(str::to_lowercase));
+        let [Some(all_code), Some(writing_code)] = texts else { return Ok(None) };
+        let readers = Arc::new(ClaimReaders { all_code, writing_code });
         cache.insert(id, (Instant::now(), readers.clone()));
         Ok(Some(readers))
     }

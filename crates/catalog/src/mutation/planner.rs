@@ -82,6 +82,7 @@ impl BoundStatement<'_> {
             generated_columns: Vec::new(),
             indirect_relations: None,
             row_count,
+            is_row_count_declared: false,
             filter: None,
             conflict: None,
         };

@@ -2,7 +2,9 @@
 -- function is only text, so this follows every word that is the name of a function or a table.
 
 CREATE OR REPLACE FUNCTION muster.list_words(code text) RETURNS SETOF name LANGUAGE sql IMMUTABLE BEGIN ATOMIC
-    SELECT lower(match[1])::name FROM regexp_matches(code, '[\w$]+', 'g') AS match
+    -- PostgreSQL takes every non-ASCII character for a letter, and folds the case of none.
+    SELECT lower(match[1] COLLATE "C")::name FROM regexp_matches(code COLLATE "C", '(?:[\w$]|[^[:ascii:]])+', 'g') AS match
+    UNION SELECT replace(part, E'\x01', '"')::name FROM string_to_table(replace(code, '""', E'\x01'), '"') AS part
     UNION SELECT part::name FROM string_to_table(code, '"') AS part;
 END;
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_catalog::{Schema, load_schema, require_guarded_rows};
+use muster_catalog::{load_schema, require_guarded_rows};
 use muster_plan::{Catalog, DefinitionId, MutationPlan, RowCount, Statement, quote_literal};
 use tokio_postgres::Client;
 
@@ -28,7 +28,7 @@ pub(crate) async fn create_push_upgrade_sql(
         if !current_ids.contains(&plan.id.0[..]) {
             require_guarded_rows(&schema, &mut plan);
         }
-        plans_sql += &create_guarded_plan_sql(&schema, deployed, plan, next_catalog);
+        plans_sql += &create_guarded_plan_sql(deployed, plan, next_catalog);
     }
     plans_sql += &create_captures_sql(&load_captures(client, &schema).await?);
     Ok(format!(
@@ -51,7 +51,6 @@ pub(crate) async fn create_row_count_sql(
         jsonb_array_elements(statements) WITH ORDINALITY AS own (statement, number)
         WHERE statement ->> 'row_count' = 'AtLeastOne'";
     let rows = client.query_typed(sql, &[]).await?;
-    let schema = load_schema(client).await?;
     let required =
         BTreeSet::<(i64, i64)>::from_iter(rows.iter().map(|row| (row.get(0), row.get(1))));
     let mut plans_sql = String::new();
@@ -63,7 +62,7 @@ pub(crate) async fn create_row_count_sql(
             }
         }
         if plan != *deployed {
-            plans_sql += &create_guarded_plan_sql(&schema, deployed, plan, Some(next_catalog));
+            plans_sql += &create_guarded_plan_sql(deployed, plan, Some(next_catalog));
         }
     }
     Ok(plans_sql)
@@ -72,7 +71,6 @@ pub(crate) async fn create_row_count_sql(
 /// `plan` is `deployed` with a required row for each unrecognized guard. A catalog does not show whether
 /// such a statement had "-- rows: any", so without `next_catalog` a write that finds no row waits.
 fn create_guarded_plan_sql(
-    schema: &Schema,
     deployed: &MutationPlan,
     mut plan: MutationPlan,
     next_catalog: Option<&Catalog>,
@@ -86,7 +84,7 @@ fn create_guarded_plan_sql(
             continue;
         }
         // "-- rows: any" also counts for the earlier versions of its mutation, which nobody can annotate.
-        if next.is_some_and(|own| allows_any_row_count(schema, own, statement)) {
+        if next.is_some_and(|own| allows_any_row_count(own, statement)) {
             statement.row_count = earlier.row_count;
         } else if next_catalog.is_none() {
             undecided_numbers.push(number);
@@ -114,19 +112,19 @@ async fn load_plans(client: &Client) -> Result<BTreeMap<DefinitionId, MutationPl
 
 /// Whether the counterparts of `earlier` in `plan` have "-- rows: any". They are the statements with
 /// its text, or else those with its action and table.
-fn allows_any_row_count(schema: &Schema, plan: &MutationPlan, earlier: &Statement) -> bool {
+fn allows_any_row_count(plan: &MutationPlan, earlier: &Statement) -> bool {
     let get_target =
         |own: &Statement| (own.action, own.get_table().map(|table| table.name.clone()));
-    // A statement without a guard has `RowCount::Any` by default.
-    let mut guarded = plan.clone();
-    require_guarded_rows(schema, &mut guarded);
-    let pairs = || plan.statements.iter().zip(&guarded.statements);
-    let mut counterparts = Vec::from_iter(pairs().filter(|(own, _)| own.sql == earlier.sql));
+    let mut counterparts =
+        Vec::from_iter(plan.statements.iter().filter(|own| own.sql == earlier.sql));
     if counterparts.is_empty() {
-        counterparts.extend(pairs().filter(|(own, _)| get_target(own) == get_target(earlier)));
+        counterparts
+            .extend(plan.statements.iter().filter(|own| get_target(own) == get_target(earlier)));
     }
     !counterparts.is_empty()
-        && counterparts.iter().all(|(own, guarded)| own.row_count != guarded.row_count)
+        && counterparts
+            .iter()
+            .all(|own| own.is_row_count_declared && own.row_count == Some(RowCount::Any))
 }
 
 /// The ids of the definitions that a release after 5416902 has compiled.
