@@ -5,8 +5,7 @@
 CREATE OR REPLACE FUNCTION muster.list_named_relations(code text, kinds "char"[]) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    words name[] := ARRAY(SELECT lower(match[1]) FROM regexp_matches(code, '[\w$]+', 'g') AS match
-                          UNION SELECT string_to_table(code, '"'));
+    words name[] := ARRAY(SELECT muster.list_words(code));
 BEGIN
     RETURN ARRAY(
         SELECT DISTINCT coalesce(pg_partition_root(oid)::oid, oid) FROM pg_class
@@ -64,7 +63,7 @@ BEGIN
             SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) COLLATE "C" FROM bodies, pg_proc
             WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND proname = ANY (ARRAY(
                 SELECT coalesce(names[1], lower(names[2]))::name
-                FROM regexp_matches(body, '"([^"]+)"\s*\(|([\w$]+)\s*\(', 'g') AS names)))
+                FROM regexp_matches(body, '"([^"]+)"\s*\(|((?:[\w$]|[^[:ascii:]])+)\s*\(', 'g') AS names)))
         SELECT string_agg(body, E'\n') FROM bodies);
 END $$;
 
