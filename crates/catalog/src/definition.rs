@@ -87,8 +87,9 @@ impl ParsedDefinition {
     }
 
     pub fn get_access(&self) -> Access<'_> {
-        let is_claim = |&index: &usize| get_claim_name(&self.parameter_names[index]).is_some();
-        let claims = (0..self.parameter_names.len()).filter(is_claim).collect();
+        let names = self.parameter_names.iter().enumerate();
+        let claims =
+            names.filter_map(|(index, own)| Some((index, get_claim_name(own)?.into()))).collect();
         Access {
             annotations: &self.annotations,
             claims,

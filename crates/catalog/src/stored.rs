@@ -202,8 +202,8 @@ fn check_query<'a>(
     rules: AccessRules,
     references: &mut References<'a>,
 ) -> Result<Restriction> {
-    let claims: Vec<_> =
-        (0..plan.parameters.len()).filter(|&index| plan.parameters[index].is_claim).collect();
+    let claims = plan.parameters.iter().enumerate().filter(|(_, own)| own.is_claim);
+    let claims = Vec::from_iter(claims.map(|(index, own)| (index, own.name.to_string())));
     annotations.is_public = claims.is_empty();
     let statement = restore_statement(schema, plan)
         .ok_or_else(|| Problem::new(1, "a table or column that it reads does not exist", ""))?;

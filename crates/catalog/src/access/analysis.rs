@@ -5,6 +5,7 @@
 //! does an equality that can fail.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use muster_plan::{ColumnRef, CompareOperator, Expr, Function, Type};
 
@@ -12,7 +13,7 @@ use super::composite_keys::{covers_composite_key, is_whole_link};
 use super::injectivity::{find_injective_parameter, has_inexact_equality};
 use super::keys::are_unrelated;
 use super::references::{References, TableColumn};
-use super::shared_keys::{can_coincide, find_type_column, is_shared_by_tenants};
+use super::shared_keys::{can_coincide, find_type_column, is_shared_by_tenants, names_one_kind};
 use crate::binder::{Block, Relation};
 use crate::expr_tree::contains_unknown;
 use crate::schema::Schema;
@@ -101,6 +102,7 @@ pub(super) struct Facts<'a> {
     pub parameters: BTreeMap<usize, Origin<'a>>,
     /// The indexes of the parameters that come from the token.
     pub claims: Vec<usize>,
+    pub claim_names: Rc<[String]>,
     pub relations: BTreeSet<usize>,
     /// A condition such as `:auth_role = 'dispatcher'` grants every row to the tokens that meet it.
     pub has_role: bool,
@@ -110,8 +112,8 @@ pub(super) struct Facts<'a> {
     pub claim_columns: BTreeSet<ColumnRef>,
     /// The columns that equal a claim in any branch of an OR, or in another statement.
     pub owner_columns: Vec<TableColumn<'a>>,
-    /// The columns that equal a constant or another column.
-    pub fixed_columns: BTreeSet<ColumnRef>,
+    /// The columns that equal a value without an argument, each with that value.
+    pub fixed_columns: Vec<(ColumnRef, Expr)>,
     /// `(column, row, column of that row)`: an equality that is only a part of a composite key.
     pub partial_links: BTreeSet<(ColumnRef, RowSource, usize)>,
     /// The statement of a mutation whose relations these are.
@@ -375,9 +377,10 @@ impl<'a> Analysis<'_, 'a> {
         for (from, to) in [(left, right), (right, left)] {
             if let Some(Term::Column(column)) = get_term(to)
                 && is_equality
-                && !from.contains(|own| matches!(own, Expr::Parameter(_)))
+                && !from.contains(|own| matches!(own, Expr::Parameter(_)) && !is_claim(own, facts))
+                && !facts.fixed_columns.iter().any(|own| own.0 == column)
             {
-                facts.fixed_columns.insert(column);
+                facts.fixed_columns.push((column, from.clone()));
             }
             let Some(origin) = self.statement.find_origin(from, facts) else { continue };
             match get_term(to) {
@@ -402,6 +405,12 @@ impl<'a> Analysis<'_, 'a> {
     fn restrict_column(&mut self, origin: Origin<'a>, column: ColumnRef, facts: &mut Facts<'a>) {
         let own = self.statement.get_table_column(column);
         match origin {
+            Origin::Claim
+                if self.statement.lacks_type(column, own, facts)
+                    && !names_one_kind(self.statement.schema, own, &facts.claim_names) =>
+            {
+                return;
+            }
             Origin::Claim => {
                 self.references.add_claim_column(own);
                 facts.add_owner_column(own);
@@ -507,7 +516,8 @@ impl<'a> Statement<'a> {
     /// open which table it refers to.
     fn lacks_type(&self, column: ColumnRef, other: TableColumn<'a>, facts: &Facts) -> bool {
         self.find_required_type(self.get_table_column(column), other, facts).is_some_and(|own| {
-            !facts.fixed_columns.contains(&ColumnRef { column: own.index, ..column })
+            let kind = ColumnRef { column: own.index, ..column };
+            !facts.fixed_columns.iter().any(|own| own.0 == kind)
         })
     }
 

@@ -27,8 +27,8 @@ use crate::source::StatementText;
 /// What the check needs to know about a definition beside its statements.
 pub(crate) struct Access<'d> {
     pub annotations: &'d Annotations,
-    /// The indexes of the parameters that are claims.
-    pub claims: Vec<usize>,
+    /// The index and name of each parameter that is a claim.
+    pub claims: Vec<(usize, String)>,
     pub is_under_role: bool,
     /// The tables whose compiled policies read a claim, and so decide which rows a token gets.
     pub policy_tables: &'d [muster_plan::QualifiedName],
@@ -58,10 +58,11 @@ pub(crate) struct AccessRules {
 
 impl Access<'_> {
     fn create_facts<'a>(&self) -> Facts<'a> {
-        let parameters = self.claims.iter().map(|&index| (index, Origin::Claim)).collect();
+        let (claims, names): (Vec<_>, Vec<_>) = self.claims.iter().cloned().unzip();
         Facts {
-            parameters,
-            claims: self.claims.clone(),
+            parameters: claims.iter().map(|&index| (index, Origin::Claim)).collect(),
+            claims,
+            claim_names: names.into(),
             is_lenient: self.rules.is_lenient,
             ..Facts::default()
         }

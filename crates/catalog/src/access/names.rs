@@ -30,3 +30,8 @@ pub(super) fn has_user_name(column: TableColumn) -> bool {
 pub(super) fn has_label_name(column: TableColumn) -> bool {
     is_listed(LABEL_NAMES, &column.get_schema().name.to_lowercase())
 }
+
+/// Whether `name` contains the column's name, without its last word `id`.
+pub(super) fn is_named_in(column: TableColumn, name: &str) -> bool {
+    name.to_lowercase().replace('_', "").contains(&list_words(column).concat())
+}

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use muster_plan::Type;
 
 use super::keys::{is_row_key, list_ancestors};
-use super::names::{has_tenant_name, has_user_name};
+use super::names::{has_tenant_name, has_user_name, is_named_in};
 use super::references::TableColumn;
 use crate::schema::{Schema, TableSchema};
 
@@ -33,6 +33,22 @@ pub(super) fn can_coincide<'a>(
     // A text `device_id` beside `device_type` refers to `devices`, if that table exists.
     types.iter().flatten().any(|own| own.is_integer())
         || (!types.contains(&Some(&Type::Uuid)) && list_ancestors(schema, reference).len() == 1)
+}
+
+/// Whether the name of `reference` says what it identifies, so that the type beside it is only an
+/// attribute, as `device_type` is beside a `device_id` that equals `:auth_device_id`.
+pub(super) fn names_one_kind<'a>(
+    schema: &'a Schema,
+    reference: TableColumn<'a>,
+    claim_names: &[String],
+) -> bool {
+    list_ancestors(schema, reference).len() > 1
+        || has_tenant_name(reference)
+        || claim_names
+            .iter()
+            .map(String::as_str)
+            .chain(["user"])
+            .any(|own| is_named_in(reference, own))
 }
 
 /// Whether an equality of `from`, in a restricted row, and `to` can lead to another tenant's rows.
@@ -94,8 +110,12 @@ fn is_shared_by_owners<'a>(
     {
         return false;
     }
-    // A row does not belong to the tenant of its author, or of an optional parent.
-    reaches_owner(to.table, |own| !own.get_schema().is_nullable && !has_user_name(own))
+    // A row belongs to the tenant of its author or of an optional parent, but not to their depot.
+    let is_followed: fn(TableColumn) -> bool = match has_tenant_name(owner) {
+        true => |_| true,
+        false => |own| !own.get_schema().is_nullable && !has_user_name(own),
+    };
+    reaches_owner(to.table, is_followed)
         && !keys.into_iter().any(|own| reaches_owner(own.table, |_| true))
 }
 

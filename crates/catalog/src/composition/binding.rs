@@ -155,7 +155,7 @@ impl<'a> Composer<'_, 'a> {
             binder.bind(node).map_err(|problem| Problem { fix: DEVICE_FIX.into(), ..problem })?;
         let claims = self.definition.get_access().claims;
         let needs_server = typed.expr.contains(|expr| match expr {
-            Expr::Parameter(index) => claims.contains(index),
+            Expr::Parameter(index) => claims.iter().any(|own| &own.0 == index),
             // A new label changes an enum's order, and only parts follow that.
             Expr::Compare { comparison, .. }
                 if matches!(comparison.operand_type, Type::Enum(_)) =>

@@ -44,6 +44,8 @@ const SCHEMA: &str = "
     CREATE TABLE logins (id int PRIMARY KEY, subject text UNIQUE);
     CREATE TABLE seats (id int PRIMARY KEY, tenant_id int, login_id int REFERENCES logins);
     CREATE TABLE profiles (id int PRIMARY KEY, tenant_id int NOT NULL, login_id int UNIQUE REFERENCES logins);
+    CREATE TABLE readings (id int PRIMARY KEY, device_id int, device_type text);
+    CREATE TABLE expenses (id int PRIMARY KEY, user_id int NOT NULL REFERENCES users, kind_id int REFERENCES kinds);
     CREATE FUNCTION touch(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1';
     CREATE FUNCTION negate(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT -$1';
     CREATE FUNCTION touch(int) RETURNS int LANGUAGE sql AS 'SELECT 1'";
@@ -194,9 +196,23 @@ const UNSAFE: &[(&str, &str)] = &[
         "SELECT id FROM deliveries WHERE purchase_order_id IN (SELECT purchase_order_id FROM purchases WHERE user_id = :auth_user)",
         "deliveries",
     ),
+    ("SELECT id FROM comments WHERE subject_id = :auth_user", "comments"),
+    ("DELETE FROM comments WHERE subject_id = :auth_user AND subject_type = :x", "comments"),
+    (
+        "SELECT id FROM comments WHERE (subject_type = 'Project' OR subject_type = 'Team') AND subject_id IN (SELECT id FROM projects WHERE tenant_id = :auth_tenant)",
+        "comments",
+    ),
+    (
+        "SELECT id FROM expenses WHERE kind_id IN (SELECT kind_id FROM assets WHERE tenant_id = :auth_tenant)",
+        "expenses",
+    ),
 ];
 
 const SAFE: &[&str] = &[
+    "SELECT id FROM readings WHERE device_id = :auth_device AND device_type = :x",
+    "SELECT id FROM attachments WHERE record_id = :auth_sub::int",
+    "SELECT id FROM comments WHERE subject_id = :auth_user AND subject_type = :auth_kind",
+    "SELECT id FROM comments WHERE subject_id = :auth_user AND subject_type = 'User' OR subject_id = :auth_group AND subject_type = 'Group'",
     "SELECT l.body FROM lines l JOIN invoices i ON i.id = l.invoice_id AND i.tenant_id = l.tenant_id WHERE i.user_id = :auth_user",
     "SELECT i.id FROM invoices i JOIN users u ON u.tenant_id = i.tenant_id WHERE u.id = :auth_user",
     "SELECT i.id FROM imports i JOIN users u ON u.tenant_id = i.tenant_id WHERE u.id = :auth_user",

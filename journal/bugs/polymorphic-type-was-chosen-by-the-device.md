@@ -1,0 +1,16 @@
+# A device chose the type of a polymorphic reference
+
+Found by the independent test of the operator's tools, by a model.
+
+**How it showed.** With `subject_id = :auth_user_id AND subject_type = :kind`, user 7 read the comments on team 7. So
+did a join under `subject_type = 'Job' OR subject_type = 'Team'`.
+
+**Cause.** A claim restricted such a column whatever its type was, and an `OR` kept the fact that the type equals some
+constant.
+
+**Fix.** The fact includes the constant. A claim needs the type too, unless the column's name says what it identifies,
+as in `device_id = :auth_device_id`.
+
+**Cost.** None at run time. A deployed definition that omits the type is suspended until it is corrected or annotated.
+
+**Tests.** `polymorphic_type_alternatives_restrict.py`; `access_proofs.rs`.
