@@ -24,6 +24,8 @@ pub(crate) struct Members {
     /// Built on first use, so a query that no mutation reads has none.
     indexes: RefCell<Vec<Index>>,
     pub is_exhaustive: bool,
+    /// The last entry of the window, if this membership stands in for another and has no entries.
+    pub window_end: Option<Arc<Row>>,
     /// Only the entries of the root rows that the log writes are loaded.
     pub is_partial: bool,
     /// Other roots that were looked up at `progress`, so that a missing entry is no member.
@@ -86,6 +88,7 @@ impl Members {
             free_slots: Vec::new(),
             indexes: RefCell::default(),
             is_exhaustive,
+            window_end: None,
             is_partial: false,
             loaded_roots: Default::default(),
             change_count: 0,
@@ -109,6 +112,7 @@ impl Members {
             || self
                 .iter_rows()
                 .next_back()
+                .or(self.window_end.as_ref())
                 .is_some_and(|boundary| sort_key <= boundary.get_sort_key())
     }
 

@@ -123,6 +123,9 @@ impl Overlay {
         // The caller has shown these rows from its store.
         registered.display.iter_mut().for_each(|display| display.assume_members_shown(&changes));
         registered.advance(&self.log, changes, is_exhaustive, progress);
+        let table = registered.query.sources[0].table.id;
+        let displays = self.queries.values_mut().filter_map(|query| query.display.as_mut());
+        displays.for_each(|display| display.record_loaded_entries(table));
         Ok(())
     }
 

@@ -45,9 +45,8 @@ impl Overlay {
             read_result(self);
         }
         self.log.visible_id = None;
-        if next.id < last_id || next.decided_id < self.log.get_last_rejected_id() {
-            self.queries.get_mut(&id)?.display.as_mut()?.invalidate();
-        }
+        // A replayed result also has refusals that the device's current data would not repeat.
+        self.queries.get_mut(&id)?.display.as_mut()?.invalidate();
         Some(())
     }
 }

@@ -17,7 +17,7 @@ use crate::mutation::LoggedMutation;
 use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
 use crate::row_state::{Phase, RowState};
-use crate::tables::{Key, RowId};
+use crate::tables::{Key, RowId, TableId};
 use crate::{Progress, Row};
 
 /// The base rows that a change may affect, each with its state before the change. The state is
@@ -49,6 +49,13 @@ impl Display {
     /// Makes the next result decide every root again.
     pub fn invalidate(&mut self) {
         self.changes.is_total = true;
+    }
+
+    /// A large set's entry of `table` can have the link from a written row with a hashed key to a root.
+    pub fn record_loaded_entries(&mut self, table: TableId) {
+        let is_read =
+            self.query.unhashed.iter().any(|own| own.sources.len() > 1 && own.reads_table(table));
+        self.changes.is_total |= self.has_hashed_write && is_read;
     }
 
     pub fn record_rollbacks(&mut self, rollbacks: &Arc<Rollbacks>) {

@@ -129,15 +129,23 @@ impl<'a> Decider<'a> {
                 (entry.is_undecided, entry.depends_on_evidence) = (true, true);
             }
             None if !evaluator.inputs.written_rows.is_empty() => {
-                self.decide_non_member(key, estimate, &mut evaluator, &mut entry)
+                self.decide_non_member(key, estimate, &mut evaluator, &mut entry);
+                // The store would have this admission if the replayed result had made it.
+                if entry.history.is_some()
+                    && previous.entry.is_none()
+                    && self.is_stored_result_replayed(previous)
+                {
+                    (entry.row, entry.history, entry.is_undecided) = (None, None, true);
+                }
             }
             None => {}
         }
         entry.is_undecided |= entry.row.is_some() && evaluator.inputs.has_prediction;
         let estimated_row = entry.row.clone();
         // Any other admission, and any refusal, would have left a history in the store.
-        let resumed_row = estimated_row.clone().filter(|_| {
+        let resumed_row = estimated_row.clone().filter(|row| {
             self.is_resumed
+                && (member.is_some() || !self.may_have_been_cut(row))
                 && (!is_disputed
                     || member.is_some() && self.was_shown_with_rejected_writes(&evaluator))
                 && !self.has_hashed_removal
@@ -250,6 +258,17 @@ impl<'a> Decider<'a> {
         is_needed.then_some(entry)
     }
 
+    /// Whether `row` follows the members within the LIMIT, of which a rejection may have removed one since.
+    fn may_have_been_cut(&self, row: &Row) -> bool {
+        let QueryRows { query, members, log, range, .. } = self.rows;
+        let last_member = query
+            .plan
+            .limit
+            .and_then(|limit| members.iter_rows().nth((limit as usize).checked_sub(1)?));
+        log.get_last_rejected_id() > range.watermark
+            && last_member.is_some_and(|last| last.get_sort_key() < row.get_sort_key())
+    }
+
     /// Returns the row that the query showed for a root with an undecided write, if the writes that
     /// were rejected since neither admitted nor removed it.
     fn resume_written_row(
@@ -303,6 +322,10 @@ impl<'a> Decider<'a> {
                 && (!is_tested
                     || query.test_filter(*source, |column| image.get_value(column)) == Truth::True)
         })
+    }
+
+    fn is_stored_result_replayed(&self, previous: &Previous) -> bool {
+        self.rows.log.visible_id.is_some_and(|id| id <= previous.recent.shown_id)
     }
 
     /// Whether the store says that the result which is being replayed did not have the root.

@@ -220,7 +220,12 @@ impl Display {
         let snapshots = Snapshot::group_by_position(&rows, environment.memberships);
         let unhashed_members = (self.query.unhashed.clone())
             .filter(|_| self.query.is_written(rows.log, rows.range.watermark))
-            .map(|query| Members::new(query, Vec::new(), members.is_exhaustive, members.progress));
+            .map(|query| {
+                let mut unhashed =
+                    Members::new(query, Vec::new(), members.is_exhaustive, members.progress);
+                unhashed.window_end = members.iter_rows().next_back().cloned();
+                unhashed
+            });
         let unhashed_rows =
             unhashed_members.as_ref().map(|own| QueryRows::new(own, rows.log, rows.memberships));
         let unhashed_snapshots =

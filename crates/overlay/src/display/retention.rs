@@ -11,9 +11,13 @@ use crate::Row;
 use crate::compiled::CompiledQuery;
 use crate::entry::EntryPath;
 use crate::evaluator::Evaluator;
+use crate::implication::is_implied;
 use crate::members::Members;
+use crate::members::get_root_key;
 use crate::mutation::LoggedMutation;
-use crate::proof::{Prover, RecentChanges, Standard, find_newest_proven_truth, find_newest_truth};
+use crate::proof::{
+    Outcome, Prover, RecentChanges, Standard, find_newest_proven_truth, find_newest_truth,
+};
 use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
 use crate::tables::{Key, Presence, RowId};
@@ -153,6 +157,7 @@ impl<'a> Decider<'a> {
         }
         let is_disproved = outcome.after == Truth::NotTrue && outcome.is_recent
             || newer_truth == Truth::NotTrue && !is_undecided
+            || self.is_removed_by_new_write(key, previous, entry)
             || outcome.after == Truth::Unknown && self.is_removed_by_set(key, previous, retention);
         let may_match = outcome.after != Truth::NotTrue;
         let mut is_order_changed =
@@ -198,12 +203,54 @@ impl<'a> Decider<'a> {
             // A row that leaves from inside the window has itself changed, as a reassigned one has.
             let may_be_pushed_out = !members.is_inside_window(shown.get_sort_key())
                 || !is_position_known(&rows.query.plan, shown);
-            let is_kept = outcome.after == Truth::True || may_match && may_be_pushed_out;
+            let is_kept = outcome.after == Truth::True
+                || may_match
+                    && (may_be_pushed_out
+                        || newer_truth == Truth::True
+                        || !members.is_exhaustive && self.is_only_row_beyond_window(key));
             (is_kept && !members.is_exhaustive).then_some(Reason::Window)
         };
         entry.is_disproved = reason.is_some() && !may_match;
         entry.watched_rows.extend([proof_rows, prover.take_visited_rows(), later_rows].concat());
         reason
+    }
+
+    /// Whether a write since the last result is proven to take the root out. Unlike a checkpoint, it does
+    /// so although a partner is written, unless the root already stays for such a write.
+    fn is_removed_by_new_write(
+        &self,
+        key: &Key,
+        previous: &Previous,
+        entry: &PendingEntry,
+    ) -> bool {
+        let ordinal = self.rows.members.progress.ordinal;
+        if previous.recent.shown_id >= self.rows.log.get_last_id() || previous.ordinal != ordinal {
+            return false;
+        }
+        let recent = RecentChanges { rollbacks: &Rollbacks::default(), ..previous.recent };
+        let test_root =
+            |snapshot| Prover::without_assumptions(snapshot).with_recent(recent).test_root(key);
+        let is_removal = |outcome: Outcome| outcome.after == Truth::NotTrue && outcome.is_recent;
+        // A disputed row is shown on newer data, so that data also decides what a write does to it.
+        let newer = (self.retention_snapshots.iter())
+            .take_while(|own| entry.is_disputed && own.progress.ordinal > ordinal);
+        newer.map(test_root).find(|own| own.after != Truth::Unknown).is_some_and(is_removal)
+            || previous.entry.is_some_and(|own| own.history.is_none())
+                && is_removal(test_root(self.get_retention_snapshot()))
+    }
+
+    /// Whether some row matches beyond the window, and a list with every possible root has no other candidate.
+    fn is_only_row_beyond_window(&self, key: &Key) -> bool {
+        let (query, members) = (self.rows.query, self.rows.members);
+        let snapshot = self.get_current_snapshot().without_writes();
+        snapshot.get_memberships().iter().any(|list| {
+let has_every_root = list.is_exhaustive && !list.is_partial
+&& matches!(&list.query.sources[..], [root] if root.table.id == query.sources[0].table.id && root.residual_reads.is_empty())
+&& (0..list.query.sources[0].filter_reads.len()).all(|index| is_implied((query, 0), (&list.query, 0), index));
+let candidates = list.iter_rows().map(|row| get_root_key(&list.query, row)).filter(|own| {
+members.get_row(own).is_none() && Prover::without_assumptions(&snapshot).test_root(own).after != Truth::NotTrue });
+has_every_root && list.get_row(key).is_some() && candidates.eq([key.clone()])
+})
     }
 
     /// Whether a recent write takes a member out, by the values that a large set has for its partners.

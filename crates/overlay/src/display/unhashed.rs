@@ -36,7 +36,20 @@ impl<'a> Decider<'a> {
             if member.is_none() && is_affected {
                 let unshown = Previous { row: None, member: None, ..*previous };
                 match decider.decide_keyed_root(key, &unshown) {
-                    Some(admitted) if admitted.row.is_some() => return Some(admitted),
+                    Some(admitted) if admitted.row.is_some() => {
+                        // The store would have this row, so the closed query has shown the other one.
+                        let is_unstored = self.is_resumed
+                            && previous.entry.is_none()
+                            && admitted.is_undecided
+                            && admitted.history.is_some();
+                        let keyed =
+                            is_unstored.then(|| self.decide_keyed_root(key, previous)).flatten();
+                        return Some(
+                            keyed
+                                .filter(|own| own.row.is_some() && own.history.is_none())
+                                .unwrap_or(admitted),
+                        );
+                    }
                     // Without the stored refusal, a restart would take the row for a shown one.
                     Some(PendingEntry { history: Some(refusal), .. }) => {
                         let mut entry = self.decide_keyed_root(key, previous).unwrap_or_default();

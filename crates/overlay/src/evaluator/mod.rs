@@ -298,7 +298,7 @@ impl<'a> Evaluator<'a> {
 
     /// `is_fact` says that the membership confirms the conjuncts in the phase before.
     fn test_conjuncts(&mut self, conjuncts: &[Expr], reads: &[Reads], is_fact: bool) -> Verdict {
-        let mut verdict = Verdict::TRUE;
+        let (mut verdict, had_prediction) = (Verdict::TRUE, self.inputs.has_prediction);
         for (conjunct, reads) in conjuncts.iter().zip(reads) {
             let is_changed = self.is_changed(reads);
             let test = |phase| {
@@ -323,6 +323,10 @@ impl<'a> Evaluator<'a> {
                     rests_on_prediction(conjunct, &scope, &|column| scope.is_predicted(column));
             }
             verdict = verdict.and(Verdict::new(before, after, is_changed));
+        }
+        // A row that fails another conjunct does so whatever the prediction is.
+        if verdict.after == Truth::NotTrue && reads.iter().all(|own| own.subqueries.is_empty()) {
+            self.inputs.has_prediction = had_prediction;
         }
         verdict
     }

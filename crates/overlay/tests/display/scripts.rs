@@ -38,6 +38,7 @@ test_scripts! {
     list_without_spare_rows_awaits_confirmation,
     lookup_during_a_write_to_a_hashed_table_admits_no_row_later,
     member_behind_a_rejection_stays_when_its_evidence_is_gone,
+    member_follows_a_hashed_partner_once_a_set_shows_its_link,
     member_that_a_sibling_proves_stays_against_an_outdated_set,
     member_with_the_same_partner_proves_a_disjunction,
     moved_row_stays_when_a_write_to_its_new_witness_is_rejected,
@@ -58,11 +59,16 @@ test_scripts! {
     rejected_write_admits_no_row_to_a_lagging_list,
     rejected_write_to_the_partner_of_a_left_join_removes_no_row,
     rejection_admits_no_row_to_the_result_that_a_reopened_query_continues,
+    reopened_query_continues_from_no_admission_that_it_did_not_store,
     reopened_query_continues_from_no_result_that_it_never_showed,
     reopened_query_continues_from_no_row_that_it_had_refused,
     reopened_query_continues_without_the_lookups_of_later_writes,
+    reopened_query_drops_a_refusal_as_a_restart_does,
     reopened_query_keeps_a_refusal_from_before_its_last_write,
     reopened_query_keeps_a_written_row_behind_two_rejections,
+    reopened_window_retains_no_row_that_its_limit_had_cut,
+    reopening_finds_no_further_value_of_a_second_join,
+    restart_adds_no_pending_row_beyond_the_limit,
     restart_admits_no_row_that_was_written_before_the_first_sync,
     restart_admits_no_row_through_a_write_with_an_unknown_link,
     restart_does_not_skip_the_absence_of_an_updated_row,
@@ -76,11 +82,13 @@ test_scripts! {
     retained_row_keeps_the_link_that_another_list_has_shown,
     retained_row_stays_when_the_list_that_linked_its_write_advances,
     rollback_that_relaxes_a_comparison_removes_no_row,
+    row_beyond_the_window_stays_when_a_newer_list_moves_it_inside,
     row_leaves_although_a_nested_write_can_only_exclude_it,
     row_leaves_although_a_partner_is_inserted,
     row_leaves_although_an_unlinked_partner_is_deleted,
     row_leaves_although_an_unread_column_of_a_partner_is_written,
     row_leaves_when_a_move_links_it_to_a_written_row_that_fails,
+    row_stays_if_no_other_can_follow_the_window,
     row_stays_when_a_copy_is_rejected_and_a_witness_remains,
     row_stays_when_a_later_write_replaces_a_rejected_value,
     row_stays_when_a_rejection_takes_its_only_image,
@@ -90,6 +98,7 @@ test_scripts! {
     row_stays_when_its_move_is_rejected_and_its_old_partner_is_written,
     row_that_a_sibling_proves_is_decided_again_when_it_leaves,
     row_that_moves_into_the_limit_has_its_position_proven_again,
+    row_that_moves_into_the_window_has_the_values_of_a_hashed_partner,
     row_with_a_hashed_witness_leaves_when_other_lists_disprove_it,
     row_with_an_accepted_write_stays_when_a_rejection_takes_its_image,
     row_with_an_unproven_position_brings_no_spare_row_in,
@@ -107,6 +116,8 @@ test_scripts! {
     values_that_another_list_allows_prove_a_comparison,
     write_outside_the_predicate_admits_no_row_at_a_restart,
     write_reaches_a_copy_through_the_new_link_of_its_origin,
+    write_removes_a_disputed_row_by_the_newer_data,
+    write_removes_a_pending_insert_although_its_witness_is_written,
     write_that_only_a_left_join_reads_admits_no_row_at_a_restart,
     write_to_a_hashed_table_brings_a_removed_member_back,
     written_row_behind_a_rejection_stays_when_its_evidence_is_gone,
@@ -116,16 +127,8 @@ test_scripts! {
 
 // These show open bugs: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
 test_scripts! {
-    #[should_panic(expected = "rule: Flicker")]
-    row_stays_if_no_other_can_follow_the_window,
     #[should_panic(expected = "rule: Retention")]
     row_that_an_accepted_write_removes_leaves_although_another_witness_is_written,
-    #[should_panic(expected = "rule: Restart")]
-    reopening_finds_no_further_value_of_a_second_join,
-    #[should_panic(expected = "rule: Restart")]
-    restart_adds_no_pending_row_beyond_the_limit,
-    #[should_panic(expected = "rule: Restart")]
-    member_follows_a_hashed_partner_once_a_set_shows_its_link,
     #[should_panic(expected = "rule: Count")]
     count_with_hashed_keys_retains_the_same_undecided_rows_as_its_list,
 }
