@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A pending insert shows the default that a column had at the deployment, and does not mark it as predicted.
+"""A pending insert marks the default that a column had at the deployment as predicted.
 
 Control: no migration changes the default.
 """
@@ -25,4 +25,4 @@ def check(cluster, has_trigger):
                     f"the old default was shown as known: {pending['rows']}")
 
 
-run_reproducer(check, known_failure="the old default was shown as known")
+run_reproducer(check)

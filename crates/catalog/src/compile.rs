@@ -132,6 +132,11 @@ impl<'a> Compiler<'a> {
             if !predictions.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, predictions)).to_string().as_bytes()));
             }
+            let defaults =
+                Vec::from_iter(plan.statements.iter().flat_map(|own| &own.default_assignments));
+            if !defaults.is_empty() {
+                ids.push(hash_bytes(json!((plan.id, defaults)).to_string().as_bytes()));
+            }
             let names = Vec::from_iter(plan.statements.iter().flat_map(|own| {
                 own.generated_columns.iter().chain(own.indirect_relations.iter().flatten())
             }));
@@ -342,6 +347,7 @@ impl<'a> Compiler<'a> {
         let mut identity = mutation.plan.clone();
         for statement in &mut identity.statements {
             statement.predictions.clear();
+            statement.default_assignments.clear();
             statement.generated_columns.clear();
             statement.indirect_relations = None;
         }

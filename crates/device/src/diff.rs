@@ -53,5 +53,5 @@ impl ResultChange {
 fn is_equal(left: &Row, right: &Row) -> bool {
     left.has_pending_writes() == right.has_pending_writes()
         && left.read_values() == right.read_values()
-        && left.get_predicted_columns().eq(right.get_predicted_columns())
+        && left.iter_provisional_columns().eq(right.iter_provisional_columns())
 }

@@ -94,9 +94,9 @@ impl QueryResult {
             && self.columns == other.columns
     }
 
-    /// The names of the columns of `row` whose values are predicted, such as those of `now()`.
+    /// The names of the columns of `row` whose values are predicted: those of `now()` and of defaults, for example.
     pub fn iter_predicted_columns(&self, row: &Row) -> impl Iterator<Item = &Name> {
-        row.get_predicted_columns().map(|index| &self.columns[index].0)
+        row.iter_provisional_columns().map(|index| &self.columns[index].0)
     }
 
     /// The row as an object with one member per column. An unknown value is `null`.

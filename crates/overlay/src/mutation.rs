@@ -162,6 +162,23 @@ impl Write {
         }
     }
 
+    /// The other rows from which the write computes `column`.
+    pub fn list_origins(&self, column: usize) -> Vec<RowId> {
+        let Some(index) = self.find_certain_assignment(column) else { return Vec::new() };
+        let inputs = Reads::new([&self.statement.plan.assignments[index].1]).columns.into_iter();
+        inputs
+            .filter(|own| own.source > 0)
+            .filter_map(|own| Some(self.find_input(own)?.0))
+            .collect()
+    }
+
+    /// Whether the assignment with `index` is a column's default, or reads a column of the target that `has_default`.
+    pub fn rests_on_default(&self, index: usize, has_default: impl Fn(usize) -> bool) -> bool {
+        let BoundStatement { plan, tables, .. } = &*self.statement;
+        plan.default_assignments.contains(&index) || plan.assignments[index].1.contains(|own| {
+matches!(own, Expr::Column(ColumnRef { source: 0, column }) if has_default(tables[0].columns[*column])) })
+    }
+
     /// Evaluates the assignment to `column` on the values that `get_datum` returns for a row and a
     /// column number.
     pub fn evaluate_from_rows(

@@ -15,6 +15,7 @@ use crate::{OverlayError, RowList};
 /// One result row. A row that did not change keeps its `Arc` from one result to the next.
 ///
 /// A confirmed row stays encoded, in a third of the memory, until [`Self::get_values`] is called.
+#[derive(Clone)]
 pub struct Row {
     /// The sort key, which ends with the entry key, and then a confirmed row's entry.
     bytes: Box<[u8]>,
@@ -28,16 +29,23 @@ pub struct Row {
     has_canonical_key: bool,
 }
 
+#[derive(Clone)]
 struct Fields {
     /// The result columns, then the other fields, then a confirmed entry's witness lists.
     values: Box<[Value]>,
     /// The fields whose values rest on a prediction, in ascending order.
     predicted: Box<[usize]>,
+    /// The fields whose values rest on a column's default, in ascending order.
+    defaults: Box<[usize]>,
 }
 
 impl Fields {
     fn new(values: Vec<Value>) -> Box<Self> {
-        Box::new(Self { values: values.into(), predicted: Box::default() })
+        Box::new(Self {
+            values: values.into(),
+            predicted: Box::default(),
+            defaults: Box::default(),
+        })
     }
 }
 
@@ -118,6 +126,24 @@ impl Row {
         self
     }
 
+    pub(crate) fn with_default_fields(mut self, default_fields: Vec<usize>) -> Row {
+        let fields = self.fields.get_mut().expect("a confirmed row has no default fields");
+        fields.defaults = default_fields.into();
+        self
+    }
+
+    pub(crate) fn get_default_fields(&self) -> &[usize] {
+        self.fields.get().map_or(&[], |fields| &fields.defaults)
+    }
+
+    /// The indexes of the output columns that an application gets as predicted: those of
+    /// [`Self::get_predicted_columns`], and those that rest on a column's default. A migration can
+    /// change a default, but unlike a predicted time it decides which rows match, and their order.
+    pub fn iter_provisional_columns(&self) -> impl Iterator<Item = usize> {
+        (0..usize::from(self.column_count))
+            .filter(|own| self.is_predicted(*own) || self.get_default_fields().contains(own))
+    }
+
     pub(crate) fn is_predicted(&self, field: usize) -> bool {
         self.get_predicted_fields().contains(&field)
     }
@@ -177,6 +203,7 @@ impl Row {
             && (self.key_length, self.column_count) == (other.key_length, other.column_count)
             && self.has_pending_writes == other.has_pending_writes
             && self.get_predicted_fields() == other.get_predicted_fields()
+            && self.get_default_fields() == other.get_default_fields()
     }
 
     /// Identifies the row in its result: the encoded primary key, or the group's values.

@@ -23,6 +23,8 @@ struct Cell {
     is_borrowed: bool,
     is_restored: bool,
     written: Option<Datum>,
+    /// `written` rests on the default that a column had at the deployment.
+    has_default: bool,
     /// The last mutation that assigned the column.
     write_id: MutationId,
     /// A correction has replaced a different value, which was from this ordinal.
@@ -36,6 +38,7 @@ impl Cell {
             is_borrowed: false,
             is_restored: false,
             written: None,
+            has_default: false,
             write_id: 0,
             corrected_ordinal: None,
         }
@@ -162,11 +165,12 @@ impl RowState {
         }
         self.is_written = true;
         if self.presence_after != Presence::Absent {
-            for (column, datum) in
-                write.evaluate_assignments(|column| self.get_datum(column, Phase::After))
-            {
+            let data = write.evaluate_assignments(|column| self.get_datum(column, Phase::After));
+            let has_default = |index| write.rests_on_default(index, |own| self.has_default(own));
+            let defaults = Vec::from_iter((0..data.len()).map(has_default));
+            for ((column, datum), has_default) in data.into_iter().zip(defaults) {
                 let cell = self.get_cell_mut(column);
-                (cell.written, cell.write_id) = (Some(datum), id);
+                (cell.written, cell.write_id, cell.has_default) = (Some(datum), id, has_default);
             }
         }
     }
@@ -181,7 +185,7 @@ impl RowState {
             let cell = self.get_cell_mut(column);
             cell.corrected_ordinal =
                 cell.corrected_ordinal.max(datum.contradicts_older(&old).then_some(old.ordinal));
-            cell.written = Some(datum.clone());
+            (cell.written, cell.has_default) = (Some(datum.clone()), false);
         }
     }
 
@@ -226,6 +230,10 @@ impl RowState {
     /// Returns the last mutation that assigned `column`, or 0.
     pub fn get_write_id(&self, column: usize) -> MutationId {
         self.cells.get(column).map_or(0, |cell| cell.write_id)
+    }
+
+    pub fn has_default(&self, column: usize) -> bool {
+        self.cells.get(column).is_some_and(|cell| cell.has_default)
     }
 
     pub fn is_borrowed(&self, column: usize) -> bool {

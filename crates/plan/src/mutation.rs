@@ -37,6 +37,10 @@ pub struct Statement {
     /// The parameter after the mutation's last is the device's clock. The id does not cover them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub predictions: Vec<(usize, Expr)>,
+    /// The indexes of the assignments whose value is the constant or the NULL that the column had as its
+    /// default at the deployment. The id does not cover them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub default_assignments: Vec<usize>,
     /// The generated columns that read an updated one. The id does not cover them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub generated_columns: Vec<Name>,

@@ -79,6 +79,7 @@ impl BoundStatement<'_> {
             rows: Vec::new(),
             assignments: Vec::new(),
             predictions: Vec::new(),
+            default_assignments: self.list_default_assignments(),
             generated_columns: Vec::new(),
             indirect_relations: None,
             row_count,
@@ -139,6 +140,16 @@ impl BoundStatement<'_> {
             .filter_map(|(index, expr)| Some((*index, self.plan_prediction(expr, &rows[0].table)?)))
             .collect();
         Statement { rows, assignments, predictions, filter, ..statement }
+    }
+
+    fn list_default_assignments(&self) -> Vec<usize> {
+        let is_default = |&index: &usize| {
+            let (column, value) = &self.assignments.predicted[index];
+            self.assignments.influenced.iter().all(|(own, _)| own != column)
+                && !contains_unknown(value)
+                && !value.contains(|own| matches!(own, Expr::Parameter(_)))
+        };
+        (0..self.assignments.predicted.len()).filter(is_default).collect()
     }
 
     /// The value of [`Statement::generated_columns`] for `statement`, which this is the bound form of.

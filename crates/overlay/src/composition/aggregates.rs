@@ -63,9 +63,16 @@ pub(super) fn read_input(
 pub(super) struct InputCounts {
     pub all: Counter,
     pub uncertain: Counter,
+    defaults: Counter,
 }
 
 impl InputCounts {
+    /// Counts `tuple` if what it contributes rests on a column's default.
+    pub fn count_default(&mut self, aggregate: &Aggregate, tuple: &Tuple, is_added: bool) {
+        let mut inputs = aggregate.arguments.iter().chain(&aggregate.filter);
+        self.defaults.count_change(inputs.any(|own| tuple.reads_default(own)), is_added);
+    }
+
     /// `combined` is the sum of the inputs, the first or their collection, and NULL without any.
     /// The result is predicted if an input is predicted or unknown.
     pub fn create_cell(
@@ -86,7 +93,11 @@ impl InputCounts {
             Err(_) if ignores_errors => Value::Unknown,
             result => result?,
         };
-        Ok(Cell { is_predicted: self.uncertain.is_positive() && value != Value::Unknown, value })
+        Ok(Cell {
+            is_predicted: self.uncertain.is_positive() && value != Value::Unknown,
+            has_default: self.defaults.is_positive(),
+            value,
+        })
     }
 }
 
@@ -110,6 +121,7 @@ impl Accumulator {
     ) -> Result<()> {
         let (input, is_uncertain) = read_input(aggregate, tuple, parameters)?;
         counts.uncertain.count_change(is_uncertain || tuple.may_lack_siblings, is_added);
+        counts.count_default(aggregate, tuple, is_added);
         let Some(mut input) = input else { return Ok(()) };
         match aggregate.function {
             AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::Average => {

@@ -221,5 +221,7 @@ fn create_row(tuple: Tuple) -> Row {
         is_descending: false,
         nulls_first: false,
     };
-    Row::new(key, &[order], values, index, is_pending).with_predicted_fields(predicted_columns)
+    Row::new(key, &[order], values, index, is_pending)
+        .with_predicted_fields(predicted_columns)
+        .with_default_fields(tuple.default_columns)
 }

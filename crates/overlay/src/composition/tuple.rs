@@ -14,6 +14,8 @@ pub(super) struct Tuple {
     pub values: Vec<Value>,
     /// In ascending order.
     pub predicted_columns: Vec<usize>,
+    /// The columns whose values rest on a default, in ascending order.
+    pub default_columns: Vec<usize>,
     /// Unique among the tuples of one step.
     pub key: Vec<u8>,
     pub sort_key: Vec<u8>,
@@ -37,6 +39,7 @@ pub(super) struct Tuple {
 pub(super) struct Cell {
     pub value: Value,
     pub is_predicted: bool,
+    pub has_default: bool,
 }
 
 impl Cell {
@@ -47,7 +50,7 @@ impl Cell {
 
 impl From<Value> for Cell {
     fn from(value: Value) -> Self {
-        Self { value, is_predicted: false }
+        Self { value, is_predicted: false, has_default: false }
     }
 }
 
@@ -61,6 +64,12 @@ impl Tuple {
             values,
             predicted_columns: row
                 .get_predicted_columns()
+                .filter(|&own| own < column_count)
+                .collect(),
+            default_columns: row
+                .get_default_fields()
+                .iter()
+                .copied()
                 .filter(|&own| own < column_count)
                 .collect(),
             key: row.get_key().to_vec(),
@@ -79,13 +88,14 @@ impl Tuple {
                 (Value::Unknown, _) | (_, Err(_)) => Value::Unknown,
                 _ => Value::Bytes(rank.as_slice().into()),
             };
-            tuple.push_cell(Cell { value, is_predicted: row.is_predicted(key.index) });
+            tuple.push_cell(Cell { is_predicted: row.is_predicted(key.index), ..value.into() });
         }
         tuple
     }
 
     pub fn push_cell(&mut self, cell: Cell) {
         self.predicted_columns.extend(cell.is_predicted.then_some(self.values.len()));
+        self.default_columns.extend(cell.has_default.then_some(self.values.len()));
         self.values.push(cell.value);
     }
 
@@ -104,7 +114,12 @@ impl Tuple {
         for expr in columns {
             row.push_cell(self.evaluate(expr, parameters)?);
         }
-        Ok(Self { values: row.values, predicted_columns: row.predicted_columns, ..self })
+        Ok(Self {
+            values: row.values,
+            predicted_columns: row.predicted_columns,
+            default_columns: row.default_columns,
+            ..self
+        })
     }
 
     /// An error is one that PostgreSQL raises too. With a pending write the value is unknown instead.
@@ -115,7 +130,11 @@ impl Tuple {
         }
         let (value, is_predicted) =
             evaluate_field(expr, &scope, &|own| self.predicted_columns.contains(&own.column));
-        Ok(Cell { value, is_predicted })
+        Ok(Cell { value, is_predicted, has_default: self.reads_default(expr) })
+    }
+
+    pub fn reads_default(&self, expr: &Expr) -> bool {
+        !self.default_columns.is_empty() && expr.contains(|own| matches!(own, Expr::Column(own) if self.default_columns.contains(&own.column)))
     }
 
     /// Whether `condition` is true with the partners that the device has.

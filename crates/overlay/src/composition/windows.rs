@@ -124,6 +124,7 @@ fn compute_running_values(
             is_pending |= member.tuple.is_pending;
             counts.all.count_change(input.is_some(), true);
             counts.uncertain.count_change(*is_uncertain, true);
+            counts.count_default(aggregate, &member.tuple, true);
             let Some(Input { sort_key, value, .. }) = input else { continue };
             match aggregate.function {
                 AggregateFunction::Sum | AggregateFunction::Average => {

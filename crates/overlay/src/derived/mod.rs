@@ -169,6 +169,16 @@ impl SourceRow<'_> {
         };
         let (key, is_pending) = (parent_row.get_key().to_vec(), parent_row.has_pending_writes());
         let row = Row::new(key, &plan.order, values, column_count, is_pending);
-        Arc::new(row.with_predicted_fields(predicted_fields))
+        let has_default = |expr: &Expr| {
+            let Expr::Column(column) = expr else { return false };
+            self.query.parent_indexes[column.column]
+                .is_some_and(|own| parent_row.get_default_fields().contains(&own))
+        };
+        let default_fields = (0..plan.fields.len())
+            .filter(|&own| is_pending && plan.fields[own].expr.contains(has_default));
+        Arc::new(
+            row.with_predicted_fields(predicted_fields)
+                .with_default_fields(default_fields.collect()),
+        )
     }
 }

@@ -76,11 +76,12 @@ impl Display {
         let mut changed_rows = ChangedRows::default();
         let new_images =
             mutation.images.iter().filter(|(row, image)| !log.has_last_image(row, image));
-        let hashed_rows = mutation
-            .iter_written_rows()
-            .chain(new_images.map(|(row, _)| row))
-            .filter(|row| self.query.hashed_tables.contains(&row.table));
-        self.changes.rows.extend(hashed_rows.cloned());
+        let unlisted_rows =
+            mutation.iter_written_rows().chain(new_images.map(|(row, _)| row)).filter(|row| {
+                self.query.hashed_tables.contains(&row.table)
+                    || self.origin_tables.contains(&row.table)
+            });
+        self.changes.rows.extend(unlisted_rows.cloned());
         self.has_new_linked_write |= (mutation.iter_written_rows())
             .any(|row| self.query.iter_sources(row.table).any(|source| source > 0));
         if !self.changes.is_total
@@ -221,8 +222,11 @@ impl Display {
         &self,
         environment: &Environment<'a>,
     ) -> impl Iterator<Item = &'a Members> {
-        let is_read =
-            |table| self.query.reads_table(table) || self.query.hashed_tables.contains(&table);
+        let is_read = |table| {
+            self.query.reads_table(table)
+                || self.query.hashed_tables.contains(&table)
+                || self.origin_tables.contains(&table)
+        };
         let memberships = environment.memberships.iter().copied();
         memberships
             .filter(move |own| own.query.sources.iter().any(|source| is_read(source.table.id)))

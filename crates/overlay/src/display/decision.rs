@@ -77,6 +77,12 @@ pub(super) struct Decider<'a> {
 impl<'a> Decider<'a> {
     /// As [`Self::decide_root`], without the writes to hashed tables.
     pub fn decide_keyed_root(&self, key: &'a Key, previous: &Previous<'a>) -> Option<PendingEntry> {
+        let mut entry = self.decide_as_stored(key, previous)?;
+        self.mark_defaults(key, &mut entry);
+        Some(entry)
+    }
+
+    fn decide_as_stored(&self, key: &'a Key, previous: &Previous<'a>) -> Option<PendingEntry> {
         let entry = self.decide_from(key, previous)?;
         let has_new_values = |row: &&Arc<Row>| {
             entry.history.is_some()

@@ -35,7 +35,7 @@ use crate::members::{Members, get_root_key};
 use crate::proof::{RecentChanges, Snapshot};
 use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
-use crate::tables::{Key, RowId};
+use crate::tables::{Key, RowId, TableId};
 use crate::{MutationId, QueryResult, Row, RowList};
 
 /// Everything outside one query that its result depends on.
@@ -78,6 +78,8 @@ pub(crate) struct Display {
     watched_roots: HashSet<Key>,
     /// The keys of the undecided entries without a row.
     hidden_roots: HashSet<Key>,
+    /// The tables, other than the query's, from which a write has computed a shown value.
+    origin_tables: HashSet<TableId>,
     undecided_count: usize,
     omitted_count: usize,
     unplaced_writes: UnplacedWrites,
@@ -123,6 +125,7 @@ impl Display {
             evidence_roots: HashSet::default(),
             watched_roots: HashSet::default(),
             hidden_roots: HashSet::default(),
+            origin_tables: HashSet::default(),
             undecided_count: 0,
             omitted_count: 0,
             unplaced_writes: UnplacedWrites::default(),
@@ -455,6 +458,9 @@ impl Display {
             self.undecided_count += usize::from(entry.is_undecided);
             self.omitted_count += usize::from(entry.is_omitted);
             self.is_history_changed |= entry.history.is_some();
+            let query = self.query.unhashed.as_ref().unwrap_or(&self.query);
+            let tables = entry.watched_rows.iter().map(|row| row.table);
+            self.origin_tables.extend(tables.filter(|&own| !query.reads_table(own)));
             self.evidence_roots.extend(entry.depends_on_evidence.then(|| key.clone()));
             self.hidden_roots
                 .extend((entry.is_undecided && entry.row.is_none()).then(|| key.clone()));

@@ -36,7 +36,7 @@ struct SourceValues {
     is_null: bool,
     /// The query's own membership has the row at this source.
     is_confirmed: bool,
-    /// The rows of the query's tables from which a pending insert has copied shown values of the row.
+    /// The rows from which a pending write has computed shown values of the row.
     origins: Vec<RowId>,
 }
 
@@ -186,6 +186,31 @@ impl Decider<'_> {
         fields
     }
 
+    /// Marks the fields of the row of `entry` that rest on a column's default.
+    pub fn mark_defaults(&self, key: &Key, entry: &mut PendingEntry) {
+        let Some(row) = entry.row.as_mut().filter(|own| own.has_pending_writes()) else { return };
+        let query = self.rows.query;
+        let has_default = |&column: &ColumnRef| {
+            let key = match column.source {
+                0 => Some(key.clone()),
+                source => find_partner(query, row, source).map(|own| own.1),
+            };
+            let table = query.sources[column.source].table.id;
+            key.is_some_and(|key| {
+                self.rows
+                    .get_state(&RowId { table, key })
+                    .has_default(query.get_column_number(column))
+            })
+        };
+        let fields = Vec::from_iter((0..query.field_reads.len()).filter(|&field| {
+            !is_unknown(&row.get_fields()[field])
+                && query.field_reads[field].columns.iter().any(has_default)
+        }));
+        if fields != row.get_default_fields() {
+            *row = Arc::new(Row::clone(row).with_default_fields(fields));
+        }
+    }
+
     /// Returns the pending `row` of the root `key` with unknown values in `fields`.
     pub fn remove_values(&self, key: &Key, row: &Row, fields: &[usize]) -> Row {
         let (plan, mut values) = (&self.rows.query.plan, row.get_fields().to_vec());
@@ -261,7 +286,7 @@ impl Decider<'_> {
         })
     }
 
-    /// Appends the values that the insert of `row` would copy at the query's position, where its origins
+    /// Appends the values that the writes to `row` would compute at the query's position, where its origins
     /// may have changed. Returns [`SourceValues::origins`].
     fn add_copied_data(
         &self,
@@ -269,29 +294,39 @@ impl Decider<'_> {
         row: &RowId,
         data: &mut Vec<(usize, Datum)>,
     ) -> Vec<RowId> {
-        let (QueryRows { query, log, .. }, state) = (self.rows, self.rows.get_state(row));
-        let insert = log.get_mutation(state.replacement_id).filter(|_| state.is_new);
-        let Some(write) = insert.and_then(|own| own.find_only_write(row)) else {
-            return Vec::new();
-        };
-        let (mut columns, mut origins) = (list_shown_columns(query, source), Vec::new());
-        let is_deleted = |origin: &RowId| {
-            let image = insert.and_then(|own| own.images.get(origin));
-            image.is_some_and(|own| own.presence == Presence::Absent)
-        };
-        // No change of another table decides the root again.
-        columns.retain(|&column| {
-            let origin = write
-                .find_copied_column(column)
-                .filter(|own| query.reads_table(own.0.table) && !is_deleted(&own.0));
-            origin.map(|(row, _)| origins.push(row)).is_some()
-        });
-        let mut prover = Prover::new(self.get_current_snapshot(), Standard::Strict);
-        let copies = columns.into_iter().map(|column| (column, prover.prove_copy(row, column)));
-        data.extend(
-            copies.filter(|(_, own)| !is_unknown(&own.value) && own.ordinal != ANY_ORDINAL),
-        );
-        origins.extend(prover.take_visited_rows());
+        let (QueryRows { query, log, members, .. }, state) = (self.rows, self.rows.get_state(row));
+        let mut origins = Vec::new();
+        for column in list_shown_columns(query, source) {
+            let ids = [state.replacement_id, state.get_write_id(column)];
+            let inputs = ids.iter().filter_map(|&id| log.get_mutation(id)).flat_map(|mutation| {
+                let is_present = |origin: &RowId| {
+                    mutation.images.get(origin).is_none_or(|own| own.presence != Presence::Absent)
+                };
+                let inputs = mutation.find_only_write(row).map(|write| write.list_origins(column));
+                inputs.filter(|own| own.iter().all(is_present)).unwrap_or_default()
+            });
+            let origin_count = origins.len();
+            origins.extend(inputs);
+            if origins.len() == origin_count {
+                continue;
+            }
+            // A large set is confirmed apart from the lists, so an earlier position can have the origin.
+            let image_ordinal = state.get_datum(column, Phase::After).ordinal;
+            let ordinals = image_ordinal.saturating_add(1)..members.progress.ordinal;
+            let earlier = self.snapshots.iter().filter(|own| {
+                ordinals.contains(&own.progress.ordinal)
+                    && own.get_memberships().iter().any(|set| set.is_partial)
+            });
+            for snapshot in [self.get_current_snapshot()].into_iter().chain(earlier) {
+                let mut prover = Prover::new(snapshot, Standard::Strict);
+                let datum = prover.prove_copy(row, column);
+                origins.extend(prover.take_visited_rows());
+                if !is_unknown(&datum.value) && datum.ordinal != ANY_ORDINAL {
+                    data.push((column, datum));
+                    break;
+                }
+            }
+        }
         origins
     }
 

@@ -79,7 +79,6 @@ fn pending_copy_follows_a_change_of_its_origin() {
 }
 
 #[test]
-#[should_panic(expected = "the part has its old price")]
 fn pending_copy_follows_a_table_that_its_list_does_not_read() {
     let mut wicklow = Wicklow::new();
     wicklow.put_job(1, json!({}));

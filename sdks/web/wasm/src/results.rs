@@ -137,7 +137,7 @@ fn format_row(columns: &[(Name, Type)], row: &Row) -> Json {
         parts.push((0..values.len()).filter(|&index| values[index] == Value::Unknown).collect());
     }
     if row.has_pending_writes() {
-        parts.push(row.get_predicted_columns().collect());
+        parts.push(row.iter_provisional_columns().collect());
     }
     parts.into()
 }

@@ -108,6 +108,7 @@ fn is_displayed_alike(left: &Row, right: &Row) -> bool {
     (left.get_sort_key(), left.get_values(), left.has_pending_writes())
         == (right.get_sort_key(), right.get_values(), right.has_pending_writes())
         && left.get_predicted_columns().eq(right.get_predicted_columns())
+        && left.iter_provisional_columns().eq(right.iter_provisional_columns())
 }
 
 impl History {
