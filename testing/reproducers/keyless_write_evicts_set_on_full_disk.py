@@ -1,4 +1,4 @@
-"""On a full disk with an unused reserve, one small write whose statement matches 6,000 rows of a large set is saved, and the set stays.
+"""On a full disk with an unused reserve, one small write whose statement matches 6,000 rows of a large set is saved and shown.
 
 Control: the statement matches no row.
 """
@@ -24,6 +24,8 @@ def check(cluster, has_trigger):
     result = device.last_results["all_items"]
     require_promise(reply.get("ok") and result["row_count"] == 12000,
                     f"mutate answered {reply}, and the set is {result['status']} with {result['row_count']} of 12000 rows")
+    read_count = sum(row["is_read"] for row in result["rows"])
+    require_promise(read_count == (len(result["rows"]) // 2 if has_trigger else 0), f"{read_count} rows show the statement")
 
 
 run_reproducer(check)

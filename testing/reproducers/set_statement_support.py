@@ -19,7 +19,7 @@ MUTATIONS = {
 
 def check_statements(cluster, match_count):
     """Offline, restocks `match_count` items and deletes the last of them. The set must show that until it is confirmed."""
-    cluster.start(SCHEMA, QUERIES, MUTATIONS)
+    cluster.start(SCHEMA.replace(str(ROW_COUNT), str(max(ROW_COUNT, match_count))), QUERIES, MUTATIONS)
     device = cluster.open_device()
     device.subscribe("stocked_items")
     device.wait_for_status("stocked_items", "current")

@@ -1,6 +1,6 @@
 //! Chooses the rows that a new mutation stores: those that its assignments and admissions read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use crate::compiled::{CompiledQuery, Reads};
 use crate::images::{CompleteLookup, StoredImage};
 use crate::local_rows::LocalRows;
 use crate::members::Members;
-use crate::mutation::{BoundMutation, BoundStatement, ImageSource, Write, append_time};
+use crate::mutation::{BoundMutation, BoundStatement, ImageSource, Write, Writes, append_time};
 use crate::tables::{
     BoundTable, Datum, Image, Presence, RowId, TableId, encode_key, encode_lookup_key,
 };
@@ -26,10 +26,12 @@ const STORED_MEMBER_COUNT_MAX: usize = 64;
 
 pub(crate) struct Capture<'a> {
     local: LocalRows<'a>,
-    writes: Vec<Write>,
+    writes: Writes,
     /// The key values and the stored part of each row.
     images: HashMap<RowId, (Vec<Value>, Image)>,
     complete_lookups: BTreeSet<CompleteLookup>,
+    /// Whether every search of each large set has stored all its targets.
+    set_searches: BTreeMap<CompleteLookup, bool>,
     unix_ms: Option<u64>,
     /// The `(source, row)` pairs that the current query has visited in the current direction.
     visited: HashSet<(usize, RowId)>,
@@ -126,7 +128,7 @@ impl ImageSource for Capture<'_> {
             let mut lists = self.local.memberships.iter().filter(|own| !own.is_partial);
             self.local.log.has_row(row) || lists.any(|own| own.get_image(row).0.is_some())
         });
-        match self.local.list_stored_targets(statement, parameters) {
+        match self.local.list_stored_targets(statement, parameters, &mut self.set_searches) {
             Ok(keys) => images.extend(keys.iter().map(|key| {
                 let row = RowId { table: table.id, key: encode_key(key) };
                 let image = self.local.get_image(table, &row, Some(key));
@@ -155,9 +157,10 @@ impl<'a> Capture<'a> {
     ) -> Self {
         let mut capture = Self {
             local,
-            writes: Vec::new(),
+            writes: Writes::default(),
             images: HashMap::default(),
             complete_lookups: BTreeSet::new(),
+            set_searches: BTreeMap::new(),
             unix_ms,
             visited: HashSet::default(),
         };
@@ -192,10 +195,7 @@ impl<'a> Capture<'a> {
 
     fn create_row(&self, id: RowId, before: Rc<Image>) -> LocalRow {
         let mut after = before.clone();
-        self.writes
-            .iter()
-            .filter(|write| write.row == id)
-            .for_each(|write| write.apply_to_image(Rc::make_mut(&mut after)));
+        self.writes.iter_row(&id).for_each(|write| write.apply_to_image(Rc::make_mut(&mut after)));
         LocalRow { id, before, after }
     }
 
@@ -352,7 +352,15 @@ impl<'a> Capture<'a> {
                     StoredImage::new(self.local.tables, &row, key_values, &image)
                 })
                 .collect(),
-            complete_lookups: self.complete_lookups.into_iter().collect(),
+            complete_lookups: self
+                .complete_lookups
+                .into_iter()
+                .chain(
+                    self.set_searches
+                        .into_iter()
+                        .filter_map(|(lookup, has_all)| has_all.then_some(lookup)),
+                )
+                .collect(),
             unix_ms: self.unix_ms,
         })
     }

@@ -39,6 +39,12 @@ impl Overlay {
             members.is_partial && members.query.sources[0].table.id == row.table
         };
         rows.retain(|row| !memberships.iter().any(|members| is_in_set(row, members)));
+        self.add_target_images(rows);
+    }
+
+    /// The same for rows of large sets too. The caller then loads the sets' entries of the written rows.
+    pub(crate) fn add_target_images(&mut self, mut rows: Vec<RowId>) {
+        let memberships = self.list_memberships();
         rows.sort_unstable_by(|left, right| {
             (left.table, &left.key).cmp(&(right.table, &right.key))
         });
@@ -101,5 +107,5 @@ fn find_newest_copy(memberships: &[&Members], row: RowId) -> Option<(RowId, Imag
 fn is_new_target(mutation: &LoggedMutation, row: &RowId, image: &Image) -> bool {
     image.presence == Presence::Present
         && mutation.is_filter_match(row, image)
-        && mutation.iter_written_rows().all(|own| own != row)
+        && !mutation.writes.has_row(row)
 }

@@ -42,6 +42,7 @@ mod row_list;
 mod row_state;
 mod stored_targets;
 mod tables;
+mod target_search;
 
 pub use checkpoint::PreparedCheckpoint;
 pub use composition::{Composition, PartInput};
@@ -54,3 +55,4 @@ pub use input::*;
 pub use overlay::Overlay;
 pub use result::{QueryResult, Row};
 pub use row_list::{RowDifference, RowList};
+pub use target_search::TargetSearch;

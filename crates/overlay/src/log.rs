@@ -74,7 +74,7 @@ impl History {
             return;
         };
         let is_repetition = self.steps[..index].last().is_some_and(|previous| {
-            !mutation.iter_written_rows().any(|own| own == row)
+            !mutation.writes.has_row(row)
                 && previous.mutation.images.get(row) == mutation.images.get(row)
                 // An update ignores the absence of its row, so the next such image counts.
                 && mutation.images.get(row).is_none_or(|own| own.presence != Presence::Absent)
@@ -182,7 +182,7 @@ impl Log {
         let get_mutation =
             |id: &MutationId| range.rebase.mutations.get(id).or(self.mutations.get(id));
         let mutations = self.get_write_ids(row, range.watermark).iter().filter_map(get_mutation);
-        let write = mutations.clone().flat_map(|own| &own.writes).find(|own| own.row == *row)?;
+        let write = mutations.clone().find_map(|own| own.writes.iter_row(row).next())?;
         (write.action != Action::Insert && write.key_values.iter().any(is_unknown))
             .then(|| mutations.clone().any(|mutation| mutation.has_late_images))
     }
@@ -309,7 +309,7 @@ impl Log {
             .filter(|id| !range.rebase.rolled_back_ids.contains(id))
             .filter_map(|&id| self.get_mutation(id))
             .find(|mutation| {
-                let writes = mutation.writes.iter().filter(|write| write.row == *row);
+                let writes = mutation.writes.iter_row(row);
                 writes.flat_map(|write| &write.assignments).any(|own| own.0 == column)
             })
     }

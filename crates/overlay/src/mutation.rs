@@ -1,6 +1,7 @@
 //! A mutation resolved into writes on single rows.
 
 mod resolution;
+mod writes;
 
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use muster_plan::{
 };
 
 pub(crate) use self::resolution::{BoundMutation, BoundStatement, ImageSource};
+pub(crate) use self::writes::Writes;
 use crate::compiled::Reads;
 use crate::images::CompleteLookup;
 use crate::prediction::evaluate_field;
@@ -25,7 +27,7 @@ pub(crate) struct LoggedMutation {
     pub decided_id: MutationId,
     pub images: HashMap<RowId, Image>,
     pub complete_lookups: Vec<CompleteLookup>,
-    pub writes: Vec<Write>,
+    pub writes: Writes,
     /// Some images are of rows that arrived after the mutation was made.
     pub has_late_images: bool,
     plan: Arc<BoundMutation>,
@@ -269,7 +271,7 @@ impl LoggedMutation {
             decided_id: images.decided_id,
             images: HashMap::default(),
             complete_lookups: images.complete_lookups.clone(),
-            writes: Vec::new(),
+            writes: Writes::default(),
             has_late_images: false,
             plan,
             parameters: append_time(&mutation.parameters, images.unix_ms),
@@ -295,6 +297,17 @@ impl LoggedMutation {
 
     pub fn has_filter(&self) -> bool {
         self.plan.iter_filtered_statements().next().is_some()
+    }
+
+    /// For each statement that finds rows of `table` by its condition, a column number and the values of
+    /// which it requires one.
+    pub fn iter_lookups(
+        &self,
+        table: TableId,
+    ) -> impl Iterator<Item = Option<(usize, Vec<Value>)>> {
+        let statements =
+            self.plan.iter_filtered_statements().filter(move |own| own.tables[0].id == table);
+        statements.map(|own| own.find_lookup(&self.parameters))
     }
 
     /// Whether a statement finds this row of `table` by its condition.
@@ -323,7 +336,7 @@ impl LoggedMutation {
 
     /// Returns the write to `row`, unless there are several.
     pub fn find_only_write(&self, row: &RowId) -> Option<&Write> {
-        let mut writes = self.writes.iter().filter(|write| write.row == *row);
+        let mut writes = self.writes.iter_row(row);
         writes.next().filter(|_| writes.next().is_none())
     }
 

@@ -83,7 +83,7 @@ impl<'a> QueryRows<'a> {
     pub fn find_dispute(&self, row: &RowId) -> Option<MutationId> {
         let mut rollbacks = self.log.iter_rollbacks(row, &self.range);
         let dispute = rollbacks.find(|mutation| {
-            mutation.writes.iter().any(|write| write.row == *row && write.action != Action::Insert)
+            mutation.writes.iter_row(row).any(|write| write.action != Action::Insert)
         });
         dispute.map(|mutation| mutation.id)
     }

@@ -37,7 +37,7 @@ fn sum_increments(
 ) -> Option<[Value; 2]> {
     let mut increment = None;
     for mutation in ids.iter().filter_map(|&id| log.get_mutation(id)) {
-        let writes = mutation.writes.iter().filter(|own| own.row == *row);
+        let writes = mutation.writes.iter_row(row);
         for write in writes.filter(|own| own.assignments.iter().any(|own| own.0 == column)) {
             let zero = write.find_increment_zero(column)?;
             if rejected_ids.contains(&mutation.id) {
@@ -53,8 +53,9 @@ fn sum_increments(
 fn is_overwritten(log: &Log, row: &RowId, column: usize, id: MutationId) -> bool {
     let rebase = log.get_range(id).rebase;
     let ids = log.get_write_ids(row, id).iter().filter(|id| !rebase.rolled_back_ids.contains(id));
-    let writes = ids.filter_map(|&id| log.get_mutation(id)).flat_map(|later| &later.writes);
-    let mut assignments = writes.filter(|own| own.row == *row).flat_map(|own| &own.assignments);
+    let writes =
+        ids.filter_map(|&id| log.get_mutation(id)).flat_map(|later| later.writes.iter_row(row));
+    let mut assignments = writes.flat_map(|own| &own.assignments);
     assignments.any(|(own, value)| *own == column && value.is_some())
 }
 
@@ -131,10 +132,12 @@ impl Rollbacks {
             self.increments.extend(columns.iter().flatten().filter_map(|&column| {
                 Some(((row.clone(), column), sum_increments(log, (row, column), &ids, &new_ids)?))
             }));
-            let writes =
-                ids.iter().filter_map(|&id| log.get_mutation(id)).flat_map(|own| &own.writes);
+            let writes = ids
+                .iter()
+                .filter_map(|&id| log.get_mutation(id))
+                .flat_map(|own| own.writes.iter_row(row));
             let image = self.former_images.entry(row.clone()).or_default();
-            writes.filter(|write| write.row == *row).for_each(|write| write.apply_to_image(image));
+            writes.for_each(|write| write.apply_to_image(image));
         }
         // A mutation that reads none of these rows differs only through earlier rejections.
         let rejected = rejected_ids.iter().filter_map(|&id| log.get_mutation(id));

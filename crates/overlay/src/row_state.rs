@@ -78,18 +78,13 @@ impl RowState {
 
     pub fn apply_mutation(&mut self, row: &RowId, mutation: &LoggedMutation) {
         // An absence has no position, and another writer may have inserted the updated row since.
-        let is_updated = || {
-            mutation
-                .writes
-                .iter()
-                .find(|own| own.row == *row)
-                .is_some_and(|own| own.action == Action::Update)
-        };
+        let is_updated =
+            || mutation.writes.iter_row(row).next().is_some_and(|own| own.action == Action::Update);
         let is_usable = |image: &&Image| image.presence != Presence::Absent || !is_updated();
         if let Some(image) = mutation.images.get(row).filter(is_usable) {
             self.borrow_unknown_values(image);
         }
-        for write in mutation.writes.iter().filter(|write| write.row == *row) {
+        for write in mutation.writes.iter_row(row) {
             self.apply_write(write, mutation.id);
         }
     }

@@ -1,5 +1,6 @@
 //! Searches the large sets for the rows that a statement finds by its condition.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use foldhash::HashSet;
@@ -7,12 +8,15 @@ use muster_plan::{Truth, Value, decode_row, split_row};
 
 use crate::compiled::{CompiledQuery, Origin};
 use crate::entry::EntryPath;
+use crate::images::CompleteLookup;
 use crate::local_rows::LocalRows;
 use crate::mutation::BoundStatement;
 use crate::tables::{RowId, encode_key};
+use crate::target_search::identify_search;
 use crate::{OverlayError, Row};
 
-/// A mutation stores an image of each target. A statement that matches more rows of a set shows in none of them.
+/// A mutation stores an image of each target. If a statement matches more rows of a set, they
+/// are found again at each opening: see [`crate::TargetSearch`].
 const TARGET_COUNT_MAX: usize = 10_000;
 
 impl LocalRows<'_> {
@@ -22,6 +26,7 @@ impl LocalRows<'_> {
         &mut self,
         statement: &BoundStatement,
         parameters: &[Value],
+        searches: &mut BTreeMap<CompleteLookup, bool>,
     ) -> Result<Vec<Vec<Value>>, OverlayError> {
         let (table, mut targets) = (&statement.tables[0], Vec::new());
         let name = self.tables.get_table_name(table.id).clone();
@@ -65,6 +70,8 @@ impl LocalRows<'_> {
                 }
             });
             error.map_or(Ok(()), Err)?;
+            let search = identify_search(&query, stored.progress);
+            *searches.entry(search).or_insert(true) &= keys.len() <= TARGET_COUNT_MAX;
             if keys.len() <= TARGET_COUNT_MAX {
                 targets.append(&mut keys);
             }

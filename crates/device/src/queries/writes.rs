@@ -120,6 +120,27 @@ impl Queries {
         Ok(())
     }
 
+    /// Gives the overlay the rows of the large sets that a pending statement matches without an image.
+    pub(super) fn load_set_targets(&mut self) -> Result<(), (QueryId, SetError)> {
+        let mut changed_id = None;
+        for (&id, query) in &mut self.by_id {
+            let Some(set) = query.confirmed.as_mut().and_then(|own| own.set.as_mut()) else {
+                continue;
+            };
+            let keys =
+                set.find_new_targets(&self.store, &self.overlay, id).map_err(|own| (id, own))?;
+            if !keys.is_empty() {
+                let entries =
+                    set.load_entries(&self.store, keys.clone(), None).map_err(|own| (id, own))?;
+                self.overlay.add_targets(id, &keys, &entries).map_err(|own| (id, own.into()))?;
+                changed_id = Some(id);
+            }
+        }
+        let Some(id) = changed_id else { return Ok(()) };
+        self.load_set_entries(|overlay, table| overlay.list_written_keys(table, MutationId::MAX))
+            .map_err(|own| (id, own))
+    }
+
     /// Gives the overlay the mutations that a membership with this watermark needs.
     pub(super) fn load_log(
         &mut self,

@@ -15,6 +15,7 @@ mod reconciliation;
 mod scan;
 mod segment;
 mod shown;
+mod targets;
 mod working;
 mod written;
 

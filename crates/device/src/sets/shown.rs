@@ -9,6 +9,7 @@ use muster_overlay::{Progress, QueryResult, Row, StoredQuery};
 use muster_plan::{QualifiedName, decode_row, encode_equality_key};
 use muster_protocol::Digest;
 
+use super::targets::SearchedPages;
 use super::{MergedRows, Page, PageId, Pages, SetError, SetFormat, WrittenRows, count_rows};
 use crate::binding::Binding;
 use crate::store::ConfirmedStore;
@@ -27,6 +28,7 @@ pub(crate) struct ShownSet {
     pub row_count: u64,
     pub summary: LargeSet,
     pub rows: Rows,
+    pub(super) searched: SearchedPages,
     /// What the pages have for each entry key that the overlay was given.
     loaded_entries: HashMap<Vec<u8>, LoadedEntry>,
     /// The overlay's result that `rows` was computed from.
@@ -87,6 +89,7 @@ impl ShownSet {
             row_count: 0,
             summary: LargeSet { revision: 0, checksum },
             rows: Rows::default(),
+            searched: SearchedPages::default(),
             loaded_entries: HashMap::default(),
             overlay_result: None,
             summed_rows: WrittenRows::default(),
@@ -182,6 +185,7 @@ impl ShownSet {
     pub fn continue_from(&mut self, previous: Self) {
         if previous.query.plan.id == self.query.plan.id {
             self.cache = previous.cache;
+            self.searched = previous.searched;
         }
     }
 

@@ -201,9 +201,8 @@ impl Decider<'_> {
             return false;
         }
         let earlier = previous.entry.map(|earlier| self.query.bind_row(&earlier.parent_row));
-        let writes = log.iter_after(previous.shown_id).flat_map(|mutation| &mutation.writes);
-        let assignments =
-            writes.filter(|write| write.row == *root).flat_map(|write| &write.assignments);
+        let writes = log.iter_after(previous.shown_id).flat_map(|own| own.writes.iter_row(root));
+        let assignments = writes.flat_map(|write| &write.assignments);
         let assigned_columns = Vec::from_iter(assignments.map(|assignment| assignment.0));
         let is_written = |column: usize| {
             let inputs = self.query.parent_indexes[column]

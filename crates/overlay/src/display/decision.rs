@@ -312,7 +312,7 @@ impl<'a> Decider<'a> {
             let ids = log.get_stored_write_ids(row, range.watermark);
             let mutations = ids.iter().filter_map(|&id| log.get_mutation(id));
             let mut is_tested = false;
-            for write in mutations.flat_map(|own| &own.writes).filter(|own| own.row == *row) {
+            for write in mutations.flat_map(|own| own.writes.iter_row(row)) {
                 write.apply_to_image(&mut image);
                 let is_assigned = |column| write.assignments.iter().any(|own| own.0 == column);
                 let compiled = &query.sources[*source];
@@ -710,8 +710,7 @@ impl<'a> Decider<'a> {
             .rows
             .log
             .iter_rollbacks(row, &self.rows.range)
-            .flat_map(|mutation| &mutation.writes)
-            .filter(|write| write.row == *row);
+            .flat_map(|own| own.writes.iter_row(row));
         let is_tested =
             |column: usize| self.rows.query.iter_predicate_columns(source).any(|own| own == column);
         // The rollback of other columns of a partner or a witness brings no row back.
@@ -731,7 +730,7 @@ impl<'a> Decider<'a> {
         let ids = log.get_write_ids(row, self.rows.find_dispute(row).unwrap_or(MutationId::MAX));
         let mutations = (ids.iter().filter(|id| !rebase.rolled_back_ids.contains(id)))
             .filter_map(|id| rebase.mutations.get(id).or(log.get_mutation(*id)));
-        let writes = mutations.flat_map(|own| &own.writes).filter(|write| write.row == *row);
+        let writes = mutations.flat_map(|own| own.writes.iter_row(row));
         [Presence::Absent, Presence::Present].into_iter().all(|presence| {
             let mut image = Image::new(presence);
             for write in writes.clone() {
@@ -766,8 +765,8 @@ impl<'a> Decider<'a> {
             .rows
             .log
             .iter_rollbacks(row, &self.rows.range)
-            .flat_map(|mutation| &mutation.writes);
-        writes.filter(|write| write.row == *row && write.action == Action::Update).any(|write| {
+            .flat_map(|own| own.writes.iter_row(row));
+        writes.filter(|write| write.action == Action::Update).any(|write| {
             let mut image = Image::default();
             write.apply_to_image(&mut image);
             query.iter_predicate_columns(0).any(|column| !is_unknown(image.get_value(column)))

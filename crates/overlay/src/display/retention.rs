@@ -333,7 +333,7 @@ has_every_root && list.get_row(key).is_some() && candidates.eq([key.clone()])
             let is_restored =
                 |&(column, _): &(usize, _)| self.rows.get_state(row).get_write_id(column) == 0;
             let has_restored_value = |rejected: &LoggedMutation| {
-                let writes = rejected.writes.iter().filter(|write| write.row == *row);
+                let writes = rejected.writes.iter_row(row);
                 let mut assignments = writes.flat_map(|write| &write.assignments);
                 assignments
                     .any(|own| is_restored(own) && query.is_predicate_column(row.table, own.0))

@@ -7,7 +7,7 @@ use muster_plan::{
     Action, Column, CompareOperator, Expr, MutationPlan, Parameter, Statement, Truth, Value,
 };
 
-use super::{StatementScope, Write, evaluate_or_unknown};
+use super::{StatementScope, Write, Writes, evaluate_or_unknown};
 use crate::MutationId;
 use crate::conversion::convert_value;
 use crate::prediction::{evaluate_proven, get_truth};
@@ -89,8 +89,8 @@ impl BoundMutation {
         id: MutationId,
         parameters: &Arc<[Value]>,
         source: &mut dyn ImageSource,
-    ) -> Vec<Write> {
-        let writes = Vec::with_capacity(self.statements.len());
+    ) -> Writes {
+        let writes = Writes::default();
         let mut resolver = Resolver { id, statement_index: 0, parameters, source, writes };
         for statement in &self.statements {
             let writes = match (statement.plan.action, &statement.plan.filter) {
@@ -99,7 +99,7 @@ impl BoundMutation {
                 (_, None) => vec![resolver.create_write(statement, None).0],
                 (_, Some(_)) => resolver.resolve_filter(statement),
             };
-            resolver.writes.extend(writes);
+            resolver.writes.append_writes(writes);
             resolver.statement_index += 1;
         }
         resolver.writes
@@ -187,7 +187,7 @@ struct Resolver<'a> {
     parameters: &'a Arc<[Value]>,
     source: &'a mut dyn ImageSource,
     /// Those of the earlier statements.
-    writes: Vec<Write>,
+    writes: Writes,
 }
 
 impl Resolver<'_> {
@@ -341,10 +341,7 @@ impl Resolver<'_> {
             return Image::default();
         }
         let mut image = self.source.get_image(table, row, key_values, is_target);
-        self.writes
-            .iter()
-            .filter(|write| write.row == *row)
-            .for_each(|write| write.apply_to_image(&mut image));
+        self.writes.iter_row(row).for_each(|write| write.apply_to_image(&mut image));
         image
     }
 }

@@ -67,7 +67,7 @@ impl Prover<'_> {
             };
             let (origin, _) = (mutation.find_only_write(&row.id)?.find_copied_column(column))
                 .filter(|own| (own.0.table, own.1) == (row.id.table, column))
-                .filter(|own| mutation.iter_written_rows().all(|written| *written != own.0))?;
+                .filter(|own| !mutation.writes.has_row(&own.0))?;
             (row, last_id) = (self.visit_row(origin), mutation.id - 1);
         }
         None
@@ -89,7 +89,10 @@ impl Prover<'_> {
         remaining_count.set(remaining_count.get().checked_sub(1)?);
         mutation.find_only_write(&row.id)?.evaluate_from_rows(column, |origin: RowId, column| {
             let mut earlier = mutation.iter_written_rows().take_while(|own| **own != row.id);
-            if earlier.any(|own| *own == origin) {
+            if origin != row.id
+                && mutation.writes.has_row(&origin)
+                && earlier.any(|own| *own == origin)
+            {
                 return UNKNOWN_DATUM.clone();
             }
             let datum =

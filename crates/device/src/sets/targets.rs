@@ -1,0 +1,57 @@
+//! Searches each page of a set once for the targets of each pending statement without a key.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use muster_overlay::{MutationId, Overlay, QueryId};
+
+use super::{Pages, SetError, ShownSet};
+use crate::store::ConfirmedStore;
+
+/// The overlay keeps every target in memory. A search that finds more loads none.
+const TARGET_COUNT_MAX: usize = 100_000;
+
+#[derive(Default)]
+pub(super) struct SearchedPages {
+    pages: Pages,
+    /// `pages` were searched for the mutations up to this one.
+    last_id: MutationId,
+    /// The last mutation of a search that exceeded `TARGET_COUNT_MAX`.
+    skipped_id: MutationId,
+}
+
+impl ShownSet {
+    /// The entry keys for [`Overlay::add_targets`] that no earlier call has found. `id` is this set's query.
+    pub fn find_new_targets(
+        &mut self,
+        store: &ConfirmedStore,
+        overlay: &Overlay,
+        id: QueryId,
+    ) -> Result<Vec<Vec<u8>>, SetError> {
+        let (last_id, skipped_id) = (overlay.get_last_mutation_id(), self.searched.skipped_id);
+        let searched = SearchedPages { pages: self.pages.clone(), last_id, skipped_id };
+        let earlier = std::mem::replace(&mut self.searched, searched);
+        let new_writes = overlay.prepare_target_search(id, earlier.last_id);
+        let has_new_pages = !Arc::ptr_eq(&earlier.pages, &self.pages);
+        let all_writes =
+            has_new_pages.then(|| overlay.prepare_target_search(id, skipped_id)).flatten();
+        if new_writes.is_none() && all_writes.is_none() || self.format.faults.is_light() {
+            return Ok(Vec::new());
+        }
+        let (searched_ids, mut keys) =
+            (HashSet::from_iter(earlier.pages.iter().map(|page| page.id)), Vec::new());
+        for page in self.pages.iter() {
+            let search = if searched_ids.contains(&page.id) { &new_writes } else { &all_writes };
+            let Some(search) = search else { continue };
+            // The rows of a damaged page are only unknown to the statement, as they are at the write.
+            for entry in store.read_page(page).unwrap_or_default() {
+                keys.extend(search.find_target_key(overlay, &entry)?);
+            }
+            if keys.len() > TARGET_COUNT_MAX {
+                self.searched.skipped_id = last_id;
+                return Ok(Vec::new());
+            }
+        }
+        Ok(keys)
+    }
+}
