@@ -34,4 +34,4 @@ def check(cluster, has_trigger):
     require_promise(device.get_ids("parts") == ids, f"a restart changes {ids} to {device.get_ids('parts')}")
 
 
-run_reproducer(check, known_failure="a restart changes")
+run_reproducer(check)

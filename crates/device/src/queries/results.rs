@@ -39,7 +39,7 @@ impl Queries {
     /// Stores the written rows that the results keep, so that they are the same after a restart.
     pub(super) fn save_retained_rows(&mut self, log: &WriteLog) -> Result<(), Error> {
         let is_in_transaction = self.store.is_in_transaction();
-        let mut changes = self.overlay.take_changed_retained_rows();
+        let (own_changes, mut changes) = (self.overlay.take_changed_retained_rows(), Vec::new());
         for (&id, query) in &mut self.by_id {
             let is_shown = !query.shows_earlier_version();
             let derived = query.derived.as_mut().filter(|_| is_shown);
@@ -47,9 +47,14 @@ impl Queries {
                 derived.and_then(|own| Some((id, own.take_changed_retained_rows(&self.overlay)?))),
             );
         }
-        for (id, rows) in changes {
+        // A membership's rows belong to its own record, also while the query shows an earlier version.
+        let own_changes = own_changes.into_iter().map(|change| (change, true));
+        for ((id, rows), is_own) in
+            own_changes.chain(changes.into_iter().map(|change| (change, false)))
+        {
             let Some(query) = self.by_id.get(&id) else { continue };
-            let Some(record_id) = self.get_source(query).get_record_id() else { continue };
+            let source = if is_own { query } else { self.get_source(query) };
+            let Some(record_id) = source.get_record_id() else { continue };
             let key = query.key.clone();
             // An eviction would change the results that these rows belong to.
             while let Err(error) =
