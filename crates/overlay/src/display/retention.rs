@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_plan::{ColumnRef, Truth};
+use muster_plan::{Action, ColumnRef, Truth};
 
 use super::decision::{Decider, Previous};
 use super::entry::{PendingEntry, Retention};
@@ -271,7 +271,16 @@ has_every_root && list.get_row(key).is_some() && candidates.eq([key.clone()])
         );
         prover.assumes_links = false;
         let outcome = prover.test_root(key);
-        outcome.after == Truth::NotTrue && outcome.is_recent && outcome.before != Truth::NotTrue
+        // That proof ignores the writes to hashed tables, which can give the root a witness.
+        let holds_with_hashed_writes = || {
+            let snapshot = self.get_retention_snapshot().with_sets();
+            Prover::without_assumptions(&snapshot).test_root(key).after == Truth::NotTrue
+        };
+        outcome.after == Truth::NotTrue
+            && outcome.is_recent
+            && outcome.before != Truth::NotTrue
+            && (!query.is_hashed_table_written(rows.log, rows.range.watermark)
+                || holds_with_hashed_writes())
     }
 
     /// Whether a write that has just been rejected may have brought the root in. A former member needed
@@ -346,8 +355,18 @@ has_every_root && list.get_row(key).is_some() && candidates.eq([key.clone()])
                     .any(|rejected| rejected.test_admission(query, |own| own == row) == Truth::True)
             })
         };
+        // No accepted row refers to the key of a rejected insert.
+        let is_unreferenced = |row: &RowId| {
+            log.iter_rollbacks(row, &log.get_range(0))
+                .flat_map(|own| own.writes.iter_row(row))
+                .any(|own| own.action == Action::Insert)
+                && query.iter_sources(row.table).all(|source| {
+                    let own = &query.sources[source];
+                    source == 0 || own.is_monotone && own.table.is_key_covered(&own.link_columns)
+                })
+        };
         !log.is_written(root, range)
-            && proof_rows.iter().any(is_rolled_back)
+            && proof_rows.iter().any(|row| is_rolled_back(row) && !is_unreferenced(row))
             && !self.has_admitting_write(proof_rows)
             && self.estimate_restored_root(&root.key, previous).0 != Truth::True
     }

@@ -14,6 +14,7 @@ macro_rules! test_scripts {
 
 test_scripts! {
     accepted_copy_stays_when_its_origin_had_another_link,
+    accepted_insert_beyond_the_window_outlasts_an_unrelated_rejection,
     accepted_insert_stays_with_its_written_witness,
     assumed_link_at_a_later_position_removes_no_member,
     assumed_link_removes_no_member_behind_a_rejection,
@@ -35,6 +36,7 @@ test_scripts! {
     inserted_row_leaves_when_a_hashed_witness_is_inserted,
     inserted_row_stays_when_a_write_to_its_partner_is_rejected,
     inserted_witness_reaches_a_retained_row,
+    large_set_removes_no_member_that_a_hashed_witness_may_keep,
     list_without_spare_rows_awaits_confirmation,
     lookup_during_a_write_to_a_hashed_table_admits_no_row_later,
     member_behind_a_rejection_stays_when_its_evidence_is_gone,
