@@ -10,7 +10,7 @@
 
 **Cost.** A checkpoint that changes the query's tables decides such rows again.
 
-**Open.** A value from a table that the query does not read, or one that an expression computes, keeps what the device saw at the write. No change of that table decides the row again, so
-following it would have let a restart change the row.
+**Second fix.** A value from a table that the query does not read, such as a part's price, or one that an expression computes, still kept what the device saw at the write.
+A result now records the tables of such origins, and treats their memberships as its evidence. A large set counts if it is newer than the image and not newer than the query.
 
-**Tests.** `pending_copy_follows_a_change_of_its_origin`. `pending_copy_follows_a_table_that_its_list_does_not_read` is expected to fail.
+**Tests.** `pending_copy_follows_a_change_of_its_origin` and `pending_copy_follows_a_table_that_its_list_does_not_read`.

@@ -13,8 +13,14 @@ The independent test of these fixes found that, on a full disk, those images evi
 
 **Cost.** The write takes as long as reading the set, and so does an upsert whose conflict is on another key than the primary one. That time was not measured.
 
-**Open.** With over 10,000 matches the set stays unchanged and awaits confirmation. The images would be in memory and in the queue, and replaying a row scans its mutation's
-writes, so the time is quadratic. A row that enters the set after the write is not changed either. Both need the statement to be applied as pages are read, which the
-order pages, the indexes and the checksum do not allow. That was not built.
+**Second fix.** Three cases remained: over 10,000 matches, a full disk, and rows that enter the set after the write. All lack a stored image. The device now searches
+each page once for each such statement, and adds the images in memory, as it does for a row that enters a list late. A write that stored all its images
+records the set's position, so an offline restart searches nothing. A mutation's writes are indexed by row, because replaying a row used to scan them all.
 
-**Tests.** `statement_changes_large_set.py` and `statement_on_many_rows_changes_a_large_set`. `wide_statement_misses_large_set.py` is expected to fail.
+That costs a read of each changed page while such a statement is pending, and of the whole set at a restart if the set has advanced.
+
+**Open.** Each target is in memory, so a search that finds over 100,000 loads none, and the set awaits confirmation. Without a limit, one write could exhaust
+the memory at every start. Applying the statement as pages are read would need other order pages, indexes and checksums, and was not built.
+
+**Tests.** `statement_changes_large_set.py`, `wide_statement_misses_large_set.py`, `statement_misses_later_rows_of_set.py` and `statement_on_many_rows_changes_a_large_set`.
+`statement_exceeds_memory_limit_of_set.py` is expected to fail.

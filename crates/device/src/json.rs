@@ -235,7 +235,12 @@ fn add_rows(line: &mut Json, result: &QueryResult, rows: &[Arc<Row>]) {
                 .map(|((name, _), _)| name)
                 .collect();
             let predicted = Vec::from_iter(result.iter_predicted_columns(row));
-            json!({"index": index, "unknown_columns": unknown, "predicted_columns": predicted})
+            let defaults = row
+                .iter_provisional_columns()
+                .filter(|&own| row.get_predicted_columns().all(|other| other != own));
+            let defaults = Vec::from_iter(defaults.map(|own| &result.columns[own].0));
+            json!({"index": index, "unknown_columns": unknown, "predicted_columns": predicted,
+                "default_columns": defaults})
         })
         .collect();
     line["watermark"] = json!(result.watermark);

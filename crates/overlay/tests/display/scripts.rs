@@ -133,4 +133,6 @@ test_scripts! {
     row_that_an_accepted_write_removes_leaves_although_another_witness_is_written,
     #[should_panic(expected = "rule: Count")]
     count_with_hashed_keys_retains_the_same_undecided_rows_as_its_list,
+    #[should_panic(expected = "rule: Flicker")]
+    row_stays_if_another_list_implies_that_a_rejected_write_was_needless,
 }

@@ -262,7 +262,10 @@ fn read_step(event: &Json, confirmed: &[Json], expected: &[Json]) -> ResultStep 
     let find_column = |name: &str| names.iter().position(|own| *own == name);
     for marks in event["pending_rows"].as_array().unwrap() {
         let [unknown, predicted] = ["unknown_columns", "predicted_columns"].map(|member| {
-            let names = marks[member].as_array().unwrap().iter();
+            // No migration runs here, so a default must be exact.
+            let defaults = marks["default_columns"].as_array().unwrap();
+            let names =
+                marks[member].as_array().unwrap().iter().filter(|own| !defaults.contains(own));
             names.map(|name| find_column(name.as_str().unwrap()).unwrap() as u32).collect()
         });
         let row = &mut shown[marks["index"].as_u64().unwrap() as usize];
