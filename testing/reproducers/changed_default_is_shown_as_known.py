@@ -11,7 +11,7 @@ QUERIES = {
     "my_notes": "SELECT id, priority FROM notes WHERE owner_id = :auth_owner_id ORDER BY id",
     "first_note": "SELECT id, priority FROM notes WHERE owner_id = :auth_owner_id ORDER BY priority, id LIMIT 1",
     "derived_notes": "SELECT id, priority FROM my_notes WHERE priority = 1 ORDER BY id",
-    "total": "SELECT max(id) AS id, sum(priority)::int AS priority FROM notes WHERE owner_id = :auth_owner_id",
+    "total": "-- inputs: notes\nSELECT max(id) AS id, sum(priority)::int AS priority FROM notes WHERE owner_id = :auth_owner_id",
 }
 MUTATIONS = {
     "add_note": "INSERT INTO notes (id, owner_id) VALUES (:id, :auth_owner_id)",
