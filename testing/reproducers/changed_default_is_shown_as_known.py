@@ -22,7 +22,10 @@ EXPECTED_ROWS = {"my_notes": [(1, 1), (2, 2)], "first_note": [(1, 1)], "derived_
 
 def check(cluster, has_trigger):
     cluster.start(SCHEMA, QUERIES, MUTATIONS)
-    device = cluster.open_device(*QUERIES)
+    device = cluster.open_device()
+    for query in QUERIES:
+        device.subscribe(query)
+        device.wait_for_status(query, "current")
     device.set_online(False)
     if has_trigger:
         cluster.run_sql("ALTER TABLE notes ALTER priority SET DEFAULT 2")
