@@ -454,9 +454,9 @@ fn a_damaged_page_is_never_shown_and_only_its_chunk_is_downloaded_again() {
     let first_count = get_received_count(&mut device);
     device.stop();
     let file = rusqlite::Connection::open(device.options.get_confirmed_path()).unwrap();
-    file.execute(
-        "UPDATE page_data SET entries = (SELECT entries FROM page_data WHERE id = 4) WHERE id = 5",
-        [],
+    file.execute_batch(
+        "UPDATE page_data SET entries = (SELECT entries FROM page_data WHERE id = 4) WHERE id = 5;
+         UPDATE parity_groups SET parity = x''",
     )
     .unwrap();
     drop(file);

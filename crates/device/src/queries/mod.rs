@@ -262,6 +262,7 @@ impl Queries {
         before_ms: u64,
     ) -> Result<Option<MutationId>, Error> {
         (self.has_set_work, self.is_reserve_due, self.is_starting) = (true, true, false);
+        self.store.resume_parity();
         let keys = self.ids_by_key.keys().chain(self.evidence.keys());
         let subscribed_keys: Vec<_> = keys.map(String::as_str).collect();
         let plans = self.catalog.iter().flat_map(|catalog| &catalog.queries);

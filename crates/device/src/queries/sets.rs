@@ -95,7 +95,14 @@ impl Queries {
             || self.advance_reconciliations()?
             || self.advance_set_message(log)?
             || (self.reserve.is_full() && self.advance_indexes()?)
-            || self.store.reclaim_space().map_err(|error| (None, error.into()))?)
+            || self.store.reclaim_space().map_err(|error| (None, error.into()))?
+            || self.advance_parity()?)
+    }
+
+    /// A download gets the time and the space first.
+    fn advance_parity(&mut self) -> TaskResult {
+        let is_due = self.reserve.is_full() && self.list_downloads().next().is_none();
+        Ok(is_due && self.store.advance_parity().map_err(|error| (None, error.into()))?)
     }
 
     fn advance_reconciliations(&mut self) -> TaskResult {

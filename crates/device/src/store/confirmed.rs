@@ -10,6 +10,7 @@ use muster_protocol::{DeviceId, Digest, Position, get_short_hash};
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::definitions::retire_query;
+use super::parity::ParityCursor;
 use super::{
     Format, decode_json, encode_json, has_checksum, hash_values, open_connection, prepare_file,
     reset_file,
@@ -46,6 +47,7 @@ const FORMAT: Format = Format {
         super::sets::CHECKSUM_MIGRATION,
         super::clock::MIGRATION,
         "ALTER TABLE owner ADD has_fragments INTEGER NOT NULL DEFAULT 0",
+        super::parity::MIGRATION,
     ],
 };
 
@@ -68,6 +70,8 @@ pub(crate) struct ConfirmedStore {
     pub(super) has_unused_segments: bool,
     /// Whether the file may still have bytes of rows to which the device has lost access.
     pub(super) is_scrubbing: bool,
+    /// `None` while no parity is computed, for lack of space.
+    pub(super) parity_cursor: Option<ParityCursor>,
 }
 
 /// Where a membership stands.
@@ -135,6 +139,7 @@ impl ConfirmedStore {
             has_unused_space: false,
             has_unused_segments: false,
             is_scrubbing: false,
+            parity_cursor: Some(ParityCursor::default()),
         };
         match store.prepare(decided_id) {
             Ok(ordinal) => Ok((store, ordinal)),
@@ -216,7 +221,7 @@ impl ConfirmedStore {
 
     /// Deletes everything, even from a file that cannot be read.
     pub fn reset(&mut self) -> Result<(), Error> {
-        self.last_group = None;
+        (self.last_group, self.parity_cursor) = (None, Some(ParityCursor::default()));
         reset_file(&self.connection)?;
         self.prepare(0)?;
         self.truncate_log()

@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use muster_plan::{DefinitionId, QueryPlan, Value, decode_row};
 
 use super::confirmed::{delete_query, delete_unused_checkpoints};
+use super::parity::{ParityCursor, ParityGroupId};
 use super::{ConfirmedStore, RecordId, decode_json, encode_json};
 use crate::Error;
 use crate::binding::Binding;
@@ -21,6 +22,7 @@ const VACUUMED_PAGE_COUNT_MAX: u32 = 64;
 pub(crate) enum EvictionScope {
     /// No row, only space that is already unused.
     FreePages = -1,
+    /// After the parity of all sets.
     ClosedSets = 0,
     UnfinishedDownloads = 1,
     /// Also the sets that are shown, and then the lists that maintenance has found closed.
@@ -30,6 +32,7 @@ pub(crate) enum EvictionScope {
 
 /// What one transaction deletes.
 pub(crate) enum Victim {
+    Parity(Vec<ParityGroupId>),
     /// A set that lacks some pages is `loading`, and downloads only those again.
     Pages(Vec<PageId>),
     List(RecordId),
@@ -67,7 +70,10 @@ impl ConfirmedStore {
              ORDER BY unsubscribed_at_ms NULLS LAST",
         )?;
         let pages = page_ids.chunks(EVICTED_PAGE_COUNT_MAX).map(|ids| Victim::Pages(ids.into()));
-        Ok(pages.chain(record_ids.into_iter().map(Victim::List)).collect())
+        let mut group_ids = self.list_parity_groups()?;
+        group_ids.retain(|_| scope > EvictionScope::FreePages);
+        let parity = group_ids.chunks(EVICTED_PAGE_COUNT_MAX).map(|ids| Victim::Parity(ids.into()));
+        Ok(parity.chain(pages).chain(record_ids.into_iter().map(Victim::List)).collect())
     }
 
     /// Whether the file can shrink without an eviction.
@@ -88,10 +94,14 @@ impl ConfirmedStore {
             if freed_size > size {
                 return Ok(true);
             }
-            if self.vacuum_pages(VACUUMED_PAGE_COUNT_MAX)? || self.delete_unused_pages()? {
+            if self.vacuum_pages(VACUUMED_PAGE_COUNT_MAX)? || self.delete_unused_pages(false)? {
                 continue;
             }
             match victims.next() {
+                Some(Victim::Parity(ids)) => {
+                    self.parity_cursor = None;
+                    ids.into_iter().try_for_each(|id| self.delete_parity_group(id))?
+                }
                 Some(Victim::Pages(ids)) => {
                     ids.into_iter().try_for_each(|id| self.remove_page(id))?
                 }
@@ -197,7 +207,10 @@ impl ConfirmedStore {
                  DROP TABLE kept_rows;"
                 )
             });
-        let sql = rewrites.concat() + "UPDATE owner SET has_fragments = 0";
+        let sql = rewrites.concat()
+            + "DELETE FROM parity_groups; DELETE FROM parity_members;
+               UPDATE owner SET has_fragments = 0";
+        self.parity_cursor = Some(ParityCursor::default());
         let result = transaction.execute_batch(&sql).and_then(|()| transaction.commit());
         self.truncate_log()?;
         Ok(result.map(|()| true)?)

@@ -9,6 +9,7 @@ mod erasure;
 mod eviction;
 mod files;
 mod manifests;
+mod parity;
 mod queue;
 mod reported_writes;
 mod reserve;

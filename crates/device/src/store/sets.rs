@@ -14,6 +14,7 @@ use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
 use super::confirmed::{delete_unused_checkpoints, insert_query, write_checkpoint};
+use super::parity::{PageTable, StoredValue};
 use super::{CheckpointRecord, ConfirmedStore, RecordId, has_checksum, hash_values};
 use crate::Error;
 use crate::binding::Binding;
@@ -157,21 +158,17 @@ impl ConfirmedStore {
         let (mut rows, mut shown_pages, mut working_pages) =
             (statement.query([id])?, Vec::new(), Vec::new());
         while let Some(row) = rows.next()? {
-            let page = Arc::new(Page {
-                id: row.get(0)?,
-                first_key: row.get(1)?,
-                last_key: row.get(2)?,
-                digest: Digest(row.get(3)?),
-                row_count: row.get(4)?,
-                checksum: row.get(5).map(i64::cast_unsigned)?,
-                document_id: row.get::<_, i64>(9)?.into(),
-                index_id: row.get(6).map(i64::cast_unsigned)?.into(),
-            });
-            if !has_checksum(row.get_ref(10)?, compute_range_checksum(&page)) {
+            let (page_id, checksum) = (row.get(0)?, row.get_ref(10)?);
+            let stored = read_description(row)
+                .ok()
+                .filter(|page| has_checksum(checksum, compute_range_checksum(page)));
+            let Some(page) = stored.or_else(|| self.recover_description(page_id)).map(Arc::new)
+            else {
                 // The set is then not whole, and downloads this page again.
-                self.connection.execute("DELETE FROM set_pages WHERE page_id = ?", [page.id])?;
+                self.connection.execute("DELETE FROM set_pages WHERE page_id = ?", [page_id])?;
                 continue;
-            }
+            };
+            page.set_document(row.get(6).map(i64::cast_unsigned)?, row.get(9)?);
             if !has_checksum(row.get_ref(11)?, compute_document_checksum(&page)) {
                 page.set_document(0, 0);
             }
@@ -185,6 +182,24 @@ impl ConfirmedStore {
             }
         }
         Ok([shown_pages, working_pages])
+    }
+
+    fn recover_description(&self, id: PageId) -> Option<Page> {
+        use StoredValue::{Blob, Integer};
+        let [Blob(first_key), Blob(last_key), Blob(digest), Integer(row_count), Integer(checksum)] =
+            &self.read_verified_row(PageTable::Descriptions, id)?[..]
+        else {
+            return None;
+        };
+        Some(Page {
+            id,
+            first_key: first_key.to_vec(),
+            last_key: last_key.to_vec(),
+            digest: Digest(digest[..].try_into().ok()?),
+            row_count: row_count.cast_unsigned(),
+            checksum: checksum.cast_unsigned(),
+            ..Page::default()
+        })
     }
 
     /// Starts the working pages of a set again, as its shown pages or else as none.
@@ -284,6 +299,11 @@ impl ConfirmedStore {
 
     /// The id of the page's compressed entries, and its encoded edits.
     pub fn load_edits(&self, page_id: PageId) -> Result<(PageId, Vec<u8>), Error> {
+        if let Some([StoredValue::Integer(data_id), StoredValue::Blob(edits)]) =
+            self.read_verified_row(PageTable::Edits, page_id).as_deref()
+        {
+            return Ok((*data_id, edits.to_vec()));
+        }
         let mut statement =
             self.connection.prepare_cached("SELECT data_id, edits FROM page_edits WHERE id = ?")?;
         Ok(statement
@@ -306,21 +326,29 @@ impl ConfirmedStore {
     ) -> Result<Vec<Bytes>, SetError> {
         let mut statement =
             self.connection.prepare_cached("SELECT entries FROM page_data WHERE id = ?")?;
-        let decompress = |row: &rusqlite::Row| {
-            Ok(row.get_ref(0)?.as_blob().ok().and_then(|blob| decompress_items(blob).ok()))
-        };
-        let items = statement.query_row([data_id], decompress).optional()?.flatten();
-        let items = items.ok_or(SetError::DamagedPage(page.id))?;
         let is_intact = |entries: &Vec<Cow<[u8]>>| {
             entries.len() as u64 == page.row_count && compute_digest(entries) == page.digest
         };
-        let entries = decode_entries(&items, edits).filter(is_intact);
-        let entries = entries.ok_or(SetError::DamagedPage(page.id))?.into_iter();
-        let convert = |entry| match entry {
-            Cow::Borrowed(entry) => items.slice_ref(entry),
-            Cow::Owned(entry) => entry.into(),
+        let select_entries = |compressed: &[u8]| {
+            let items = decompress_items(compressed).ok()?;
+            let entries = decode_entries(&items, edits).filter(is_intact)?.into_iter();
+            let convert = |entry| match entry {
+                Cow::Borrowed(entry) => items.slice_ref(entry),
+                Cow::Owned(entry) => entry.into(),
+            };
+            Some(entries.filter(|entry| is_selected(entry)).map(convert).collect())
         };
-        Ok(entries.filter(|entry| is_selected(entry)).map(convert).collect())
+        let read_row =
+            |row: &rusqlite::Row| Ok(row.get_ref(0)?.as_blob().ok().and_then(select_entries));
+        let error = match statement.query_row([data_id], read_row).optional() {
+            Ok(Some(Some(entries))) => return Ok(entries),
+            Ok(_) => SetError::DamagedPage(page.id),
+            Err(error) => error.into(),
+        };
+        match self.read_verified_row(PageTable::Data, *data_id).as_deref() {
+            Some([StoredValue::Blob(compressed)]) => select_entries(compressed).ok_or(error),
+            _ => Err(error),
+        }
     }
 
     /// Makes the working pages the shown ones, in place of any earlier membership of `key`.
@@ -364,7 +392,7 @@ impl ConfirmedStore {
         if !self.has_unused_space {
             return Ok(false);
         }
-        if !self.delete_unused_pages()? && !self.delete_unused_blocks()? {
+        if !self.delete_unused_pages(!self.is_scrubbing)? && !self.delete_unused_blocks()? {
             // Rewritten pages reuse the free space that is kept.
             let sql = "SELECT freelist_count > 16 + page_count / 16 FROM pragma_freelist_count, pragma_page_count";
             let has_excess =
@@ -392,8 +420,9 @@ impl ConfirmedStore {
         Ok(has_free_page)
     }
 
-    /// Deletes a few pages that no set has, and returns whether there was one.
-    pub(super) fn delete_unused_pages(&mut self) -> Result<bool, Error> {
+    /// Deletes a few pages that no set has, and returns whether there was one. For `keeps_parity`,
+    /// see [`Self::remove_member`].
+    pub(super) fn delete_unused_pages(&mut self, keeps_parity: bool) -> Result<bool, Error> {
         let ids: Vec<PageId> = self
             .connection
             .prepare_cached("SELECT id FROM unused_pages LIMIT 8")?
@@ -401,6 +430,8 @@ impl ConfirmedStore {
             .collect::<Result<_, _>>()?;
         for &id in &ids {
             let (data_id, _) = self.load_edits(id)?;
+            self.remove_member((PageTable::Descriptions, id), keeps_parity)?;
+            self.remove_member((PageTable::Edits, id), keeps_parity)?;
             for sql in [
                 "DELETE FROM unused_pages WHERE id = ?",
                 "DELETE FROM pages WHERE id = ?",
@@ -408,14 +439,28 @@ impl ConfirmedStore {
             ] {
                 self.execute_in_batch(sql, [id])?;
             }
-            self.execute_in_batch(
-                "DELETE FROM page_data WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pages WHERE id = ?1)
-                 AND NOT EXISTS (SELECT 1 FROM page_edits WHERE data_id = ?1)",
-                [data_id],
-            )?;
+            let sql = "SELECT 1 FROM pages WHERE id = ?1
+                       UNION ALL SELECT 1 FROM page_edits WHERE data_id = ?1";
+            if !self.connection.prepare_cached(sql)?.exists([data_id])? {
+                self.remove_member((PageTable::Data, data_id), keeps_parity)?;
+                self.execute_in_batch("DELETE FROM page_data WHERE id = ?", [data_id])?;
+            }
         }
         Ok(!ids.is_empty())
     }
+}
+
+/// Reads the columns `id, first_key, last_key, digest, row_count, checksum` from the start of `row`.
+fn read_description(row: &rusqlite::Row) -> rusqlite::Result<Page> {
+    Ok(Page {
+        id: row.get(0)?,
+        first_key: row.get(1)?,
+        last_key: row.get(2)?,
+        digest: Digest(row.get(3)?),
+        row_count: row.get(4)?,
+        checksum: row.get(5).map(i64::cast_unsigned)?,
+        ..Page::default()
+    })
 }
 
 fn compute_range_checksum(page: &Page) -> i64 {

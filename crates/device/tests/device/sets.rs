@@ -118,12 +118,12 @@ fn a_list_that_becomes_a_set_keeps_its_written_row() {
 
 #[test]
 fn replaced_pages_and_expired_sets_are_deleted() {
-    let count_rows = |script: &mut Script| -> [i64; 3] {
+    let count_rows = |script: &mut Script| -> [i64; 4] {
         script.close();
         let file =
             rusqlite::Connection::open(format!("{}-confirmed", script.config.store_path.display()))
                 .unwrap();
-        ["pages", "page_data", "page_edits"].map(|table| {
+        ["pages", "page_data", "page_edits", "parity_members"].map(|table| {
             file.query_row(&format!("SELECT count(*) FROM {table}"), [], |row| row.get(0)).unwrap()
         })
     };
@@ -134,11 +134,11 @@ fn replaced_pages_and_expired_sets_are_deleted() {
         receive_confirmation(&mut script, &to, 0);
     }
     // An edited page, and the order page of `low_stock`.
-    assert_eq!(count_rows(&mut script), [2, 2, 1]);
+    assert_eq!(count_rows(&mut script), [2, 2, 1, 5]);
     script.config.is_online = false;
     script.reopen(&["low_stock"]);
     assert_eq!(script.get_rows("low_stock"), [(1, 5), (2, 5)]);
     script.unsubscribe("low_stock");
     script.advance_time(DAY * 8);
-    assert_eq!(count_rows(&mut script), [0, 0, 0]);
+    assert_eq!(count_rows(&mut script), [0; 4]);
 }

@@ -1,6 +1,6 @@
 //! Retention, damage and a full disk.
 
-use crate::backend::{Backend, Source};
+use crate::backend::{Backend, OTHER_TECHNICIAN_ID, Source};
 use crate::script::*;
 
 fn get_confirmed_path(script: &Script) -> String {
@@ -293,13 +293,61 @@ fn a_damaged_description_of_a_page_or_an_index_hides_no_row() {
 }
 
 #[test]
-#[should_panic(expected = "the set has no rows")]
-fn a_set_with_a_damaged_page_keeps_its_other_rows_offline() {
+fn a_set_with_a_damaged_page_keeps_its_rows_offline() {
+    const QUERIES: &[&str] = &["depot_jobs", "my_jobs"];
+    let mut backend = Backend::start(Source::DerivedFromSet, 250, QUERIES);
+    let damages = [
+        ("page_data", "UPDATE page_data SET entries = substr(entries, 2)"),
+        ("page_data", "UPDATE page_data SET entries = 7"),
+        ("page_edits", "UPDATE page_edits SET edits = substr(edits, 2)"),
+        ("page_edits", "UPDATE page_edits SET data_id = data_id + 1"),
+        ("pages", "UPDATE pages SET first_key = last_key"),
+        ("pages", "UPDATE pages SET row_count = -1"),
+        ("pages", "UPDATE pages SET digest = x'00'"),
+    ];
+    // The pages change in between, and each group is damaged more than once.
+    for (round, (table, damage)) in (0..21).zip(damages.into_iter().cycle()) {
+        backend.assign_job(1 + round * 11, OTHER_TECHNICIAN_ID);
+        backend.connect();
+        backend.send_checkpoint();
+        let expected_rows = Vec::from_iter(QUERIES.iter().map(|name| backend.get_rows(name)));
+        let row_id = format!("SELECT id FROM {table} ORDER BY (id + {round}) % 7, id LIMIT 1");
+        run_confirmed_sql(&mut backend.script, &format!("{damage} WHERE id = ({row_id})"));
+        backend.restart_offline(QUERIES);
+        for (name, expected) in QUERIES.iter().zip(expected_rows) {
+            assert_eq!(backend.get_rows(name), expected, "{name} after {damage} in round {round}");
+            assert!(backend.script.get_result(name).is_complete);
+        }
+    }
+}
+
+#[test]
+fn a_set_of_a_store_without_parity_gets_it_offline() {
     let mut backend = Backend::start(Source::DerivedFromSet, 250, &["depot_jobs"]);
-    let damage = "UPDATE page_data SET entries = substr(entries, 2) WHERE id = (SELECT min(id) FROM page_data)";
-    for (sql, message) in [("", "the control failed"), (damage, "the set has no rows")] {
+    for sql in [
+        "DELETE FROM parity_members; DELETE FROM parity_groups",
+        "DELETE FROM page_data WHERE id = 1",
+    ] {
         run_confirmed_sql(&mut backend.script, sql);
         backend.restart_offline(&["depot_jobs"]);
-        assert!(backend.script.get_result("depot_jobs").row_count > 0, "{message}");
+        assert_eq!(backend.script.get_result("depot_jobs").row_count, 251, "{sql}");
+    }
+}
+
+#[test]
+fn a_set_that_its_parity_cannot_restore_shows_no_row_until_it_is_online() {
+    for sql in [
+        "UPDATE page_data SET entries = substr(entries, 2)",
+        "UPDATE page_data SET entries = x'' WHERE id = 1; UPDATE parity_groups SET parity = substr(parity, 2)",
+    ] {
+        let mut backend = Backend::start(Source::DerivedFromSet, 250, &["depot_jobs"]);
+        run_confirmed_sql(&mut backend.script, sql);
+        backend.restart_offline(&["depot_jobs"]);
+        assert_eq!(backend.script.get_result("depot_jobs").status, QueryStatus::Loading, "{sql}");
+        for _ in 0..2 {
+            backend.connect();
+            backend.send_checkpoint();
+        }
+        assert_eq!(backend.script.get_result("depot_jobs").row_count, 251, "{sql}");
     }
 }
