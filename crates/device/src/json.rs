@@ -1,7 +1,7 @@
 //! Requests and outputs as lines of JSON, for `muster device` and for SDKs in other languages.
 //! `docs/device-process.md` lists the lines. Print one with [`muster_plan::format_json`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use muster_plan::{Type, Value, parse_json};
@@ -9,9 +9,10 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value as Json, json};
 
+use crate::query::create_query_key;
 use crate::{
     BlockedWrite, ConnectionStatus, Error, Event, JsonObject, MutationId, Output, PendingWrite,
-    QueryResult, QueryStatus, RejectionReport, Request, Response, Row, SyncStatus,
+    QueryId, QueryResult, QueryStatus, RejectionReport, Request, Response, Row, SyncStatus,
 };
 
 #[derive(Deserialize)]
@@ -67,7 +68,20 @@ enum JsonRequest {
 /// Pairs each response with the `id` of its request.
 #[derive(Default)]
 pub struct JsonAdapter {
-    request_ids: VecDeque<Json>,
+    /// The `id` of each unanswered request.
+    requests: VecDeque<(Json, Option<SubscriptionChange>)>,
+    /// The arguments of each subscriber. Subscribers that share a query can have other JSON for them.
+    subscribers: BTreeMap<QueryId, Vec<Subscriber>>,
+}
+
+struct Subscriber {
+    key: String,
+    arguments: JsonObject,
+}
+
+enum SubscriptionChange {
+    Start(Subscriber),
+    End { key: String },
 }
 
 impl JsonAdapter {
@@ -81,7 +95,17 @@ impl JsonAdapter {
             .map_err(|error| refuse(&Json::Null, error))?;
         let id = object.remove("id").unwrap_or_default();
         let request = serde_json::from_value(object.into()).map_err(|error| refuse(&id, error))?;
-        self.request_ids.push_back(id);
+        let change = match &request {
+            JsonRequest::Subscribe { query, args } => {
+                let (key, arguments) = (create_query_key(query, args), args.clone());
+                Some(SubscriptionChange::Start(Subscriber { key, arguments }))
+            }
+            JsonRequest::Unsubscribe { query, args } => {
+                Some(SubscriptionChange::End { key: create_query_key(query, args) })
+            }
+            _ => None,
+        };
+        self.requests.push_back((id, change));
         Ok(match request {
             JsonRequest::Subscribe { query, args } => {
                 Request::Subscribe { name: query, arguments: args }
@@ -112,21 +136,50 @@ impl JsonAdapter {
     }
 
     pub fn get_unanswered_count(&self) -> usize {
-        self.request_ids.len()
+        self.requests.len()
     }
 
     /// The lines of one output, of which there may be none.
     pub fn format_output(&mut self, output: &Output) -> Vec<Json> {
         match output {
+            Output::Event(Event::Notification(changes)) => {
+                self.format_results(changes.iter().map(|change| &*change.result))
+            }
             Output::Event(event) => format_event(event),
             Output::Response(response) => {
-                let id = self.request_ids.pop_front().unwrap_or_default();
-                match response {
-                    Ok(response) => format_response(id, response),
-                    Err(error) => vec![format_error(&id, error)],
+                let (id, change) = self.requests.pop_front().unwrap_or_default();
+                let response = match response {
+                    Ok(response) => response,
+                    Err(error) => return vec![format_error(&id, error)],
+                };
+                let mut lines = vec![format_response(id, response)];
+                match (response, change) {
+                    (Response::Subscribed { result, is_shared }, Some(SubscriptionChange::Start(own))) => {
+                        lines.extend(is_shared.then(|| format_result(result, &own.arguments, true)));
+                        self.subscribers.entry(result.query_id).or_default().push(own);
+                    }
+                    (_, Some(SubscriptionChange::End { key })) => self.subscribers.retain(|_, all| {
+                        all.extract_if(.., |own| own.key == key).next();
+                        !all.is_empty()
+                    }),
+                    _ => {}
                 }
+                lines
             }
         }
+    }
+
+    /// One line for each form of the arguments with which a result is subscribed.
+    fn format_results<'a>(&'a self, results: impl Iterator<Item = &'a QueryResult>) -> Vec<Json> {
+        let mut targets = Vec::new();
+        for result in results {
+            let subscribers = self.subscribers.get(&result.query_id).into_iter().flatten();
+            let forms = BTreeMap::from_iter(subscribers.rev().map(|own| (&own.key, &own.arguments)));
+            targets.extend(forms.is_empty().then_some((result, &*result.arguments)));
+            targets.extend(forms.into_values().map(|arguments| (result, arguments)));
+        }
+        let numbered = targets.iter().zip(1..);
+        numbered.map(|(own, number)| format_result(own.0, own.1, number == targets.len())).collect()
     }
 }
 
@@ -134,11 +187,10 @@ fn format_error(id: &Json, error: &Error) -> Json {
     json!({"id": id, "error": {"code": error.get_code(), "message": error.to_string()}})
 }
 
-fn format_response(id: Json, response: &Response) -> Vec<Json> {
+fn format_response(id: Json, response: &Response) -> Json {
     let mut line = json!({"id": id, "ok": true});
     match response {
-        Response::Done | Response::Subscribed { is_shared: false, .. } => {}
-        Response::Subscribed { result, .. } => return vec![line, format_result(result, true)],
+        Response::Done | Response::Subscribed { .. } => {}
         Response::Saved(mutation_id) => line["mutation_id"] = json!(mutation_id),
         Response::Rejections(reports) => {
             line["rejections"] = reports.iter().map(format_rejection).collect()
@@ -149,17 +201,11 @@ fn format_response(id: Json, response: &Response) -> Vec<Json> {
         Response::Rows(page) => add_rows(&mut line, &page.result, &page.rows),
         Response::Status(status) => line["status"] = format_status(status),
     }
-    vec![line]
+    line
 }
 
 fn format_event(event: &Event) -> Vec<Json> {
     match event {
-        Event::Notification(changes) => {
-            let numbered = changes.iter().zip(1..);
-            numbered
-                .map(|(change, number)| format_result(&change.result, number == changes.len()))
-                .collect()
-        }
         Event::Rejection(report) => vec![format_rejection(report)],
         Event::RejectionWithdrawn { mutation_id } => {
             vec![json!({"event": "rejection_withdrawn", "mutation_id": mutation_id})]
@@ -184,13 +230,13 @@ fn format_event(event: &Event) -> Vec<Json> {
             "stored_row_count": progress.stored_row_count,
             "row_count": progress.row_count,
         })],
-        Event::Checkpoint(_) | Event::WriteSaved(_) => Vec::new(),
+        Event::Notification(_) | Event::Checkpoint(_) | Event::WriteSaved(_) => Vec::new(),
     }
 }
 
 /// `is_last` marks the last result of a notification.
-fn format_result(result: &QueryResult, is_last: bool) -> Json {
-    let mut line = json!({"event": "result", "query": result.name, "args": result.arguments});
+fn format_result(result: &QueryResult, arguments: &JsonObject, is_last: bool) -> Json {
+    let mut line = json!({"event": "result", "query": result.name, "args": arguments});
     add_rows(&mut line, result, &result.rows);
     line["is_complete"] = json!(result.is_complete);
     line["has_more_rows"] = json!(result.has_more_rows);

@@ -27,7 +27,7 @@ import {
   setConfirmation,
 } from './results.js';
 import type { PendingWrite, QueryResult, Rejection, SavedWrite, SyncStatus } from './state.js';
-import { encodeArguments } from './values.js';
+import { decodeArguments, encodeArguments } from './values.js';
 
 export interface ClientOptions {
   /** Names the store in this origin. A store belongs to one token subject. */
@@ -324,7 +324,7 @@ export class Client {
     return writes.map((write) => ({
       mutationId: write.mutation_id,
       mutation: write.mutation,
-      arguments: write.args,
+      arguments: decodeArguments(write.args),
       isReplay: write.is_replay,
       isDiscardRequested: write.is_discard_requested,
     }));
@@ -382,7 +382,11 @@ export class Client {
     const wasSignedIn = this.isOpen && this.state.status.connection !== 'signed_out';
     // The ids of the previous owner's queries end here.
     if (type === 'owner') this.expireResults(true);
-    this.updateState(state);
+    const rejections = state.rejections?.map((rejection) => ({
+      ...rejection,
+      arguments: decodeArguments(rejection.arguments),
+    }));
+    this.updateState(rejections ? { ...state, rejections } : state);
     if (state.confirmations) this.expiry.setConfirmations(state.confirmations);
 
     const { storeId, status } = this.state;

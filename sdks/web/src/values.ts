@@ -48,6 +48,11 @@ function encodeValue(name: string, value: unknown, isInDocument: boolean): unkno
   return isUnsafe ? new RawJson(value.toExponential()) : value;
 }
 
+/** The arguments of a pending or rejected write, with their raw values decoded. */
+export function decodeArguments(values: JsonObject): JsonObject {
+  return decodeDocument(values) as JsonObject;
+}
+
 /** Gives the raw values of a document their class, or a `number` if that has the same value. */
 function decodeDocument(value: Json): Json {
   if (typeof value !== 'object' || value === null) return value;

@@ -174,6 +174,10 @@ impl Device {
         self.device_id
     }
 
+    pub fn get_catalog(&self) -> Option<&Catalog> {
+        self.queries.get_catalog()
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
     }

@@ -5,7 +5,7 @@ use muster_plan::{CompareOperator, Expr, LinkKind, QueryPlan, Value};
 
 use super::Queries;
 use crate::binding::Binding;
-use crate::query::{Query, create_query_key};
+use crate::query::Query;
 use crate::store::Download;
 use crate::write_log::WriteLog;
 use crate::{Error, JsonObject, QueryId};
@@ -71,7 +71,7 @@ impl Queries {
         let definition = self.definitions.get(&query.name);
         let inputs = definition.and_then(|(_, own)| own.list_inputs(&query.arguments).ok());
         let input_keys =
-            inputs.iter().flatten().map(|(plan, own)| create_query_key(&plan.name, own));
+            inputs.iter().flatten().map(|(plan, own)| self.resolve_key(&plan.name, own));
         (input_keys.chain([query.key.clone()]))
             .filter_map(|key| self.store.load_query(&key, None).ok()?)
             .any(|record| !self.can_show(&record.binding))

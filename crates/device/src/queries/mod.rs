@@ -7,6 +7,7 @@ mod confirmations;
 mod derived;
 mod disk_space;
 mod evidence;
+mod keys;
 mod memberships;
 mod node_clock;
 mod ordinals;
@@ -73,6 +74,8 @@ pub(crate) struct Queries {
 
     by_id: BTreeMap<QueryId, Query>,
     ids_by_key: HashMap<String, QueryId>,
+    /// By the key of each form of the arguments with which a query was requested.
+    ids_by_alias: HashMap<String, QueryId>,
     next_query_id: QueryId,
     /// The keys of the queries that have closed, and that the store still has as open.
     closed_keys: Vec<String>,
@@ -157,6 +160,7 @@ impl Queries {
             last_write_ids: HashMap::default(),
             by_id: BTreeMap::new(),
             ids_by_key: HashMap::default(),
+            ids_by_alias: HashMap::default(),
             next_query_id: 1,
             closed_keys: Vec::new(),
             closed_results: Vec::new(),

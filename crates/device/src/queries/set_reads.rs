@@ -125,7 +125,7 @@ impl Queries {
         name: &str,
         arguments: &JsonObject,
     ) -> Result<QueryId, Error> {
-        let id = self.ids_by_key.get(&create_query_key(name, arguments)).copied();
+        let id = self.ids_by_alias.get(&create_query_key(name, arguments)).copied();
         id.filter(|id| self.by_id[id].subscriber_count > 0)
             .ok_or_else(|| Error::NotSubscribed(name.into()))
     }

@@ -30,10 +30,13 @@ impl Queries {
         name: &str,
         arguments: JsonObject,
     ) -> Result<Response, Error> {
-        let id = self.find_or_add_query(log, name, arguments)?;
+        let id = self.find_or_add_query(log, name, arguments.clone())?;
         let query = self.get_query(id);
         query.subscriber_count += 1;
         let is_shared = query.subscriber_count > 1;
+        if !is_shared {
+            query.arguments = arguments.into();
+        }
         self.refresh_results(log);
         Ok(Response::Subscribed { result: self.create_result(id), is_shared })
     }
@@ -45,7 +48,19 @@ impl Queries {
         name: &str,
         arguments: JsonObject,
     ) -> Result<QueryId, Error> {
-        let key = create_query_key(name, &arguments);
+        let (alias, key) = (create_query_key(name, &arguments), self.resolve_key(name, &arguments));
+        let id = self.open_query(log, key, name, arguments)?;
+        self.ids_by_alias.insert(alias, id);
+        Ok(id)
+    }
+
+    fn open_query(
+        &mut self,
+        log: &mut WriteLog,
+        key: String,
+        name: &str,
+        arguments: JsonObject,
+    ) -> Result<QueryId, Error> {
         let known_id = self.ids_by_key.get(&key).copied();
         if let Some(id) = known_id.filter(|id| self.by_id[id].is_used()) {
             return Ok(id);
@@ -133,6 +148,7 @@ impl Queries {
             self.by_id.remove(&id);
             self.is_evidence_outdated = true;
             self.ids_by_key.remove(&key);
+            self.ids_by_alias.retain(|_, own| *own != id);
         }
     }
 

@@ -11,7 +11,7 @@ use super::derived::IMMEDIATE_PAGE_COUNT;
 use super::{Effect, Queries};
 use crate::binding::Binding;
 use crate::definition::{Compatibility, Definition};
-use crate::query::{Composed, Query, create_query_key};
+use crate::query::{Composed, Query};
 use crate::write_log::WriteLog;
 use crate::{Error, QueryId};
 
@@ -291,7 +291,7 @@ impl Queries {
         let Ok(inputs) = definition.list_inputs(&earlier.arguments) else { return Ok(false) };
         let mut keys = Vec::new();
         for (plan, arguments) in &inputs {
-            let key = create_query_key(&plan.name, arguments);
+            let key = self.find_equal_key(&plan.name, &plan.parameters, arguments);
             let stored_key = self.store.find_stored_key(&key, plan.id)?;
             keys.extend(stored_key.or(was_shown.then_some(key)));
         }

@@ -202,6 +202,17 @@ impl ConfirmedStore {
         Ok(statement.query_map([ordinal], read_row)?.collect::<Result<_, _>>()?)
     }
 
+    /// The keys that start with `prefix` and have a membership, a download or retained rows, newest first.
+    pub fn list_keys(&self, prefix: &str) -> Result<Vec<String>, Error> {
+        let mut statement = self.connection.prepare_cached(
+            "SELECT key FROM (
+                 SELECT key, ordinal FROM queries JOIN checkpoints AS c ON c.id = checkpoint_id
+                 UNION ALL SELECT key, 0 FROM sets UNION ALL SELECT key, 0 FROM retained_rows)
+             WHERE key > ?1 AND key < ?1 || '~' ORDER BY ordinal DESC, key",
+        )?;
+        Ok(statement.query_map([prefix], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    }
+
     /// The URLs of the last `Welcome`. Fails if the device had other `configured_urls` then.
     pub fn load_node_urls(&self, configured_urls: &[String]) -> Result<Vec<String>, Error> {
         let sql = "SELECT urls FROM nodes WHERE configured_urls = ?";

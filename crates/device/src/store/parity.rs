@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use muster_protocol::{append_item, decode_items};
 use rusqlite::OptionalExtension;
-use rusqlite::types::{ToSqlOutput, ValueRef};
+use rusqlite::types::{Value, ValueRef};
 use serde::{Deserialize, Serialize};
 
 use super::ConfirmedStore;
@@ -186,8 +186,8 @@ impl ConfirmedStore {
     ) -> rusqlite::Result<usize> {
         let ((name, columns), placeholders) = (table.get_names(), vec!["?"; values.len()].join(","));
         let parameters = values.iter().map(|value| match value {
-            StoredValue::Integer(integer) => ToSqlOutput::from(*integer),
-            StoredValue::Blob(bytes) => ToSqlOutput::from(&bytes[..]),
+            StoredValue::Integer(integer) => Value::Integer(*integer),
+            StoredValue::Blob(bytes) => Value::Blob(bytes.to_vec()),
         });
         self.connection.execute(
             &format!("UPDATE {name} SET ({columns}) = ({placeholders}) WHERE id = ?"),

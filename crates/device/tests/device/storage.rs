@@ -337,7 +337,7 @@ fn a_set_of_a_store_without_parity_gets_it_offline() {
 #[test]
 fn a_set_that_its_parity_cannot_restore_shows_no_row_until_it_is_online() {
     for sql in [
-        "UPDATE page_data SET entries = substr(entries, 2)",
+        "UPDATE page_data SET entries = substr(entries, 2) WHERE id IN (2, 3)",
         "UPDATE page_data SET entries = x'' WHERE id = 1; UPDATE parity_groups SET parity = substr(parity, 2)",
     ] {
         let mut backend = Backend::start(Source::DerivedFromSet, 250, &["depot_jobs"]);

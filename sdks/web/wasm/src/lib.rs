@@ -2,6 +2,7 @@
 
 #![cfg(target_arch = "wasm32")]
 
+mod arguments;
 mod file;
 mod file_system;
 mod results;
@@ -152,6 +153,7 @@ impl WasmDevice {
                 // Rejections and pending writes have arguments.
                 _ => {
                     lines.extend(self.adapter.format_output(&output).into_iter().map(|mut line| {
+                        arguments::quote_bigints(&mut line, self.device.get_catalog());
                         results::protect_numbers(&mut line, false);
                         line.to_string()
                     }))
