@@ -16,6 +16,7 @@ import { SyncPanel } from './components/SyncPanel.tsx';
 import { AppContext, type AppServices, type Toast } from './context.ts';
 import { formatCount } from './format.ts';
 import { queries } from './generated.ts';
+import { countDrafts } from './job/drafts.ts';
 import { useRejectedWork } from './rejections.ts';
 import { AssetsScreen } from './screens/AssetsScreen.tsx';
 import { ClosedJobsScreen } from './screens/ClosedJobsScreen.tsx';
@@ -24,6 +25,7 @@ import { PriorityScreen } from './screens/PriorityScreen.tsx';
 import { RejectionsScreen } from './screens/RejectionsScreen.tsx';
 import { StockScreen } from './screens/StockScreen.tsx';
 import { signOut } from './session.ts';
+import { deleteDecidedTargets } from './writes.ts';
 
 const SCREENS = [
   { path: 'jobs', label: 'My jobs', Icon: ClipboardList, Screen: JobsScreen },
@@ -55,9 +57,17 @@ export function App({ session, localState }: Omit<AppServices, 'showToast'>) {
   const client = useClient();
   const confirmSignOut = () => {
     const { pendingWriteCount } = client.getStatus();
-    const warning = `${formatCount(pendingWriteCount, 'change')} will not be sent until you sign in on this tablet again. Sign out?`;
-    if (pendingWriteCount > 0 && !confirm(warning)) return;
-    signOut(client).catch(showToast);
+    const draftCount = countDrafts(localState);
+    const warnings = [
+      pendingWriteCount > 0 &&
+        `${formatCount(pendingWriteCount, 'change')} will not be sent until you sign in on this tablet again.`,
+      draftCount > 0 &&
+        `${formatCount(draftCount, 'unsaved draft')} will stay on this tablet for your next sign-in.`,
+    ].filter(Boolean);
+    if (warnings.length > 0 && !confirm(`${warnings.join(' ')} Sign out?`)) return;
+    deleteDecidedTargets(client, localState)
+      .finally(() => signOut(client))
+      .catch(showToast);
   };
   return (
     <AppContext value={context}>

@@ -3,7 +3,7 @@
 import { useSyncExternalStore } from 'react';
 
 import { useApp } from './context.ts';
-import { loadValues, saveValue } from './storage.ts';
+import { deleteValues, loadValues, saveValue } from './storage.ts';
 
 export class LocalState {
   private readonly listeners = new Set<() => void>();
@@ -44,6 +44,14 @@ export class LocalState {
     this.showValue(key, value);
     this.channel.postMessage([key, value]);
     return saveValue(this.prefix + key, value);
+  }
+
+  deleteValues(keys: string[]): Promise<void> {
+    for (const key of keys) {
+      this.showValue(key, undefined);
+      this.channel.postMessage([key, undefined]);
+    }
+    return deleteValues(keys.map((key) => this.prefix + key));
   }
 
   private showValue(key: string, value: unknown): void {

@@ -6,6 +6,7 @@
 import { openDB } from 'idb';
 
 const STORE_NAME = 'values';
+const WRITE_OPTIONS = { durability: 'strict' } as const;
 
 const database = openDB('wicklow', 1, {
   upgrade: (created) => void created.createObjectStore(STORE_NAME),
@@ -28,13 +29,18 @@ export function saveValue(key: string, value: unknown): Promise<void> {
   return updateValue(key, () => value);
 }
 
+/** Deletes `keys` with one flush. */
+export async function deleteValues(keys: string[]): Promise<void> {
+  const { store, done } = (await database).transaction(STORE_NAME, 'readwrite', WRITE_OPTIONS);
+  await Promise.all([...keys.map((key) => store.delete(key)), done]);
+}
+
 /** Like `saveValue`, with no other tab's write between the read and the write. */
 export async function updateValue<Value>(
   key: string,
   update: (stored: Value | undefined) => Value | undefined,
 ): Promise<void> {
-  const options = { durability: 'strict' } as const;
-  const { store, done } = (await database).transaction(STORE_NAME, 'readwrite', options);
+  const { store, done } = (await database).transaction(STORE_NAME, 'readwrite', WRITE_OPTIONS);
   const stored = (await store.get(key)) as Value | undefined;
   const value = update(stored);
   await Promise.all([value === undefined ? store.delete(key) : store.put(value, key), done]);

@@ -1,4 +1,4 @@
-import type { ArgumentsOf, MusterError, Mutation } from '@muster/web';
+import type { ArgumentsOf, Client, MusterError, Mutation } from '@muster/web';
 import { useClient } from '@muster/web/react';
 
 import { useApp } from './context.ts';
@@ -21,14 +21,23 @@ export type Write = <Arguments extends object>(
 ) => Promise<boolean>;
 
 const TARGET_COUNT_MAX = 2000;
+const TARGET_PREFIX = 'target/';
 
 function getTargetKey(mutationId: number): string {
-  return `target/${mutationId % TARGET_COUNT_MAX}`;
+  return `${TARGET_PREFIX}${mutationId % TARGET_COUNT_MAX}`;
 }
 
 export function findWriteTarget(state: LocalState, mutationId: number): WriteTarget | undefined {
   const [id, target] = state.getValue<[number, WriteTarget]>(getTargetKey(mutationId)) ?? [];
   return id === mutationId ? target : undefined;
+}
+
+/** A target has texts of the server's rows, which only a pending or rejected write still needs. */
+export async function deleteDecidedTargets(client: Client, state: LocalState): Promise<void> {
+  const keys = state.listKeys().filter((key) => key.startsWith(TARGET_PREFIX));
+  const writes = [...(await client.getPendingWrites()), ...client.getRejections()];
+  const neededKeys = new Set(writes.map((write) => getTargetKey(write.mutationId)));
+  await state.deleteValues(keys.filter((key) => !neededKeys.has(key)));
 }
 
 export function useWrite(target: WriteTarget): Write {

@@ -59,6 +59,40 @@ test('the drafts of a reassigned job are reached after a reload', async ({ table
   await expect.poll(() => office.cluster.runSql(sql)).toEqual([{ job_id: jobId }]);
 });
 
+function readLocalState(page: Page): Promise<string> {
+  return page.evaluate(async () => {
+    const getResult = <Value>(request: IDBRequest<Value>) =>
+      new Promise<Value>((resolve) => (request.onsuccess = () => resolve(request.result)));
+    const database = await getResult(indexedDB.open('wicklow'));
+    return JSON.stringify(
+      await getResult(database.transaction('values').objectStore('values').getAll()),
+    );
+  });
+}
+
+test('signing out keeps only unsent work, and warns of drafts', async ({ tablet, office }) => {
+  const page = await signIn(tablet, office, 31);
+  const [notedId, draftedId] = await listAssignedJobs(office, 31);
+  await addNote(page, notedId, 'Sent before signing out');
+  await waitUntilSynced(page, office, 31);
+  await openJob(page, draftedId, 'Notes');
+  await page.getByLabel('Note', { exact: true }).fill('Typed before signing out');
+  await expect.poll(() => readLocalState(page)).toContain('Typed before signing out');
+  expect(await readLocalState(page)).toContain(notedId);
+
+  const warnings: string[] = [];
+  page.on('dialog', (dialog) => void (warnings.push(dialog.message()), dialog.accept()));
+  await findButton(page, 'Sign out').click();
+  await expect(findButton(page, 'Sign in')).toBeVisible();
+  expect.soft(warnings).toEqual([expect.stringContaining('1 unsaved draft will stay')]);
+  expect(await readLocalState(page)).not.toContain(notedId);
+
+  await page.getByLabel('Technician').selectOption('31');
+  await findButton(page, 'Sign in').click();
+  await openJob(page, draftedId, 'Notes');
+  await expect(page.getByLabel('Note', { exact: true })).toHaveValue('Typed before signing out');
+});
+
 test('a second tab cannot sign in as another technician', async ({ tablet, office }) => {
   const second = await tablet.openTab(office.url);
   await second.getByLabel('Technician').selectOption('28');

@@ -6,7 +6,7 @@ import { useSyncExternalStore } from 'react';
 import { useApp } from '../context.ts';
 import { formatLabel } from '../format.ts';
 import { queries } from '../generated.ts';
-import { useLocalState } from '../local-state.ts';
+import { type LocalState, useLocalState } from '../local-state.ts';
 import type { WriteTarget } from '../writes.ts';
 import { createJobTarget, type Job } from './job.ts';
 
@@ -39,6 +39,11 @@ export function useJobDraft<Value extends Draft>(
 
 function getTypedText(draft: Draft): string {
   return typeof draft === 'string' ? draft : (draft.text ?? draft.body ?? '');
+}
+
+export function countDrafts(localState: LocalState): number {
+  const hasText = (key: string) => getTypedText(localState.getValue<Draft>(key) ?? '').trim();
+  return localState.listKeys().filter((key) => DRAFT_KEY.test(key) && hasText(key)).length;
 }
 
 /** The drafts whose job is no longer on the technician's list. */
