@@ -21,10 +21,12 @@ def check(cluster, has_trigger):
     device = cluster.open_device()
     device.subscribe("recent_visits")
     device.wait_until_settled(timeout_s=90)
-    # The node holds every row that passes the other conditions, so the time alone would not make it small.
-    refusal = try_deployment(cluster, {"recent_visits": QUERY.format(7, "AND id <= 10 ORDER BY closed_at DESC")}, {}, "--retire-old")
+    refusal = try_deployment(cluster, {"recent_visits": QUERY.format(7, "ORDER BY closed_at DESC")}, {}, "--retire-old")
     assert not refusal, refusal
     node.stop()
+    # The limit counts every row that passes the conditions without the time, also for a new device.
+    config_path = node.directory / "muster.toml"
+    config_path.write_text(config_path.read_text().replace("view_size_mb = 1\n", "view_size_mb = 64\n"))
     node.start()
     is_settled = is_true_within(lambda: not device.find_difference("recent_visits"), 70)
     result = device.last_results["recent_visits"]

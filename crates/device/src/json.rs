@@ -154,14 +154,20 @@ impl JsonAdapter {
                 };
                 let mut lines = vec![format_response(id, response)];
                 match (response, change) {
-                    (Response::Subscribed { result, is_shared }, Some(SubscriptionChange::Start(own))) => {
-                        lines.extend(is_shared.then(|| format_result(result, &own.arguments, true)));
+                    (
+                        Response::Subscribed { result, is_shared },
+                        Some(SubscriptionChange::Start(own)),
+                    ) => {
+                        lines
+                            .extend(is_shared.then(|| format_result(result, &own.arguments, true)));
                         self.subscribers.entry(result.query_id).or_default().push(own);
                     }
-                    (_, Some(SubscriptionChange::End { key })) => self.subscribers.retain(|_, all| {
-                        all.extract_if(.., |own| own.key == key).next();
-                        !all.is_empty()
-                    }),
+                    (_, Some(SubscriptionChange::End { key })) => {
+                        self.subscribers.retain(|_, all| {
+                            all.extract_if(.., |own| own.key == key).next();
+                            !all.is_empty()
+                        })
+                    }
                     _ => {}
                 }
                 lines
@@ -174,7 +180,8 @@ impl JsonAdapter {
         let mut targets = Vec::new();
         for result in results {
             let subscribers = self.subscribers.get(&result.query_id).into_iter().flatten();
-            let forms = BTreeMap::from_iter(subscribers.rev().map(|own| (&own.key, &own.arguments)));
+            let forms =
+                BTreeMap::from_iter(subscribers.rev().map(|own| (&own.key, &own.arguments)));
             targets.extend(forms.is_empty().then_some((result, &*result.arguments)));
             targets.extend(forms.into_values().map(|arguments| (result, arguments)));
         }

@@ -52,13 +52,13 @@ impl Device {
             let append = |device: &mut Self| {
                 device.writes.append_mutation(&mutation, &encoded_parameters, &images, shown)
             };
-            cursor = self.repeat_while_full(append, Queries::free_disk_space);
+            cursor = self.repeat_while_full(append, Queries::free_write_space);
         }
         let StreamCursor { stream_id, sequence } = cursor?.ok_or(Error::StoreFull)?;
         self.update_queries(|queries, _| queries.show_write(mutation, &images));
         // The write is saved even if it must stay in the WAL.
         let truncate_log = |device: &mut Self| device.writes.queue.truncate_log();
-        let _ = self.repeat_while_full(truncate_log, Queries::free_disk_space);
+        let _ = self.repeat_while_full(truncate_log, Queries::free_write_space);
         self.emit_event(Event::WriteSaved(SavedWrite {
             mutation_id,
             stream_id,

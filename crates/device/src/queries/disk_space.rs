@@ -12,7 +12,20 @@ use crate::{Error, QueryId};
 const DOWNLOAD_BACKOFF_MAX: Duration = Duration::from_secs(60);
 /// A list must settle within 30 s once the disk has space.
 const LIST_BACKOFF_MAX: Duration = Duration::from_secs(20);
+/// A list gets two parts of the reserve and then the lists' share, each in one attempt.
+const RESERVE_ATTEMPT_COUNT: u32 = 3;
 const FULL_DISK_MESSAGE: &str = "the disk of the device is full";
+
+enum SpaceSource {
+    /// Of the half that a new write may take.
+    ReservePart,
+    /// Parity, closed sets and unfinished downloads.
+    UnshownData,
+    /// Both WALs.
+    Logs,
+    /// Also the shown sets and the closed lists.
+    CachedData,
+}
 
 impl Queries {
     /// One step of filling the reserve. A large set is not written until the reserve is full.
@@ -35,27 +48,55 @@ impl Queries {
         self.reserve.release_part()
     }
 
-    /// A new write did not fit. Frees some space, and returns whether it did.
+    /// A new write did not fit. Frees some space, and returns whether it did. No shown row gives way
+    /// while a WAL has space to free.
+    pub fn free_write_space(&mut self, log: &mut WriteLog) -> bool {
+        use SpaceSource::*;
+        self.free_space(log, &[ReservePart, UnshownData, Logs, CachedData])
+    }
+
+    /// The same for a driver that measures the gain by the size of the confirmed data.
     pub fn free_disk_space(&mut self, log: &mut WriteLog) -> bool {
-        // A list that is not open yet may be the next one that the application shows.
-        let scope = if self.is_starting {
-            EvictionScope::UnusedLists
-        } else {
-            EvictionScope::AllButOpenLists
+        use SpaceSource::*;
+        self.free_space(log, &[ReservePart, CachedData, Logs])
+    }
+
+    /// Stops at the first of `sources` that frees space. The others refill the reserve, so
+    /// `ReservePart` must be first, or it would free the same space for ever.
+    fn free_space(&mut self, log: &mut WriteLog, sources: &[SpaceSource]) -> bool {
+        // A query that is not open yet may be the next one that the application shows.
+        let (unshown_scope, cached_scope) = match self.is_starting {
+            true => (EvictionScope::FreePages, EvictionScope::UnusedLists),
+            false => (EvictionScope::UnfinishedDownloads, EvictionScope::AllButOpenLists),
         };
-        let result = self.release_reserve_part().and_then(|is_released| {
-            Ok(is_released
-                || !self.is_eviction_deferred && self.evict_cached_data(log, scope)?
-                || self.shrink_logs(log)?)
+        let mut results = sources.iter().map(|source| match source {
+            SpaceSource::ReservePart => self.release_reserve_part(),
+            SpaceSource::Logs => self.shrink_logs(log),
+            _ if self.is_eviction_deferred => Ok(false),
+            SpaceSource::UnshownData => self.evict_cached_data(log, unshown_scope),
+            SpaceSource::CachedData => self.evict_cached_data(log, cached_scope),
         });
+        let result = results.find(|result| *result != Ok(false)).unwrap_or(Ok(false));
         result.unwrap_or_else(|error| {
             self.effects.push_back(Effect::Error(error.to_string()));
             false
         })
     }
 
-    /// The same for what keeps the device in sync, which must fit even after writes have been refused.
+    /// Frees space for what keeps the device in sync, which must fit even after writes have been refused.
     pub fn free_reserved_space(&mut self, log: &mut WriteLog, share: ReserveShare) -> bool {
+        self.free_list_share(log) || self.evict_for_share(log, share)
+    }
+
+    /// The steps that precede the eviction of a shown set, which itself needs the rest of the reserve.
+    fn free_list_share(&mut self, log: &mut WriteLog) -> bool {
+        self.has_lacked_space = true;
+        !self.reserve.is_released(ReserveShare::Lists)
+            && (self.free_space(log, &[SpaceSource::ReservePart, SpaceSource::UnshownData])
+                || self.lend_reserve(ReserveShare::Lists))
+    }
+
+    fn evict_for_share(&mut self, log: &mut WriteLog, share: ReserveShare) -> bool {
         self.has_lacked_space = true;
         // Freeing space refills the reserve, so lending the same share again is no progress.
         let was_released = self.reserve.is_released(share);
@@ -113,7 +154,11 @@ impl Queries {
         largest_id: Option<QueryId>,
     ) {
         let file_size = self.store.get_file_size().ok();
-        let has_freed_space = self.free_reserved_space(log, ReserveShare::Lists);
+        // The reserve can be refilled between two attempts, so releasing it may never be enough.
+        let largest = largest_id.and_then(|id| self.by_id.get(&id));
+        let has_freed_space = largest.is_none_or(|own| own.failure_count < RESERVE_ATTEMPT_COUNT)
+            && self.free_list_share(log)
+            || self.evict_for_share(log, ReserveShare::Lists);
         let Some(id) = largest_id.filter(|id| self.by_id.contains_key(id)) else {
             return self.fail_link(Error::StoreFull.to_string(), Duration::ZERO);
         };
@@ -179,7 +224,7 @@ impl Queries {
         let result = self.store.evict(victims, self.reserve.get_size_max());
         self.store.abort_batch()?;
         self.refill_reserve();
-        if scope >= EvictionScope::UnusedLists {
+        if scope >= EvictionScope::UnfinishedDownloads {
             let sets = self.by_id.iter().filter(|(_, query)| query.working_set.is_some());
             for id in sets.map(|(&id, _)| id).collect::<Vec<_>>() {
                 self.end_subscription(id);

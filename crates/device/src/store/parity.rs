@@ -93,7 +93,8 @@ impl ConfirmedStore {
 
     fn add_members(&self, cursor: &mut ParityCursor) -> Result<bool, Error> {
         for (table, last_id) in PAGE_TABLES.into_iter().zip(cursor) {
-            let sql = format!("SELECT id FROM {} WHERE id > ? ORDER BY id LIMIT 64", table.get_names().0);
+            let sql =
+                format!("SELECT id FROM {} WHERE id > ? ORDER BY id LIMIT 64", table.get_names().0);
             let (row_ids, mut size) = (self.list_ids(&sql, [*last_id])?, 0);
             for &row_id in &row_ids {
                 if size <= TASK_SIZE_MAX {
@@ -184,7 +185,8 @@ impl ConfirmedStore {
         row_id: PageId,
         values: &[StoredValue],
     ) -> rusqlite::Result<usize> {
-        let ((name, columns), placeholders) = (table.get_names(), vec!["?"; values.len()].join(","));
+        let ((name, columns), placeholders) =
+            (table.get_names(), vec!["?"; values.len()].join(","));
         let parameters = values.iter().map(|value| match value {
             StoredValue::Integer(integer) => Value::Integer(*integer),
             StoredValue::Blob(bytes) => Value::Blob(bytes.to_vec()),
@@ -231,7 +233,12 @@ impl ConfirmedStore {
     fn find_member(&self, id: i64) -> Result<Option<Member>, Error> {
         let sql = "SELECT group_id, size, checksum FROM parity_members WHERE id = ?";
         let row = self.connection.prepare_cached(sql)?.query_row([id], |row| row.try_into());
-        Ok(row.optional()?.map(|(group_id, size, checksum)| Member { id, group_id, size, checksum }))
+        Ok(row.optional()?.map(|(group_id, size, checksum)| Member {
+            id,
+            group_id,
+            size,
+            checksum,
+        }))
     }
 
     fn list_other_members(&self, member: &Member) -> Result<Vec<i64>, Error> {
