@@ -14,8 +14,8 @@ write has a trial under the earlier claims, as for a parameter. If code that wri
 A trial for every change would triple the work of each backlog for issuers that change a claim in every token. A node
 cannot infer the claims from the connections alone, because a device also writes between a new token and its next connection.
 
-**Limits.** Code is matched as text, so a claim whose name is computed, or a function that only an operator or a cast calls, is
-missed. SQL that stores the whole token gets the pushing one.
+**Limits.** Code is matched as text, so a name that is data is missed: see
+`indirect-code-read-newer-claims.md`. SQL that stores the whole token gets the pushing one.
 
 **Earlier SDKs** send no earlier claims. A device that writes and then gets a new token sends the same frames as one that
 gets the token and then writes, so no node can be right in both cases. The first order is the usual one, and stored a wrong

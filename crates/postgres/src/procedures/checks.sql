@@ -102,7 +102,7 @@ BEGIN
                 SELECT FROM regexp_matches(prosrc, '\mnew\.(?:"[^"]+"|\w+)\s*:?=|\minto(?:\s+strict)?\s+(?:[\w."]+\s*,\s*)*[\w."]+', 'gi') AS assignment
                 WHERE muster.has_word(assignment[1], attname))
         ) AS i (input) WHERE input IS NOT NULL), false);
-    RETURN code ~* 'request\.jwt' AND EXISTS (
+    RETURN muster.may_read_claims(code) AND EXISTS (
         SELECT FROM unnest(muster.list_differences((checks ->> 'recorded_claims')::jsonb, current_setting('request.jwt.claims')::jsonb)) AS claim
         WHERE muster.has_word(code, claim));
 END $$;

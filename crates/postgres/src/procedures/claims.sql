@@ -8,6 +8,35 @@ CREATE OR REPLACE FUNCTION muster.list_words(code text) RETURNS SETOF name LANGU
     UNION SELECT part::name FROM string_to_table(code, '"') AS part;
 END;
 
+-- The body of a function, and the defaults of its parameters.
+CREATE OR REPLACE FUNCTION muster.get_function_code(routine pg_proc) RETURNS text LANGUAGE sql STABLE
+RETURN concat_ws(E'\n', coalesce(pg_get_function_sqlbody((routine).oid), (routine).prosrc), pg_get_expr((routine).proargdefaults, 0));
+
+-- The names that `code`, which has `words`, can use without containing them: the functions of its operators, casts and
+-- aggregates, and the tables whose names its dynamic SQL can build from a table's name or a literal.
+CREATE OR REPLACE FUNCTION muster.list_implied_names(code text, words name[], known_words name[]) RETURNS SETOF name
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY SELECT proname FROM pg_proc AS own WHERE NOT muster.is_native(own) AND oid = ANY (ARRAY(
+        SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 AND strpos(code COLLATE "C", oprname) > 0
+        UNION ALL SELECT castfunc FROM pg_cast AS c JOIN pg_type AS t ON t.oid IN (castsource, casttarget)
+        WHERE c.oid >= 16384 AND (typname = ANY (words) OR castcontext <> 'e')
+        UNION ALL SELECT unnest(ARRAY[aggtransfn, aggfinalfn])::oid FROM pg_aggregate JOIN pg_proc AS p ON p.oid = aggfnoid
+        WHERE p.oid >= 16384 AND p.proname = ANY (words)));
+    -- The definition of a trigger also has EXECUTE.
+    IF code ~* '\mexecute\M(?!\s+function\M)' THEN
+        RETURN QUERY WITH fragments (fragment) AS MATERIALIZED (
+            SELECT relname::text FROM pg_class WHERE relname = ANY (words || known_words) AND oid >= 16384
+            UNION SELECT lower(own[1] COLLATE "C") FROM regexp_matches(code COLLATE "C", '(?:''|%[\d$]*[sI])(_\w+)', 'g') AS own
+            UNION SELECT lower(own[1] COLLATE "C") FROM regexp_matches(code COLLATE "C", '(\w{2,})(?:%|''\s*\|\|)', 'g') AS own)
+        SELECT relname FROM pg_class JOIN fragments ON strpos(relname, fragment) > 0 WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v');
+    END IF;
+END $$;
+
+-- Whether `code` names a setting with the claims, or reads one whose name it computes.
+CREATE OR REPLACE FUNCTION muster.may_read_claims(code text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN code ~* 'request\.jwt|\mcurrent_setting\s*\((?!\s*''[^'']*''(::text)?\s*[,)])';
+
 -- The text of `code`, and of all functions, triggers, defaults, constraints, rules and policies that it can reach.
 -- `object_name` is the name of the function or table through which it does.
 CREATE OR REPLACE FUNCTION muster.list_reachable_code(code text[], includes_policies boolean)
@@ -15,16 +44,26 @@ RETURNS TABLE (source text, can_write boolean, object_name name) LANGUAGE plpgsq
 DECLARE
     known_words name[] := '{}';
     words name[];
+    new_code text;
     found_code record;
 BEGIN
     RETURN QUERY SELECT own, false, NULL::name FROM unnest(code) AS own;
     WHILE cardinality(code) > 0 LOOP
-        words := ARRAY(SELECT muster.list_words(own) FROM unnest(code) AS own EXCEPT SELECT unnest(known_words));
+        new_code := array_to_string(code, E'\n');
+        words := ARRAY(SELECT muster.list_words(own) FROM unnest(code) AS own);
+        words := ARRAY(SELECT unnest(words) UNION SELECT muster.list_implied_names(new_code, words, known_words)
+                       EXCEPT SELECT unnest(known_words));
+        RETURN QUERY SELECT string_agg(attname, ' '), false, NULL::name
+        FROM regexp_matches(new_code, 'populate_record\w*\s*\(([^,]*)', 'gi') AS argument, muster.list_words(argument[1]) AS word
+        JOIN pg_class AS c ON relname = word JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 GROUP BY c.oid;
         known_words := known_words || words;
         code := '{}';
         FOR found_code IN
-            SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) AS source, provolatile = 'v' AS is_volatile, proname AS name
+            SELECT muster.get_function_code(own) AS source, provolatile = 'v' AS is_volatile, proname AS name
             FROM pg_proc AS own WHERE proname = ANY (words) AND NOT muster.is_native(own) AND pronamespace <> 'muster'::regnamespace
+            UNION ALL
+            SELECT pg_get_constraintdef(k.oid), false, typname FROM pg_type AS t JOIN pg_constraint AS k ON contypid = t.oid
+            WHERE typname = ANY (words) AND t.oid >= 16384
             UNION ALL
             SELECT parts.*, relname FROM pg_class AS c, LATERAL (
                 SELECT pg_get_triggerdef(oid), false FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal
@@ -71,7 +110,7 @@ BEGIN
         UNION SELECT uses.ordinality, uses.object_name FROM callers JOIN uses ON word = callers.object_name)
     SELECT string_agg(source, E'\n'), array_agg(DISTINCT source) FILTER (WHERE can_write AND ordinality IN (SELECT ordinality FROM callers))
     INTO all_code, writers FROM code;
-    IF all_code IS NULL OR all_code !~* 'request\.jwt' THEN
+    IF all_code IS NULL OR NOT muster.may_read_claims(all_code) THEN
         SELECT '', '' INTO all_code, writing_code;
         RETURN;
     END IF;

@@ -32,8 +32,8 @@ BEGIN
     RETURN EXISTS (
         WITH RECURSIVE code (source) AS (
             SELECT expression COLLATE "C"
-            UNION SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM code, muster.list_words(source) AS word
-            JOIN pg_proc ON proname = word AND oid >= 16384)
+            UNION SELECT muster.get_function_code(own) FROM code, muster.list_words(source) AS word
+            JOIN pg_proc AS own ON proname = word AND oid >= 16384)
         SELECT FROM code WHERE source ~* '\mnextval\M');
 END $$;
 
@@ -125,7 +125,8 @@ BEGIN
                 tgtype & CASE statement ->> 'action' WHEN 'Insert' THEN 4 ELSE 16 END <> 0
                 -- An upsert may have inserted its row, so an update trigger counts only if it names the column.
                 OR statement -> 'updated' <> '[]' AND tgtype & 16 <> 0 AND EXISTS (
-                    SELECT FROM pg_attribute, muster.append_called_code(tgfoid::regproc || '()') AS source
+                    SELECT FROM pg_attribute, muster.append_called_code(
+                        substring(pg_get_triggerdef(pg_trigger.oid) FROM ' EXECUTE FUNCTION (.*)')) AS source
                     WHERE attrelid = failed.oid AND attname = ANY (violated.names) AND muster.has_word(source, attname)
                       AND (atthasdef OR state <> '23502'))))
     END;

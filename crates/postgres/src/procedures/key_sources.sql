@@ -60,7 +60,7 @@ BEGIN
         WITH RECURSIVE bodies (body) AS (
             SELECT code COLLATE "C"
             UNION
-            SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) COLLATE "C" FROM bodies, pg_proc
+            SELECT muster.get_function_code(own) COLLATE "C" FROM bodies, pg_proc AS own
             WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND proname = ANY (ARRAY(
                 SELECT coalesce(names[1], lower(names[2]))::name
                 FROM regexp_matches(body, '"([^"]+)"\s*\(|((?:[\w$]|[^[:ascii:]])+)\s*\(', 'g') AS names)))

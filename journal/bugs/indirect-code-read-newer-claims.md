@@ -1,0 +1,18 @@
+# Code that no function's body names read newer claims
+
+Found by the independent test of the core, by a model.
+
+**How it showed.** With `depot int DEFAULT get_depot()` as a parameter, a part from depot 3 was charged to depot 4.
+
+**Cause.** The search for a claim's readers followed only the words in the bodies of functions.
+
+**Fix.** It also follows the defaults of parameters, operators, casts, aggregates, domains, the type of a populated record,
+and the tables whose names dynamic SQL can build. A setting with a computed name counts as the claims.
+
+**Open.** A name that comes from a row is in no code. Counting every computed name as every claim was dropped: the usual helper
+`get_claim(name)` has one, and with an issuer that changes a claim in each token, every offline write behind an audit
+trigger would be rejected. Reading every table's defaults for dynamic SQL would lock them all.
+
+**Cost.** One more catalog query for each level of calls, when claims have changed. Not measured.
+
+**Tests.** `indirect_code_reads_newer_claim.py`. `stored_name_hides_changed_claim.py` is expected to fail.

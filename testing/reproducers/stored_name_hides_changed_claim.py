@@ -1,0 +1,16 @@
+"""A write stores the claim of its push if a function takes the name of that claim from a table.
+
+Control: a claim changes that nothing reads.
+"""
+
+from harness import run_reproducer
+from indirect_claim_support import CLAIMS, check_readers
+
+CASE = ("CREATE TABLE settings AS SELECT text 'depot_id' AS name", f"INSERT INTO charges SELECT owner, ({CLAIMS} ->> name)::int FROM settings")
+
+
+def check(cluster, has_trigger):
+    check_readers(cluster, {"stored_name": CASE}, has_trigger)
+
+
+run_reproducer(check, known_failure="wrong verdict: ['stored_name']")
