@@ -14,6 +14,9 @@ failed too. The first script then failed before its transaction, and so passed. 
 found this. The page is now written without any fsync, and after any request that fails in this way, because a failed
 `discard_write` took effect too.
 
+**A disk that becomes read-only,** as with ext4's `errors=remount-ro`, refuses that page too. The independent test of the
+core found that the call still said `store_failed`. Nothing can erase the write then, so the call fails with `write_outcome_unknown`.
+
 **Cost.** None expected: it runs only after a failed commit.
 
-**Tests.** `failed_fsync_saves_write.py` and `failed_second_fsync_saves_write.py`.
+**Tests.** `failed_fsync_saves_write.py`, `failed_second_fsync_saves_write.py`, `read_only_disk_saves_failed_write.py`.

@@ -18,6 +18,11 @@ pub enum Error {
     StoreVersion { actual: usize, supported: usize },
     #[error("the store failed: {0}")]
     Store(String),
+    #[error(
+        "the disk failed to sync the write and then refused to erase it, so the next opening may find \
+         it saved; a retry that succeeds before then replaces it"
+    )]
+    WriteOutcomeUnknown,
     #[error("the store belongs to subject {stored:?}, not {actual:?}; use one store per subject")]
     SubjectMismatch { stored: String, actual: String },
     #[error("the token is not a JWT with a `sub` claim: {0}")]
@@ -62,6 +67,7 @@ impl Error {
             Self::StoreCorrupt(_) => "store_corrupt",
             Self::StoreVersion { .. } => "store_version",
             Self::Store(_) => "store_failed",
+            Self::WriteOutcomeUnknown => "write_outcome_unknown",
             Self::SubjectMismatch { .. } => "subject_mismatch",
             Self::InvalidToken(_) => "invalid_token",
             Self::InvalidOption(_) => "invalid_option",
@@ -80,6 +86,11 @@ impl Error {
         }
     }
 
+    /// Whether a failed transaction may be whole in the WAL.
+    pub(crate) fn is_fsync_failure(&self) -> bool {
+        matches!(self, Self::Store(message) if message == FSYNC_MESSAGE)
+    }
+
     pub(crate) fn from_corruption(cause: impl ToString) -> Self {
         Self::StoreCorrupt(cause.to_string())
     }
@@ -88,6 +99,8 @@ impl Error {
         Self::InvalidArguments { definition: definition.clone(), reason: cause.to_string() }
     }
 }
+
+const FSYNC_MESSAGE: &str = "disk I/O error in fsync";
 
 /// SQLite reports a damaged header, or a damaged name in the schema, with its generic error code.
 const DAMAGE_MESSAGES: [&str; 3] = ["unsupported file format", "no such ", "has no column"];
@@ -126,6 +139,11 @@ impl From<rusqlite::Error> for Error {
                         == std::io::ErrorKind::QuotaExceeded =>
             {
                 Self::StoreFull
+            }
+            (Sqlite::SqliteFailure(failure, _), _)
+                if failure.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_FSYNC =>
+            {
+                Self::Store(FSYNC_MESSAGE.into())
             }
             // The statements are fixed, so only damaged data violates a type or a constraint.
             (_, Some(DatabaseCorrupt | NotADatabase | ConstraintViolation))

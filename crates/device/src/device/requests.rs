@@ -44,9 +44,14 @@ impl Device {
         while self.get_request_deadline().is_none_or(|deadline| deadline <= self.now.monotonic) {
             let Some(request) = self.waiting_requests.pop_front() else { return };
             let is_subscribe = matches!(request, Request::Subscribe { .. });
-            let response = self.run_request(request);
-            if matches!(response, Err(Error::Store(_))) {
-                self.writes.queue.overwrite_failed_commit();
+            let is_write = matches!(request, Request::Mutate { .. });
+            let mut response = self.run_request(request);
+            if let Err(error @ Error::Store(_)) = &response
+                && self.writes.queue.overwrite_failed_commit().is_err()
+                && is_write
+                && error.is_fsync_failure()
+            {
+                response = Err(Error::WriteOutcomeUnknown);
             }
             if !is_subscribe {
                 self.publish_changes();

@@ -257,7 +257,8 @@ impl Queue {
         transaction.commit().map_err(Error::from).inspect_err(|error| {
             // On a full disk the transaction is not whole, and the page would look like progress.
             if *error != Error::StoreFull {
-                self.overwrite_failed_commit()
+                // The request repeats it, and reports a failure.
+                let _ = self.overwrite_failed_commit();
             }
         })?;
         self.plans.insert(plan.id, plan.clone());
@@ -266,13 +267,14 @@ impl Queue {
 
     /// If only its fsync has failed, a transaction is whole in the WAL, and the recovery after a crash
     /// would commit it. The next one starts at the same offset, and so breaks its chain of checksums.
-    pub fn overwrite_failed_commit(&self) {
+    pub fn overwrite_failed_commit(&self) -> Result<(), Error> {
         let sql = format!("PRAGMA user_version = {}", FORMAT.migrations.len());
         // Otherwise the fsync of an empty WAL's header could fail before the frame is written.
         let _ = self.connection.pragma_update(None, "synchronous", "OFF");
-        let _ = self.connection.execute_batch(&sql);
+        let result = self.connection.execute_batch(&sql);
         // It reads no page, and is refused only inside a transaction, where the first one is too.
         let _ = self.connection.pragma_update(None, "synchronous", "FULL");
+        Ok(result?)
     }
 
     /// The stored mutations among `ids`, in order.

@@ -311,6 +311,11 @@ export class Hub {
       return;
     }
     if (isSignedOut) this.closure = { type: 'closed', code: 'signed_out' };
+    if (response.error?.code === 'write_outcome_unknown' && !response.error.writeKey) {
+      const [requestKey, { storeId }] = [getRequestKey(clientId, id), this.state];
+      const key: WriteKey = { requestKey, storeId, baseId: this.lastMutationId };
+      response = { error: createUnknownOutcome(key, response.error.message) };
+    }
     this.activeRequest = undefined;
     this.outputs.push({ clientId, requestId: id, response });
     // eslint-disable-next-line @typescript-eslint/only-throw-error -- it fails the opening
