@@ -11,11 +11,17 @@
 The independent test of these fixes found that, on a full disk, those images evicted the set and the write still failed. The write is now saved without them
 (`keyless_write_evicts_set_on_full_disk.py`).
 
+A later test of the clients found the same where the images fit in the WAL, but not again in the file. A statement now stores at most 1 MB
+of a set's images, which the reserve covers (`keyless_write_evicts_set_on_nearly_full_disk.py`).
+
 **Cost.** The write takes as long as reading the set, and so does an upsert whose conflict is on another key than the primary one. That time was not measured.
 
 **Second fix.** Three cases remained: over 10,000 matches, a full disk, and rows that enter the set after the write. All lack a stored image. The device now searches
 each page once for each such statement, and adds the images in memory, as it does for a row that enters a list late. A write that stored all its images
 records the set's position, so an offline restart searches nothing. A mutation's writes are indexed by row, because replaying a row used to scan them all.
+
+The scan had also made a statement on 5,000 rows block the device. In a development build, five such writes in a row took 1.5 to 3.8 s of CPU each
+before the index, and 0.4 to 0.7 s with it. 1,000 rows take 0.1 s and 10,000 take 0.8 s, so the time is now linear.
 
 That costs a read of each changed page while such a statement is pending, and of the whole set at a restart if the set has advanced.
 

@@ -15,9 +15,11 @@ use crate::tables::{RowId, encode_key};
 use crate::target_search::identify_search;
 use crate::{OverlayError, Row};
 
-/// A mutation stores an image of each target. If a statement matches more rows of a set, they
-/// are found again at each opening: see [`crate::TargetSearch`].
-const TARGET_COUNT_MAX: usize = 10_000;
+/// A mutation stores an image of each target. If those of a statement would have more bytes, they
+/// are found again at each opening: see [`crate::TargetSearch`]. A device's disk reserve covers this size.
+const IMAGES_SIZE_MAX: usize = 1 << 20;
+/// What an image takes beyond the bytes of its entry.
+const IMAGE_OVERHEAD_SIZE: usize = 80;
 
 impl LocalRows<'_> {
     /// The key values of the stored rows that pass the filter of `statement`, or may pass it after
@@ -29,6 +31,7 @@ impl LocalRows<'_> {
         searches: &mut BTreeMap<CompleteLookup, bool>,
     ) -> Result<Vec<Vec<Value>>, OverlayError> {
         let (table, mut targets) = (&statement.tables[0], Vec::new());
+        let mut remaining_size = IMAGES_SIZE_MAX;
         let name = self.tables.get_table_name(table.id).clone();
         for (index, stored) in self.lookup.list_queries(&name).into_iter().enumerate() {
             let query = CompiledQuery::new(stored.plan, stored.parameters, self.tables)?;
@@ -48,7 +51,7 @@ impl LocalRows<'_> {
                     value.is_none_or(|value| keys.contains(&encode_key(&value)))
                 })
             };
-            let (mut keys, mut error) = (Vec::new(), None);
+            let (mut keys, mut size, mut error) = (Vec::new(), 0, None);
             self.lookup.visit_entries(&name, index, &mut |entry| {
                 match may_match(entry).then(|| Row::from_entry(&query.plan, entry)) {
                     Some(Ok(row)) => {
@@ -58,12 +61,15 @@ impl LocalRows<'_> {
                         let id = RowId { table: table.id, key: encode_key(&key) };
                         let is_written =
                             !self.log.get_write_ids(&id, stored.progress.watermark).is_empty();
-                        keys.extend((truth == Truth::True || is_written).then_some(key));
+                        if truth == Truth::True || is_written {
+                            keys.push(key);
+                            size += entry.len() + IMAGE_OVERHEAD_SIZE;
+                        }
                     }
                     Some(Err(own)) => error = Some(own),
                     None => {}
                 }
-                if keys.len() > TARGET_COUNT_MAX {
+                if size > remaining_size {
                     ControlFlow::Break(())
                 } else {
                     ControlFlow::Continue(())
@@ -71,8 +77,9 @@ impl LocalRows<'_> {
             });
             error.map_or(Ok(()), Err)?;
             let search = identify_search(&query, stored.progress);
-            *searches.entry(search).or_insert(true) &= keys.len() <= TARGET_COUNT_MAX;
-            if keys.len() <= TARGET_COUNT_MAX {
+            *searches.entry(search).or_insert(true) &= size <= remaining_size;
+            if size <= remaining_size {
+                remaining_size -= size;
                 targets.append(&mut keys);
             }
         }
