@@ -18,6 +18,10 @@ usually older than the set's confirmation, and must still admit a written row.
 until the next minute; the long timeouts of the first tests hid that. It now subscribes again with the set. And a later version of
 the query that cannot read a set still asked for one.
 
+**A regression of that correction,** which the next independent test of the clients found. The clock's part advanced at once, so an
+earlier version that read both parts had them at two positions, and was `loading` during the download. The part now waits for
+the set while such a version exists, and subscribes again when the set is confirmed.
+
 **Rejected.** Letting the node convert the part at 10,000 rows. It does not know what a device computes from the part, and a device
 of 5416902 would compose the first 100 rows.
 
@@ -25,4 +29,4 @@ of 5416902 would compose the first 100 rows.
 A plan of 5416902 with a descending order still fails until it is deployed again.
 
 **Tests.** `clock_query_not_a_set.py`; `clock_list_becomes_set.py`; `clock_set_stays_loading.py`;
-`query_after_clock_set_stays_loading.py`.
+`query_after_clock_set_stays_loading.py`; `update_to_clock_set_empties_list.py`.

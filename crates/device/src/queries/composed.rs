@@ -65,8 +65,10 @@ impl Queries {
     pub(super) fn remove_incomplete_parts(&self, query_ids: &mut BTreeSet<QueryId>) {
         let used = self.by_id.values().filter(|query| query.is_used());
         for composed in used.filter_map(|query| query.composed.as_ref()) {
-            // A large set has its own confirmations.
-            let has_set = self.by_id[&composed.part_ids[0]].asks_for_set();
+            // A large set has its own confirmations. Until the first, an earlier version may read the parts.
+            let first_part = &self.by_id[&composed.part_ids[0]];
+            let has_set = first_part.asks_for_set()
+                && (first_part.reader_count == 0 || first_part.get_shown_set().is_some());
             if !has_set && !composed.part_ids.iter().all(|id| query_ids.contains(id)) {
                 query_ids.retain(|id| !composed.part_ids.contains(id));
             }
@@ -103,6 +105,19 @@ impl Queries {
         // The clock's part has waited for this one, and no later checkpoint need name it.
         part_ids.into_iter().for_each(|own| self.end_subscription(own));
         true
+    }
+
+    /// Part `id` has become a large set. The parts that have waited for it subscribe again, because no
+    /// later checkpoint need name them.
+    pub(super) fn resume_waiting_parts(&mut self, id: QueryId) {
+        let all = self.by_id.values().filter_map(|query| query.composed.as_ref());
+        let part_ids =
+            all.filter(|own| own.find_set_part_id() == Some(id)).flat_map(|own| &own.part_ids[1..]);
+        for part_id in Vec::from_iter(part_ids.copied()) {
+            if !self.by_id[&part_id].is_current {
+                self.end_subscription(part_id);
+            }
+        }
     }
 
     /// The part of `composed` whose large set is its result.

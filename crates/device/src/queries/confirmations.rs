@@ -194,6 +194,9 @@ impl Queries {
         }
         self.commit_memberships(log, &[id], result)?;
         self.get_query(id).mark_current(confirmed_at.monotonic);
+        if is_rebinding {
+            self.resume_waiting_parts(id);
+        }
         let mut query_ids = vec![id];
         self.add_composed_ids(&mut query_ids);
         self.emit_event(Event::Checkpoint(AppliedCheckpoint { position, watermark, query_ids }));
