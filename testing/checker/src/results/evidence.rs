@@ -11,6 +11,9 @@ use crate::device::{Observation, Overlay, Position, Write};
 use crate::error::Result;
 use crate::history::State;
 use crate::log::{JsonObject, LocalId};
+use crate::shard::View;
+
+const SPARE_ROW_COUNT_MIN: usize = 25;
 
 pub(super) struct Evidence {
     /// The members at the result's position.
@@ -43,6 +46,8 @@ pub(super) struct Origin {
     pub image_write_id: Option<LocalId>,
     /// The query itself was there while a write was pending.
     pub is_own: bool,
+    /// A row of [`Evidence::list_unconfirmed_keys`] has had no newer copy since.
+    pub has_last_copy: bool,
     /// It is after the result's position.
     pub is_newer: bool,
 }
@@ -89,6 +94,29 @@ impl Evidence {
         let hashes = HashSet::<u64>::from_iter(self.expected.iter().map(|row| row.hash));
         let rows = observation.result.get_rows().iter().map(|row| &**row);
         rows.filter(|row| !hashes.contains(&row.hash)).collect()
+    }
+
+    /// The written rows whose values at the result's position the device lacks, as the result admits:
+    /// they were shown before, and neither its window nor a result that is as new has them.
+    pub fn list_unconfirmed_keys(&self, observation: &Observation) -> HashSet<u64> {
+        let Observation { result, previous: Some(previous), overlay: Some(overlay), .. } =
+            observation
+        else {
+            return HashSet::new();
+        };
+        let window = self.confirmed.iter().take(get_window_size(&result.view));
+        let known_rows = window.chain(overlay.peers.iter().flat_map(|peer| peer.get_rows()));
+        let is_unconfirmed = |key: &u64| {
+            result.is_awaiting_confirmation
+                && self.written_rows.contains_key(&(result.view.query.get_root_table(), *key))
+                && previous.get_rows().iter().any(|row| row.key == *key)
+                && known_rows.clone().all(|row| row.key != *key)
+        };
+        self.list_differing_rows(observation)
+            .iter()
+            .map(|row| row.key)
+            .filter(is_unconfirmed)
+            .collect()
     }
 
     async fn add_images(&mut self, oracle: &mut Oracle, observation: &Observation) -> Result<()> {
@@ -181,6 +209,12 @@ impl Evidence {
         let absent_keys = &collect_keys(&self.expected) - &collect_keys(&after);
         Ok(Variant { state, origin, rows, absent_keys, admitted_keys, written_keys, images })
     }
+}
+
+/// The number of members that a device gets.
+pub(super) fn get_window_size(view: &View) -> usize {
+    let limit = view.get_limit().unwrap_or(usize::MAX);
+    limit.saturating_add(SPARE_ROW_COUNT_MIN.max(limit / 4))
 }
 
 pub(super) fn collect_keys(rows: &[Arc<Row>]) -> HashSet<u64> {

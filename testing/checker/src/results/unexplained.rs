@@ -1,6 +1,6 @@
 //! The second comparison, which also reads the other positions from which a device has rows.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use super::comparison::Comparison;
@@ -17,7 +17,7 @@ use crate::workers::run_workers;
 /// The estimated time to select one variant.
 const REQUEST_US: usize = 3_000;
 
-/// By key: the last position at which a shown row that is no longer a member was one.
+/// By key: the last position at which a shown row was a member, or at which the device had its values.
 type Departures = HashMap<u64, Position>;
 
 /// A position of the result at an index.
@@ -34,14 +34,20 @@ impl Unexplained {
         self.observation.overlay.as_ref().expect("a result without writes is compared exactly")
     }
 
-    /// `departures` are those of the previous result.
-    fn list_departures(&self, departures: &Departures) -> Departures {
-        let Observation { result, previous, .. } = &self.observation;
-        let Some(previous) = previous else { return Departures::new() };
-        let mut keys = collect_keys(result.get_rows());
-        if !result.view.query.is_count() {
-            keys = &keys - &collect_keys(&self.evidence.expected);
+    /// The shown rows that are no members.
+    fn list_departed_keys(&self) -> HashSet<u64> {
+        let result = &self.observation.result;
+        let keys = collect_keys(result.get_rows());
+        if result.view.query.is_count() {
+            keys
+        } else {
+            &keys - &collect_keys(&self.evidence.expected)
         }
+    }
+
+    /// `departures` are those of the previous result.
+    fn list_departures(&self, keys: HashSet<u64>, departures: &Departures) -> Departures {
+        let Some(previous) = &self.observation.previous else { return Departures::new() };
         let get_position = |key| departures.get(&key).copied().unwrap_or(previous.get_position());
         keys.into_iter().map(|key| (key, get_position(key))).collect()
     }
@@ -56,14 +62,21 @@ pub(super) async fn check_unexplained(
     let get_view = |own: &Unexplained| (own.observation.device, own.observation.result.view.id);
     results.sort_by_key(|own| (get_view(own), own.observation.ordinal));
     let (mut requests, mut departures, mut successor) = (Vec::new(), Departures::new(), None);
+    let mut last_copies = Departures::new();
     for (index, own) in results.iter().enumerate() {
         let ordinal = own.observation.ordinal;
         if successor.replace((get_view(own), ordinal + 1)) != Some((get_view(own), ordinal)) {
             departures.clear();
+            last_copies.clear();
         }
-        departures = own.list_departures(&departures);
-        let origins =
+        departures = own.list_departures(own.list_departed_keys(), &departures);
+        let unconfirmed_keys = own.evidence.list_unconfirmed_keys(&own.observation);
+        last_copies = own.list_departures(unconfirmed_keys, &last_copies);
+        let mut origins =
             list_origins(&own.observation, own.get_overlay(), departures.values().copied());
+        for &position in last_copies.values() {
+            origins.entry(position).or_default().has_last_copy = true;
+        }
         requests.extend(origins.into_iter().map(|(position, origin)| (position, index, origin)));
     }
     requests.sort_by_key(|&(position, index, _)| {

@@ -29,6 +29,8 @@ const QUERIES_SQL: &str = "-- name: my_items
     SELECT id, quantity FROM items WHERE owner_id = :auth_id AND quantity > 0 ORDER BY id;
 -- name: my_first_item
     SELECT id, quantity FROM items WHERE owner_id = :auth_id ORDER BY id LIMIT 1;
+-- name: my_scarcest_item
+    SELECT id, quantity FROM items WHERE owner_id = :auth_id ORDER BY quantity, id LIMIT 1;
 -- name: my_first_items
     SELECT id, quantity FROM items WHERE owner_id = :auth_id ORDER BY id LIMIT 3;
 -- name: my_touched_item

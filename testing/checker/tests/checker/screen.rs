@@ -311,3 +311,36 @@ async fn stale_result_gives_its_true_age() {
         assert_eq!(run.list_broken_rules().await, expected, "{error_s}");
     }
 }
+
+/// Four writes bring item 1 in from beyond the window. Its quantity goes from 5 to 4, which another
+/// list confirms, and then to 3.
+#[tokio::test]
+async fn admitted_row_keeps_its_last_copy_only_while_no_list_has_a_newer_one() {
+    let cases: [(i64, bool, bool, &[Rule]); 5] = [
+        (0, true, false, &[]),
+        (0, false, false, &[Rule::Visibility]),
+        (0, true, true, &[Rule::Visibility]),
+        (-1, true, true, &[]),
+        (-2, true, false, &[Rule::Visibility]),
+    ];
+    for (quantity, is_awaiting, is_peer_current, expected) in cases {
+        let mut run = Run::start_with_query("my_first_item").await;
+        run.run_sql("INSERT INTO items SELECT generate_series(3, 40), 7, 2");
+        (0..4).for_each(|_| run.save_write(1));
+        run.run_sql(DECREMENT_SQL);
+        run.show_checkpoint(0, &[(1, 0)]);
+        run.subscribe("my_scarcest_item");
+        run.show_checkpoint(0, &[(1, 0)]);
+        run.run_sql(DECREMENT_SQL);
+        if is_peer_current {
+            run.select_subscription(0);
+            run.show_checkpoint(0, &[(1, -1)]);
+            run.select_subscription(1);
+        }
+        run.result.is_awaiting_confirmation = is_awaiting;
+        run.show_checkpoint(0, &[(1, quantity)]);
+        run.show_checkpoint(0, &[(1, quantity)]);
+        let context = format!("{quantity} {is_awaiting} {is_peer_current}");
+        assert_eq!(run.list_broken_rules().await, expected, "{context}");
+    }
+}

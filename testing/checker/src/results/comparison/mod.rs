@@ -212,12 +212,15 @@ impl<'a> Comparison<'a> {
         let may_be_retained =
             self.previous_keys.contains(&key) || self.limit != usize::MAX || self.query.is_count();
         let is_decided = self.evidence.verdicts.decided_keys.contains(&key);
+        let is_unconfirmed = self.evidence.variants.iter().any(|own| own.origin.has_last_copy)
+            && self.evidence.list_unconfirmed_keys(self.observation).contains(&key);
         self.evidence.variants.iter().filter_map(move |variant| {
             let row = variant.rows.get(&key)?;
             let is_written = variant.written_keys.contains(&key);
             // A count does not tell which rows it had.
             let was_shown_there = variant.origin.is_own || self.query.is_count();
             let is_allowed = (variant.state > self.result.state && (is_written || is_decided))
+                || (is_unconfirmed && variant.origin.has_last_copy)
                 || (!is_member && variant.admitted_keys.contains(&key))
                 || (!is_member && is_written && was_shown_there && may_be_retained);
             is_allowed.then_some(&**row)

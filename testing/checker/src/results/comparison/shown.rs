@@ -6,8 +6,7 @@ use super::{Comparison, Problem, format_row};
 use crate::application::ValueSource;
 use crate::connection::Row;
 use crate::interface::Rule;
-
-const SPARE_ROW_COUNT_MIN: usize = 25;
+use crate::results::evidence::get_window_size;
 
 impl Comparison<'_> {
     pub(super) fn check_shown_rows(&self) -> Result<(), Problem> {
@@ -45,7 +44,7 @@ impl Comparison<'_> {
     /// A window does not grow for removals that the device cannot name. A shown row that others push
     /// out of it may then still be within the limit. It stays as pending, and the result is incomplete.
     fn may_be_beyond_window(&self, row: &Row) -> bool {
-        let window_size = self.limit.saturating_add(SPARE_ROW_COUNT_MIN.max(self.limit / 4));
+        let window_size = get_window_size(&self.result.view);
         let window = self.evidence.confirmed.iter().take(window_size);
         // A row that sorts before a member of the window has left because it was changed.
         let mut later_rows = self.result.get_rows().iter().skip_while(|own| own.key != row.key);
