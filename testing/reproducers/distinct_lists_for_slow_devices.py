@@ -6,27 +6,11 @@ device meanwhile gets five of them, which is more than one checkpoint has. Then 
 Control: all links are fast.
 """
 
-from harness import Device, Proxy, require_promise, run_reproducer, wait_until
+from harness import Proxy, require_promise, run_reproducer, wait_until
 from stress_support import count_current_results, poll_until
+from transfer_support import DEVICE_COUNT, QUERIES, SCHEMA, ProxiedDevice
 
-DEVICE_COUNT, OTHER_LIST_COUNT, ROW_COUNT, TIMEOUT_S = 12, 5, 200, 120
-SCHEMA = f"""
-CREATE TABLE manuals (id bigint PRIMARY KEY, owner_id int NOT NULL, body text NOT NULL);
-INSERT INTO manuals
-SELECT n, 1, (SELECT string_agg(encode(sha512((n || ' ' || part)::bytea), 'base64'), '') FROM generate_series(1, 1150) part)
-FROM generate_series(1, {ROW_COUNT + DEVICE_COUNT + 1}) n;
-"""
-QUERIES = {"manuals": f"SELECT id, body FROM manuals WHERE owner_id = :auth_owner_id AND id > :start_id ORDER BY id LIMIT {ROW_COUNT}"}
-
-
-class ProxiedDevice(Device):
-    def __init__(self, cluster, proxy, subject):
-        super().__init__(cluster, 1, cluster.create_token(1, subject))
-        self.url = f"ws://127.0.0.1:{proxy.port}"
-        self.start()
-
-    def get_command(self):
-        return ["muster", "device", "--store", self.store_path, "--url", self.url, "--token", self.token]
+OTHER_LIST_COUNT, TIMEOUT_S = 5, 120
 
 
 def check(cluster, has_trigger):

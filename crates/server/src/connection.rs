@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use muster_protocol::{
     Attempt, CatalogRequest, ClientMessage, ErrorCode, Hello, NodeMultiplexer, QUERY_COUNT_MAX,
     ServerMessage, SetRequest, Subscription, WireError, decode_client_frame, decode_hello_token,
@@ -92,7 +93,10 @@ struct Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.node.transfers.save_transfers(&self.session);
+        if self.node.transfers.save_transfers(&self.session).now_or_never().is_none() {
+            let (node, session) = (self.node.clone(), self.session.clone());
+            tokio::spawn(async move { node.transfers.save_transfers(&session).await });
+        }
         self.node.sessions.remove(&self.session);
         self.node.metrics.sessions.dec();
         let partition = self.node.partitions[self.session.partition_index].clone();
@@ -156,7 +160,7 @@ impl Connection {
             Role::First,
             hello_received_at.into_std(),
         );
-        let mut multiplexer = NodeMultiplexer::new(node.take_transfers(&token, device_id));
+        let mut multiplexer = NodeMultiplexer::new(node.take_transfers(&token, device_id).await);
         multiplexer.is_version_1 = hello.is_version_1;
         let repeated_count =
             multiplexer.add_repeated_lists(hello.repeated_lists, &mut subscriptions);
@@ -164,7 +168,7 @@ impl Connection {
         multiplexer.receive_hello(partial_transfers, &mut subscriptions);
         let (session, queues) =
             Session::new(id, device_id, token, shard_key, streams, profile, partition_index);
-        *lock(&session.multiplexer) = multiplexer;
+        *session.multiplexer.lock().await = multiplexer;
         // A store without a checkpoint reports epoch 0.
         known_epoch
             .filter(|&epoch| epoch != 0)
@@ -210,7 +214,7 @@ impl Connection {
     ) -> Result<Infallible, Disconnect> {
         let subject = self.session.token.load().subject.clone();
         loop {
-            let received = self.demultiplex(messages)?;
+            let received = self.demultiplex(messages).await?;
             self.node.admission.message_rate.consume(&subject, received.len().max(1))?;
             for message in received {
                 Box::pin(self.handle_message(message, pushes)).await?;
@@ -222,19 +226,20 @@ impl Connection {
         }
     }
 
-    fn demultiplex(
+    async fn demultiplex(
         &self,
         messages: std::vec::IntoIter<ClientMessage>,
     ) -> Result<Vec<ClientMessage>, Disconnect> {
         use ClientMessage::{AcknowledgePieces, Piece, Subscribe};
         let session = &self.session;
+        let mut multiplexer = session.multiplexer.lock().await;
         if (messages.as_slice().iter())
             .any(|m| matches!(m, Piece(_) | AcknowledgePieces(_) | Subscribe(_)))
         {
             session.multiplexer_input.notify_one();
         }
         let now = session.opened_at.elapsed();
-        Ok(lock(&session.multiplexer).receive_messages(messages, FRAME_SIZE_MAX, now)?)
+        Ok(multiplexer.receive_messages(messages, FRAME_SIZE_MAX, now)?)
     }
 
     async fn handle_message(

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use muster_protocol::{ServerMessage, WireError};
 use muster_views::PendingMessage;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -14,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::effects::load_effects;
 use crate::node::Node;
 use crate::partitions::Command;
-use crate::session::{Session, lock};
+use crate::session::Session;
 use crate::transport::{Disconnect, Writer};
 
 /// Just above the interval of the engine's confirmations, which normally keep a connection alive.
@@ -74,7 +75,7 @@ pub(crate) async fn write_frames(
 async fn poll_frames(node: &Node, session: &Session) -> Result<Option<Vec<Vec<u8>>>, Disconnect> {
     let (mut frames, mut size, now) = (Vec::new(), 0, session.opened_at.elapsed());
     let events = {
-        let mut multiplexer = lock(&session.multiplexer);
+        let mut multiplexer = session.multiplexer.lock().await;
         while size < WRITE_SIZE
             && let Some(frame) = multiplexer.poll_frame(now)
         {
@@ -114,10 +115,10 @@ async fn queue_messages(
         if writer.is_version_1 {
             memory_permits.push(node.frames.reserve_memory(size)?);
         }
-        encode_messages(node, session, std::mem::take(&mut batch))?;
+        encode_messages(node, session, std::mem::take(&mut batch)).await?;
         Box::pin(encode_large_message(node, session, writer, *message)).await?;
     }
-    Ok(encode_messages(node, session, batch)?)
+    Ok(encode_messages(node, session, batch).await?)
 }
 
 /// Keeps the connection alive while `message` waits for its turn and is encoded.
@@ -130,7 +131,10 @@ async fn encode_large_message(
     let (node, session) = (node.clone(), session.clone());
     let encode = async move {
         let permit = node.frames.acquire_encoding_permit(message.estimate_size()).await;
-        let encode = move || (encode_messages(&node, &session, vec![message]), drop(permit)).0;
+        let encode = move || {
+            let _permit = permit;
+            Handle::current().block_on(encode_messages(&node, &session, vec![message]))
+        };
         tokio::task::spawn_blocking(encode).await
     };
     // A device that reads nothing must not keep its place in the queue without using it.
@@ -141,14 +145,14 @@ async fn encode_large_message(
     }
 }
 
-fn encode_messages(
+async fn encode_messages(
     node: &Node,
     session: &Session,
     messages: Vec<PendingMessage>,
 ) -> Result<(), WireError> {
     let messages = messages.into_iter().map(|message| build_message(node, session, message));
     let messages = Vec::from_iter(messages);
-    let mut multiplexer = lock(&session.multiplexer);
+    let mut multiplexer = session.multiplexer.lock().await;
     multiplexer.send_messages(messages, session.opened_at.elapsed());
     multiplexer.store_frames(|bytes| node.frames.store_frame(bytes))
 }

@@ -63,7 +63,8 @@ pub(crate) struct Session {
     pub blocked_write: Mutex<Option<BlockedWrite>>,
     pub hint: Mutex<HintState>,
     pub catalog_delivery: CatalogDelivery,
-    pub multiplexer: Mutex<NodeMultiplexer>,
+    /// A blocking thread holds it while it encodes a large message, so no task may block on it.
+    pub multiplexer: tokio::sync::Mutex<NodeMultiplexer>,
     /// The device has sent something after which `multiplexer` may have a frame.
     pub multiplexer_input: Notify,
     outbox: mpsc::Sender<Box<PendingMessage>>,
@@ -111,7 +112,7 @@ impl Session {
             blocked_write: Mutex::default(),
             hint: Mutex::default(),
             catalog_delivery: CatalogDelivery::default(),
-            multiplexer: Mutex::default(),
+            multiplexer: Default::default(),
             multiplexer_input: Notify::new(),
             outbox,
             set_inputs,

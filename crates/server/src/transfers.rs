@@ -42,8 +42,9 @@ impl Default for TransferCache {
 
 impl TransferCache {
     /// Keeps what `session` has not finished, unless another connection has taken it over.
-    pub fn save_transfers(&self, session: &Session) {
-        let transfers = lock(&session.multiplexer).take_unfinished(session.opened_at.elapsed());
+    pub async fn save_transfers(&self, session: &Session) {
+        let transfers =
+            session.multiplexer.lock().await.take_unfinished(session.opened_at.elapsed());
         if let Some(transfers) = transfers.filter(|transfers| !transfers.is_empty()) {
             let token = session.token.load_full();
             lock(&self.0).insert(
@@ -56,10 +57,15 @@ impl TransferCache {
 
 impl Node {
     /// The device's previous connection may still be open here, if its reset was lost.
-    pub(crate) fn take_transfers(&self, token: &Token, device_id: DeviceId) -> UnfinishedTransfers {
+    pub(crate) async fn take_transfers(
+        &self,
+        token: &Token,
+        device_id: DeviceId,
+    ) -> UnfinishedTransfers {
         let sessions = self.sessions.find_sessions(&token.subject);
-        let previous = sessions.iter().filter(|session| session.device_id == device_id);
-        previous.for_each(|session| self.transfers.save_transfers(session));
+        for previous in sessions.iter().filter(|session| session.device_id == device_id) {
+            self.transfers.save_transfers(previous).await;
+        }
         let entry = lock(&self.transfers.0).remove(&(token.subject.clone(), device_id));
         let entry =
             entry.filter(|(_, (old, ..))| self.definitions.load().has_equal_claims(old, token));

@@ -43,7 +43,7 @@ pub(crate) async fn send_sets(
             }
         }
         loop {
-            let window_size = lock(&session.multiplexer).get_window_size();
+            let window_size = session.multiplexer.lock().await.get_window_size();
             let (piece, returned) = if sender.needs_disk(window_size) {
                 let poll = move || (sender.poll_piece(window_size), sender);
                 spawn_blocking(poll).await.map_err(|_| Disconnect::Lost)?
