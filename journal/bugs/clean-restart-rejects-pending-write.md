@@ -16,11 +16,22 @@ device's position, and the write changed another customer's row.
 
 **Tried.** A last mark when a node stops was the first idea. It does nothing for a killed node.
 
-**Open.** After a crash, a recovery and another restart with no node in between, the write is still rejected. The second
-start erases the end of the recovery. The tables, the control file and the device then equal those after a restore to the
-last mark in which another writer got the key, where the write must be rejected.
+**Open.** After a crash the write is still rejected if no node has kept its disk, or if the server restarts again before one connects.
+Take two histories in which the device has seen invoice 1, which plain SQL inserted after the last mark:
+
+1. The server crashes, and recovers that commit.
+2. A snapshot from the last mark is restored. Another writer inserts another invoice 1, with the same xid and WAL length and the same
+   values in the columns that queries read. The server crashes, and recovers that commit.
+
+The write must be applied in the first and rejected in the second. The device, the nodes' files, the marks and the control file are
+equal in both. With empty nodes, nothing else remains, so no fix exists. A node with its disk could tell them apart by the commit's
+time, if it saved that before every release and a slot retained that WAL, which the default temporary slots do not. That was not built.
+
+After a single crash with a node that remembers, Muster accepts the end of the recovery as proof. Otherwise every failover would
+reject such writes. So history 2 goes unnoticed there until its declaration, if its backup has the last mark that the node saw.
 
 **Cost.** One statement when a node connects to a new epoch. The open case no longer needs a checkpoint.
 
 **Tests.** `clean_restart_rejects_pending_write.py`, `restart_hides_undeclared_restore.py` and
-`cold_copy_skips_check_of_reissued_key.py`. `restart_after_crash_rejects_pending_write.py` is expected to fail.
+`cold_copy_skips_check_of_reissued_key.py`. `restart_after_crash_rejects_pending_write.py` and
+`crash_with_empty_node_rejects_pending_write.py` are expected to fail.

@@ -22,6 +22,13 @@ restore, and a declaration in any later epoch counts (`declaration_before_cutove
 **Open.** If every node has lost its disk too, the shard equals one that crashed at the time of the old disk, and must be
 served. For the same reason an empty node serves until one that remembers connects.
 
+The wait weakens the promise that other devices continue until a declaration, and no design keeps both promises. Take an operator who
+restores a snapshot on one server, promotes it and rebuilds the standbys from it, and a cluster manager that does the same with an old
+disk. The servers, nodes and devices are equal until someone runs `muster restore`. In the first history other devices should continue.
+In the second, a `current` list would then lack a confirmed write without any restore, and a new write could supersede one. A device that
+has seen nothing of the lost commits is no exception, because its list would lack them too. So Muster waits, which loses nothing
+(`undeclared_restore_with_standbys_holds_other_devices.py`, which is expected to fail).
+
 **Cost.** With standbys, a physical restore makes the whole shard wait for its declaration. Each node runs one more
 statement per second, and writes under 200 bytes without an fsync up to 50 times a second. Neither was timed.
 

@@ -16,8 +16,9 @@ For a device of 5416902, the node stores the epoch of `Hello` in `muster.backlog
 **Tried.** That device sends no position within its epoch. Until the declaration, a physical restore and a crash that lost
 nothing therefore look the same, and rejecting in both would reject valid writes after each failover. A node's
 [own record of what it has served](old-disk-wins-election.md) tells them apart
-(`released_device_uses_reissued_key_before_declaration.py`). Without any such node, nothing does
-(`released_device_uses_reissued_key_on_empty_node.py`, which is expected to fail).
+(`released_device_uses_reissued_key_before_declaration.py`). A recovery that no such node has checked now counts as a
+restore (`released_device_uses_reissued_key_on_empty_node.py` and `crash_hides_restore_from_empty_node.py`). That trades a silent
+wrong write for [a reported rejection](clean-restart-rejects-pending-write.md).
 
 **Cost.** Two columns per stored write.
 

@@ -7,10 +7,10 @@ arguments.
 
 **Fix.** None. The manual's procedure now keeps the old version until the devices have replayed.
 
-**Tried.** I considered running it for a valid receipt, and did not build it. A receipt does not name its definition, so
-a device could run an unsafe one. Retiring is also how an operator keeps the writes of a bad release out of the restored
-database. Both intentions leave the same database, file and devices, so only a new option could tell them apart, and
-the reported rejection is the safe default.
+**No fix is possible within the promises.** Take two histories: a version is retired as merely old, or because its writes damage data and
+the restore is meant to remove them. The commands, the backup, the file of retirements and the devices are equal, so Muster runs the
+replay in both or in neither. Running it would break the promise of `docs/operations.md` that a retired mutation's writes are rejected
+as `definition_retired`. Step 2 of the procedure is how an operator states the other intention.
 
 **Cost.** None: nothing changed.
 

@@ -9,9 +9,13 @@
 The first deployment also marks the rows that are older than every primary key, which are those of a dump without the
 `muster` schema.
 
-**Tried.** A row that plain SQL changed in that half second, or any row of a physical backup without the schema, stays
-in doubt and is reported: nothing tells it from an edit between the restore and the first mark. The checkpoint of the
-server's start would not do, because the server may have restarted after such an edit.
+With `track_commit_timestamp`, a row's commit time decides (`commit_timestamps_admit_replay_into_successor.py`).
+
+**Open, with a proof.** Without that setting, take a physical backup without the schema, and an edit of row 1. In one history the edit
+precedes the backup. In another, an earlier backup is restored, the same edit is made, and the server crashes. A snapshot of that disk is
+a backup of the first history, apart from the times in its WAL and control file, which the checkpoint after the recovery replaces. The
+first deployment thus finds equal databases, and the replay must be applied in one and rejected in the other. The same holds for a row
+that plain SQL changed after the last mark.
 
 **Cost.** Two statements per push transaction, which were not timed.
 

@@ -16,13 +16,21 @@ commit one at a time. I did not build them.
 
 An independent test, by a model, found that my first version took a row that one replay inserted and deleted for another writer's
 (`replay_takes_own_deletion_for_another_writers.py`). A transaction in which every device replays is now skipped whole. Steady
-deletions also kept a replay waiting, because it needed an empty queue. That fix has no test in the repository.
+deletions also kept a replay waiting, because it needed an empty queue.
 
-**Open.** After a deletion that no node saw, the database equals one in which nothing happened. An insert within a function
-or trigger is not checked, because its key is unknown.
+Nodes now record the deletions from every queried table whose key two writers can choose. A replay whose function or trigger inserts
+looks those keys up afterwards. A `TRUNCATE`, or a deletion whose rows the stream omits, puts every such key of its table in doubt.
+`replay_deletions.rs` tests these, and the steady deletions.
+
+**Open, with a proof.** The lost write inserted row 8. After the restore, with no node connected, the office inserts and deletes row 8
+in one history and row 9 in another. After a vacuum and a checkpoint, the tables, indexes, statistics and `muster` schema are equal, and so
+are the nodes and the device. The replay must be rejected in the first and applied in the second. Only something in the backup could
+record the difference. A base backup or a dump has no slot, and Muster promises to add no trigger. A slot from `muster restore` would
+cover only the time between steps 3 and 4 of the procedure. A table that no query reads could be covered by publishing it, which changes
+the customer's publication and was not built.
 
 **Cost.** The later of two devices' upserts of a new row is rejected if it returns first. In those 30 days each node writes
-a row per deletion, and a replayed insert waits for one barrier. Neither was timed.
+two rows per deletion, one with its key, and each replayed push waits for one barrier. Neither was timed.
 
 **Test.** `replayed_upsert_recreates_row_deleted_after_restore.py`, `replayed_upsert_inserts_only_a_row_that_it_first_inserted`
 and `replayed_insert_does_not_create_a_row_that_was_inserted_and_deleted_after_the_restore`. The open case is

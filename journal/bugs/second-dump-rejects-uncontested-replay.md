@@ -6,12 +6,15 @@ seed has this form: the first restore loses write 4, and the next dump is taken 
 **Cause.** A load gives every row a new xid, so each counts as being as old as the dump, which is later than the lost
 write.
 
-**Fix.** None.
+**No fix is possible.** Take two histories that are equal up to the first restore and its declaration. The nodes then stop.
 
-**Tried.** Nothing was built. The dump equals one in which another writer has assigned the row its present values after
-the first restore, and there the replay must be rejected. A hash of every row is equal in both too. Nodes could record the
-updates as they [do deletions](replayed-upsert-recreated-deleted-row.md), but a dump can have an update and lack its record,
-and the replay would then overwrite it silently. Only a trigger on every table would be exact.
+1. The database is dumped.
+2. The office changes row 1 and changes it back, and the database is dumped.
+
+A dump has values and no versions, so the two dumps are equal. No node or device ran, so they are equal too, and Muster therefore decides
+the replayed deletion of row 1 in the same way after both loads. But it should apply it in the first, and must reject it in the second,
+where someone has written the row since the restore. A record of each row's hash at the declaration is equal in both as well. Only a
+trigger on every table would differ, and Muster promises to add none. Of the two errors, the rejection is reported with its arguments.
 
 **Cost.** None: nothing changed.
 

@@ -12,4 +12,4 @@ def check(cluster, has_trigger):
     undeclared_restore_skips_check_of_reissued_key.check(cluster, has_trigger, ReleasedDevice)
 
 
-run_reproducer(check, known_failure="the other customer's invoice has a total of 500")
+run_reproducer(check)

@@ -7,19 +7,21 @@ from harness import TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, require_pro
 from operator_support import create_base_backup, list_rejection_codes, restore_base_backup, run_muster, wait_for_database
 
 
-def check(cluster, has_trigger):
-    cluster.start_database(TICKET_SCHEMA)
+def check(cluster, has_trigger, **settings):
+    cluster.start_database(TICKET_SCHEMA, **settings)
     early_backup = create_base_backup(cluster, "early_backup")
     cluster.deploy_application(TICKET_QUERIES, TICKET_MUTATIONS)
     node = cluster.start_node()
     device = cluster.open_device("all_tickets")
     late_backup = create_base_backup(cluster, "late_backup")
     old_id = cluster.run_sql("SELECT id FROM muster.database_ids")
-    device.run_mutation("rename_ticket", id=1, title="confirmed")
+    for ticket_id in (1, 2):
+        device.run_mutation("rename_ticket", id=ticket_id, title="confirmed")
     device.wait_until_settled()
     device.set_online(False)
     cluster.nodes.pop().stop()
     restore_base_backup(cluster, early_backup if has_trigger else late_backup, is_declared=False)
+    cluster.run_sql("UPDATE tickets SET title = 'later' WHERE id = 2")
     cluster.deploy_application()
     cluster.run_sql(f"INSERT INTO muster.database_ids VALUES ('{old_id}') ON CONFLICT DO NOTHING")
     run_muster(cluster, "restore", "--no-revocations")
@@ -27,8 +29,10 @@ def check(cluster, has_trigger):
     cluster.nodes.append(node)
     device.set_online(True)
     wait_for_database(cluster, device)
-    codes = list_rejection_codes(device)
-    require_promise(not codes, f"nobody else wrote the row, and the rejections are {codes}")
+    titles = cluster.run_sql("SELECT title FROM tickets WHERE id <= 2 ORDER BY id").split()
+    assert titles[1] == "later", titles
+    require_promise(titles[0] == "confirmed", f"nobody else wrote the row, and the rejections are {list_rejection_codes(device)}")
 
 
-run_reproducer(check, known_failure="superseded")
+if __name__ == "__main__":
+    run_reproducer(check, known_failure="superseded")

@@ -32,6 +32,8 @@ pub struct StatementOutline {
     pub updated_columns: Vec<Name>,
     /// `(column, parameter index)` of each inserted parameter, up to a cast, letter case or white space.
     pub inserted_parameters: Vec<(Name, usize)>,
+    /// Where each inserted value is in [`Statement::sql`].
+    pub inserted_ranges: Vec<(Name, Range<usize>)>,
     /// For an insert without a column list, where that would be in [`Statement::sql`], and its length.
     pub omitted_list: Option<(usize, usize)>,
     /// For an insert with a column list and one list of values, where the first element of each is.
@@ -258,6 +260,8 @@ impl Reader<'_> {
         for (column, value) in columns.iter().zip(values.clone()) {
             if self.statement.action == Action::Insert {
                 self.inserted_values.push((column.clone(), value.clone()));
+                let range = self.ranges[value.start].start..self.ranges[value.end - 1].end;
+                self.outline.inserted_ranges.push((column.clone(), range));
                 let parameter = self.list_parameters(self.find_text_operand(value.clone())).next();
                 self.outline.inserted_parameters.extend(parameter.map(|own| (column.clone(), own)));
             }
@@ -479,6 +483,12 @@ fn is_increment(expr: &Expr, column: usize) -> bool {
         Expr::Cast { operand, .. } => is_increment(operand, column),
         // `||` replaces the keys of a document.
         Expr::Call { result_type: Type::Jsonb, .. } => false,
+        // `count + (:counted - count)` replaces the value.
+        Expr::Call { function: Add | Subtract, arguments, .. }
+            if arguments.iter().all(|own| has_old_term(own, column)) =>
+        {
+            false
+        }
         Expr::Call { function: Subtract | ArrayRemove, arguments, .. } => {
             keeps_value(&arguments[0])
         }
@@ -503,6 +513,16 @@ fn is_amount(expr: &Expr, column: usize, parameter: usize) -> bool {
         }
         _ => false,
     })
+}
+
+/// Whether `expr` computes with the old value of `column`, other than as a bound or in a condition.
+fn has_old_term(expr: &Expr, column: usize) -> bool {
+    match expr {
+        Expr::Call { function: Function::Greatest | Function::Least, .. } => false,
+        Expr::Call { arguments, .. } => arguments.iter().any(|own| has_old_term(own, column)),
+        Expr::Cast { operand, .. } => has_old_term(operand, column),
+        _ => is_old_value(expr, column),
+    }
 }
 
 fn is_old_value(expr: &Expr, column: usize) -> bool {

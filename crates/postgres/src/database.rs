@@ -73,7 +73,7 @@ impl Database {
         let session = DatabaseSession::new(candidate.connection, "").await?;
         let epoch = session.epoch;
         let history = Arc::new(HistoryMonitor::new(database_id, options.released_history));
-        history.check_primary(session.get_client(), epoch).await?;
+        history.check_primary(session.get_client(), epoch, candidate.timeline).await?;
         let (primary_sender, primary) = watch::channel(Primary {
             endpoint: candidate.endpoint,
             database_id,

@@ -36,6 +36,8 @@ pub(crate) struct Definitions {
     pub has_recorded_effects: bool,
     /// The columns of the primary key of each table into which a mutation inserts a row by its key.
     pub inserted_keys: HashMap<QualifiedName, Vec<Name>>,
+    /// Those of each table that a query reads. A function or a trigger may insert into it.
+    pub queried_keys: HashMap<QualifiedName, Vec<Name>>,
     /// By deployed id: what devices get, and its JSON once one has needed that.
     catalogs: HashMap<DefinitionId, (Arc<Catalog>, OnceLock<Bytes>)>,
     /// By deployed and by adapted id: whether every definition of the catalog is served.
@@ -78,6 +80,9 @@ impl Definitions {
                     Arc::make_mut(known).add_derived_orders(plan.derived_orders.clone());
                 }
                 add_claims(&plan.parameters, &mut definitions.query_claims);
+                definitions
+                    .queried_keys
+                    .extend(plan.sources.iter().map(|own| get_key_entry(&own.table)));
             }
             for plan in &catalog.mutations {
                 definitions.retired_ids.remove(&plan.id);
@@ -85,10 +90,9 @@ impl Definitions {
                 add_claims(&plan.parameters, &mut definitions.mutation_claims);
                 definitions.has_recorded_effects |= crate::effects::has_recorded_effect(plan);
                 let inserts = plan.statements.iter().filter(|own| is_keyed_insert(own));
-                for table in inserts.filter_map(Statement::get_table) {
-                    let names = table.key.iter().map(|&index| table.columns[index].name.clone());
-                    definitions.inserted_keys.insert(table.name.clone(), names.collect());
-                }
+                definitions
+                    .inserted_keys
+                    .extend(inserts.filter_map(Statement::get_table).map(get_key_entry));
             }
         }
         let entries = active.iter().map(|&own| (own.id, (own.clone(), OnceLock::new())));
@@ -244,7 +248,11 @@ impl Definitions {
     }
 }
 
-pub(crate) fn is_keyed_insert(statement: &Statement) -> bool {
+fn get_key_entry(table: &muster_plan::Table) -> (QualifiedName, Vec<Name>) {
+    (table.name.clone(), table.key.iter().map(|&index| table.columns[index].name.clone()).collect())
+}
+
+fn is_keyed_insert(statement: &Statement) -> bool {
     statement.action == Action::Insert && statement.has_key()
 }
 

@@ -19,6 +19,7 @@ use crate::error::create_error;
 use crate::node::Node;
 use crate::session::lock;
 
+/// Beyond it, a transaction's deletions from a table are recorded without their keys.
 const QUEUE_LENGTH_MAX: usize = 100_000;
 const BATCH_LENGTH_MAX: usize = 200;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -57,33 +58,37 @@ impl LaterDeletions {
         let (definitions, Transaction { xid, position, .. }) =
             (node.definitions.load(), transaction);
         let device_count = std::cell::LazyCell::new(|| count_devices(transaction));
-        for change in &transaction.changes {
-            let Some(key) = find_deleted_key(&definitions, change) else { continue };
-            if state.queue.len() >= QUEUE_LENGTH_MAX {
-                tracing::warn!(
-                    "over {QUEUE_LENGTH_MAX} deletions are unrecorded; a replay may undo the next"
-                );
+        let rows = (transaction.changes.iter())
+            .filter_map(|own| Some((own.get_table(), Some(find_deleted_key(&definitions, own)?))));
+        let mut overflowed_tables = Vec::new();
+        for (table, mut key) in transaction.purged_tables.iter().map(|own| (own, None)).chain(rows)
+        {
+            if overflowed_tables.contains(&table) {
+                continue;
+            } else if state.queue.len() >= 2 * QUEUE_LENGTH_MAX {
+                tracing::warn!("too many deletions are unrecorded; a replay may undo the next");
                 break;
+            } else if state.queue.len() >= QUEUE_LENGTH_MAX {
+                overflowed_tables.push(table);
+                key = None;
             }
-            let table = change.get_table().to_sql();
-            state.queue.push_back(
-                json!({"table": table, "key": key, "xid": xid, "epoch": position.epoch, "device_count": *device_count}),
-            );
+            state.queue.push_back(json!({
+                "table": table.to_sql(), "key": key, "xid": xid, "epoch": position.epoch,
+                "device_count": *device_count, "is_target": definitions.inserted_keys.contains_key(table),
+            }));
         }
         state.position = *position;
         self.has_input.notify_one();
     }
 
-    /// If `request` inserts a row, returns once the deletions that have committed so far are recorded.
+    /// If `request` runs a mutation, returns once the deletions that have committed so far are recorded.
     pub async fn wait_until_recorded(
         &self,
         node: &Node,
         request: &PushRequest,
     ) -> Result<(), WireError> {
-        let has_insert = request.mutations.iter().any(|own| {
-            matches!(own, Mutation::Run { plan, .. } if plan.statements.iter().any(crate::definitions::is_keyed_insert))
-        });
-        if !has_insert || !lock(&self.state).is_active() {
+        let has_call = request.mutations.iter().any(|own| matches!(own, Mutation::Run { .. }));
+        if !has_call || !lock(&self.state).is_active() {
             return Ok(());
         }
         let wait = async {
@@ -122,10 +127,13 @@ fn count_devices(transaction: &Transaction) -> usize {
     std::collections::BTreeSet::from_iter(device_ids).len()
 }
 
-/// The key that `change` removes from a table into which some mutation inserts.
+/// The key that `change` removes from its table.
 fn find_deleted_key(definitions: &Definitions, change: &Change) -> Option<JsonObject> {
     let Change::Row { relation, old: Some(old), new } = change else { return None };
-    let key_names = definitions.inserted_keys.get(&relation.name)?;
+    let key_names = [&definitions.inserted_keys, &definitions.queried_keys]
+        .into_iter()
+        .find_map(|own| own.get(&relation.name))
+        .filter(|own| !own.is_empty())?;
     let columns =
         || relation.columns.iter().enumerate().filter(|(_, (name, _))| key_names.contains(name));
     if new.as_ref().is_some_and(|new| columns().all(|(index, _)| new[index] == old[index])) {

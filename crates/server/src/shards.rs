@@ -61,6 +61,7 @@ pub(crate) struct Acquisition {
 
 struct Shard {
     connection: ControlConnection,
+    is_own: bool,
     state: ArcSwap<ShardState>,
     /// The first attempt to read `state` has ended.
     is_polled: AtomicBool,
@@ -73,6 +74,7 @@ impl Shard {
         let connection = ControlConnection::new(url, Durability::Replicated);
         Self {
             connection,
+            is_own: false,
             state: ArcSwap::default(),
             is_polled: false.into(),
             is_reachable: false.into(),
@@ -83,7 +85,12 @@ impl Shard {
         let sql = "SELECT (SELECT coalesce(jsonb_object_agg(shard_key, own), '{}') FROM muster.shard_keys AS own),
             (SELECT id FROM muster.database_ids WHERE is_own), (SELECT secret FROM muster.hash_secret),
             (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores),
-            ARRAY(SELECT epoch FROM muster.clock_marks UNION SELECT epoch FROM muster.epochs)";
+            ARRAY(SELECT epoch FROM muster.clock_marks UNION SELECT epoch FROM muster.epochs";
+        // Another shard may not be upgraded yet.
+        let sql = &format!(
+            "{sql} {})",
+            if self.is_own { "UNION SELECT epoch FROM muster.moved_epochs" } else { "" }
+        );
         let (rows, urls) =
             tokio::try_join!(self.connection.query(sql, &[]), read_ready_urls(&self.connection))?;
         // A deposed primary still answers, but the nodes have left it.
@@ -114,7 +121,7 @@ impl Shards {
     /// A URL in `urls` may lead to the own shard, at the cost of one more statement per takeover.
     pub fn new(own_url: &str, urls: &[String]) -> Self {
         let others = urls.iter().filter(|url| *url != own_url).map(|url| Shard::new(url));
-        Self { own: Shard::new(own_url), others: others.collect() }
+        Self { own: Shard { is_own: true, ..Shard::new(own_url) }, others: others.collect() }
     }
 
     /// Polls each shard by itself, so that one that is down delays no other.

@@ -23,6 +23,8 @@ pub struct Transaction {
     /// The end of the commit record.
     pub position: Position,
     pub changes: Vec<Change>,
+    /// The invalidated tables from which it has deleted rows.
+    pub purged_tables: Vec<QualifiedName>,
     /// An estimate of the memory of `changes`.
     pub size_bytes: usize,
     /// The number of the barrier of this node that the transaction carries. It implies all lower ones.

@@ -54,6 +54,7 @@ impl Stream {
             .filter(|(sender, _)| *sender == incarnation)
             .map(|(_, number)| number);
         Transaction {
+            purged_tables: Vec::new(),
             xid: commit.xid,
             size_bytes: changes.len() * 1024,
             changes: changes.collect(),

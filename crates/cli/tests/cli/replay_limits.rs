@@ -93,7 +93,6 @@ fn write_to_a_row_from_an_exception_block_comes_back() {
 }
 
 #[test]
-#[should_panic(expected = "an uncontested write was rejected")]
 fn write_to_a_row_from_an_exception_block_comes_back_beside_another_writer() {
     check_insert_in_exception_block(true);
 }
@@ -249,8 +248,10 @@ fn declaration_advances_only_the_sequences_of_keys_and_leaves_them_room() {
          CREATE SEQUENCE cyclic CYCLE; CREATE SEQUENCE formatted; CREATE SEQUENCE yearly; CREATE SEQUENCE unused INCREMENT 50;
          CREATE FUNCTION get_number() RETURNS bigint LANGUAGE sql AS $$ SELECT 20300000 + nextval('yearly') $$;
          CREATE TABLE a (id smallserial PRIMARY KEY, rank serial, code text UNIQUE DEFAULT lpad(nextval('formatted')::text, 4, '0'));
-         CREATE TABLE b (id bigint GENERATED ALWAYS AS IDENTITY (INCREMENT -2) PRIMARY KEY) PARTITION BY RANGE (id);
-         CREATE TABLE b_rest PARTITION OF b DEFAULT;
+         CREATE TABLE b (id bigint GENERATED ALWAYS AS IDENTITY (INCREMENT -2) PRIMARY KEY) PARTITION BY HASH (id);
+         CREATE TABLE b_all PARTITION OF b FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+         CREATE TABLE ranged (id serial PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE checked (id serial PRIMARY KEY CHECK (id < 1000));
+         CREATE TABLE padded (id serial PRIMARY KEY, code text GENERATED ALWAYS AS (lpad(id::text, 4, '0')) STORED);
          CREATE TABLE c (id serial PRIMARY KEY); INSERT INTO c VALUES (5000);
          CREATE TABLE d (id bigserial PRIMARY KEY, parent_id smallint REFERENCES d);
          CREATE TABLE e (id bigserial PRIMARY KEY); SELECT setval('e_id_seq', 2147483647 - 1000);

@@ -98,6 +98,10 @@ DECLARE
     written_rows jsonb;
     effects jsonb := '{}';
     failed_number integer;
+    returns_rows boolean;
+    key_names name[];
+    inserted_keys jsonb;
+    row_hash bigint;
 BEGIN
     SELECT name, statements,
            array_agg(muster.format_statement(part, arguments, assumptions, column_lists[number]) ORDER BY number) AS texts,
@@ -110,7 +114,28 @@ BEGIN
         statement := mutation.statements -> (position - 1);
         written_rows := CASE statement ->> 'action'
             WHEN 'Call' THEN jsonb_build_array(jsonb_build_object('call', mutation.texts[position])) END;
-        IF records_effects AND statement -> 'has_unknown_targets' = 'true' AND written_rows IS NULL THEN
+        returns_rows := records_effects AND statement -> 'has_unknown_targets' = 'true' AND written_rows IS NULL;
+        -- The keys are recorded as in returned_keys.rs. A statement under a role has none, and may call no function here.
+        key_names := (SELECT array_agg(own) FROM jsonb_array_elements_text(nullif(statement -> 'returned_key', 'null')) AS own);
+        IF key_names IS NOT NULL THEN
+            key_names := CASE WHEN muster.can_return_keys(to_regclass(statement ->> 'table'), key_names) THEN key_names END;
+        END IF;
+        IF key_names IS NOT NULL THEN
+            EXECUTE (SELECT format(
+                'WITH muster_rows AS (%s RETURNING %s) SELECT count(*), jsonb_agg(muster_rows.*) FILTER (WHERE $1),
+                     bit_xor(hashtextextended(ROW(%s)::text COLLATE "C", 0)),
+                     (SELECT jsonb_agg(jsonb_build_object(%s)) FROM (TABLE muster_rows LIMIT 16) AS own) FROM muster_rows',
+                mutation.texts[position],
+                CASE WHEN returns_rows THEN format('%I.*', statement ->> 'alias') ELSE string_agg(format('%I.%I', statement ->> 'alias', own), ', ') END,
+                string_agg(quote_ident(own), ', '), string_agg(format('%L, %1$I::text', own), ', ')) FROM unnest(key_names) AS own)
+            INTO row_count, written_rows, row_hash, inserted_keys USING returns_rows;
+            IF statement ->> 'action' = 'Insert' THEN
+                PERFORM set_config('muster.inserted_keys', (jsonb_build_object(position - 1, inserted_keys)
+                    || coalesce(nullif(current_setting('muster.inserted_keys', true), ''), '{}')::jsonb)::text, true);
+            ELSE
+                PERFORM set_config('muster.row_hashes', concat(current_setting('muster.row_hashes', true), to_hex(row_hash), ' '), true);
+            END IF;
+        ELSIF returns_rows THEN
             EXECUTE format(
                 'WITH %s muster_rows AS (%s RETURNING %I.*)
                  SELECT (SELECT count(*) FROM %s), jsonb_agg(muster_rows.*) FROM muster_rows',

@@ -4,6 +4,7 @@
 --   recorded_claims     null, or the text of `request.jwt.claims` that goes with those
 --   latest_us           it is a replay, first decided at some time from earliest_us to this one
 --   cursor              its effect is recorded under this subject, stream_id and sequence
+--   device_id           the device of that cursor, for a mutation that has trials
 --   effect              it is a replay that must have this effect, or null if none was recorded
 --   known_epoch         its device had seen this epoch when it made it, up to known_lsn if that is known
 --   known_at_us         a restore has come since, which kept what the device had seen up to this time
@@ -124,9 +125,6 @@ DECLARE
     different_names text[];
     unstable_names text[];
 BEGIN
-    IF NOT checks ?| '{rejected_writes,recorded_arguments}' THEN
-        RETURN muster.run_statements(mutation_id, arguments, argument_offset, checks);
-    END IF;
     IF checks ? 'rejected_writes' THEN
         SELECT own, jsonb_build_object('keys', ARRAY(
             SELECT muster.create_key(value, own) FROM jsonb_array_elements(statements))) || checks
@@ -156,7 +154,7 @@ BEGIN
     END LOOP;
     LOOP
         BEGIN
-            no_row_reason := muster.run_statements(mutation_id, arguments, argument_offset, checks);
+            no_row_reason := muster.run_recorded_mutation(mutation_id, arguments, argument_offset, checks, (checks ->> 'device_id')::uuid);
             hashes := CASE WHEN no_row_reason IS NULL AND outcomes <> '{}' THEN muster.read_targets(mutation_id, checks -> 'keys') END;
             FOR index IN 1 .. cardinality(outcomes) LOOP
                 failed_index := index;
@@ -200,6 +198,19 @@ BEGIN
     USING ERRCODE = 'MU002';
 END $$;
 
+-- Has the result of muster.run_mutation, for a mutation that is no replay.
+CREATE OR REPLACE FUNCTION muster.run_new_mutation(
+    mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
+RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    IF checks ?| '{rejected_writes,recorded_arguments}' THEN
+        RETURN muster.run_after_trials(mutation_id, arguments, argument_offset, checks || jsonb_build_object('device_id', device));
+    ELSIF checks ? 'cursor' THEN
+        RETURN muster.run_recorded_mutation(mutation_id, arguments, argument_offset, checks, device);
+    END IF;
+    RETURN muster.run_statements(mutation_id, arguments, argument_offset, checks);
+END $$;
+
 -- Has the result of muster.run_mutation.
 CREATE OR REPLACE FUNCTION muster.run_checked_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
@@ -217,10 +228,10 @@ BEGIN
     END IF;
     IF checks ? 'latest_us' THEN
         no_row_reason := muster.run_replay(mutation_id, arguments, argument_offset, checks, device);
-    ELSIF checks ? 'cursor' THEN
-        no_row_reason := muster.run_recorded_mutation(mutation_id, arguments, argument_offset, checks, device);
+    ELSIF checks ? 'known_at_us' THEN
+        no_row_reason := muster.run_with_known_versions(mutation_id, arguments, argument_offset, checks, device);
     ELSE
-        no_row_reason := muster.run_after_trials(mutation_id, arguments, argument_offset, checks);
+        no_row_reason := muster.run_new_mutation(mutation_id, arguments, argument_offset, checks, device);
     END IF;
     IF no_row_reason IS NULL AND doubtful_keys <> '[]' THEN
         PERFORM muster.check_key_usage(mutation_id, doubtful_keys, checks);

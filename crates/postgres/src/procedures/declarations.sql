@@ -23,6 +23,13 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
     columns AS MATERIALIZED (
         SELECT uses.*, attname, muster.get_integer_limit(own) AS value_limit,
                EXISTS (SELECT FROM pg_index WHERE indrelid = table_id AND indisunique AND attnum = ANY (indkey)) AS is_key,
+               -- A constraint, a partition or a value that is computed from it may have no room for a higher key.
+               EXISTS (SELECT FROM pg_constraint WHERE conrelid = table_id AND contype = 'c' AND own.attnum = ANY (conkey)
+                       UNION ALL SELECT FROM pg_constraint WHERE conrelid = 0 AND contypid = own.atttypid AND contype = 'c'
+                       UNION ALL SELECT FROM pg_partitioned_table WHERE partrelid = table_id AND partstrat <> 'h' AND own.attnum = ANY (partattrs)
+                       UNION ALL SELECT FROM pg_attribute AS other JOIN pg_type AS t ON t.oid = atttypid
+                       WHERE attrelid = table_id AND attnum > 0 AND typcategory IN ('N', 'S') AND muster.find_base_column(other) = own.attname
+               ) AS is_bounded,
                (SELECT min(muster.get_integer_limit(other)) FROM pg_constraint JOIN pg_attribute AS other
                 ON (other.attrelid, other.attnum) = (conrelid, conkey[array_position(confkey, own.attnum)])
                 WHERE confrelid = table_id) AS reference_limit
@@ -46,7 +53,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
       AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'e'))
     GROUP BY seqrelid
     HAVING CASE count(table_id) WHEN 0 THEN seqrelid <> ALL ((TABLE named)::oid[])
-           ELSE bool_or(is_key) AND bool_and(is_direct AND value_limit IS NOT NULL) END
+           ELSE bool_or(is_key) AND bool_and(is_direct AND NOT is_bounded AND value_limit IS NOT NULL) END
     ORDER BY 1
 $$;
 
@@ -128,3 +135,31 @@ BEGIN
         END;
     END LOOP;
 END $$;
+
+-- What another shard needs for the keys of rows that move there: the rows of muster.moved_epochs and of
+-- muster.replayed_keys for the restores of the last 30 days.
+CREATE OR REPLACE FUNCTION muster.export_doubtful_keys() RETURNS jsonb LANGUAGE sql AS $$
+    WITH epochs AS (
+        SELECT epoch, muster.get_microseconds(marked_at) AS known_at_us, (
+            SELECT coalesce(jsonb_object_agg(name, ARRAY[coalesce((
+                SELECT last_value::numeric + 1 FROM muster.sequence_marks AS own WHERE sequence_name = name AND own.marked_at <= mark.marked_at
+                ORDER BY own.marked_at DESC LIMIT 1), seqmin), coalesce(pg_sequence_last_value(seqrelid), seqmin::numeric - 1)]), '{}')
+            FROM pg_sequence JOIN pg_class ON oid = seqrelid, muster.format_relation(seqrelid) AS name
+            WHERE seqincrement > 0 AND relpersistence = 'p' AND has_sequence_privilege(seqrelid, 'SELECT, USAGE')
+              AND relnamespace IN (SELECT to_regnamespace(quote_ident(schema_name)) FROM muster.tables)) AS key_ranges
+        FROM muster.clock_marks AS mark
+        WHERE NOT is_start AND EXISTS (SELECT FROM muster.restores WHERE declared_at > greatest(marked_at, now() - interval '30 days'))
+          AND epoch NOT IN (SELECT epoch FROM muster.epochs WHERE started_at = pg_postmaster_start_time()
+                            AND 'muster.epochs'::regclass = ANY (object_ids))
+        UNION ALL TABLE muster.moved_epochs)
+    SELECT jsonb_build_object('epochs', ARRAY(SELECT own FROM epochs AS own),
+                              'keys', ARRAY(SELECT own FROM muster.replayed_keys AS own WHERE EXISTS (TABLE epochs)))
+$$;
+
+CREATE OR REPLACE FUNCTION muster.import_doubtful_keys(content jsonb) RETURNS void LANGUAGE sql AS $$
+    INSERT INTO muster.moved_epochs SELECT * FROM jsonb_populate_recordset(NULL::muster.moved_epochs, content -> 'epochs')
+    WHERE epoch NOT IN (SELECT epoch FROM muster.clock_marks)
+    ON CONFLICT (epoch) DO UPDATE SET key_ranges = greatest(moved_epochs.key_ranges, excluded.key_ranges);
+    INSERT INTO muster.replayed_keys SELECT * FROM jsonb_populate_recordset(NULL::muster.replayed_keys, content -> 'keys')
+    ON CONFLICT DO NOTHING;
+$$;

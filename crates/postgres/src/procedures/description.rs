@@ -13,6 +13,8 @@ use muster_plan::{
 };
 use serde_json::{Value as Json, json};
 
+use super::returned_keys::list_returned_columns;
+
 pub(super) fn describe_role(role: &PolicyRole) -> Json {
     json!({"name": role.name, "tables": Vec::from_iter(role.tables.iter().map(|own| own.to_sql()))})
 }
@@ -87,6 +89,12 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         })
         .map(|(name, index)| (&**name, index + 1))
         .collect();
+    let equalities =
+        outline.comparisons.iter().filter(|own| own.result_if_different == Some(false));
+    let operands =
+        equalities.flat_map(|own| &own.operands).filter(|own| own.relations.contains(&0));
+    description["equated"] = operands.map(|own| &*own.name).collect();
+    description["returned_key"] = json!(list_returned_columns(plan, statement));
     description["inputs"] = describe_inputs(plan, statement, &outline);
     description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);

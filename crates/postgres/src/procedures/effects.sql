@@ -109,7 +109,7 @@ BEGIN
     RETURN sequence_values;
 END $$;
 
--- Runs the mutation. Its `effect` is NULL if trials would be counted with it.
+-- Runs the mutation once, without its trials. Its `effect` is NULL unless `checks` records or compares it.
 CREATE OR REPLACE FUNCTION muster.measure_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, OUT no_row_reason text, OUT effect jsonb)
 LANGUAGE plpgsql AS $$
@@ -124,10 +124,8 @@ DECLARE
     name text;
     unused text;
 BEGIN
-    IF checks ?| '{rejected_writes, recorded_arguments}' OR NOT checks ?| '{cursor, effect}'
-        OR NOT current_setting('track_counts')::boolean
-    THEN
-        no_row_reason := muster.run_after_trials(mutation_id, arguments, argument_offset, checks);
+    IF NOT checks ?| '{cursor, effect}' OR NOT current_setting('track_counts')::boolean THEN
+        no_row_reason := muster.run_statements(mutation_id, arguments, argument_offset, checks);
         RETURN;
     END IF;
     IF scope -> 'counts_every_table' = 'true' THEN

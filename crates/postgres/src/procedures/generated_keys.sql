@@ -43,6 +43,8 @@ DECLARE
     present record;
     version_time_us bigint;
     is_known boolean;
+    moved_ranges jsonb := (SELECT key_ranges FROM muster.moved_epochs WHERE epoch = known_epoch);
+    moved_range jsonb;
 BEGIN
     PERFORM muster.check_node_role();
     SELECT own.*, coalesce(seqincrement > 0, true) AS is_ascending, seqmin, seqcycle, (
@@ -51,16 +53,19 @@ BEGIN
         ORDER BY marked_at DESC LIMIT 1) AS marked_value
     INTO source FROM muster.list_generated_keys(root) AS own LEFT JOIN pg_sequence ON seqrelid = sequence_id
     WHERE column_name = key_column;
+    moved_range := CASE WHEN source.is_direct AND NOT source.seqcycle THEN moved_ranges -> muster.format_relation(source.sequence_id) END;
     FOREACH key_value IN ARRAY key_values LOOP
         BEGIN
-            IF source.is_direct AND source.is_ascending AND NOT source.seqcycle THEN
+            IF moved_range IS NOT NULL THEN
+                CONTINUE WHEN key_value::numeric NOT BETWEEN (moved_range -> 0)::numeric AND (moved_range -> 1)::numeric;
+            ELSIF source.is_direct AND source.is_ascending AND NOT source.seqcycle THEN
                 CONTINUE WHEN key_value::numeric <= source.marked_value OR key_value::numeric < source.seqmin;
             END IF;
             columns := NULL;
             FOR present IN SELECT * FROM muster.list_key_rows(root, key_column, format('%I = %L', key_column, key_value)) LOOP
                 columns := present.primary_key || jsonb_build_object(key_column, present.value);
                 -- A writer has chosen a key that the sequence has not reached.
-                IF source.is_direct AND source.is_ascending AND NOT source.seqcycle THEN
+                IF source.is_direct AND source.is_ascending AND NOT source.seqcycle AND moved_range IS NULL THEN
                     CONTINUE WHEN (key_value::numeric <= pg_sequence_last_value(source.sequence_id)) IS NOT TRUE;
                 END IF;
                 -- After two restores, devices can have seen different lost rows with one key.
@@ -80,8 +85,13 @@ BEGIN
                         JOIN muster.replayed_rows AS old USING (row_id)
                         WHERE old.value_hashes -> key_column = own.value_hashes -> key_column AND written_by_us BETWEEN 1 AND known_at_us);
                 END IF;
+                IF source.base_column IS NOT NULL THEN
+                    CONTINUE WHEN source.base_column IN (SELECT column_name FROM muster.list_generated_keys(root) WHERE base_column IS NULL)
+                        AND NOT EXISTS (SELECT FROM muster.list_doubtful_keys(root, source.base_column, ARRAY[present.content ->> source.base_column], checks));
                 -- A counter has no mark, but the backup may have a row with a later key.
-                IF source.is_integer AND source.is_ascending AND NOT (source.is_direct AND source.marked_value IS NOT NULL) THEN
+                ELSIF source.is_integer AND source.is_ascending AND moved_ranges IS NULL
+                    AND NOT (source.is_direct AND source.marked_value IS NOT NULL)
+                THEN
                     EXECUTE format(
                         'SELECT true FROM (SELECT xmin, tableoid FROM %1$s WHERE %2$I > %3$L AND %4$s ORDER BY %2$I LIMIT 100) AS later
                          WHERE muster.find_version_time(xmin, tableoid) <= $1 LIMIT 1', root, key_column, key_value,
@@ -106,6 +116,13 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Whether the use of a parameter has a column of a table, as opposed to none, or one of a view or a subquery.
+CREATE OR REPLACE FUNCTION muster.has_table_column(usage jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT bool_and(relkind IN ('r', 'p')) IS TRUE FROM jsonb_array_elements_text(usage -> 'tables') AS name
+            JOIN pg_class AS own ON own.oid = to_regclass(name) JOIN pg_attribute ON attrelid = own.oid AND attname = (usage ->> 'column')::name);
+END $$;
+
 -- The generated keys for which each argument may stand. It `is_certain` to stand for those of its
 -- column and of the columns that this references, or else for those of the table in its name, as in
 -- `invoice_id`. One that a function or an expression gets may stand for any key within their reach.
@@ -117,7 +134,7 @@ DECLARE
     mutation muster.mutations := (SELECT own FROM muster.mutations AS own WHERE id = mutation_id);
     reachable_ids oid[];
 BEGIN
-    IF mutation.statements @> '[{"names": {"parameter_uses": [{"column": null}]}}]' THEN
+    IF EXISTS (SELECT FROM jsonb_path_query(mutation.statements, '$[*].names.parameter_uses[*]') AS usage WHERE NOT muster.has_table_column(usage)) THEN
         reachable_ids := muster.list_reachable_tables(muster.read_reachable_code(mutation.statements));
     END IF;
     RETURN QUERY
@@ -142,7 +159,7 @@ BEGIN
         SELECT number, id, NULL, false FROM uses, (
             SELECT unnest(reachable_ids)
             UNION SELECT confrelid FROM pg_constraint WHERE conrelid = ANY (reachable_ids) AND contype = 'f' AND conparentid = 0) AS own (id)
-        WHERE usage ->> 'column' IS NULL AND usage ->> 'type' !~ '^(uuid|time|date|bool|bytea|interval)'),
+        WHERE NOT muster.has_table_column(usage) AND usage ->> 'type' !~ '^(uuid|time|date|bool|bytea|interval)'),
     keys AS MATERIALIZED (SELECT * FROM (SELECT DISTINCT table_id FROM candidates) AS own, muster.list_generated_keys(table_id))
     SELECT number, table_id, column_name, is_integer, bool_or(usage ->> 'dimensions' = '[]'), bool_or(is_certain AND scope_columns = '{}'),
            bool_or(to_regclass(own ->> 'table') = table_id AND own -> 'inserted' -> column_name::text = to_jsonb(number)) IS TRUE
@@ -264,6 +281,7 @@ $$;
 -- For a write whose device had seen `known_epoch` up to `known_lsn`: a time up to which this database has
 -- the history that the device saw, or NULL if no restore has come since. A restore that is not declared
 -- shows in a loaded dump, a missing epoch, a later epoch that begins before `known_lsn`, or a node's record.
+-- A recovery that no node has checked counts as a restore.
 CREATE OR REPLACE FUNCTION muster.find_known_time(known_epoch bigint, known_lsn numeric) RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
     known_at_us bigint := coalesce(
@@ -271,6 +289,9 @@ DECLARE
         muster.get_epoch_time(known_epoch), muster.get_microseconds(muster.find_backup_time()), 0);
     last_mark record;
 BEGIN
+    IF known_epoch IN (SELECT epoch FROM muster.moved_epochs) THEN
+        RETURN (SELECT own.known_at_us FROM muster.moved_epochs AS own WHERE epoch = known_epoch);
+    END IF;
     SELECT *, xmin INTO last_mark FROM muster.clock_marks
     WHERE NOT is_start AND muster.get_microseconds(marked_at) <= known_at_us ORDER BY marked_at DESC LIMIT 1;
     RETURN CASE WHEN last_mark.epochs_id <> 'muster.epochs'::regclass OR NOT last_mark.xmin = last_mark.own_xid
@@ -279,6 +300,8 @@ BEGIN
         OR EXISTS (SELECT FROM muster.detected_restores WHERE epoch = known_epoch)
         OR known_lsn > least(muster.get_start_lsn(), (
             SELECT min(start_lsn) FROM muster.clock_marks WHERE muster.get_microseconds(marked_at) > known_at_us)) - '0/0'
+        OR last_mark.marked_lsn IS NOT NULL AND (known_lsn > last_mark.marked_lsn - '0/0') IS NOT FALSE
+           AND known_epoch NOT IN (TABLE muster.complete_epochs UNION ALL SELECT epoch FROM muster.epochs)
         OR muster.is_restore_declared(known_at_us)
     THEN known_at_us END;
 END $$;

@@ -81,7 +81,9 @@ DECLARE
         (SELECT string_agg(prosrc, E'\n') FROM pg_trigger JOIN pg_proc AS own ON own.oid = tgfoid
          WHERE tgrelid = key.attrelid AND tgtype & 7 = 7
            AND prosrc ~* format('%1$s\s*:=|(;|\m(begin|then|else))\s*%1$s\s*=|\minto\s+(strict\s+)?%1$s', field_pattern)
-           AND (is_integer OR muster.append_called_code(prosrc) ~* '\m(nextval|from|update)\M'))), '');
+           AND (is_integer OR muster.append_called_code(prosrc) ~* '\m(nextval|from|update)\M')
+           OR tgrelid = key.attrelid AND tgtype & 6 = 4
+           AND prosrc ~* format('\mset\s+"?%s\M"?\s*=[^;]*\m(nextval|max)\M', regexp_replace(key.attname, '\W', '.', 'g')))), '');
     insert_pattern text;
 BEGIN
     IF code IS NULL AND is_integer
@@ -112,11 +114,37 @@ BEGIN
     RETURN muster.append_called_code(code);
 END $$;
 
+-- The column with a sequence or a counter from which a generation expression or an insert's trigger computes `key`.
+CREATE OR REPLACE FUNCTION muster.find_base_column(key pg_attribute) RETURNS name
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    tree text := (SELECT adbin FROM pg_attrdef WHERE (adrelid, adnum) = (key.attrelid, key.attnum) AND key.attgenerated <> '');
+    code text := (
+        SELECT string_agg(prosrc, E'\n') FROM pg_trigger JOIN pg_proc AS own ON own.oid = tgfoid
+        WHERE tgrelid = key.attrelid AND tgtype & 4 = 4 AND NOT tgisinternal AND prosrc ~* format(
+            '%1$s%2$s\s*:=|(;|\m(begin|then|else))\s*%1$s%2$s\s*=|\minto\s+(strict\s+)?%1$s%2$s|\mset\s+%2$s\s*=',
+            'new\s*\.\s*', format('"?%s\M"?', regexp_replace(key.attname, '\W', '.', 'g'))));
+    base pg_attribute;
+BEGIN
+    IF tree IS NULL AND code IS NULL THEN
+        RETURN NULL;
+    END IF;
+    FOR base IN
+        SELECT * FROM pg_attribute WHERE attrelid = key.attrelid AND attnum > 0 AND attnum <> key.attnum AND atttypid IN (20, 21, 23, 1700)
+        AND (tree ~ format(':varattno %s ', attnum) OR code ~* format('new\s*\.\s*"?%s\M', regexp_replace(attname, '\W', '.', 'g'))) ORDER BY attnum
+    LOOP
+        IF base.attidentity <> '' OR muster.read_key_source(base, true) ~* '\m(nextval|max|count|update)\M' THEN
+            RETURN base.attname;
+        END IF;
+    END LOOP;
+    RETURN NULL;
+END $$;
+
 -- The columns of unique indexes whose values the database computes, other than at random. `is_direct`
 -- says that the values are those of the sequence. `scope_columns` are the others of the index within
--- which a value identifies a row; the values of a sequence need none.
+-- which a value identifies a row; the values of a sequence need none. A value with a `base_column` follows from that.
 CREATE OR REPLACE FUNCTION muster.list_generated_keys(table_id oid)
-RETURNS TABLE (column_name name, is_integer boolean, sequence_id oid, is_direct boolean, scope_columns name[])
+RETURNS TABLE (column_name name, is_integer boolean, sequence_id oid, is_direct boolean, scope_columns name[], base_column name)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off ROWS 1 AS $$
 DECLARE
     key pg_attribute;
@@ -130,6 +158,7 @@ BEGIN
         SELECT coalesce(nullif(typbasetype, 0), oid) IN (20, 21, 23, 1700) INTO is_integer
         FROM pg_type WHERE oid = key.atttypid AND typcategory IN ('N', 'S');
         CONTINUE WHEN NOT FOUND;
+        base_column := NULL;
         IF key.attidentity <> '' THEN
             SELECT objid, true INTO sequence_id, is_direct FROM pg_depend
             WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, table_id, key.attnum)
@@ -137,8 +166,13 @@ BEGIN
         ELSE
             code := muster.read_key_source(key, is_integer);
             -- Code that reads no table and no sequence has no state that a restore could set back.
-            CONTINUE WHEN (code ~* '\mnextval\M' OR code !~* 'random|uuid_generate' AND muster.list_reachable_tables(code) <> '{}'
-                                                   AND (code !~* 'current_setting' OR code ~* '\m(max|count|update)\M')) IS NOT TRUE;
+            IF (code ~* '\mnextval\M' OR code !~* 'random|uuid_generate' AND muster.list_reachable_tables(code) <> '{}'
+                                        AND (code !~* 'current_setting' OR code ~* '\m(max|count|update)\M')) IS NOT TRUE
+            THEN
+                base_column := muster.find_base_column(key);
+                CONTINUE WHEN base_column IS NULL;
+                code := '';
+            END IF;
             sequence_id := (SELECT min(id) FROM unnest(muster.list_named_relations(code, '{S}')) AS id HAVING count(*) = 1);
             is_direct := is_integer AND code ~ '^nextval\(''([^'']|'''')+''::regclass\)$';
             -- Several schemas can have a sequence of one name.

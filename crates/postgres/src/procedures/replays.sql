@@ -10,7 +10,8 @@ LANGUAGE sql STABLE RETURN (row_xid::text::bigint - next_xid) & 4294967295
 
 -- The earliest known time by which a row version existed, in Unix microseconds.
 CREATE OR REPLACE FUNCTION muster.find_version_time(row_xid xid, table_id oid) RETURNS bigint
-LANGUAGE sql STABLE RETURN muster.get_microseconds(
+LANGUAGE sql STABLE RETURN muster.get_microseconds(least(
+    CASE WHEN current_setting('track_commit_timestamp')::boolean THEN pg_xact_commit_timestamp(row_xid) END,
     (SELECT min(marked_at) FROM (
          SELECT marked_at, next_xid FROM muster.clock_marks WHERE xmin = own_xid
          UNION ALL SELECT marked_at, next_xid FROM muster.push_marks WHERE xmin = own_xid
@@ -18,19 +19,50 @@ LANGUAGE sql STABLE RETURN muster.get_microseconds(
          UNION ALL SELECT (SELECT coalesce(max(marked_at), '1970-01-02Z') FROM muster.clock_marks WHERE NOT xmin = own_xid), next_xid
          FROM muster.load_marks AS own WHERE own.table_id = find_version_time.table_id AND xmin = own_xid) AS marks
      WHERE muster.is_xid_before(row_xid, next_xid)
-       AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - next_xid < 2147483648));
+       AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - next_xid < 2147483648)));
 
 -- The 64-bit form of a recent xid.
 CREATE OR REPLACE FUNCTION muster.extend_xid(id xid) RETURNS bigint LANGUAGE sql STRICT
 RETURN pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - age(id);
 
--- Runs in the subtransaction of an applied replay, and records the xids of the rows that it has inserted.
--- Those of its inner subtransactions can be told from other writers' only while there are none.
-CREATE OR REPLACE FUNCTION muster.record_transactions(device uuid, latest_us bigint) RETURNS void LANGUAGE plpgsql AS $$
+-- Those of the running `xids` that have written a visible row, and so belong to this transaction. It reads each
+-- table of `insert_counts` from its end, until it has seen that many new rows, and for 2 s at most.
+CREATE OR REPLACE FUNCTION muster.filter_own_xids(xids xid[], insert_counts jsonb) RETURNS xid[]
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET enable_seqscan = off AS $$
+DECLARE
+    deadline timestamptz := clock_timestamp() + interval '2 s';
+    own record;
+    end_page bigint;
+    found_xids xid[];
+    own_xids xid[] := '{}';
+BEGIN
+    PERFORM muster.check_node_role();
+    FOR own IN SELECT key::oid::regclass AS table_id, value::bigint AS row_count FROM jsonb_each(insert_counts) LOOP
+        end_page := pg_relation_size(own.table_id) / current_setting('block_size')::integer;
+        WHILE own.row_count > 0 AND end_page > 0 AND clock_timestamp() < deadline AND NOT own_xids @> xids[2:] LOOP
+            EXECUTE format('SELECT ARRAY(SELECT xmin FROM ONLY %s WHERE ctid >= %L AND ctid < %L AND xmin = ANY ($1))',
+                           own.table_id, format('(%s,0)', greatest(end_page - 256, 0)), format('(%s,0)', end_page))
+            INTO found_xids USING xids;
+            own_xids := own_xids || found_xids;
+            own.row_count := own.row_count - cardinality(found_xids);
+            end_page := end_page - 256;
+        END LOOP;
+    END LOOP;
+    RETURN own_xids;
+EXCEPTION WHEN insufficient_privilege OR lock_not_available THEN
+    RETURN own_xids;
+END $$;
+
+-- Runs in the subtransaction of an applied replay, and records the xids of the rows that it has inserted. While
+-- there are other writers, only those rows tell its inner subtransactions from theirs.
+CREATE OR REPLACE FUNCTION muster.record_transactions(device uuid, latest_us bigint, insert_counts jsonb)
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     top_id bigint := pg_current_xact_id()::text;
     first_xid xid;
     last_xid xid;
+    has_other_writer boolean;
+    xids xid[];
 BEGIN
     INSERT INTO muster.replayed_transactions VALUES (top_id, device, latest_us)
     ON CONFLICT (id) DO UPDATE SET own_xid = NULL RETURNING xmin INTO first_xid;
@@ -40,17 +72,20 @@ BEGIN
     EXCEPTION WHEN SQLSTATE 'MU000' THEN
         NULL;
     END;
-    IF EXISTS (SELECT FROM pg_locks JOIN pg_class ON oid = relation
-               WHERE pid IS DISTINCT FROM pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock')
-                 AND relkind = 'r' AND relnamespace <> 'muster'::regnamespace)
-    THEN
-        last_xid := first_xid;
+    has_other_writer := EXISTS (
+        SELECT FROM pg_locks JOIN pg_class ON oid = relation
+        WHERE pid IS DISTINCT FROM pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock')
+          AND relkind = 'r' AND relnamespace <> 'muster'::regnamespace);
+    xids := ARRAY(
+        SELECT id::text::xid8::xid FROM generate_series(muster.extend_xid(first_xid), muster.extend_xid(last_xid)) AS id
+        WHERE pg_xact_status(id::text::xid8) = 'in progress' AND id::text::xid8::xid NOT IN (
+            SELECT transactionid FROM pg_locks
+            WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid()));
+    IF has_other_writer AND cardinality(xids) > 1 THEN
+        xids := first_xid || muster.filter_own_xids(xids, insert_counts);
     END IF;
     INSERT INTO muster.replayed_transactions
-    SELECT id, device, latest_us, first_xid, top_id FROM generate_series(muster.extend_xid(first_xid), muster.extend_xid(last_xid)) AS id
-    WHERE pg_xact_status(id::text::xid8) = 'in progress' AND id::text NOT IN (
-        SELECT transactionid::text FROM pg_locks
-        WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid())
+    SELECT id, device, latest_us, first_xid, top_id FROM (SELECT DISTINCT muster.extend_xid(unnest(xids))) AS own (id)
     ON CONFLICT (id) DO UPDATE SET device_id = device, decided_at_us = latest_us, own_xid = first_xid;
 END $$;
 
@@ -70,42 +105,6 @@ BEGIN
         ON CONFLICT (row_id, column_name, device_id, is_increment) DO UPDATE
         SET decided_at_us = greatest(old.decided_at_us, excluded.decided_at_us);
     END IF;
-END $$;
-
--- A node reports the rows that were deleted after a restore, each with its `table`, `key`, `xid` and `epoch`,
--- and the `device_count` of its transaction.
--- The nil device stands for their writers. Returns false, and does nothing, if one is not visible yet.
-CREATE OR REPLACE FUNCTION muster.record_deletions(deletions jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE
-    current_epoch bigint := muster.get_epoch();
-    own record;
-    deleted_id bytea;
-    row_ids bytea[] := '{}';
-BEGIN
-    FOR own IN
-        SELECT "table", key, device_count, muster.extend_xid(xid) AS full_xid
-        FROM jsonb_to_recordset(deletions) AS deletion ("table" text, key jsonb, xid xid, epoch bigint, device_count bigint)
-        WHERE epoch = current_epoch
-    LOOP
-        IF NOT pg_visible_in_snapshot(own.full_xid::text::xid8, (SELECT pg_current_snapshot())) THEN
-            RETURN false;
-        END IF;
-        BEGIN
-            deleted_id := muster.get_row_id(own.table, own.key);
-        EXCEPTION WHEN data_exception OR integrity_constraint_violation OR invalid_schema_name OR syntax_error_or_access_rule_violation THEN
-            CONTINUE;  -- The table has changed since.
-        END;
-        -- A replay has recorded its own deletions, with their first times, unless it has also inserted the row.
-        CONTINUE WHEN EXISTS (SELECT FROM muster.replayed_transactions WHERE id = own.full_xid)
-            AND (EXISTS (SELECT FROM muster.replayed_rows WHERE row_id = deleted_id) OR own.device_count = (
-                SELECT count(DISTINCT device_id) FROM muster.replayed_transactions WHERE top_level_id = own.full_xid));
-        row_ids := row_ids || deleted_id;
-    END LOOP;
-    INSERT INTO muster.replayed_assignments
-    SELECT id, '', '00000000-0000-0000-0000-000000000000'::uuid, false, muster.get_microseconds(now())
-    FROM unnest(row_ids) AS id GROUP BY id ORDER BY id
-    ON CONFLICT (row_id, column_name, device_id, is_increment) DO UPDATE SET decided_at_us = excluded.decided_at_us;
-    RETURN true;
 END $$;
 
 -- Locks `targets`, and returns them with their present state as `old`. Records the hashes of those
@@ -228,13 +227,15 @@ RETURNS void LANGUAGE sql AS $$
 $$;
 
 -- Runs the mutation. The result has its `no_row_reason`, `targets` with their `new` states, and the
--- `counts` of the updates and deletes that they do not account for.
+-- `counts` of the updates and deletes that they do not account for. `insert_counts` are those of the inserts,
+-- and `found` has the rows of those inserts that another writer may have deleted.
 CREATE OR REPLACE FUNCTION muster.attempt_replay(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, targets jsonb)
 RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
     old_counters jsonb := muster.read_change_counters();
     result record := muster.run_with_first_keys(mutation_id, arguments, argument_offset, checks);
+    insert_counts jsonb;
 BEGIN
     IF result.no_row_reason IS NOT NULL THEN
         RETURN jsonb_build_object('no_row_reason', result.no_row_reason, 'counts', '{}'::jsonb);
@@ -245,7 +246,10 @@ BEGIN
     targets := to_jsonb(ARRAY(
         SELECT target || jsonb_build_object('new', muster.read_target(target, false))
         FROM jsonb_array_elements(targets || result.targets) AS target));
-    RETURN jsonb_build_object('targets', targets, 'counts', muster.count_other_changes(old_counters, targets));
+    insert_counts := coalesce(muster.count_other_inserts(old_counters, targets), '{}');
+    RETURN jsonb_build_object(
+        'targets', targets, 'counts', muster.count_other_changes(old_counters, targets), 'insert_counts', insert_counts,
+        'found', muster.list_deleted_targets(insert_counts, targets, (checks -> 'latest_us')::bigint));
 END $$;
 
 -- The numbers that an attempt has changed in `targets`, although no statement assigns them there.
@@ -331,7 +335,20 @@ DECLARE
     previous_counts jsonb;
     has_all_targets boolean;
     increments jsonb;
+    no_row_reason text;
 BEGIN
+    -- Within an attempt, trials would use up the first keys and count as changes.
+    IF checks ?| '{rejected_writes,recorded_arguments}' THEN
+        BEGIN
+            no_row_reason := muster.run_after_trials(mutation_id, arguments, argument_offset, checks - 'effect');
+            RAISE USING ERRCODE = 'MU100';
+        EXCEPTION WHEN SQLSTATE 'MU100' THEN
+            checks := checks - '{rejected_writes,recorded_arguments}'::text[];
+        END;
+        IF no_row_reason IS NOT NULL THEN
+            RETURN no_row_reason;
+        END IF;
+    END IF;
     IF checks -> 'effect' ? 'sequences' THEN
         checks['first_ranges'] := muster.find_first_ranges(mutation_id, arguments, argument_offset, checks);
     END IF;
@@ -355,7 +372,7 @@ BEGIN
                 IF checks -> 'effect' = 'null' THEN
                     PERFORM muster.record_existence(attempt -> 'targets', device, latest_us);
                 END IF;
-                PERFORM muster.record_transactions(device, coalesce(nullif(latest_us, 0), muster.get_microseconds(now())));
+                PERFORM muster.record_transactions(device, coalesce(nullif(latest_us, 0), muster.get_microseconds(now())), attempt -> 'insert_counts');
                 RETURN NULL;
             END IF;
             RAISE USING ERRCODE = 'MU100';

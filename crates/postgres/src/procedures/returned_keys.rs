@@ -10,6 +10,19 @@ use crate::sql::join;
 
 /// Bounds the size of an insert's effect. A row count that stops here still tells one row from several.
 const RECORDED_KEY_COUNT_MAX: usize = 16;
+const UUID_FUNCTIONS: [&str; 4] = ["gen_random_uuid", "uuid_generate_v", "uuidv4", "uuidv7"];
+
+/// The primary key of a statement whose effect has the keys of its rows.
+pub(super) fn list_returned_columns<'a>(
+    plan: &MutationPlan,
+    statement: &'a Statement,
+) -> Option<Vec<&'a str>> {
+    let table =
+        statement.get_table().filter(|_| !statement.has_key() && plan.policy_role.is_none())?;
+    let outline = statement.create_outline(&plan.parameters);
+    (!table.key.is_empty() && find_counted_source(statement, &outline).is_none())
+        .then(|| table.key.iter().map(|&index| &*table.columns[index].name).collect())
+}
 
 /// The first branches of an IF, for a statement without a key. An insert also adds its rows' keys to the
 /// setting `muster.inserted_keys`, and another statement appends their hash to `muster.row_hashes`. A
@@ -22,14 +35,9 @@ pub(super) fn create_hashing_sql(plan: &MutationPlan, index: usize) -> Option<St
             order_guards(&insert_sql, &plan.parameters)
         ));
     }
-    let table =
-        statement.get_table().filter(|_| !statement.has_key() && plan.policy_role.is_none())?;
+    let (table, names) = (statement.get_table()?, list_returned_columns(plan, statement)?);
     let outline = statement.create_outline(&plan.parameters);
-    if table.key.is_empty() || find_counted_source(statement, &outline).is_some() {
-        return None;
-    }
     let alias = quote_identifier(&outline.relations.first()?.alias);
-    let names = Vec::from_iter(table.key.iter().map(|&index| &table.columns[index].name));
     let recording_sql = match statement.action {
         Action::Insert => format!(
             "jsonb_agg(jsonb_build_object({})) INTO muster_row_count, muster_keys \
@@ -57,17 +65,18 @@ pub(super) fn create_hashing_sql(plan: &MutationPlan, index: usize) -> Option<St
     };
     let table_sql = format!("{}::regclass", quote_literal(&table.name.to_sql()));
     let mut sql = "IF ".to_owned();
-    if let Some((names, insert_sql)) = create_insert_with_first_key(
+    if let Some(insert) = create_insert_with_first_key(
         statement,
         &outline,
         index,
         "current_setting('muster.first_keys')::jsonb",
+        |sql| UUID_FUNCTIONS.iter().any(|name| sql.contains(name)),
     ) {
         sql += &format!(
             "coalesce(current_setting('muster.first_keys', true), '') <> '' \
              AND muster.can_supply_key({index}, {table_sql}, ARRAY[{}]::name[]) THEN\n{}ELSIF ",
-            join(&names, |name| quote_literal(name)),
-            create_branch(&insert_sql)
+            join(&insert.default_names, |name| quote_literal(name)),
+            create_branch(&insert.sql)
         );
     }
     Some(format!(
@@ -100,35 +109,64 @@ fn create_role_insert(plan: &MutationPlan, index: usize) -> Option<(&str, String
     if statement.action != Action::Insert || find_counted_source(statement, &outline).is_some() {
         return None;
     }
-    let (names, sql) = create_insert_with_first_key(statement, &outline, index, "muster_keys")?;
+    let KeyedInsert { names, sql, .. } =
+        create_insert_with_first_key(statement, &outline, index, "muster_keys", |sql| {
+            sql.replace(' ', "") == "gen_random_uuid()"
+        })?;
     let [name] = names[..] else { return None };
     (table.columns.iter().any(|own| &*own.name == name && own.value_type == Type::Uuid))
         .then_some((name, sql))
 }
 
-/// The columns of the primary key that an insert of one row leaves to their defaults, and its SQL with
-/// the values that the JSON of `keys_sql` has for them.
+/// For an insert of one row, its SQL with the values that the JSON of `keys_sql` has for the primary key. They
+/// replace the defaults, and each expression that `is_random`.
 fn create_insert_with_first_key<'a>(
     statement: &'a Statement,
     outline: &StatementOutline,
     index: usize,
     keys_sql: &str,
-) -> Option<(Vec<&'a str>, String)> {
-    let (list_start, values_start) =
-        outline.list_starts.filter(|_| statement.row_count.is_none())?;
+    is_random: impl Fn(&str) -> bool,
+) -> Option<KeyedInsert<'a>> {
+    let has_one_row = statement.row_count.is_none() || outline.source_range.is_none();
+    let (list_start, values_start) = outline.list_starts.filter(|_| has_one_row)?;
     let table = statement.get_table()?;
-    let columns = table.key.iter().map(|&index| &table.columns[index]);
-    let omitted =
-        Vec::from_iter(columns.filter(|own| !outline.assigned_columns.contains(&own.name)));
-    let values = join(&omitted, |column| {
-        format!(
-            "({keys_sql} -> '{index}' -> 0 ->> {})::{}",
+    let (mut insert, mut edits) = (KeyedInsert::default(), Vec::new());
+    for column in table.key.iter().map(|&index| &table.columns[index]) {
+        let value_sql = format!(
+            " ({keys_sql} -> '{index}' -> 0 ->> {})::{} ",
             quote_literal(&column.name),
             column.value_type.strip_modifier().to_sql()
-        )
-    });
-    let mut sql = statement.sql.clone();
-    sql.insert_str(values_start, &(values + " , "));
-    sql.insert_str(list_start, &(join(&omitted, |own| quote_identifier(&own.name)) + " , "));
-    (!omitted.is_empty()).then(|| (omitted.iter().map(|own| &*own.name).collect(), sql))
+        );
+        match outline.inserted_ranges.iter().find(|(name, _)| *name == column.name) {
+            // A wildcard has its value.
+            None if outline.assigned_columns.contains(&column.name) => continue,
+            None => {
+                edits.push((list_start..list_start, quote_identifier(&column.name) + " , "));
+                edits.push((values_start..values_start, value_sql + ", "));
+                insert.default_names.push(&column.name);
+            }
+            Some((_, range)) => {
+                match &statement.sql[range.clone()] {
+                    "default" => insert.default_names.push(&column.name),
+                    sql if is_random(sql) => {}
+                    _ => continue,
+                }
+                edits.push((range.clone(), value_sql));
+            }
+        }
+        insert.names.push(&column.name);
+    }
+    insert.sql = statement.sql.clone();
+    edits.sort_by_key(|(range, _)| (range.start, range.end));
+    edits.into_iter().rev().for_each(|(range, sql)| insert.sql.replace_range(range, &sql));
+    (!insert.names.is_empty()).then_some(insert)
+}
+
+#[derive(Default)]
+struct KeyedInsert<'a> {
+    sql: String,
+    /// The columns whose values it supplies.
+    names: Vec<&'a str>,
+    /// Those of them that would get their defaults.
+    default_names: Vec<&'a str>,
 }

@@ -44,14 +44,15 @@ BEGIN
                      FROM jsonb_each(content) AS c (name, value));
 END $$;
 
--- Per table, its file and the number of rows that this session has updated or deleted in it.
+-- Per table, its file, the number of rows that this session has updated or deleted in it, and that of its inserts.
 CREATE OR REPLACE FUNCTION muster.read_change_counters() RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
     IF NOT current_setting('track_counts')::boolean THEN
         RAISE configuration_limit_exceeded USING MESSAGE = 'a replay needs track_counts = on';
     END IF;
     RETURN (SELECT jsonb_object_agg(oid, ARRAY[
-                relfilenode::bigint, pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)])
+                relfilenode::bigint, pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid),
+                pg_stat_get_xact_tuples_inserted(oid)])
             FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't'
             AND relnamespace <> 'muster'::regnamespace);
 END $$;
@@ -77,6 +78,18 @@ BEGIN
                     (old -> 'version' NOT IN ('null', new -> 'version'))::integer)
                 FROM jsonb_to_recordset(targets) AS target (old jsonb, new jsonb, statement jsonb) GROUP BY old, new
             ) AS changes (table_id, row_count) GROUP BY table_id) AS sums
+        WHERE row_count > 0);
+END $$;
+
+-- Per table, the inserts since `old_counters` beyond those of `targets`.
+CREATE OR REPLACE FUNCTION muster.count_other_inserts(old_counters jsonb, targets jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (
+        SELECT jsonb_object_agg(key, row_count) FROM (
+            SELECT key, (value -> 2)::bigint - (old_counters -> key -> 2)::bigint - (
+                SELECT count(DISTINCT new) FROM jsonb_to_recordset(targets) AS target (old jsonb, new jsonb)
+                WHERE old -> 'version' = 'null' AND new ->> 'table_id' = key) AS row_count
+            FROM jsonb_each(muster.read_change_counters()) WHERE value -> 2 <> old_counters -> key -> 2 OFFSET 0) AS own
         WHERE row_count > 0);
 END $$;
 
@@ -164,6 +177,6 @@ BEGIN
             EXIT WHEN NOT counts ? searched_id;
         END LOOP;
     END LOOP;
-    RETURN attempt || jsonb_build_object('counts', counts, 'found', changed);
+    RETURN attempt || jsonb_build_object('counts', counts, 'found', coalesce(attempt -> 'found', '[]') || to_jsonb(changed));
 END $$;
 

@@ -157,6 +157,14 @@ fn create_cleanup_sql(index: usize) -> String {
     statements.collect()
 }
 
+/// Whether the database is a backup from before an upgrade, and no dump that may still be loading. A complete
+/// load creates the event triggers last.
+pub(crate) async fn is_complete_old_backup(client: &Client) -> Result<bool, Error> {
+    let sql = "SELECT FROM muster.database_ids AS own, pg_event_trigger AS last
+        WHERE is_own AND evtname = 'muster_repair' AND age(last.xmin) <= age(own.xmin)";
+    Ok(read_version(client).await? < MIGRATIONS.len() && !client.query(sql, &[]).await?.is_empty())
+}
+
 /// Fails after the restore of a backup from before an upgrade.
 pub(crate) async fn require_current_schema(client: &Client) -> Result<(), Error> {
     let version = read_version(client).await?;
@@ -219,12 +227,12 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT UPDATE ON muster.clock TO {role}"),
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.write_effects, muster.stream_origins, \
-             muster.waits, muster.backlog_epochs TO {role}"
+             muster.waits, muster.backlog_epochs, muster.backlog_transactions TO {role}"
         ),
         format!("GRANT INSERT ON muster.rejections, muster.lost_revocations TO {role}"),
         format!(
             "GRANT INSERT, UPDATE ON muster.replayed_rows, \
-             muster.replayed_assignments, muster.replayed_transactions TO {role}"
+             muster.replayed_assignments, muster.replayed_transactions, muster.later_deletions TO {role}"
         ),
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.nodes, muster.view_hints, muster.censuses TO {role}"

@@ -28,6 +28,8 @@ pub(super) struct Decoder {
     tables: HashMap<u32, TableState>,
     changes: Vec<Change>,
     invalid_tables: Vec<QualifiedName>,
+    /// The tables from which the current transaction has deleted rows.
+    purged_tables: Vec<QualifiedName>,
     /// The relations of the current transaction whose owner is unknown.
     unowned_ids: Vec<u32>,
     size_bytes: usize,
@@ -40,6 +42,7 @@ impl Decoder {
             tables: HashMap::default(),
             changes: Vec::new(),
             invalid_tables: Vec::new(),
+            purged_tables: Vec::new(),
             unowned_ids: Vec::new(),
             size_bytes: 0,
             size_bytes_max,
@@ -65,6 +68,11 @@ impl Decoder {
                     self.resolve_table(relation_id, client).await?;
                     table = get_table(&mut self.tables, relation_id)?;
                 }
+                let purged = table
+                    .owner
+                    .as_ref()
+                    .filter(|own| new.is_none() && !self.purged_tables.contains(own));
+                self.purged_tables.extend(purged.cloned());
                 if table.owner.as_ref().is_none_or(|own| self.invalid_tables.contains(own)) {
                     return Ok(());
                 }
@@ -78,6 +86,7 @@ impl Decoder {
             Message::Truncate(relation_ids) => {
                 for relation_id in relation_ids {
                     if let Some(name) = self.find_owner(relation_id, client).await? {
+                        self.purged_tables.push(name.clone());
                         self.invalidate_table(name);
                     }
                 }
@@ -137,6 +146,11 @@ impl Decoder {
         }
     }
 
+    /// The invalidated tables from which the transaction has deleted rows. Precedes [`Self::finish_transaction`].
+    pub fn list_purged_tables(&self) -> Vec<QualifiedName> {
+        self.invalid_tables.iter().filter(|own| self.purged_tables.contains(own)).cloned().collect()
+    }
+
     /// Returns the transaction's changes, invalidations first, and the memory that they take.
     pub fn finish_transaction(&mut self) -> (Vec<Change>, usize) {
         // A partition may have left an invalid table, which a query during this transaction cannot see.
@@ -149,6 +163,7 @@ impl Decoder {
             self.tables.values_mut().for_each(|table| table.size_bytes = 0);
         }
         self.unowned_ids.clear();
+        self.purged_tables.clear();
         (changes, std::mem::take(&mut self.size_bytes))
     }
 

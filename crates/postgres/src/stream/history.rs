@@ -19,6 +19,7 @@ const STATE_SQL: &str = "
 pub struct ReleasedHistory {
     database_id: DatabaseId,
     position: Position,
+    timeline: u32,
     /// A clock mark of that epoch. Unlike `position`, it shows a loss after any number of restarts.
     mark: Mark,
     /// The epochs that led to it without a restore, newest first, and then zeros.
@@ -39,6 +40,7 @@ struct State {
     lost_after_us: Option<i64>,
     /// The primary's epoch has all of `released`.
     is_continued: bool,
+    primary_timeline: u32,
 }
 
 pub(crate) struct HistoryMonitor(Mutex<State>);
@@ -71,6 +73,7 @@ impl HistoryMonitor {
             }
         }
         *previous = position;
+        state.released.timeline = state.primary_timeline;
         state.next_mark.take_if(|(own, _)| own.epoch != position.epoch);
         if let Some((_, mark)) = state.next_mark.take_if(|(own, _)| own.lsn <= position.lsn) {
             state.released.mark = mark;
@@ -78,9 +81,25 @@ impl HistoryMonitor {
     }
 
     /// Must precede every push and every release in `epoch`.
-    pub async fn check_primary(&self, client: &Client, epoch: u64) -> Result<(), Error> {
+    pub async fn check_primary(
+        &self,
+        client: &Client,
+        epoch: u64,
+        timeline: u32,
+    ) -> Result<(), Error> {
         crate::schema::require_current_schema(client).await?;
-        let ReleasedHistory { position, mark, earlier_epochs, .. } = self.get_released_history();
+        let released @ ReleasedHistory { position, mark, earlier_epochs, .. } =
+            self.get_released_history();
+        if epoch < position.epoch && timeline < released.timeline {
+            let sql = "SELECT muster.is_restore_declared(muster.get_epoch_time($1))";
+            if !client.query_one(sql, &[&position.epoch.cast_signed()]).await?.get::<_, bool>(0) {
+                return Err(Error::Interrupted(format!(
+                    "the primary is deposed: it has timeline {timeline}, and this node has served timeline {}; \
+                     if that server is gone, run muster restore, and if it was a copy, empty the node's data_directory",
+                    released.timeline
+                )));
+            }
+        }
         let (lsn, marked_lsn) = (PgLsn::from(position.lsn), PgLsn::from(mark.lsn));
         let (known_epoch, epochs) =
             (position.epoch.cast_signed(), Vec::from(earlier_epochs.map(u64::cast_signed)));
@@ -88,7 +107,10 @@ impl HistoryMonitor {
         let row = client
             .query_one(sql, &[&known_epoch, &lsn, &marked_lsn, &mark.time_us, &epochs])
             .await?;
-        self.0.lock().unwrap().is_continued = row.get(0);
+        {
+            let mut state = self.0.lock().unwrap();
+            (state.is_continued, state.primary_timeline) = (row.get(0), timeline);
+        }
         self.refresh_state(client, epoch).await
     }
 

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use muster_protocol::Position;
@@ -21,6 +22,7 @@ use crate::error::{Error, run_with_timeout};
 use crate::pool::{CONTROL_TIMEOUT, DatabaseSession, Primary};
 use crate::settings::{SlotKind, Topology, check_settings};
 
+const MIGRATION_TIMEOUT: Duration = Duration::from_secs(120);
 /// The bound of the queue between the reader and the gate.
 const QUEUE_LENGTH_MAX: usize = 8192;
 /// After this many decoding errors or crashes of the server without a release, the slot's position is
@@ -58,7 +60,18 @@ impl Follower {
             });
         }
         if control.epoch != context.primary.borrow().epoch {
-            let check = context.history.check_primary(control.get_client(), control.epoch);
+            let check = crate::schema::is_complete_old_backup(control.get_client());
+            if run_with_timeout("reading the schema's version", CONTROL_TIMEOUT, check).await? {
+                let mut connection = context.connector.open(&candidate.endpoint).await?;
+                let migration = crate::schema::migrate(&mut connection.client);
+                run_with_timeout("migrating a restored database", MIGRATION_TIMEOUT, migration)
+                    .await?;
+            }
+            let check = context.history.check_primary(
+                control.get_client(),
+                control.epoch,
+                candidate.timeline,
+            );
             run_with_timeout("checking the server's history", CONTROL_TIMEOUT, check).await?;
         }
         let release_count = self.output.release_count;

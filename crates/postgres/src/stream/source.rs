@@ -103,8 +103,9 @@ impl Source {
             }
         };
         self.last_commit = Some(commit);
+        let purged_tables = self.decoder.list_purged_tables();
         let (changes, size_bytes) = self.decoder.finish_transaction();
-        Ok(DecodedTransaction { commit, end_lsn, changes, size_bytes, barrier })
+        Ok(DecodedTransaction { commit, end_lsn, changes, purged_tables, size_bytes, barrier })
     }
 
     /// Lets the slot advance to what this node, and each node that it relays to, no longer needs.

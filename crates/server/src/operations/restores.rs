@@ -145,11 +145,15 @@ pub async fn declare_restore(
         let id = &retirement.retired_definition;
         let holders = catalogs.iter().filter(|own| own.definitions.iter().any(|own| own.id == *id));
         let catalog_ids = Vec::from_iter(holders.map(|own| &own.id));
-        // A deployment after the backup's last mark only repeats a lost one.
+        // A deployment after the backup's last mark only repeats a lost one. So does each one
+        // if the backup is older than the file's last deployment.
         let sql = "INSERT INTO muster.definitions (id, is_checked, decision)
             SELECT decode($1, 'hex'), false, 'retire' WHERE NOT EXISTS (
                 SELECT FROM muster.catalogs WHERE encode(id, 'hex') = ANY ($2) AND muster.get_microseconds(deployed_at) > $3
-                AND deployed_at < (SELECT max(marked_at) FROM muster.clock_marks WHERE epoch <> muster.get_epoch()))
+                AND deployed_at < (SELECT max(marked_at) FROM muster.clock_marks WHERE epoch <> muster.get_epoch())
+                AND EXISTS (SELECT FROM muster.catalogs WHERE muster.get_microseconds(deployed_at) = $3
+                    UNION ALL SELECT FROM muster.clock_marks
+                    WHERE $3 BETWEEN coalesce(muster.get_epoch_time(epoch), 0) AND muster.get_microseconds(marked_at)))
             ON CONFLICT (id) DO UPDATE SET decision = 'retire'";
         if transaction.execute(sql, &[id, &catalog_ids, &retirement.deployed_at_us]).await? == 0 {
             undone_retirements.push(retirement.clone());

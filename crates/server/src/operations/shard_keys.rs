@@ -107,6 +107,25 @@ async fn copy_revocations(clients: &[Client], target: &Client) -> Result<(), Ser
     Ok(())
 }
 
+/// Tells `target` which generated keys a restore may have issued twice on the shard that has `key`.
+async fn copy_doubtful_keys(
+    clients: &[Client],
+    target: &Client,
+    key: &str,
+) -> Result<(), ServerError> {
+    for client in clients {
+        // A shard without a deployment has no functions, and no restore.
+        let sql = "SELECT FROM muster.shard_keys WHERE shard_key = $1
+            AND EXISTS (SELECT FROM muster.restores UNION ALL SELECT FROM muster.moved_epochs)";
+        if client.query_opt(sql, &[&key]).await?.is_some() {
+            let content: serde_json::Value =
+                client.query_one("SELECT muster.export_doubtful_keys()", &[]).await?.get(0);
+            target.execute("SELECT muster.import_doubtful_keys($1)", &[&content]).await?;
+        }
+    }
+    Ok(())
+}
+
 /// The devices that last had `key` on `source`, and that no shard has acquired for another key. They
 /// include those that an interrupted assignment has released.
 async fn list_devices(
@@ -179,6 +198,7 @@ pub async fn assign_shard_key(
     share_database_ids(&clients).await?;
     copy_claim_set_gaps(&clients, target).await?;
     copy_revocations(&clients, target).await?;
+    copy_doubtful_keys(&clients, target, key).await?;
     let sql = "CREATE OR REPLACE TRIGGER check_device_owner
         BEFORE INSERT OR UPDATE ON muster.write_streams
         FOR EACH ROW EXECUTE FUNCTION muster.check_device_owner()";

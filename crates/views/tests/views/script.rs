@@ -142,8 +142,14 @@ impl Script {
     fn commit(&mut self, changes: Vec<Change>, barrier: Option<u64>) {
         let (xid, position) = (self.next_xid, Position { epoch: EPOCH, lsn: self.next_xid.into() });
         self.next_xid += 1;
-        let transaction =
-            Transaction { xid, position, size_bytes: changes.len() * 1024, changes, barrier };
+        let transaction = Transaction {
+            xid,
+            position,
+            purged_tables: Vec::new(),
+            size_bytes: changes.len() * 1024,
+            changes,
+            barrier,
+        };
         self.engine.handle_stream_event(StreamEvent::Transaction(Arc::new(transaction)));
     }
 

@@ -28,6 +28,23 @@ CREATE TABLE muster.replayed_transactions (
 );
 CREATE INDEX ON muster.replayed_transactions (top_level_id);
 
+-- The subtransactions of writes that were pending at a restore, and that found only versions which their devices knew.
+CREATE TABLE muster.backlog_transactions (
+    device_id uuid NOT NULL,
+    id        bigint NOT NULL
+);
+CREATE INDEX ON muster.backlog_transactions (device_id, id);
+ALTER TABLE muster.backlog_transactions REPLICA IDENTITY FULL;
+
+-- The rows that were deleted after a restore. `key` is NULL for a deletion whose rows the change stream did not give.
+CREATE TABLE muster.later_deletions (
+    row_id        bytea PRIMARY KEY,
+    table_name    text COLLATE "C" NOT NULL,
+    key           jsonb,
+    deleted_at_us bigint NOT NULL
+);
+CREATE INDEX ON muster.later_deletions (table_name, deleted_at_us);
+
 -- Generated keys -----------------------------------------------------------------------------------
 
 -- The sequence had issued the values up to `last_value` by `marked_at`. The last row of an epoch
@@ -46,6 +63,14 @@ CREATE TABLE muster.replayed_keys (
     key_id        bytea PRIMARY KEY,
     existed_at_us bigint NOT NULL,
     epoch         bigint
+);
+
+-- The epochs of other shards after which a restore came, before rows moved here. `key_ranges` has, by sequence, the
+-- first and the last value that may have been issued twice.
+CREATE TABLE muster.moved_epochs (
+    epoch       bigint PRIMARY KEY,
+    known_at_us bigint NOT NULL,
+    key_ranges  jsonb NOT NULL
 );
 
 -- The writes up to `last_sequence` were pending when their device left `epoch`, after which a restore
@@ -106,6 +131,10 @@ CREATE FUNCTION muster.accept_load() RETURNS void LANGUAGE sql AS $$
     FROM pg_control_system() WHERE NOT muster.is_load_accepted();
 $$;
 SELECT muster.accept_load();
+
+-- The epochs that ended in a clean shutdown, or whose end a node has found in their successor. The last mark
+-- of any other may be that of a backup.
+CREATE TABLE muster.complete_epochs (epoch bigint PRIMARY KEY);
 
 -- `epochs_id` is the OID of muster.epochs, which a loaded dump changes.
 ALTER TABLE muster.clock_marks ADD start_lsn pg_lsn, ADD marked_lsn pg_lsn, ADD epochs_id oid;
@@ -229,6 +258,8 @@ DECLARE
     lock_timeout text := current_setting('lock_timeout');
 BEGIN
     IF is_first THEN
+        INSERT INTO muster.complete_epochs
+        SELECT epoch FROM muster.epochs WHERE started_at <> pg_postmaster_start_time() ORDER BY epoch ON CONFLICT DO NOTHING;
         -- A server that started without recovery still has its shutdown checkpoint, if that is its own
         -- redo point. The checkpoint after a recovery has the time of the start, not of the data.
         INSERT INTO muster.clock_marks
@@ -325,6 +356,9 @@ BEGIN
         ON CONFLICT (epoch) DO UPDATE SET known_at_us = greatest(old.known_at_us, excluded.known_at_us);
     END IF;
     IF NOT (is_loaded OR muster.is_restore_declared(known_at_us) OR known_epoch IN (SELECT epoch FROM muster.detected_restores)) THEN
+        -- The node's file is not synced, so it can lack the last minute. An older one proves nothing.
+        INSERT INTO muster.complete_epochs SELECT known_epoch
+        WHERE greatest(known_marked_at_us, muster.get_epoch_time(known_epoch)) > known_at_us - 60000000 ON CONFLICT DO NOTHING;
         RETURN true;
     END IF;
     INSERT INTO muster.earlier_epochs
@@ -526,10 +560,11 @@ BEGIN
     LOOP
         EXECUTE format(
             'GRANT SELECT ON muster.accepted_load, muster.sequence_marks, muster.push_marks, muster.load_marks,
-                 muster.replayed_keys, muster.policy_texts, muster.detected_restores, muster.earlier_epochs TO %1$s;
-             GRANT SELECT, INSERT, UPDATE ON muster.replayed_transactions TO %1$s;
+                 muster.replayed_keys, muster.policy_texts, muster.detected_restores, muster.earlier_epochs,
+                 muster.complete_epochs, muster.moved_epochs TO %1$s;
+             GRANT SELECT, INSERT, UPDATE ON muster.replayed_transactions, muster.later_deletions TO %1$s;
              GRANT SELECT, INSERT ON muster.lost_revocations TO %1$s;
              GRANT SELECT, INSERT, UPDATE, DELETE
-             ON muster.write_effects, muster.stream_origins, muster.waits, muster.backlog_epochs TO %1$s', node_role);
+             ON muster.write_effects, muster.stream_origins, muster.waits, muster.backlog_epochs, muster.backlog_transactions TO %1$s', node_role);
     END LOOP;
 END $$;
