@@ -151,7 +151,6 @@ impl<'a> Registry<'a> {
             EXISTS (SELECT FROM muster.restores WHERE declared_at > now() - interval '30 days')");
         let started_at = Instant::now();
         let state = control.query(&sql, &[]).await?.remove(0);
-        self.node.database_ids.store(Arc::new(state.get(2)));
         self.node.receipt_key.store(ReceiptKey::new(state.try_get(3)?).into());
         self.node.has_declared_restore.store(state.get(5), Ordering::Relaxed);
         self.node.later_deletions.has_recent_restore.store(state.get(6), Ordering::Relaxed);
@@ -161,6 +160,8 @@ impl<'a> Registry<'a> {
             self.node.revocations.store(revocations.into());
             self.revocation_version = revocation_version;
         }
+        // A store that a new id admits must not meet a revocation that was undone before.
+        self.node.database_ids.store(Arc::new(state.get(2)));
         *lock(&self.node.revocations_read_at) = started_at;
         self.save_revocations().await;
         self.retirements.save_file().await;
