@@ -173,6 +173,10 @@ impl RowState {
     /// Replaces the state after the writes with what `newer` knows about it. `ordinal` is that of the
     /// membership on which the writes were replayed.
     pub fn apply_correction(&mut self, newer: &Image, ordinal: u64) {
+        // Another writer has inserted the row again, so it has none of the deleted one's values.
+        if self.presence_after == Presence::Absent && newer.presence == Presence::Present {
+            self.cells.iter_mut().for_each(|cell| cell.written = Some(UNKNOWN_DATUM.clone()));
+        }
         self.presence_after = newer.presence;
         for (column, datum) in newer.iter_known() {
             let mut old = self.get_datum(column, Phase::After).clone();

@@ -79,7 +79,13 @@ impl Queries {
             Some(staged) if watermark < staged.watermark => {
                 return Err(ReceiveError::WatermarkDecreased);
             }
-            Some(staged) => (staged.rejections, staged.received_at, staged.awaited_verdict),
+            Some(staged) => {
+                // A large set can still be confirmed in this epoch, and must then count as older.
+                if staged.position.epoch != checkpoint.position.epoch {
+                    self.ordinals.assign_ordinal(staged.position);
+                }
+                (staged.rejections, staged.received_at, staged.awaited_verdict)
+            }
             None => (BTreeMap::new(), self.now.monotonic, None),
         };
         let decided_id = log.get_verdicts().decided_id;

@@ -47,7 +47,7 @@ impl Queries {
             self.load_working_set(id, stored);
         }
         let Some(record) = record else { return Ok(()) };
-        let record_id = record.id;
+        let (record_id, ordinal) = (record.id, record.checkpoint.ordinal);
         self.store.end_retention_period(&record);
         let confirmed = match evidence {
             Some((_, evidence)) => Some(evidence.confirmed),
@@ -57,7 +57,13 @@ impl Queries {
             return Ok(self.store.delete_query(record_id)?);
         }
         self.get_query(id).confirmed = confirmed;
-        let (rows, shown_writes) = self.load_retained_rows(log, &key, Some(record_id))?;
+        let (rows, mut shown_writes) = self.load_retained_rows(log, &key, Some(record_id))?;
+        // A checkpoint after the last write has stored the retained rows that reflect it.
+        if let Some(shown) =
+            shown_writes.as_mut().filter(|_| ordinal > self.ordinals.mutation_ordinal)
+        {
+            shown.retained_id = shown.last_id;
+        }
         // Without them the result is still a confirmed membership plus the pending writes.
         let _ = self.overlay.set_retained_rows(id, &rows);
         self.get_query(id).shown_writes = shown_writes;

@@ -214,9 +214,7 @@ fn a_newer_sort_value_does_not_cut_a_row_from_a_query_whose_other_rows_are_older
         backend.run_mutation(false);
         backend.send_partial_checkpoint(|name| name == "assigned_jobs");
         backend.script.advance_time(SECOND);
-        // The newer list lacks some columns of a derived query's parent, which so keeps its old row whole.
-        let is_derived = matches!(source, Source::DerivedFromList | Source::DerivedFromSet);
-        assert_eq!(backend.get_rows("my_first_jobs"), if is_derived { "1" } else { "2 1" });
+        assert_eq!(backend.get_rows("my_first_jobs"), "2 1");
         assert!(backend.script.get_result("my_first_jobs").is_awaiting_confirmation);
     });
 }

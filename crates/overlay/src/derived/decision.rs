@@ -9,6 +9,7 @@ use muster_plan::{Truth, Value};
 use super::evidence::find_newest_truth;
 use super::{DerivedQuery, SourceRow};
 use crate::compiled::{CompiledQuery, Reads};
+use crate::evaluator::Evaluator;
 use crate::members::{Members, get_root_key};
 use crate::proof::{Prover, Snapshot, Standard};
 use crate::query_rows::QueryRows;
@@ -144,7 +145,14 @@ impl Decider<'_> {
         }
         // After a restart, the parent may be unable to decide the row.
         entry.is_retained |= is_shown && is_stored_by_parent;
+        let corrected_row = parent_member
+            .filter(|_| is_shown && is_disputed)
+            .and_then(|own| self.correct_row(&root, own));
+        let source_row = corrected_row.as_ref().map_or(source_row, |row| self.query.bind_row(row));
         entry.row = is_shown.then(|| source_row.create_entry());
+        if corrected_row.is_some() {
+            entry.proof = Proof::Missing;
+        }
         entry.member = member.filter(|_| is_pending);
         entry.is_undecided |= is_shown && is_parent_undecided;
         entry.is_parent_undecided = is_parent_undecided;
@@ -153,6 +161,26 @@ impl Decider<'_> {
         let is_needed =
             is_shown || entry.member.is_some() || entry.is_undecided || entry.depends_on_evidence;
         is_needed.then_some(entry)
+    }
+
+    /// The parent keeps a disputed member whole if the newer data lacks one of its columns. Returns it with
+    /// the newer values if this query reads none of those columns, and they are proven to match.
+    fn correct_row(&self, root: &RowId, member: &Arc<Row>) -> Option<Arc<Row>> {
+        let mut evaluator = Evaluator::new(self.parent, &root.key, Some(member));
+        evaluator.estimate_root();
+        let outdated_fields = self.parent.list_outdated_fields(&evaluator.inputs.disputed_rows);
+        let ordinal = self.parent.members.progress.ordinal;
+        let plan = &self.query.plan;
+        let inputs = Reads::new(
+            plan.sources[0].filter.iter().chain(plan.fields.iter().map(|own| &own.expr)),
+        );
+        let mut fields =
+            inputs.columns.iter().filter_map(|own| self.query.parent_indexes[own.column]);
+        (!outdated_fields.is_empty()
+            && !fields.any(|own| outdated_fields.contains(&own))
+            && find_newest_truth(self.parent, self.composed?, ordinal, &root.key, Standard::Strict)
+                == Truth::True)
+            .then(|| evaluator.create_row())
     }
 
     /// A row whose inputs come from an old image may be elsewhere, so it cannot push another one out.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use muster_plan::LinkKind;
 use muster_plan::Truth;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -193,8 +194,17 @@ impl Display {
                         && !previous.is_written
                         && query.iter_sources(row.table).all(is_never_match);
                 if !is_inert || changed_rows.has_lookups {
-                    let is_targeted =
-                        state.is_written || previous.is_written || previous.is_disputed;
+                    // The image of a subquery's row can link a member to a written row below it.
+                    let has_written_child = query.sources.iter().any(|own| {
+                        let parent = &query.sources[own.parent];
+                        parent.kind == Some(LinkKind::Subquery)
+                            && parent.table.id == row.table
+                            && log.is_table_written(own.table.id, rows.range.watermark)
+                    });
+                    let is_targeted = state.is_written
+                        || previous.is_written
+                        || previous.is_disputed
+                        || has_written_child;
                     let roots = if has_known_links && !is_targeted {
                         &mut indirect_roots
                     } else {

@@ -209,7 +209,7 @@ impl<'a> Decider<'a> {
             (entry.is_undecided, entry.is_omitted, entry.depends_on_evidence) = (true, false, true);
         }
         // Newer values beside the confirmed ones could form a row that never existed, or never matched.
-        let outdated_fields = self.list_outdated_fields(&evaluator.inputs.disputed_rows);
+        let outdated_fields = self.rows.list_outdated_fields(&evaluator.inputs.disputed_rows);
         if let Some(row) =
             entry.row.as_mut().filter(|_| member.is_none() && !outdated_fields.is_empty())
         {

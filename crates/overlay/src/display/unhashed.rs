@@ -14,7 +14,9 @@ use super::window::can_displace_rows;
 use crate::Row;
 use crate::compiled::Reads;
 use crate::evaluator::Evaluator;
-use crate::proof::{Prover, Standard};
+use crate::implication::have_equal_predicates;
+use crate::proof::{Outcome, Prover, Snapshot, Standard};
+use crate::query_rows::QueryRows;
 use crate::tables::{Key, is_unknown};
 
 #[derive(Clone, Copy)]
@@ -99,6 +101,29 @@ impl<'a> Decider<'a> {
         matches!(&plan.output, Output::Groups { group_fields, .. } if group_fields.iter().any(|&field| plan.is_hash_field(field)))
     }
 
+    /// The proof and the estimate of a list with the same predicate, whose entry has the witnesses of the
+    /// hashed root `real_key`.
+    fn test_in_list(
+        &self,
+        unhashed: &Decider,
+        real_key: &Key,
+        previous: &Previous,
+    ) -> Option<(Outcome, Truth)> {
+        self.rows.query.get_hashed_root_table().filter(|_| self.rows.query.sources.len() > 1)?;
+        let peers = unhashed.get_current_snapshot().get_memberships();
+        let list = peers.iter().find(|own| {
+            !own.is_partial
+                && own.query.hashed_tables.is_empty()
+                && have_equal_predicates(&own.query, unhashed.rows.query)
+        })?;
+        let rows = QueryRows::new(list, self.rows.log, self.rows.memberships);
+        let estimate =
+            Evaluator::new(&rows, real_key, Some(list.get_row(real_key)?)).estimate_root();
+        let snapshot = Snapshot::new(&rows, peers, true);
+        let mut prover = Prover::without_assumptions(&snapshot).with_recent(previous.recent);
+        Some((prover.test_root(real_key), estimate.after))
+    }
+
     /// Adds to `entry` what the writes to hashed tables do to `member`, whose root has `real_key`.
     fn apply_hashed_writes(
         &self,
@@ -117,7 +142,14 @@ impl<'a> Decider<'a> {
         let mut prover = Prover::new(unhashed.get_current_snapshot(), Standard::Strict)
             .with_recent(previous.recent);
         prover.assumes_links = false;
-        let outcome = prover.test_root(real_key);
+        let mut outcome = prover.test_root(real_key);
+        let mut is_doubted = false;
+        if outcome.after == Truth::Unknown
+            && let Some((listed, estimate)) = self.test_in_list(unhashed, real_key, previous)
+        {
+            is_doubted = listed.after == Truth::Unknown && estimate == Truth::NotTrue;
+            outcome = listed;
+        }
         // A write to a hashed table can make up for the one that has removed the member.
         if let Some(removed) =
             entry.as_mut().filter(|own| own.row.is_none() && outcome.after == Truth::True)
@@ -137,6 +169,7 @@ impl<'a> Decider<'a> {
         let was_removed =
             previous.entry.is_some_and(|own| own.history.is_some() && own.row.is_none());
         let is_removed = outcome.after == Truth::NotTrue
+            || is_doubted
             || outcome.after == Truth::Unknown
                 && estimate.after == Truth::NotTrue
                 && estimate.is_changed
@@ -152,7 +185,8 @@ impl<'a> Decider<'a> {
             None => previous.row.is_some(),
         };
         let is_retained =
-            is_written && was_shown && outcome.after == Truth::NotTrue && !outcome.is_recent;
+            is_written && was_shown && outcome.after == Truth::NotTrue && !outcome.is_recent
+                || is_doubted && (was_shown || previous.row.is_some());
         if is_removed && !is_retained {
             return Some(PendingEntry {
                 member: Some(member.clone()),

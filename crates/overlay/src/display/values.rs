@@ -99,6 +99,38 @@ fn find_partner<'a>(
     Some((path, key))
 }
 
+impl QueryRows<'_> {
+    /// The fields that have only a value from before another writer's change of one of `disputed_rows`,
+    /// if newer data shows that change in another field.
+    pub fn list_outdated_fields(&self, disputed_rows: &[(usize, RowId)]) -> Vec<usize> {
+        let (query, mut fields) = (self.query, Vec::new());
+        for &(source, ref row) in disputed_rows {
+            let state = self.get_state(row);
+            let ordinal = state.find_corrected_ordinal(&list_shown_columns(query, source));
+            let is_outdated = |column: &usize| {
+                Some(state.get_datum(*column, Phase::After).ordinal) <= ordinal
+                    && !query.sources[source].table.key.contains(column)
+            };
+            let is_read = |&column: &ColumnRef| {
+                let mut own = &query.sources[column.source];
+                while own.parent > source {
+                    own = &query.sources[own.parent];
+                }
+                match column.source == source {
+                    true => is_outdated(&query.get_column_number(column)),
+                    false => {
+                        own.parent == source && own.parent_link_columns.iter().any(is_outdated)
+                    }
+                }
+            };
+            let indexes = 0..query.field_reads.len();
+            fields
+                .extend(indexes.filter(|&own| query.field_reads[own].columns.iter().any(is_read)));
+        }
+        fields
+    }
+}
+
 impl Decider<'_> {
     /// Replaces the values of the row of `entry` for which the device has newer ones.
     pub fn update_values(&self, key: &Key, previous: &Previous, entry: &mut PendingEntry) {
@@ -154,36 +186,6 @@ impl Decider<'_> {
             entry.history = Some(self.create_history(Some(retention)));
         }
         entry.row = Some(row);
-    }
-
-    /// The fields that have only a value from before another writer's change of one of `disputed_rows`,
-    /// if newer data shows that change in another field.
-    pub fn list_outdated_fields(&self, disputed_rows: &[(usize, RowId)]) -> Vec<usize> {
-        let (query, mut fields) = (self.rows.query, Vec::new());
-        for &(source, ref row) in disputed_rows {
-            let state = self.rows.get_state(row);
-            let ordinal = state.find_corrected_ordinal(&list_shown_columns(query, source));
-            let is_outdated = |column: &usize| {
-                Some(state.get_datum(*column, Phase::After).ordinal) <= ordinal
-                    && !query.sources[source].table.key.contains(column)
-            };
-            let is_read = |&column: &ColumnRef| {
-                let mut own = &query.sources[column.source];
-                while own.parent > source {
-                    own = &query.sources[own.parent];
-                }
-                match column.source == source {
-                    true => is_outdated(&query.get_column_number(column)),
-                    false => {
-                        own.parent == source && own.parent_link_columns.iter().any(is_outdated)
-                    }
-                }
-            };
-            let indexes = 0..query.field_reads.len();
-            fields
-                .extend(indexes.filter(|&own| query.field_reads[own].columns.iter().any(is_read)));
-        }
-        fields
     }
 
     /// Marks the fields of the row of `entry` that rest on a column's default.

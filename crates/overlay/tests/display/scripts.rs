@@ -28,9 +28,11 @@ test_scripts! {
     copy_stays_when_a_move_of_its_origin_is_rejected,
     copy_stays_when_an_increment_of_its_origin_is_rejected,
     copy_with_an_unknown_link_reaches_a_hidden_member,
+    count_with_hashed_keys_retains_the_same_undecided_rows_as_its_list,
     hashed_count_groups_a_retained_row_by_its_written_value,
     hashed_count_keeps_a_written_row_that_only_its_list_identifies,
     hashed_count_keeps_the_row_of_a_partner_with_two_writes,
+    image_of_a_subquery_row_links_a_member_to_a_written_row,
     increment_of_an_outdated_sort_value_awaits_confirmation,
     inserted_row_keeps_its_link_when_its_partner_changes_a_computed_field,
     inserted_row_leaves_when_a_hashed_witness_is_inserted,
@@ -106,13 +108,9 @@ test_scripts! {
     row_with_an_unproven_position_brings_no_spare_row_in,
     selected_sum_reveals_its_operand,
     settled_row_is_decided_again_after_a_write_to_a_linked_table,
-    twin_can_differ_in_a_link_that_no_membership_has_shown,
-    twin_can_have_the_values_of_an_outdated_large_set,
     twin_can_need_a_row_that_never_existed,
     twin_can_need_several_edits_at_once,
-    twin_can_owe_a_row_to_an_earlier_rejection,
     twin_exists_for_a_witness_that_another_writer_moved,
-    twin_of_a_lagging_list_can_differ_in_a_later_link,
     twin_of_a_moved_row_can_have_it_reassigned,
     undecided_insert_enters_when_a_later_write_stores_its_witness,
     values_that_another_list_allows_prove_a_comparison,
@@ -131,8 +129,14 @@ test_scripts! {
 test_scripts! {
     #[should_panic(expected = "rule: Retention")]
     row_that_an_accepted_write_removes_leaves_although_another_witness_is_written,
-    #[should_panic(expected = "rule: Count")]
-    count_with_hashed_keys_retains_the_same_undecided_rows_as_its_list,
     #[should_panic(expected = "rule: Flicker")]
     row_stays_if_another_list_implies_that_a_rejected_write_was_needless,
+    #[should_panic(expected = "rule: Conflict")]
+    twin_can_differ_in_a_link_that_no_membership_has_shown,
+    #[should_panic(expected = "rule: Conflict")]
+    twin_can_have_the_values_of_an_outdated_large_set,
+    #[should_panic(expected = "rule: Conflict")]
+    twin_can_owe_a_row_to_an_earlier_rejection,
+    #[should_panic(expected = "rule: Conflict")]
+    twin_of_a_lagging_list_can_differ_in_a_later_link,
 }

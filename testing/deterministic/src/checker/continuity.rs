@@ -38,7 +38,12 @@ impl World {
                 && !(shown.result.is_awaiting_confirmation
                     && self.is_forbidden_in_twin(device, previous, shown, key))
             {
-                let problem = format!("the database returns the row {key:?} throughout");
+                let mut problem = format!("the database returns the row {key:?} throughout");
+                if previous.write_count < shown.write_count
+                    && self.is_removed_with_set_values(device, shown, key)
+                {
+                    problem += ", but a twin with a large set's values forbids it";
+                }
                 return Err(Violation::new(Promise::NoFlicker, describe(&problem)));
             }
             let is_only_confirmed_change = previous.write_count == shown.write_count

@@ -37,13 +37,16 @@ impl World {
         let mut commits =
             positions.into_iter().filter_map(|own| self.primary.get_log_until(own?)?.last());
         commits.any(|commit| self.has_twin_of(commit, device, (previous, shown), key))
-            || previous.write_count < shown.write_count
-                && self.is_removed_with_set_values(device, shown, key)
     }
 
     /// Whether the pending writes remove the member `key` in the twin whose partner has the values of a
     /// large set at another position. Nobody has changed it in that history, so the row must leave.
-    fn is_removed_with_set_values(&self, device: usize, shown: &Shown, key: &[u8]) -> bool {
+    pub(super) fn is_removed_with_set_values(
+        &self,
+        device: usize,
+        shown: &Shown,
+        key: &[u8],
+    ) -> bool {
         let observed = &self.devices[device].observed;
         let get_commit = |shown: &Shown| self.primary.get_log_until(shown.position?)?.last();
         let Some(commit) = get_commit(shown) else { return false };

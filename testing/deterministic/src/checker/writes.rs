@@ -36,7 +36,8 @@ impl World {
         })
     }
 
-    /// One report covers a range of erased writes, which the database has rejected or got as tombstones.
+    /// One report covers a range of erased writes, which the device has replayed as tombstones. So
+    /// it does for an accepted write whose replay was rejected before the device was restored.
     fn check_loss(&mut self, device: usize, report: &RejectionReport) -> Step {
         let observed = &mut self.devices[device].observed;
         let last_id = report.reason.split(' ').filter_map(|word| word.parse().ok()).next_back();
@@ -47,11 +48,13 @@ impl World {
             .take(last_id.unwrap_or(0))
             .skip(report.mutation_id as usize - 1)
         {
-            let mut decisions = self.primary.iter_all_decisions();
-            if decisions.any(|decision| {
-                decision.cursor == write.cursor
-                    && matches!(decision.verdict, Verdict::Tombstone | Verdict::Rejected)
-            }) {
+            let decisions =
+                self.primary.iter_all_decisions().filter(|own| own.cursor == write.cursor);
+            let verdicts = Vec::from_iter(decisions.map(|own| &own.verdict));
+            let was_accepted = verdicts.iter().any(|own| matches!(own, Verdict::Accepted(_)));
+            if verdicts.contains(&&Verdict::Tombstone)
+                || was_accepted && verdicts.contains(&&Verdict::Rejected)
+            {
                 lost_count += 1;
                 if write.reported_at.is_none() {
                     write.reported_at = Some(self.now);

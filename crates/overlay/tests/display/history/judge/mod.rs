@@ -29,6 +29,8 @@ pub enum Rule {
     Retention,
     /// A shown row that is expected throughout a step is shown after it.
     Flicker,
+    /// A violation of `Flicker` for which a wider search finds a twin, so that no device can avoid it.
+    Conflict,
     /// No checkpoint removes a row that has an undecided write.
     VanishedWrite,
     /// A result that differs from the expected one says so, and one without writes does not.

@@ -201,7 +201,13 @@ impl Case<'_> {
         if !is_expected_throughout {
             return Ok(());
         }
-        self.check(self.is_forbidden_in_twin(previous, row), Rule::Flicker, describe)?;
-        self.check(self.result.is_awaiting_confirmation, Rule::Flags, describe)
+        let is_accepted = self.is_forbidden_in_twin(previous, row, false);
+        self.check(
+            is_accepted || self.is_forbidden_in_twin(previous, row, true),
+            Rule::Flicker,
+            describe,
+        )?;
+        self.check(self.result.is_awaiting_confirmation, Rule::Flags, describe)?;
+        self.check(is_accepted, Rule::Conflict, describe)
     }
 }

@@ -113,16 +113,29 @@ impl<'a> Twins<'a> {
         previous: &Shown,
         row: &'a Row,
         links: &'a [Cell],
+        is_wide: bool,
     ) -> Vec<Vec<Requirement<'a>>> {
         let (Case { history, writes, query, .. }, key) = (self.case, row.get_key());
         // Links that other writers have changed lead elsewhere, so the row was reassigned.
-        let causes = links.iter().filter(|link| self.is_unseen_cause(previous, key, link));
+        let is_later_change = |link: &Cell| {
+            history.foreign_cells.iter().any(|(cell, version)| {
+                (&cell.table, &cell.key, &cell.column) == (&link.table, &link.key, &link.column)
+                    && Some(version) > previous.member_versions.get(key)
+            })
+        };
+        let causes = links.iter().filter(|link| {
+            (is_wide || is_later_change(link)) && self.is_unseen_cause(previous, key, link)
+        });
         let goals = (causes.map(Goal::Changes))
             .chain((!links.is_empty()).then_some(Goal::ChangesOnly(links)))
             .chain(self.case.is_moved_beyond_window(row).then_some(Goal::Lacks(key)));
         let mut kinds = Vec::from_iter(goals.map(|goal| self.create_requirement(goal, &[])));
         // The row is returned only with the rejected writes, and so would show them.
-        let earlier_ids = previous.earlier_rejections.get(key).unwrap_or(&writes.rejected_ids);
+        let earlier_ids = match previous.earlier_rejections.get(key) {
+            Some(ids) if is_wide => ids,
+            Some(_) => &history.previous_writes.rejected_ids,
+            None => &writes.rejected_ids,
+        };
         let rejected_ids = writes.rejected_ids.difference(earlier_ids);
         let rejected =
             Vec::from_iter(rejected_ids.map(|&id| &history.device.mutations[id as usize - 1].0));
@@ -141,19 +154,23 @@ impl<'a> Twins<'a> {
 impl Case<'_> {
     /// A twin's history differs from just before this query's position, or just before a rejection
     /// that the query is behind.
-    pub(super) fn is_forbidden_in_twin(&self, previous: &Shown, row: &Row) -> bool {
-        if self.is_removed_with_set_values(previous, row.get_key()) {
+    ///
+    /// With `is_wide`, it may also differ in a link that no membership has shown or that changed after a lagging
+    /// list's position, owe the row to an earlier rejection, or have the values of a large set.
+    pub(super) fn is_forbidden_in_twin(&self, previous: &Shown, row: &Row, is_wide: bool) -> bool {
+        if is_wide && self.is_removed_with_set_values(previous, row.get_key()) {
             return true;
         }
         let history = self.history;
         let newest_ordinal = self.is_behind_rejection().then_some(history.device.ordinal);
         let ordinals = [self.confirmed.progress.ordinal].into_iter().chain(newest_ordinal);
         let positions = Vec::from_iter(ordinals.map(|ordinal| {
-            let version = history.checkpoint_versions[ordinal as usize];
+            let version =
+                if is_wide { history.checkpoint_versions[ordinal as usize] } else { self.version };
             (ordinal, self.list_unseen_links(previous, row.get_key(), version))
         }));
         let alternatives = positions.iter().flat_map(|(ordinal, links)| {
-            Twins::new(self, *ordinal).list_alternatives(previous, row, links)
+            Twins::new(self, *ordinal).list_alternatives(previous, row, links, is_wide)
         });
         let samples = Vec::from_iter(history.versions.iter().map(|version| &version.database));
         find_edits(&Vec::from_iter(alternatives), &samples).is_some()
