@@ -80,7 +80,9 @@ pub(crate) fn visit_column_values(
             visitor(&row.key, ColumnValue::Constant(value), false);
         }
     }
-    for write in mutation.writes.iter().filter(|write| write.row.table == table) {
+    for write in
+        mutation.writes.iter().filter(|write| write.row.table == table && !write.is_skipped)
+    {
         let is_insert = write.action == Action::Insert;
         let Some(column) = column else {
             visitor(&write.row.key, ColumnValue::Constant(Key::new()), is_insert);
@@ -99,6 +101,15 @@ pub(crate) fn visit_column_values(
             (_, Some((_, None))) => ColumnValue::Relative,
             (_, Some((_, Some(datum)))) if !is_unknown(&datum.value) && !datum.is_predicted => {
                 ColumnValue::Constant(encode_key([&datum.value]))
+            }
+            // A statement's condition finds a row by its predicted value too.
+            (_, Some((_, Some(datum)))) if datum.is_predicted => {
+                visitor(
+                    &write.row.key,
+                    ColumnValue::Constant(encode_key([&datum.value])),
+                    is_insert,
+                );
+                ColumnValue::Unknown
             }
             (_, None) => continue,
             _ => ColumnValue::Unknown,

@@ -3,6 +3,8 @@
 //! The server runs such a statement on the rows that it has by then. Among them is the real row of
 //! an earlier insert whose key the server generates.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 
 use crate::compiled::CompiledQuery;
@@ -12,6 +14,9 @@ use crate::members::{MemberChanges, Members};
 use crate::mutation::LoggedMutation;
 use crate::tables::{Image, Presence, RowId};
 use crate::{MutationId, Overlay};
+
+/// Each pass follows one more link of a chain of upserts that conflict with each other.
+const PASS_COUNT_MAX: usize = 8;
 
 /// The base rows of the new entries among `changes` that a mutation after `watermark` may target.
 pub(crate) fn list_arriving_rows(
@@ -44,54 +49,120 @@ impl Overlay {
 
     /// The same for rows of large sets too. The caller then loads the sets' entries of the written rows.
     pub(crate) fn add_target_images(&mut self, mut rows: Vec<RowId>) {
-        let memberships = self.list_memberships();
-        rows.sort_unstable_by(|left, right| {
-            (left.table, &left.key).cmp(&(right.table, &right.key))
-        });
-        rows.dedup();
-        let mut targets: Vec<_> =
-            rows.into_iter().filter_map(|row| find_newest_copy(&memberships, row)).collect();
-        let Some(first_id) = targets.iter().map(|(_, _, watermark)| *watermark).min() else {
-            return;
-        };
-
         let rebase = self.log.get_range(0).rebase;
-        let mut revised = Vec::new();
-        for stored in
-            self.log.iter_after(first_id).filter(|own| !rebase.rolled_back_ids.contains(&own.id))
-        {
-            let is_pending = |watermark: MutationId| watermark < stored.id;
-            let mut images = HashMap::default();
-            for (row, image, _) in
-                targets.iter().take_while(|_| stored.has_filter()).filter(|own| is_pending(own.2))
-            {
-                if is_new_target(stored, row, image) {
-                    images.insert(row.clone(), image.clone());
-                }
-            }
-            let mutation = (!images.is_empty()).then(|| stored.with_late_images(images));
-            for write in &mutation
-                .as_ref()
-                .unwrap_or(rebase.mutations.get(&stored.id).unwrap_or(stored))
-                .writes
-            {
-                let index = targets.binary_search_by(|(row, ..)| {
-                    (row.table, &row.key).cmp(&(write.row.table, &write.row.key))
-                });
-                if let Some((_, image, _)) =
-                    index.ok().map(|index| &mut targets[index]).filter(|own| is_pending(own.2))
-                {
-                    write.apply_to_image(image);
-                }
-            }
-            revised.extend(mutation);
+        // Without a rejected write, its rows can pass the condition of a later statement.
+        for mutation in rebase.rolled_back_ids.iter().filter_map(|&id| self.log.get_mutation(id)) {
+            let after_id = mutation.id.max(self.get_decided_id());
+            rows.extend(
+                mutation
+                    .iter_written_rows()
+                    .filter(|row| self.log.has_unpredicted_write(row.table, after_id))
+                    .cloned(),
+            );
         }
-        if !revised.is_empty() {
+        for (&id, rebased) in &rebase.mutations {
+            rows.extend(
+                self.log
+                    .get_mutation(id)
+                    .into_iter()
+                    .flat_map(|own| iter_changed_inserts(own, rebased)),
+            );
+        }
+        // An insert that a conflict now prevents, or no longer prevents, changes the targets of later statements.
+        for _ in 0..PASS_COUNT_MAX {
+            let revised = self.revise_mutations(&mut rows);
+            if revised.is_empty() {
+                return;
+            }
+            let row_count = rows.len();
+            for mutation in &revised {
+                rows.extend(
+                    self.log
+                        .get_mutation(mutation.id)
+                        .into_iter()
+                        .flat_map(|own| iter_changed_inserts(own, mutation)),
+                );
+            }
             self.log.replace_mutations(revised);
             let displays = self.queries.values_mut().filter_map(|query| query.display.as_mut());
             displays.for_each(|display| display.invalidate());
+            if rows.len() == row_count {
+                return;
+            }
         }
     }
+
+    /// Replays the log on `rows`, and returns the mutations that so get other targets.
+    fn revise_mutations(&self, rows: &mut Vec<RowId>) -> Vec<LoggedMutation> {
+        let (memberships, mut revised) = (self.list_memberships(), Vec::new());
+        let decided_id = self.get_decided_id();
+        rows.sort_unstable();
+        rows.dedup();
+        let create_target = |row: &RowId| {
+            find_newest_copy(&memberships, row.clone())
+                .unwrap_or_else(|| (row.clone(), Image::default(), decided_id))
+        };
+        let mut targets = Vec::from_iter(rows.iter().map(create_target));
+        let Some(first_id) = targets.iter().map(|(_, _, watermark)| *watermark).min() else {
+            return revised;
+        };
+        let rebase = self.log.get_range(0).rebase;
+        for stored in
+            self.log.iter_after(first_id).filter(|own| !rebase.rolled_back_ids.contains(&own.id))
+        {
+            let (current, mut images) =
+                (rebase.mutations.get(&stored.id).unwrap_or(stored), HashMap::default());
+            let find_target = |targets: &[(RowId, Image, MutationId)], row: &RowId| {
+                let index = targets.binary_search_by(|(own, ..)| own.cmp(row));
+                index.ok().filter(|&own| targets[own].2 < stored.id)
+            };
+            for (row, image, _) in
+                targets.iter().take_while(|_| stored.has_filter()).filter(|own| own.2 < stored.id)
+            {
+                if changes_targets(current, row, image) {
+                    images.insert(row.clone(), image.clone());
+                }
+            }
+            // The mutation has seen a row whose insert a conflict now prevents.
+            for (row, _) in
+                current.images.iter().filter(|(_, own)| own.presence == Presence::Present)
+            {
+                let image = find_target(&targets, row).map(|index| &targets[index].1);
+                images.extend(
+                    image
+                        .filter(|own| own.presence == Presence::Absent)
+                        .map(|own| (row.clone(), own.clone())),
+                );
+            }
+            let mutation =
+                (!images.is_empty()).then(|| current.with_late_images(images.clone(), decided_id));
+            for write in &mutation.as_ref().unwrap_or(current).writes {
+                let Some(index) = find_target(&targets, &write.row) else { continue };
+                let image = &mut targets[index].1;
+                write.apply_to_image(image);
+                if write.is_skipped && image.presence == Presence::Unknown {
+                    *image = Image::new(Presence::Absent);
+                }
+            }
+            revised.extend(mutation.map(|own| {
+                if Arc::ptr_eq(current, stored) {
+                    own
+                } else {
+                    stored.with_late_images(images, decided_id)
+                }
+            }));
+        }
+        revised
+    }
+}
+
+/// The rows whose insert a conflict prevents in only one of two forms of a mutation.
+fn iter_changed_inserts<'a>(
+    left: &'a LoggedMutation,
+    right: &'a LoggedMutation,
+) -> impl Iterator<Item = RowId> + 'a {
+    let writes = left.writes.iter().chain(right.writes.iter()).filter(|own| own.is_skipped);
+    writes.map(|own| own.row.clone()).filter(|row| left.changes_row(row) != right.changes_row(row))
 }
 
 /// Returns `row` with its values at the newest position that has it, and that position's watermark.
@@ -104,8 +175,18 @@ fn find_newest_copy(memberships: &[&Members], row: RowId) -> Option<(RowId, Imag
     Some((row, image, watermark))
 }
 
-fn is_new_target(mutation: &LoggedMutation, row: &RowId, image: &Image) -> bool {
-    image.presence == Presence::Present
-        && mutation.is_filter_match(row, image)
-        && !mutation.writes.has_row(row)
+/// Whether `mutation` has other targets with `image` in place of the one that it has of `row`.
+fn changes_targets(mutation: &LoggedMutation, row: &RowId, image: &Image) -> bool {
+    let is_match =
+        |own: &Image| own.presence == Presence::Present && mutation.is_filter_match(row, own);
+    match mutation.images.get(row).filter(|own| is_match(own)) {
+        Some(_) if !mutation.has_conflict_clause() => false,
+        // An upsert inserts after all if another writer has changed the row that it conflicted with.
+        Some(stored) => {
+            let mut merged = image.clone();
+            merged.merge_older(stored);
+            !is_match(&merged)
+        }
+        None => is_match(image),
+    }
 }

@@ -184,7 +184,7 @@ impl Log {
         let mutations = self.get_write_ids(row, range.watermark).iter().filter_map(get_mutation);
         let write = mutations.clone().find_map(|own| own.writes.iter_row(row).next())?;
         (write.action != Action::Insert && write.key_values.iter().any(is_unknown))
-            .then(|| mutations.clone().any(|mutation| mutation.has_late_images))
+            .then(|| mutations.clone().any(|mutation| !mutation.late_rows.is_empty()))
     }
 
     /// Drops the mutations up to `through_id`, except those that a rebase of later ones reads.
@@ -293,7 +293,10 @@ impl Log {
 
     pub fn is_written(&self, row: &RowId, range: &LogRange) -> bool {
         let ids = self.get_write_ids(row, range.watermark);
-        ids.iter().any(|id| !range.rebase.rolled_back_ids.contains(id))
+        let Rebase { rolled_back_ids, mutations } = &*range.rebase;
+        (ids.iter().filter(|id| !rolled_back_ids.contains(id)))
+            .filter_map(|id| mutations.get(id).or(self.mutations.get(id)))
+            .any(|mutation| mutation.changes_row(row))
     }
 
     /// Returns the last mutation of `range` up to `last_id` that assigns `column` of `row`.

@@ -3,6 +3,7 @@
 mod resolution;
 mod writes;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -28,8 +29,8 @@ pub(crate) struct LoggedMutation {
     pub images: HashMap<RowId, Image>,
     pub complete_lookups: Vec<CompleteLookup>,
     pub writes: Writes,
-    /// Some images are of rows that arrived after the mutation was made.
-    pub has_late_images: bool,
+    /// The rows whose images were taken after the mutation was made, each with its own `decided_id`.
+    pub late_rows: BTreeMap<RowId, MutationId>,
     plan: Arc<BoundMutation>,
     parameters: Arc<[Value]>,
 }
@@ -46,6 +47,9 @@ pub(crate) struct Write {
     rows: Vec<Vec<Datum>>,
     /// With a conflict clause on the primary key: the update if this is the insert, or the reverse.
     alternative: Option<Box<Write>>,
+    /// An insert that a conflict prevents. It has no effect, but lets the log find the row if a rejection
+    /// removes that conflict.
+    pub is_skipped: bool,
     parameters: Arc<[Value]>,
 }
 
@@ -207,6 +211,7 @@ matches!(own, Expr::Column(ColumnRef { source: 0, column }) if has_default(table
         get_datum: impl Fn(usize) -> &'a Datum,
     ) -> Option<&Self> {
         match (self.action, presence, &self.alternative) {
+            _ if self.is_skipped => None,
             (Action::Insert, Presence::Present, Some(other))
             | (Action::Update, Presence::Absent, Some(other)) => Some(other),
             _ => (self.statement.test_filter(&self.parameters, get_datum) != Truth::NotTrue)
@@ -272,7 +277,7 @@ impl LoggedMutation {
             images: HashMap::default(),
             complete_lookups: images.complete_lookups.clone(),
             writes: Writes::default(),
-            has_late_images: false,
+            late_rows: BTreeMap::new(),
             plan,
             parameters: append_time(&mutation.parameters, images.unix_ms),
         }
@@ -284,15 +289,26 @@ impl LoggedMutation {
             writes: self.plan.resolve_writes(self.id, &self.parameters, &mut &images),
             images,
             complete_lookups: self.complete_lookups.clone(),
+            late_rows: self.late_rows.clone(),
             plan: self.plan.clone(),
             parameters: self.parameters.clone(),
             ..*self
         }
     }
 
-    pub fn with_late_images(&self, images: HashMap<RowId, Image>) -> Self {
+    pub fn with_late_images(&self, images: HashMap<RowId, Image>, decided_id: MutationId) -> Self {
+        let mut late_rows = self.late_rows.clone();
+        late_rows.extend(images.keys().map(|row| (row.clone(), decided_id)));
         let images = self.images.clone().into_iter().chain(images).collect();
-        Self { has_late_images: true, ..self.with_images(images) }
+        Self { late_rows, ..self.with_images(images) }
+    }
+
+    pub fn has_conflict_clause(&self) -> bool {
+        self.plan.plan.statements.iter().any(|own| own.conflict.is_some())
+    }
+
+    pub fn changes_row(&self, row: &RowId) -> bool {
+        self.writes.iter_row(row).any(|own| !own.is_skipped)
     }
 
     pub fn has_filter(&self) -> bool {

@@ -49,12 +49,13 @@ impl Rebase {
                     continue;
                 }
                 rejected_id = rejected_id.max(correction.rejected_id);
-                correction.apply(
-                    images
-                        .get_or_insert_with(|| stored.images.clone())
-                        .entry(row.clone())
-                        .or_default(),
-                );
+                let image = images
+                    .get_or_insert_with(|| stored.images.clone())
+                    .entry(row.clone())
+                    .or_default();
+                if stored.late_rows.get(row).is_none_or(|&id| id < correction.rejected_id) {
+                    correction.apply(image);
+                }
             }
             // A rolled-back write may have taken a row out of a lookup before it was stored.
             let has_incomplete_lookups = !stored.complete_lookups.is_empty()

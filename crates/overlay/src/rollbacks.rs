@@ -151,7 +151,12 @@ impl Rollbacks {
                 continue;
             }
             affected_rows.extend(stored.iter_written_rows().chain(rebased.iter_written_rows()));
-            for (write, stored_write) in rebased.writes.iter().zip(&stored.writes) {
+            // Without the rejected writes, a condition or a conflict can select other rows.
+            let rows = HashSet::from_iter(rebased.iter_written_rows());
+            let pairs = rows
+                .into_iter()
+                .flat_map(|row| rebased.writes.iter_row(row).zip(stored.writes.iter_row(row)));
+            for (write, stored_write) in pairs {
                 let [new, old] = [(rebased, write), (stored, stored_write)].map(|(own, write)| {
                     let mut image = own.images.get(&write.row).cloned().unwrap_or_default();
                     write.apply_to_image(&mut image);

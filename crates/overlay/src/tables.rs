@@ -10,7 +10,7 @@ pub(crate) type TableId = usize;
 /// The equality encoding of a list of values: SQL-equal lists have equal keys.
 pub(crate) type Key = SmallVec<[u8; 24]>;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct RowId {
     pub table: TableId,
     pub key: Key,

@@ -61,6 +61,11 @@ impl<'a> Decider<'a> {
         {
             return None;
         }
+        // A rejection or a checkpoint can give an earlier deletion this target.
+        let state = self.rows.get_state(&root);
+        if state.replacement_id > 0 && state.presence_after == Presence::Absent {
+            return None;
+        }
         let earlier = previous.entry.and_then(PendingEntry::get_retention);
         let member = self.rows.members.get_row(key).or(previous.member);
         let was_member = member.is_some() || earlier.is_some_and(|own| own.was_member);

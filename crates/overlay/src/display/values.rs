@@ -458,7 +458,7 @@ impl Decider<'_> {
             self.evaluate_newest(field, sources),
             self.find_shown_value(field, previous, sources),
         ) {
-            ((Value::Unknown, ..) | (_, true, _), Some(shown)) => shown,
+            ((Value::Unknown, ..), Some(shown)) | ((_, true, _), Some(shown @ (_, false))) => shown,
             ((Value::Unknown, ..), None) if is_estimate_valid => estimate,
             ((value, true, _), None) if is_estimate_valid && value == estimate.0 => estimate,
             ((value, is_predicted, _), _) => (value, is_predicted),

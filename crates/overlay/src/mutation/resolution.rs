@@ -144,9 +144,17 @@ impl BoundStatement {
         let Some(filter) = &self.plan.filter else { return Truth::True };
         let target = self.read_target(get_datum);
         let scope = StatementScope { target: &target, rows: &[], parameters };
-        let test = |own| {
-            get_truth(&evaluate_proven(own, &scope, &|column| scope.get_datum(column).is_predicted))
+        // A statement acts on the row that is shown, also if an upsert has guessed its values. Only the
+        // device's clock selects no row.
+        let is_predicted_time = |column| {
+            let Datum { value, is_predicted, .. } = scope.get_datum(column);
+            *is_predicted
+                && matches!(
+                    value,
+                    Value::Timestamp(_) | Value::Date(_) | Value::Time(_) | Value::Interval { .. }
+                )
         };
+        let test = |own| get_truth(&evaluate_proven(own, &scope, &is_predicted_time));
         let truths = Vec::from_iter(filter.iter().map(test));
         [Truth::NotTrue, Truth::Unknown]
             .into_iter()
@@ -221,15 +229,23 @@ impl Resolver<'_> {
                 continue;
             }
             // A pending insert and the real row that the server has made of it can both match.
-            let writes = self.resolve_filter(update);
+            let mut writes = self.resolve_filter(update);
             if !writes.is_empty() {
-                return if statement.plan.changes_existing_rows() { writes } else { Vec::new() };
+                writes.retain(|_| statement.plan.changes_existing_rows());
+                if writes.iter().all(|own| own.row != insert.row) {
+                    writes.push(skip_insert(insert));
+                }
+                return writes;
             }
         }
         if image.presence == Presence::Present
             && let Some(update) = own_update
         {
             return vec![Write { alternative: Some(insert.into()), ..update }];
+        }
+        // Its key exists, so the statement fails unless it conflicts with a row that the device lacks.
+        if image.presence == Presence::Present && !statement.conflict_updates.is_empty() {
+            return vec![skip_insert(insert)];
         }
         // The device may lack a row that conflicts, so a value that this row would not get is a guess.
         let is_possible =
@@ -315,6 +331,7 @@ impl Resolver<'_> {
                 statement,
                 rows,
                 alternative: None,
+                is_skipped: false,
                 parameters,
             },
             image,
@@ -352,6 +369,10 @@ impl RowId {
         let suffix = self.key.last_chunk().filter(|_| key_values.iter().any(is_unknown));
         key_values.iter().cloned().chain(suffix.map(|&bytes| Value::Uuid(bytes))).collect()
     }
+}
+
+fn skip_insert(insert: Write) -> Write {
+    Write { action: Action::Update, assignments: Vec::new(), is_skipped: true, ..insert }
 }
 
 fn reads_target(expr: &Expr) -> bool {

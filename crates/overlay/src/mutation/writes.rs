@@ -16,26 +16,20 @@ pub(crate) struct Writes {
     indexes: Vec<usize>,
 }
 
-fn get_sort_key(row: &RowId) -> (usize, &[u8]) {
-    (row.table, &row.key)
-}
-
 impl Writes {
     pub fn append_writes(&mut self, writes: Vec<Write>) {
         self.writes.reserve_exact(writes.len());
         self.writes.extend(writes);
         if self.writes.len() > UNINDEXED_COUNT_MAX {
             self.indexes.extend(self.indexes.len()..self.writes.len());
-            self.indexes.sort_by_key(|&index| get_sort_key(&self.writes[index].row));
+            self.indexes.sort_by_key(|&index| &self.writes[index].row);
         }
     }
 
     /// The writes to `row`, in order.
     pub fn iter_row<'a>(&'a self, row: &RowId) -> impl Iterator<Item = &'a Write> + Clone {
         let get_write = |&index: &usize| &self.writes[index];
-        let start = self
-            .indexes
-            .partition_point(|index| get_sort_key(&get_write(index).row) < get_sort_key(row));
+        let start = self.indexes.partition_point(|index| get_write(index).row < *row);
         let indexed = self.indexes[start..].iter().map(get_write);
         let unindexed = self.writes.iter().take_while(|_| self.indexes.is_empty());
         indexed

@@ -14,4 +14,5 @@ mod properties;
 mod retention;
 mod scenarios;
 mod scripts;
+mod statement_forms;
 mod wicklow;

@@ -19,7 +19,7 @@ pub static CATALOG: LazyLock<Catalog> = LazyLock::new(muster_catalog::fixtures::
 pub struct Wicklow {
     pub server: Server,
     pub device: TestDevice,
-    catalog: Catalog,
+    pub catalog: Catalog,
 }
 
 pub fn format_uuid(number: u32) -> String {
@@ -82,7 +82,7 @@ impl Wicklow {
         Self::with_catalog(catalog)
     }
 
-    fn with_catalog(catalog: Catalog) -> Self {
+    pub fn with_catalog(catalog: Catalog) -> Self {
         let mut every_plan = catalog.clone();
         every_plan.queries.extend(CATALOG.queries.iter().cloned());
         let server = Server { database: Database::new(&every_plan), ..Server::default() };
