@@ -133,7 +133,7 @@ impl Device {
         }
         let link = Link::new(dialer, config.token, config.is_online, random.fork());
         let mut queries = Queries::open(
-            (confirmed, ordinal.max(state.ordinal), reserve),
+            (confirmed, [ordinal, state.ordinal], reserve),
             &mut writes,
             (catalog, access.get_active_claims()),
             (config.storage, config.faults),

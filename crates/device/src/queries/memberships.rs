@@ -59,9 +59,7 @@ impl Queries {
         self.get_query(id).confirmed = confirmed;
         let (rows, mut shown_writes) = self.load_retained_rows(log, &key, Some(record_id))?;
         // A checkpoint after the last write has stored the retained rows that reflect it.
-        if let Some(shown) =
-            shown_writes.as_mut().filter(|_| ordinal > self.ordinals.mutation_ordinal)
-        {
+        if let Some(shown) = shown_writes.as_mut().filter(|_| ordinal > self.mutation_ordinal) {
             shown.retained_id = shown.last_id;
         }
         // Without them the result is still a confirmed membership plus the pending writes.

@@ -66,6 +66,8 @@ pub(crate) struct Queries {
     /// Neither a write nor maintenance has occurred since the store was opened.
     pub is_starting: bool,
     ordinals: Ordinals,
+    /// The highest ordinal at the last mutation before the store was opened.
+    mutation_ordinal: u64,
     overlay: Overlay,
     /// The overlay has every stored mutation after this one.
     log_start: MutationId,
@@ -140,9 +142,9 @@ pub(crate) enum Effect {
 }
 
 impl Queries {
-    /// `ordinal` is the highest one that either file of the store has.
+    /// `ordinal` is the highest one of the confirmed store, and `mutation_ordinal` that of the queue.
     pub fn open(
-        (store, ordinal, reserve): (ConfirmedStore, u64, Reserve),
+        (store, [ordinal, mutation_ordinal], reserve): (ConfirmedStore, [u64; 2], Reserve),
         log: &mut WriteLog,
         (catalog, claims): (Option<Catalog>, JsonObject),
         (storage_limits, faults): (StorageLimits, Faults),
@@ -153,7 +155,11 @@ impl Queries {
             random,
             storage_limits,
             faults,
-            ordinals: Ordinals::new(store.load_newest_checkpoint().ok(), ordinal),
+            ordinals: Ordinals::new(
+                store.load_newest_checkpoint().ok(),
+                ordinal.max(mutation_ordinal),
+            ),
+            mutation_ordinal,
             store,
             overlay: Overlay::new(faults.get_overlay_options()),
             log_start: log.get_last_id(),

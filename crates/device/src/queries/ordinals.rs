@@ -15,8 +15,6 @@ pub(super) struct Ordinals {
     /// epoch that the lists have left.
     connection_bases: BTreeMap<u64, u64>,
     pub highest: u64,
-    /// `highest` at the last mutation before the store was opened.
-    pub mutation_ordinal: u64,
 }
 
 impl Ordinals {
@@ -27,12 +25,7 @@ impl Ordinals {
             Some((position.epoch, ordinal.checked_sub(position.lsn)?))
         };
         let highest = newest.map_or(mutation_ordinal, |newest| newest.ordinal);
-        Self {
-            base: newest.and_then(get_base),
-            connection_bases: BTreeMap::new(),
-            highest,
-            mutation_ordinal,
-        }
+        Self { base: newest.and_then(get_base), connection_bases: BTreeMap::new(), highest }
     }
 
     /// After a restore of the database, the epochs of earlier connections can occur again.

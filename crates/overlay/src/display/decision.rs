@@ -606,7 +606,7 @@ impl<'a> Decider<'a> {
         }
     }
 
-    fn watch_proof_rows(&self, key: &Key, entry: &mut PendingEntry) {
+    pub fn watch_proof_rows(&self, key: &Key, entry: &mut PendingEntry) {
         let mut prover = Prover::new(self.get_current_snapshot(), Standard::Strict);
         prover.test_root(key);
         entry.watched_rows.extend(prover.take_visited_rows());

@@ -178,6 +178,10 @@ impl Decider<'_> {
         let row = Row::from_fields(&query.plan, values, key_suffix, true);
         let row = Arc::new(row.with_predicted_fields(predicted_fields));
         entry.watched_rows.extend(sources.into_iter().skip(1).filter_map(|own| own.row));
+        // The newer values can have a link that the estimate has not followed.
+        if query.sources.len() > 1 {
+            self.watch_proof_rows(key, entry);
+        }
         entry.has_copied_values = true;
         // The newer copy may be gone at the next checkpoint, or after a restart.
         if entry.history.is_none() {

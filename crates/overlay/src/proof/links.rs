@@ -12,7 +12,7 @@ use crate::completeness::holds_every_match;
 use crate::entry::EntryPath;
 use crate::evaluator::{FIRST_INSERT_COUNT, compare_link};
 use crate::row_state::Phase;
-use crate::tables::{Datum, Key, Presence, encode_key, encode_lookup_key, is_unknown};
+use crate::tables::{ANY_ORDINAL, Datum, Key, Presence, encode_key, encode_lookup_key, is_unknown};
 
 /// One side of a link after the writes.
 #[derive(Default)]
@@ -143,7 +143,10 @@ impl<'a> Prover<'a> {
         }
         // A rejection suggests that the value which it restores is outdated.
         let is_restored = self.find_former_datum(row, column).is_some();
-        if !self.assumes_links || row.state.get_write_id(column) > 0 || is_restored {
+        // The server has copied the link that the origin had by then.
+        let is_copied = row.estimate.get_write_id(column) > 0
+            && row.estimate.get_datum(column, Phase::After).ordinal != ANY_ORDINAL;
+        if !self.assumes_links || row.state.get_write_id(column) > 0 || is_restored || is_copied {
             return Value::Unknown;
         }
         let former = self.former_rows.get(&row.id).map(|(image, _)| image.get_value(column));

@@ -1,7 +1,7 @@
 //! Shows that a promise forbids a row in a history that the device cannot tell from the real one.
 
 use muster_plan::{Output, Value, decode_row};
-use muster_reference::{Cell, Database, Edit, TwinSearch};
+use muster_reference::{Cell, Database, Edit, RowValues, TwinSearch};
 
 use super::observed::Shown;
 use super::oracle::FreshRun;
@@ -50,8 +50,8 @@ impl World {
         let observed = &self.devices[device].observed;
         let get_commit = |shown: &Shown| self.primary.get_log_until(shown.position?)?.last();
         let Some(commit) = get_commit(shown) else { return false };
-        let is_twin = |edit: Edit| {
-            let twin = commit.tables.with_edits(&[edit]);
+        let is_twin = |edits: Vec<Edit>| {
+            let twin = commit.tables.with_edits(&edits);
             let mut peers =
                 observed.shown.values().chain([shown]).filter(|own| own.position == shown.position);
             let pending =
@@ -72,8 +72,20 @@ impl World {
             && sets.any(|set| {
                 let table = &set.plan.sources[0].table.name.name;
                 let rows = get_commit(set).into_iter().flat_map(|own| own.tables.iter_rows(table));
-                *table != shown.plan.sources[0].table.name.name
-                    && rows.map(|row| Edit::Put(table.clone(), row.clone())).any(is_twin)
+                let list_edits = |row: &RowValues| {
+                    Vec::from_iter(set.plan.sources[0].table.columns.iter().map(|column| {
+                        let cell = Cell {
+                            table: table.clone(),
+                            key: commit.tables.get_key(table, row),
+                            column: column.name.clone(),
+                        };
+                        Edit::Update(
+                            cell,
+                            commit.tables.get_value(table, row, &column.name).clone(),
+                        )
+                    }))
+                };
+                *table != shown.plan.sources[0].table.name.name && rows.map(list_edits).any(is_twin)
             })
     }
 

@@ -124,7 +124,7 @@ impl<'a> Twins<'a> {
             })
         };
         let causes = links.iter().filter(|link| {
-            (is_wide || is_later_change(link)) && self.is_unseen_cause(previous, key, link)
+            is_wide || is_later_change(link) && self.is_unseen_cause(previous, key, link)
         });
         let goals = (causes.map(Goal::Changes))
             .chain((!links.is_empty()).then_some(Goal::ChangesOnly(links)))
@@ -155,8 +155,8 @@ impl Case<'_> {
     /// A twin's history differs from just before this query's position, or just before a rejection
     /// that the query is behind.
     ///
-    /// With `is_wide`, it may also differ in a link that no membership has shown or that changed after a lagging
-    /// list's position, owe the row to an earlier rejection, or have the values of a large set.
+    /// With `is_wide`, it may also differ in any link that another writer has changed,
+    /// owe the row to an earlier rejection, or have the values of a large set.
     pub(super) fn is_forbidden_in_twin(&self, previous: &Shown, row: &Row, is_wide: bool) -> bool {
         if is_wide && self.is_removed_with_set_values(previous, row.get_key()) {
             return true;
