@@ -88,7 +88,7 @@ fn find_difference(
     let has_right_rows = result.rows.iter().enumerate().all(|(index, row)| {
         match missing.remove(&ids[index].as_i64().unwrap()) {
             Some((sku, price)) => {
-                skus[index] == sku.to_string() && prices[index] == format!("{price}.00")
+                skus[index] == json!(sku.to_string()) && prices[index] == format!("{price}.00")
             }
             None => may_retain_rows && row.has_pending_writes(),
         }
