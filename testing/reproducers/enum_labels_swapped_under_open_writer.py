@@ -1,4 +1,4 @@
-"""A list settles to PostgreSQL's result if two enum labels are swapped while a writer is open.
+"""A list never shows a wrong label, and settles to PostgreSQL's result, if two enum labels are swapped while a writer is open.
 
 The stream has the writer's rows with their old labels, which the enum still has. The background audit is off.
 
@@ -6,7 +6,8 @@ Control: the writer commits before the swap.
 """
 
 from database_support import require_settled
-from harness import run_reproducer
+from harness import require_promise, run_reproducer
+from stress_support import poll_until
 
 SCHEMA = """
 CREATE TYPE side AS ENUM ('left', 'right');
@@ -27,9 +28,16 @@ def check(cluster, has_trigger):
     writer = cluster.database.open_session()
     writer.run_sql("BEGIN; INSERT INTO doors VALUES (2, 1, 'left')" + ("" if has_trigger else "; COMMIT; BEGIN"))
     cluster.run_sql(SWAP_SQL)
-    device.wait_until_settled()
+    require_settled(device, is_error_allowed=has_trigger)
+    start_index = len(device.events)
+    # No node can record that the writer has ended before the stream has delivered its row.
+    blocker = cluster.database.open_session()
+    blocker.run_sql("BEGIN; SELECT pg_advisory_xact_lock('muster.tables'::regclass::oid::integer, 0)")
     writer.run_sql("COMMIT")
+    poll_until(lambda: 2 in device.get_ids("doors"), 2)
+    blocker.run_sql("COMMIT")
     require_settled(device)
+    require_promise("left" not in device.list_shown_values("doors", 2, "side", start_index), "the writer's row was shown with its old label")
 
 
 run_reproducer(check)

@@ -60,6 +60,15 @@ async fn rewrite_is_noticed_without_the_event_trigger() {
 async fn table_that_leaves_the_stream_cannot_be_fetched_until_it_is_deployed_again() {
     let fixture = Fixture::start().await;
     let mut node = fixture.start_node().await;
+    // A node's poll must add no invalidation while the deployment holds a writer's lock.
+    let poller = fixture.connect().await;
+    tokio::spawn(async move {
+        let sql = "SELECT muster.record_table_states() FROM muster.tables
+            WHERE table_name = 'items' AND muster.list_writers(member_ids) <> '{}'";
+        while poller.batch_execute(sql).await.is_ok() {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+    });
     for (sql, expected) in [
         ("ALTER TABLE items REPLICA IDENTITY DEFAULT", "REPLICA IDENTITY FULL"),
         ("ALTER PUBLICATION muster DROP TABLE items", "publication"),

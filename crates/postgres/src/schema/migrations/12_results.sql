@@ -78,6 +78,18 @@ END $$;
 -- The stream omits what they wrote while the table was unpublished, and has their old enum labels.
 ALTER TABLE muster.tables ADD writer_ids text[] NOT NULL DEFAULT '{}';
 
+-- The result of muster.list_label_ids for each state that the writers of `writer_ids`, or later ones, have seen.
+ALTER TABLE muster.tables ADD label_ids jsonb NOT NULL DEFAULT '{}';
+
+-- The OID of each enum label that `facts` may name, by its type and text.
+CREATE FUNCTION muster.list_label_ids(facts text) RETURNS jsonb LANGUAGE sql STABLE
+SET search_path = pg_catalog, pg_temp AS $$
+    SELECT coalesce(jsonb_object_agg(concat(enumtypid, ' ', enumlabel), e.oid), '{}')
+    FROM pg_enum AS e JOIN pg_type AS t ON t.oid = enumtypid
+    WHERE typname IN (SELECT jsonb_path_query(facts::jsonb, '$.columns.*.type.enum_type.name.name') #>> '{}')
+$$;
+UPDATE muster.tables SET label_ids = muster.list_label_ids(facts::text);
+
 CREATE FUNCTION muster.list_writers(member_ids oid[]) RETURNS text[] LANGUAGE sql
 SET search_path = pg_catalog, pg_temp AS $$
     WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted AND pid IS DISTINCT FROM pg_backend_pid())
@@ -94,7 +106,7 @@ CREATE OR REPLACE FUNCTION muster.record_table_states() RETURNS void LANGUAGE pl
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
     writer_problem CONSTANT text :=
-        'a transaction that may have written to it outside publication muster is still open';
+        'a transaction that may have written to it outside publication muster, or with an earlier enum label, is still open';
     changed record;
 BEGIN
     -- Otherwise an older state could overwrite a newer one.
@@ -113,10 +125,12 @@ BEGIN
         WITH reported AS (DELETE FROM muster.table_changes RETURNING *),
         updated AS (
             UPDATE muster.tables AS t
-            SET (version, facts, member_ids) = (s.version, s.facts, s.member_ids), (writer_ids, problem) = (
-                SELECT ids, coalesce(s.problem, CASE WHEN ids <> '{}' AND t.problem LIKE '%publication muster%'
-                                                     THEN writer_problem END)
-                FROM muster.list_writers(s.member_ids) AS ids)
+            SET (version, facts, member_ids) = (s.version, s.facts, s.member_ids), (writer_ids, problem, label_ids) = (
+                -- The decoder notices an old label only if no other value has taken it.
+                SELECT ids, coalesce(s.problem, CASE WHEN ids <> '{}' AND (t.problem LIKE '%publication muster%'
+                                                     OR t.label_ids || labels <> labels || t.label_ids) THEN writer_problem END),
+                       CASE ids WHEN '{}' THEN labels ELSE t.label_ids || labels END
+                FROM muster.list_writers(s.member_ids) AS ids, muster.list_label_ids(s.facts::text) AS labels)
             FROM muster.table_states AS s
             WHERE (t.schema_name, t.table_name) = (s.schema_name, s.table_name)
               -- DDL that has been undone may have failed queries too. The new row tells the nodes.
