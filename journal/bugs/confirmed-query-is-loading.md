@@ -9,3 +9,4 @@ The first result could only be replaced by a wait in `subscribe`. A device answe
 would then wait for the scan of a set of up to 2 GB. That was rejected without being built.
 
 **Cost.** None: nothing was changed.
+The manual promises that such a scan blocks nothing, and `a_long_scan_is_loading_and_incomplete_and_ends_offline` tests it.

@@ -12,3 +12,4 @@ small table disabled too, they took 3.8, 3.2, 3.6 and 4.1 s.
 **Cost.** Up to 15 rows per session, since marks expire after a minute.
 
 **Test.** `session_does_not_mark_all_its_pushes_in_one_row`.
+It fails if the period is constant.

@@ -39,6 +39,24 @@ impl SqlCall {
         format!("({})", self.template.iter().map(print_part).collect::<String>())
     }
 
+    /// Whether it is a built-in function that treats integers of every width alike.
+    pub fn accepts_any_integer(&self) -> bool {
+        let qualified_name = format!(".{}(", self.name);
+        let is_qualified = |part: &TemplatePart| matches!(part, TemplatePart::Text(text) if text.contains(&qualified_name));
+        matches!(
+            &*self.name,
+            "to_json"
+                | "to_jsonb"
+                | "json_build_object"
+                | "jsonb_build_object"
+                | "json_build_array"
+                | "jsonb_build_array"
+                | "concat"
+                | "concat_ws"
+                | "format"
+        ) && !self.template.iter().any(is_qualified)
+    }
+
     /// Whether it has a result for all arguments.
     pub(crate) fn is_total(&self) -> bool {
         matches!(

@@ -161,6 +161,21 @@ impl Backend {
         self.database.put_row("jobs", &[&key, columns].concat());
     }
 
+    /// Adds unassigned jobs to the depot, whose numbers are above those of all others.
+    pub fn add_other_jobs(&mut self, job_count: u128) {
+        for number in 256..256 + job_count {
+            let columns = [
+                ("id", Value::Uuid(number.to_be_bytes())),
+                ("title", Value::Text("job".into())),
+                ("status", self.parse_status("unassigned")),
+                ("depot_id", Value::Int(3)),
+                ("priority", Value::Int(1)),
+                ("due_at", Value::Timestamp(i64::MAX)),
+            ];
+            self.database.put_row("jobs", &columns);
+        }
+    }
+
     pub fn assign_job(&mut self, number: u8, technician_id: i64) {
         let status = self.parse_status("assigned");
         self.update_job(

@@ -429,3 +429,16 @@ fn a_derived_query_over_an_empty_set_has_a_result_once_the_set_is_no_longer_hidd
     }
     assert!(backend.script.get_result("due_jobs").is_complete);
 }
+
+#[test]
+fn a_long_scan_is_loading_and_incomplete_and_ends_offline() {
+    let mut backend = Backend::start(Source::DerivedFromSet, 2, &["depot_jobs"]);
+    backend.add_other_jobs(3000);
+    backend.send_checkpoint();
+    backend.restart_offline(&["due_jobs"]);
+    let first = &backend.script.get_changes("due_jobs")[0].result;
+    assert_eq!((&first.status, first.is_complete), (&QueryStatus::Loading, false));
+    backend.mutate("edit_job", 1);
+    backend.finish_background_work();
+    assert_eq!(backend.get_rows("due_jobs"), "0 1* 2");
+}

@@ -145,14 +145,18 @@ impl Retyper<'_> {
                 }
                 self.retype_operands(results)
             }
-            // A wider type could select another overload, so `check_source` refuses that change.
+            // A wider type could select another overload, so `check_source` refuses that change for most calls.
             Expr::Sql(call) => {
+                let accepts_any_integer = call.accepts_any_integer();
                 for (argument, value_type) in
                     call.arguments.iter_mut().zip(&mut call.argument_types)
                 {
-                    self.retype(argument)
-                        .filter(TypeChange::is_enum)
-                        .map(|own| own.apply(value_type));
+                    let Some(change) = self.retype(argument) else { continue };
+                    if change.is_enum() {
+                        change.apply(value_type);
+                    } else if accepts_any_integer && change.new.is_integer() {
+                        self.has_effect |= change.apply(value_type);
+                    }
                 }
                 None
             }

@@ -133,8 +133,11 @@ BEGIN
             END IF;
         END LOOP;
     END LOOP;
-    -- Other code could copy the time to a row that several devices write.
-    IF all_time_columns && all_words THEN
+    -- Other code could copy the time to a row that several devices write. A copy of the whole row is harmless
+    -- if an equal time can only raise an error, because the write is then repeated alone.
+    IF all_time_columns && all_words OR all_time_columns <> '{}' AND all_words && '{conflict,merge}' AND regexp_replace(
+        array_to_string(codes, ' '), '\mreturn\s+(new|old)\M|\(\s*\*\s*\)', '', 'gi') ~* '\*|\m(new|old)\M(?!\s*\.\s*[\w"])'
+    THEN
         RETURN NULL;
     END IF;
     RETURN (

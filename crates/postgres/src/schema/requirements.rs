@@ -71,7 +71,9 @@ fn find_retyped_argument<'a>(
                 && column.source == index
                 && expected.is_number()
                 && let name = &plan.sources[index].table.columns[column.column].name
-                && facts.columns[name].type_description.to_type().strip_modifier() != *expected
+                && let actual = facts.columns[name].type_description.to_type().strip_modifier()
+                && actual != *expected
+                && !(call.accepts_any_integer() && expected.is_integer() && actual.is_integer())
             {
                 found = Some(&**name);
             }
