@@ -432,10 +432,14 @@ fn a_derived_query_over_an_empty_set_has_a_result_once_the_set_is_no_longer_hidd
 
 #[test]
 fn a_long_scan_is_loading_and_incomplete_and_ends_offline() {
-    let mut backend = Backend::start(Source::DerivedFromSet, 2, &["depot_jobs"]);
-    backend.add_other_jobs(3000);
+    let mut backend = Backend::start(Source::DerivedFromSet, 2, &[]);
+    backend.add_other_jobs(1500);
+    backend.script.subscribe("depot_jobs");
     backend.send_checkpoint();
-    backend.restart_offline(&["due_jobs"]);
+    // No index can exclude a page for this condition.
+    let edit_queries =
+        |sql: &str| sql.replace("AND due_at < ", "AND least(due_at, '2070-01-01T00:00:00Z') < ");
+    backend.upgrade_offline(edit_queries, &["due_jobs"]);
     let first = &backend.script.get_changes("due_jobs")[0].result;
     assert_eq!((&first.status, first.is_complete), (&QueryStatus::Loading, false));
     backend.mutate("edit_job", 1);
