@@ -17,11 +17,14 @@ pub struct DecisionArguments {
     #[arg(long, value_name = "NAME,...", num_args = 0..=1, require_equals = true)]
     #[arg(value_delimiter = ',')]
     retire_old: Option<Vec<String>>,
+    /// Also retires a query that may be unchanged, without its name.
+    #[arg(skip)]
+    retires_all: bool,
 }
 
 impl DecisionArguments {
     pub fn retire_all() -> Self {
-        Self { keep_old: None, retire_old: Some(Vec::new()) }
+        Self { keep_old: None, retire_old: Some(Vec::new()), retires_all: true }
     }
 
     /// Fails unless every outdated definition has a decision, now or from an earlier deployment.
@@ -40,7 +43,14 @@ impl DecisionArguments {
             let can_resume = is_named || definition.is_exempted;
             let hint = format!("If it is safe, --keep-old={name} resumes it");
             let is_unchanged = catalog.mutations.iter().any(|own| own.id == definition.id);
+            let needs_name = definition.may_be_unchanged
+                && !self.retires_all
+                && self.retire_old.as_ref().is_some_and(Vec::is_empty);
             match (self.find_decision(definition), &definition.suspension) {
+                (Some(Decision::Retire), _) if needs_name => problems.push(format!(
+                    "  {name}: the upgrade of Muster may have changed its plan. Add --keep-old={name} \
+                     if its SQL is the same, or else --retire-old={name}"
+                )),
                 (Some(Decision::Retire), _) if !is_unchanged => {
                     eprintln!("retiring the old version of {name}");
                     decisions.push((definition.id, Decision::Retire));

@@ -53,6 +53,8 @@ pub struct OutdatedDefinition {
     pub suspension: Option<String>,
     /// The annotations of the new version allow all that it is suspended for.
     pub is_exempted: bool,
+    /// An earlier release has compiled this composed query, so its SQL may be the same.
+    pub may_be_unchanged: bool,
 }
 
 impl DefinitionStates {
@@ -202,6 +204,10 @@ impl DefinitionStates {
                 change,
                 is_kept: self.decisions.contains_key(&id),
                 is_query,
+                may_be_unchanged: is_query
+                    && suspension.is_none()
+                    && self.rechecked_ids.contains(&id)
+                    && catalog.composed_queries.iter().any(|own| *own.name == *name),
                 suspension: suspension.cloned(),
                 is_exempted: suspension
                     .is_some_and(|own| own.split("; ").all(|reason| exempted.contains(&reason))),
