@@ -12,7 +12,7 @@ derived result, as they do between two versions of one form (`overlay/src/inheri
 parts, a row passes only where its old condition implies the new one, so that it enters no unrelated total.
 
 That does not reach every row. So the switch also waits for the verdicts, across a restart too, if the new version lacks a
-written row or if either version has the written table's keys only as hashes (`would_drop_written_row`).
+written row or if either version has the written table's keys only as hashes (`delay_switch`).
 
 **Failed attempts.**
 
@@ -31,10 +31,14 @@ written row or if either version has the written table's keys only as hashes (`w
 **Cost.** Such a list is `stale`, with its earlier columns, until the verdicts arrive. An application that also subscribes
 to the new parent sees the row there until then, marked as pending.
 
-**Open.** With a blocked write and hashed keys, neither applies. The new version's first membership has five hashes, and
-the device gets the same messages whether the written job or another one was reassigned. Adding the row would count it
-twice in one of the cases. `a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write` is expected to fail. The reverse
-change, from hashed keys to real ones, is decidable, but was not built.
+**Second fix.** With a blocked write and hashed keys, neither applied. The switch now waits for that write too, and the device subscribes
+to the earlier version meanwhile, so that its other rows follow the server (`queries/kept_versions.rs`). That costs the node one more view per
+input, and the device one more round trip after the verdict.
+
+**Open.** That needs a node that still serves the earlier version, a catalog that still has its inputs, and equal columns. Otherwise the new version's
+first membership has five hashes, and the device gets the same messages whether the written job or another one was reassigned. Adding the row would
+count it twice in one of the cases. From hashed keys to real ones, the other lists can tell in some cases, which was not built.
+`a_count_inherits_the_row_of_a_blocked_write_from_a_retired_version` is expected to fail.
 
 **Tests.** In `crates/device/tests/device/updates.rs`: `every_form_inherits_the_row_of_a_blocked_write_and_no_ghost`,
-`a_full_list_keeps_a_written_row_while_it_becomes_composed`, and those that end in `while_the_form_changes`.
+`a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write`, `a_full_list_keeps_a_written_row_while_it_becomes_composed`, and those that end in `while_the_form_changes`.

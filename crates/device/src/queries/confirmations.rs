@@ -31,7 +31,11 @@ impl Queries {
         let now = std::mem::replace(&mut self.now.monotonic, Duration::MAX);
         let get_time = |(id, is_current)| match self.get_query_status(&self.by_id[&id]) {
             QueryStatus::Stale { confirmed_at_ms } => {
-                let source_ids = self.by_id[&id].list_input_ids().into_iter().chain([id]);
+                let source_ids = self
+                    .get_shown_version(&self.by_id[&id])
+                    .list_input_ids()
+                    .into_iter()
+                    .chain([id]);
                 let deadline = source_ids.filter_map(|own| self.by_id[&own].current_until).min();
                 let deadline = deadline.filter(|_| is_current).unwrap_or_default();
                 let checkpoint = self.get_source(&self.by_id[&id]).confirmed.as_ref()?.checkpoint;

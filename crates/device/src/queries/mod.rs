@@ -7,6 +7,7 @@ mod confirmations;
 mod derived;
 mod disk_space;
 mod evidence;
+mod kept_versions;
 mod keys;
 mod memberships;
 mod node_clock;

@@ -181,31 +181,36 @@ impl Queries {
     /// Follows a change of the catalog or the claims. Each membership is shown until it is replaced.
     pub fn bind_queries(&mut self, log: &mut WriteLog) {
         for id in self.by_id.keys().copied().collect::<Vec<_>>() {
-            // A parent may have been removed with its last derived query's earlier binding.
-            let Some(query) = self.by_id.get(&id).filter(|own| own.is_used()) else { continue };
-            let (target, error) = self
-                .create_binding(query)
-                .map_or_else(|error| (None, Some(error.to_string())), |target| (target, None));
-            if target.is_none() || target != query.target {
-                // A derived query without a target loses its parent, and keeps that one's status.
-                let is_hidden = target.is_none() && self.get_source(query).is_hidden;
-                self.end_subscription(id);
-                let earlier_input_ids = self.keep_shown_version(id);
+            self.bind_query(log, id);
+        }
+    }
+
+    pub(super) fn bind_query(&mut self, log: &mut WriteLog, id: QueryId) {
+        // A parent may have been removed with its last derived query's earlier binding.
+        let Some(query) = self.by_id.get(&id).filter(|own| own.is_used()) else { return };
+        let (target, error) = self
+            .create_binding(query)
+            .map_or_else(|error| (None, Some(error.to_string())), |target| (target, None));
+        if target.is_none() || target != query.target {
+            // A derived query without a target loses its parent, and keeps that one's status.
+            let is_hidden = target.is_none() && self.get_source(query).is_hidden;
+            self.end_subscription(id);
+            self.unsubscribe_kept_version(id);
+            let earlier_input_ids = self.keep_shown_version(id);
+            let query = self.get_query(id);
+            query.is_hidden |= is_hidden;
+            query.requests_set = false;
+            query.working_set.take_if(|set| {
+                Some(set.format.plan.id) != target.as_ref().map(|target| target.plan.id)
+            });
+            (query.target, query.error, query.retry_at, query.failure_count) =
+                (target, error, None, 0);
+            if let Err(error) = self.attach_parent(log, id).and(self.attach_parts(log, id)) {
                 let query = self.get_query(id);
-                query.is_hidden |= is_hidden;
-                query.requests_set = false;
-                query.working_set.take_if(|set| {
-                    Some(set.format.plan.id) != target.as_ref().map(|target| target.plan.id)
-                });
-                (query.target, query.error, query.retry_at, query.failure_count) =
-                    (target, error, None, 0);
-                if let Err(error) = self.attach_parent(log, id).and(self.attach_parts(log, id)) {
-                    let query = self.get_query(id);
-                    (query.target, query.error) = (None, Some(error.to_string()));
-                }
-                self.register_if_unconfirmed(id);
-                self.release_dependents(earlier_input_ids);
+                (query.target, query.error) = (None, Some(error.to_string()));
             }
+            self.register_if_unconfirmed(id);
+            self.release_dependents(earlier_input_ids);
         }
     }
 

@@ -11,7 +11,7 @@ use super::derived::IMMEDIATE_PAGE_COUNT;
 use super::{Effect, Queries};
 use crate::binding::Binding;
 use crate::definition::{Compatibility, Definition};
-use crate::query::{Composed, Query};
+use crate::query::{Composed, KeptVersion, Query};
 use crate::write_log::WriteLog;
 use crate::{Error, QueryId};
 
@@ -79,6 +79,7 @@ impl Queries {
     }
 
     pub(super) fn release_earlier_version(&mut self, id: QueryId) {
+        self.unsubscribe_kept_version(id);
         let earlier = self.get_query(id).earlier_id.take().and_then(|own| self.by_id.remove(&own));
         self.release_readers(earlier.iter().flat_map(Query::list_input_ids).collect());
     }
@@ -93,7 +94,10 @@ impl Queries {
     /// Call it with updated results. Returns whether they must be updated again.
     pub(super) fn switch_versions(&mut self, log: &mut WriteLog) -> bool {
         let is_unsettled = |query: &Query| {
-            query.is_used() && (!query.is_version_stored || query.shows_earlier_version())
+            query.is_used()
+                && (!query.is_version_stored
+                    || query.shows_earlier_version()
+                    || query.kept_version == KeptVersion::Subscribed)
         };
         let unsettled = self.by_id.iter().filter(|(_, query)| is_unsettled(query));
         let mut has_changed = false;
@@ -115,9 +119,12 @@ impl Queries {
     }
 
     fn switch_version(&mut self, log: &mut WriteLog, id: QueryId) -> Result<bool, Error> {
+        if self.review_kept_version(log, id) {
+            return Ok(true);
+        }
         let mut has_changed = false;
-        if (!self.is_current_version_ready(id) || self.would_drop_written_row(log, id))
-            && self.by_id[&id].earlier_id.is_some_and(|own| !self.has_inputs(own))
+        if self.by_id[&id].earlier_id.is_some_and(|own| !self.has_inputs(own))
+            && (!self.is_current_version_ready(id) || self.delay_switch(log, id))
         {
             self.release_earlier_version(id);
             (self.get_query(id).needs_earlier_version, has_changed) = (true, true);
@@ -132,10 +139,7 @@ impl Queries {
         // The rows of a version that has just been loaded are not computed yet.
         let is_comparable =
             !has_changed || !log.has_undecided_write() || self.by_id[&id].earlier_id.is_none();
-        if is_comparable
-            && self.is_current_version_ready(id)
-            && !self.would_drop_written_row(log, id)
-        {
+        if is_comparable && self.is_current_version_ready(id) && !self.delay_switch(log, id) {
             if self.by_id[&id].shows_earlier_version() {
                 has_changed = true;
                 self.inherit_written_rows(log, id);
@@ -173,16 +177,14 @@ impl Queries {
     }
 
     /// A row with a hashed key cannot pass to another form, nor can one that no part implies, so the
-    /// switch waits for the verdicts. It does not wait for a blocked write, because the earlier
-    /// version gets no updates.
-    fn would_drop_written_row(&mut self, log: &WriteLog, id: QueryId) -> bool {
+    /// switch waits for the verdicts. It waits for a blocked write only if the earlier version can
+    /// get updates. Returns whether it waits.
+    fn delay_switch(&mut self, log: &mut WriteLog, id: QueryId) -> bool {
         let query = &self.by_id[&id];
-        if !query.shows_earlier_version()
-            || !log.has_undecided_write()
-            || log.get_blocked_write().is_some()
-        {
+        if !query.shows_earlier_version() || !log.has_undecided_write() {
             return false;
         }
+        let is_blocked = log.get_blocked_write().is_some();
         let versions = [query, self.get_shown_version(query)];
         let source_ids = versions.into_iter().flat_map(Query::list_input_ids).chain([id]);
         if source_ids.filter_map(|own| self.by_id[&own].confirmed.as_ref()).any(|own| {
@@ -192,7 +194,10 @@ impl Queries {
                     self.last_write_ids.get(table) > Some(&log.get_verdicts().decided_id)
                 })
         }) {
-            return true;
+            return !is_blocked || self.keep_version_subscribed(log, id);
+        }
+        if is_blocked {
+            return false;
         }
         let is_composed =
             query.composed.is_some() || self.get_shown_version(query).composed.is_some();

@@ -71,10 +71,10 @@ function readLocalState(page: Page): Promise<string> {
 }
 
 test('signing out keeps only unsent work, and warns of drafts', async ({ tablet, office }) => {
-  const page = await signIn(tablet, office, 31);
-  const [notedId, draftedId] = await listAssignedJobs(office, 31);
+  const page = await signIn(tablet, office, 27);
+  const [notedId, draftedId] = await listAssignedJobs(office, 27);
   await addNote(page, notedId, 'Sent before signing out');
-  await waitUntilSynced(page, office, 31);
+  await waitUntilSynced(page, office, 27);
   await openJob(page, draftedId, 'Notes');
   await page.getByLabel('Note', { exact: true }).fill('Typed before signing out');
   await expect.poll(() => readLocalState(page)).toContain('Typed before signing out');
@@ -87,7 +87,7 @@ test('signing out keeps only unsent work, and warns of drafts', async ({ tablet,
   expect.soft(warnings).toEqual([expect.stringContaining('1 unsaved draft will stay')]);
   expect(await readLocalState(page)).not.toContain(notedId);
 
-  await page.getByLabel('Technician').selectOption('31');
+  await page.getByLabel('Technician').selectOption('27');
   await findButton(page, 'Sign in').click();
   await openJob(page, draftedId, 'Notes');
   await expect(page.getByLabel('Note', { exact: true })).toHaveValue('Typed before signing out');

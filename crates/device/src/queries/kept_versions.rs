@@ -1,0 +1,102 @@
+//! Keeps a query's earlier version subscribed while a blocked write delays the switch to the current one.
+//!
+//! A row with a hashed key cannot pass between the versions. Without a subscription, the earlier
+//! one would show its other rows unchanged for as long as the write is blocked.
+
+use super::Queries;
+use crate::binding::Binding;
+use crate::query::{KeptVersion, Query};
+use crate::write_log::WriteLog;
+use crate::{JsonObject, QueryId};
+
+impl Queries {
+    /// Returns whether a node updates the version that query `id` shows. The application must get
+    /// the columns of its catalog, so they must be the same.
+    pub(super) fn keep_version_subscribed(&mut self, log: &mut WriteLog, id: QueryId) -> bool {
+        let query = &self.by_id[&id];
+        if query.kept_version != KeptVersion::Unsubscribed {
+            return query.kept_version == KeptVersion::Subscribed;
+        }
+        let get_columns = |version: &Query| {
+            let derived = version.derived.as_ref().map(|own| own.binding.columns.clone());
+            derived.or(version.composed.as_ref().map(|own| own.columns.clone()))
+        };
+        let own_columns = query.confirmed.as_ref().map(|own| own.binding.columns.clone());
+        let earlier_columns = query.earlier_id.and_then(|own| get_columns(&self.by_id[&own]));
+        let is_subscribed = earlier_columns.or(own_columns.clone())
+            == get_columns(query).or(own_columns)
+            && match query.earlier_id {
+                Some(earlier_id) => self.subscribe_earlier_inputs(log, earlier_id),
+                None => self.bind_to_stored_plan(id),
+            };
+        if is_subscribed {
+            self.get_query(id).kept_version = KeptVersion::Subscribed;
+        }
+        is_subscribed
+    }
+
+    /// Returns false unless the catalog still has the plan of every input.
+    fn subscribe_earlier_inputs(&mut self, log: &mut WriteLog, earlier_id: QueryId) -> bool {
+        let (input_ids, mut opened_ids) = (self.by_id[&earlier_id].list_input_ids(), Vec::new());
+        for input_id in &input_ids {
+            let Query { name, arguments, confirmed, .. } = &self.by_id[input_id];
+            let plan = self.catalog.as_ref().and_then(|catalog| catalog.find_query(name));
+            if plan.map(|own| own.id) == confirmed.as_ref().map(|own| own.binding.plan.id)
+                && let Ok(id) =
+                    self.find_or_add_query(log, &name.clone(), JsonObject::clone(arguments))
+            {
+                self.get_query(id).dependent_count += 1;
+                opened_ids.push(id);
+            }
+        }
+        let has_every_input = opened_ids == input_ids;
+        if !has_every_input {
+            self.release_dependents(opened_ids);
+        }
+        has_every_input
+    }
+
+    /// Makes the plan of the membership that query `id` shows its target again.
+    fn bind_to_stored_plan(&mut self, id: QueryId) -> bool {
+        let Query { confirmed: Some(confirmed), arguments, .. } = &self.by_id[&id] else {
+            return false;
+        };
+        let Ok(target) = Binding::from_arguments(&confirmed.binding.plan, arguments, &self.claims)
+        else {
+            return false;
+        };
+        let query = self.get_query(id);
+        (query.target, query.definition_id) = (Some(target), None);
+        let (derived, composed) = (query.derived.take(), query.composed.take());
+        self.release_parent(derived);
+        self.release_parts(composed);
+        true
+    }
+
+    /// Ends that subscription after the last verdict, or if a node refuses it. Returns whether it did.
+    pub(super) fn review_kept_version(&mut self, log: &mut WriteLog, id: QueryId) -> bool {
+        let query = &self.by_id[&id];
+        if query.kept_version != KeptVersion::Subscribed {
+            return false;
+        }
+        let mut source_ids = self.get_shown_version(query).list_input_ids().into_iter().chain([id]);
+        if log.has_undecided_write() && source_ids.all(|own| self.by_id[&own].error.is_none()) {
+            return false;
+        }
+        self.unsubscribe_kept_version(id);
+        if self.by_id[&id].earlier_id.is_none() {
+            self.bind_query(log, id);
+        }
+        self.get_query(id).kept_version = KeptVersion::Ended;
+        true
+    }
+
+    /// Call it before query `id` is bound again, or loses its earlier version.
+    pub(super) fn unsubscribe_kept_version(&mut self, id: QueryId) {
+        let query = self.get_query(id);
+        let state = std::mem::replace(&mut query.kept_version, KeptVersion::Unsubscribed);
+        if let Some(earlier_id) = query.earlier_id.filter(|_| state == KeptVersion::Subscribed) {
+            self.release_dependents(self.by_id[&earlier_id].list_input_ids());
+        }
+    }
+}
