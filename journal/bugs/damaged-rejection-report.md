@@ -14,4 +14,4 @@ sequence have a second copy in an index, like those of a write.
 **Cost.** About 35 bytes per report. The reports of 5416902 get their checksums at the upgrade.
 
 **Tests.** `a_damaged_rejection_report_is_not_repeated_with_other_arguments` and
-`no_flipped_bit_changes_or_drops_a_rejection_report`.
+`no_flipped_bit_changes_or_drops_a_rejection_report`. Both fail if `has_checksum` accepts every value.

@@ -16,4 +16,4 @@ followed by further events ends the usual `while let Ok(event)` loop.
 **Cost.** Such a reader misses `WriteSaved` and `Checkpoint` events without an error. A feed that is never read keeps one
 event per rejection in memory.
 
-**Test.** `a_reader_that_is_far_behind_gets_every_rejection_and_the_newest_state`.
+**Test.** `a_reader_that_is_far_behind_gets_every_rejection_and_the_newest_state`. It fails if a full feed takes no further event.

@@ -9,4 +9,6 @@ pieces that follow the measured rate, down to 1 kB, and a transfer resumes on th
 
 **Fix.** None was needed. A link that suddenly slows can cost a reconnect, and the caveat now says that.
 
+**Cost.** None: nothing was changed.
+
 **Tests.** `a list that takes over 20 s arrives after a fast link has become slow`.

@@ -16,6 +16,9 @@ tab first receives its queued messages.
 **Failed attempt.** Passing the settings at the worker's start. A terminated worker still answered `setOnline`, and its
 successor undid that. They are now passed once the new worker has the files.
 
+**In Firefox** the first case remained, as a run of its script there showed. The worker's announcement did not arrive, probably because
+the tab ends the worker at the response before it. A tab that learns of a sign-out in another way now announces it too.
+
 **Cost.** One more round trip between the tab and its worker at an opening.
 
-**Tests.** `web_outdated_tab_ignores_sign_out.py`; the last four tests of `takeovers.spec.ts`.
+**Tests.** `web_outdated_tab_ignores_sign_out.py`, also in Firefox; the last four tests of `takeovers.spec.ts`.

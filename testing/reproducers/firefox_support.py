@@ -17,6 +17,18 @@ import clients_support
 from clients_support import Browser, StaticServer, Tab
 from harness import find_free_port, wait_until
 
+# Stand-ins for Chromium's DevTools commands. An origin's quota is a fifth of `STORAGE_LIMIT_KB`, and cannot change.
+STORAGE_COMMANDS = {
+    "Storage.getUsageAndQuota": "navigator.storage.estimate()",
+    "Storage.overrideQuotaForOrigin": "null",
+    "Storage.clearDataForOrigin": """(async () => {
+      const root = await navigator.storage.getDirectory();
+      // It fails until the worker's files are closed.
+      while (await root.removeEntry('muster-store', { recursive: true }).catch(() => true)) await sleep(50);
+    })()""",
+}
+STORAGE_LIMIT_KB = 204_800
+
 
 class Firefox:
     open_client = Browser.open_client
@@ -34,7 +46,8 @@ class Firefox:
         proxy_host = f"127.0.0.1:{find_free_port()}"
         preferences = {"network.dns.disabled": True, "network.trr.mode": 5, "network.proxy.failover_direct": False,
                        "network.proxy.allow_bypass": False, "network.captive-portal-service.enabled": False,
-                       "network.connectivity-service.enabled": False, **(preferences or {})}
+                       "network.connectivity-service.enabled": False,
+                       "dom.quotaManager.temporaryStorage.fixedLimit": STORAGE_LIMIT_KB, **(preferences or {})}
         capabilities = {"proxy": {"proxyType": "manual", "httpProxy": proxy_host, "sslProxy": proxy_host}, "timeouts": {"script": 100_000},
                         "moz:firefoxOptions": {"args": ["-headless"], "prefs": preferences}}
         self.url += "/session/" + self.send_command("/session", {"capabilities": {"alwaysMatch": capabilities}})["sessionId"]
@@ -68,7 +81,9 @@ class FirefoxTab(Tab):
         self.handle = browser.send_command("/window/new", {"type": "tab"})["handle"]
         self.load_page()
 
-    def send_command(self, path, body=None, method=None):
+    def send_command(self, path, body=None, method=None, **_parameters):
+        if path in STORAGE_COMMANDS:
+            return self.evaluate_expression(STORAGE_COMMANDS[path])
         self.browser.send_command("/window", {"handle": self.handle})
         return self.browser.send_command(path, body, method)
 
@@ -88,6 +103,6 @@ class FirefoxTab(Tab):
 
 
 def run_in_firefox(script_name):
-    """Runs a reproducer that was written for Chromium and uses none of its DevTools commands."""
+    """Runs a reproducer that was written for Chromium and uses no DevTools commands but `STORAGE_COMMANDS`."""
     clients_support.Browser, clients_support.Tab = Firefox, FirefoxTab
     runpy.run_module(script_name)

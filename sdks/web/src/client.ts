@@ -306,7 +306,7 @@ export class Client {
       // Another tab was first, or the owner signed out and ended before its response.
       if (!wasRunning || error.code !== 'signed_out') throw error;
     });
-    this.hideStore('signed_out');
+    this.announceSignOut();
   }
 
   /** Deletes the report. It does nothing if another tab has already done so. */
@@ -398,7 +398,7 @@ export class Client {
     else this.durability.recordWrites(record, isOwner, sentAtMs);
 
     if (wasSignedIn && status.connection === 'signed_out' && type === 'owner') {
-      return this.hideStore('signed_out');
+      return this.announceSignOut();
     }
     if (!state.settings) return;
     const previousToken = this.settings.token;
@@ -498,6 +498,12 @@ export class Client {
         reportError(error);
       }
     }
+  }
+
+  /** The worker's own announcement can be lost with it, and a failed client has no later worker. */
+  private announceSignOut(): void {
+    if (!this.isHidden) this.link.announceClosure('signed_out');
+    this.hideStore('signed_out');
   }
 
   /** Closes the client, also one that has failed, and drops its token and all that it has shown. */

@@ -100,6 +100,13 @@ export class Link {
     this.unanswered.clear();
   }
 
+  /** It also works after `close`. */
+  announceClosure(code: ClosedMessage['code']): void {
+    const sender = new BroadcastChannel(this.channel.name);
+    sender.postMessage({ type: 'closed', code } satisfies ClosedMessage);
+    sender.close();
+  }
+
   close(): void {
     this.channel.close();
   }

@@ -9,6 +9,8 @@ use wasm_bindgen::JsValue;
 use web_sys::{FileSystemReadWriteOptions, FileSystemSyncAccessHandle};
 
 const BUFFERED_SIZE_MAX: usize = 512 << 10;
+/// Firefox throws the second from `truncate`.
+const FULL_DISK_ERROR_NAMES: [&str; 2] = ["QuotaExceededError", "NS_ERROR_FILE_NO_DEVICE_SPACE"];
 
 /// A call into the browser costs more than copying a page, so adjacent writes can be combined.
 ///
@@ -121,7 +123,7 @@ fn create_options(offset: u64) -> FileSystemReadWriteOptions {
 fn convert_error(code: VfsErrorCode) -> impl Fn(JsValue) -> VfsError {
     move |error| {
         let is_full =
-            Reflect::get(&error, &"name".into()).is_ok_and(|name| name == "QuotaExceededError");
+            Reflect::get(&error, &"name".into()).is_ok_and(|name| FULL_DISK_ERROR_NAMES.iter().any(|own| name == *own));
         VfsError::new(if is_full { VfsErrorCode::Full } else { code }, format!("{error:?}").into())
     }
 }

@@ -1,0 +1,5 @@
+"""`web_takeover_empties_derived_list.py` and its control, in Firefox."""
+
+from firefox_support import run_in_firefox
+
+run_in_firefox("web_takeover_empties_derived_list")
