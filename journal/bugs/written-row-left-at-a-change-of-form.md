@@ -25,6 +25,9 @@ written row or if either version has the written table's keys only as hashes (`d
   found that.
 - Giving a parent any row of the old version showed a closed job among the open ones. The independent test of this fix
   found that (`change_of_form_adds_ghost_to_parent.py`). The old condition must now imply the parent's.
+- That rule dropped the row under a parent with a further join or condition, as the next such test found
+  (`update_to_derived_drops_edited_row.py`). The row's own values, a left join and a foreign key now count in the proof.
+- Keeping any earlier version with equal columns subscribed would have shown the old filter's count as `current`.
 
 **Wrong guess.** That rows cannot be converted because a new parent or part need not have them. It retains them as a list does.
 
@@ -35,10 +38,13 @@ to the new parent sees the row there until then, marked as pending.
 to the earlier version meanwhile, so that its other rows follow the server (`queries/kept_versions.rs`). That costs the node one more view per
 input, and the device one more round trip after the verdict.
 
-**Open.** That needs a node that still serves the earlier version, a catalog that still has its inputs, and equal columns. Otherwise the new version's
+**Open.** That needs a node that still serves the earlier version, a catalog that still has its inputs, and one count of the same rows in both. Otherwise the new version's
 first membership has five hashes, and the device gets the same messages whether the written job or another one was reassigned. Adding the row would
 count it twice in one of the cases. From hashed keys to real ones, the other lists can tell in some cases, which was not built.
 `a_count_inherits_the_row_of_a_blocked_write_from_a_retired_version` is expected to fail.
+
+A new parent or part can also test a column that the device never had. Two rows that differ only in it leave the same store: one must stay, and the other
+would be a ghost in the parent. `update_to_unproven_parent_drops_edited_row.py` is expected to fail.
 
 **Tests.** In `crates/device/tests/device/updates.rs`: `every_form_inherits_the_row_of_a_blocked_write_and_no_ghost`,
 `a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write`, `a_full_list_keeps_a_written_row_while_it_becomes_composed`, and those that end in `while_the_form_changes`.

@@ -91,6 +91,10 @@ impl Derived {
         self.error.clone().or_else(|| Some(evaluator?.1.get_error()?.to_string()))
     }
 
+    pub fn find_evaluator(&self) -> Option<&DerivedResult> {
+        Some(&self.evaluator.as_ref()?.1)
+    }
+
     pub fn get_evaluator(&mut self) -> Option<&mut DerivedResult> {
         Some(&mut self.evaluator.as_mut()?.1)
     }

@@ -4,9 +4,12 @@
 
 use std::sync::Arc;
 
+use muster_plan::{LinkKind, Truth, Value};
+
 use crate::compiled::CompiledQuery;
 use crate::display::RetainedRows;
-use crate::implication::is_implied;
+use crate::entry::EntryPath;
+use crate::implication::{have_equal_predicates, is_implied};
 use crate::tables::Key;
 use crate::{DerivedResult, Overlay, QueryId};
 
@@ -28,18 +31,62 @@ impl InheritedRows {
 
     /// `condition` must have the same root table.
     fn implies_condition(&self, condition: &CompiledQuery) -> bool {
-        condition.sources.iter().zip(&condition.plan.sources).enumerate().all(
-            |(index, (own, source))| {
-                let premises = self.condition.iter_sources(own.table.id);
-                premises.filter(|premise| (*premise == 0) == (index == 0)).any(|premise| {
-                    source.residual.len() <= self.condition.plan.sources[premise].residual.len()
-                        && (0..source.filter.len()).all(|conjunct| {
-                            is_implied((&self.condition, premise), (condition, index), conjunct)
-                        })
-                })
-            },
-        )
+        (0..condition.sources.len()).all(|index| self.implies_source(condition, index, &[]))
     }
+
+    /// `truths` are those that one row is known to have for the first conjuncts of the source's filter.
+    fn implies_source(&self, condition: &CompiledQuery, index: usize, truths: &[Truth]) -> bool {
+        let source = &condition.plan.sources[index];
+        let premises = self.condition.iter_sources(condition.sources[index].table.id);
+        let is_implied_by = |premise: usize| {
+            source.residual.len() <= self.condition.plan.sources[premise].residual.len()
+                && (0..source.filter.len()).all(|conjunct| {
+                    truths.get(conjunct) == Some(&Truth::True)
+                        || is_implied((&self.condition, premise), (condition, index), conjunct)
+                })
+        };
+        keeps_every_root(condition, index, |_| false)
+            || premises.filter(|premise| (*premise == 0) == (index == 0)).any(is_implied_by)
+    }
+
+    /// The same for one row, with the values of its `entry`.
+    fn has_matched(&self, condition: &CompiledQuery, entry: &[Value]) -> bool {
+        let image = EntryPath::new(&self.query, entry).get_image(0, 0);
+        let get_value = |column| &image.get_datum(column).value;
+        let test_conjunct = |index| condition.test_filter_conjuncts(0, index..index + 1, get_value);
+        let truths = Vec::from_iter((0..condition.plan.sources[0].filter.len()).map(test_conjunct));
+        let has_value = |column| !matches!(get_value(column), Value::Null | Value::Unknown);
+        self.implies_source(condition, 0, &truths)
+            && (1..condition.sources.len()).all(|index| {
+                keeps_every_root(condition, index, has_value)
+                    || self.implies_source(condition, index, &[])
+            })
+    }
+}
+
+/// Whether source `index` of `query` is a join that removes no root. `has_value` tells whether a
+/// column of the root, by its number, is known not to be NULL.
+fn keeps_every_root(
+    query: &CompiledQuery,
+    index: usize,
+    has_value: impl Fn(usize) -> bool,
+) -> bool {
+    let source = &query.plan.sources[index];
+    source.link.as_ref().is_some_and(|link| {
+        let is_not_null = |&(column, _): &(usize, usize)| {
+            !query.plan.sources[link.parent].table.columns[column].is_nullable
+                || link.parent == 0 && has_value(query.sources[0].table.columns[column])
+        };
+        match link.kind {
+            LinkKind::LeftJoin => true,
+            LinkKind::InnerJoin => {
+                link.has_foreign_key
+                    && source.filter.is_empty()
+                    && link.columns.iter().all(is_not_null)
+            }
+            LinkKind::Subquery => false,
+        }
+    })
 }
 
 impl Overlay {
@@ -59,6 +106,25 @@ impl Overlay {
         Some(InheritedRows { query, condition, rows, needs_implication: false })
     }
 
+    /// Whether the same rows are proven to match two versions. Each is a query, and the derived one
+    /// that reads it if there is one.
+    pub fn have_equal_conditions(&self, versions: [(QueryId, Option<&DerivedResult>); 2]) -> bool {
+        let conditions = versions.map(|(id, derived)| {
+            let query =
+                derived.map_or(Some(&self.queries.get(&id)?.query), |own| own.get_condition())?;
+            Some(&**query.unhashed.as_ref().unwrap_or(query))
+        });
+        let [Some(left), Some(right)] = conditions else { return false };
+        let implies = |premise: &CompiledQuery, conclusion: &CompiledQuery| {
+            matches!(&conclusion.plan.sources[..], [source] if source.residual.is_empty()
+                && (0..source.filter.len()).all(|own| is_implied((premise, 0), (conclusion, 0), own)))
+        };
+        have_equal_predicates(left, right)
+            || left.sources[0].table.id == right.sources[0].table.id
+                && implies(left, right)
+                && implies(right, left)
+    }
+
     /// Makes query `id`, and `derived` if that reads it, continue from `inherited`.
     pub fn import_shown_rows(
         &mut self,
@@ -73,12 +139,14 @@ impl Overlay {
         if !inherited.is_related(condition?) {
             return None;
         }
-        let rows = inherited.rows.clone().convert(&inherited.query, &registered.query);
-        let keys: Vec<Key> = rows.iter_keys().collect();
+        let convert = |rows: RetainedRows| rows.convert(&inherited.query, &registered.query);
+        let keys: Vec<Key> = convert(inherited.rows.clone()).iter_keys().collect();
+        let mut rows = inherited.rows.clone();
         // A parent is a query of its own, which must get no row that has never matched it.
-        if derived.is_none() || inherited.implies_condition(&registered.query) {
-            registered.add_shown_rows(&self.log, rows);
+        if derived.is_some() {
+            rows.retain_former_entries(|entry| inherited.has_matched(&registered.query, entry));
         }
+        registered.add_shown_rows(&self.log, convert(rows));
         let parent = self.get_result(id)?;
         derived?.add_shown_roots(self, (self.get_members(id)?, &parent), &keys);
         Some(())

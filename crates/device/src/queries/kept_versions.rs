@@ -3,6 +3,8 @@
 //! A row with a hashed key cannot pass between the versions. Without a subscription, the earlier
 //! one would show its other rows unchanged for as long as the write is blocked.
 
+use muster_plan::Output;
+
 use super::Queries;
 use crate::binding::Binding;
 use crate::query::{KeptVersion, Query};
@@ -10,21 +12,13 @@ use crate::write_log::WriteLog;
 use crate::{JsonObject, QueryId};
 
 impl Queries {
-    /// Returns whether a node updates the version that query `id` shows. The application must get
-    /// the columns of its catalog, so they must be the same.
+    /// Returns whether a node updates the version that query `id` shows.
     pub(super) fn keep_version_subscribed(&mut self, log: &mut WriteLog, id: QueryId) -> bool {
         let query = &self.by_id[&id];
         if query.kept_version != KeptVersion::Unsubscribed {
             return query.kept_version == KeptVersion::Subscribed;
         }
-        let get_columns = |version: &Query| {
-            let derived = version.derived.as_ref().map(|own| own.binding.columns.clone());
-            derived.or(version.composed.as_ref().map(|own| own.columns.clone()))
-        };
-        let own_columns = query.confirmed.as_ref().map(|own| own.binding.columns.clone());
-        let earlier_columns = query.earlier_id.and_then(|own| get_columns(&self.by_id[&own]));
-        let is_subscribed = earlier_columns.or(own_columns.clone())
-            == get_columns(query).or(own_columns)
+        let is_subscribed = self.have_equal_counts(id)
             && match query.earlier_id {
                 Some(earlier_id) => self.subscribe_earlier_inputs(log, earlier_id),
                 None => self.bind_to_stored_plan(id),
@@ -33,6 +27,31 @@ impl Queries {
             self.get_query(id).kept_version = KeptVersion::Subscribed;
         }
         is_subscribed
+    }
+
+    /// Whether both versions of query `id` are proven to count the same rows under the same columns.
+    /// Otherwise the earlier one would not be the server's result for the application's catalog.
+    fn have_equal_counts(&self, id: QueryId) -> bool {
+        let query = &self.by_id[&id];
+        let earlier = query.earlier_id.map(|own| &self.by_id[&own]);
+        let versions = [earlier, Some(query).filter(|own| own.is_computed())].map(|computed| {
+            let Some(computed) = computed else {
+                return Some((&query.confirmed.as_ref()?.binding, (id, None)));
+            };
+            let derived = computed.derived.as_ref()?;
+            let parent = &self.by_id[&derived.parent_id].confirmed.as_ref()?.binding.plan;
+            let evaluator = derived.find_evaluator().filter(|_| parent.limit.is_none())?;
+            Some((&derived.binding, (derived.parent_id, Some(evaluator))))
+        });
+        let [Some(earlier), Some(current)] = versions else { return false };
+        let is_one_count = |binding: &Binding| {
+            matches!(&binding.plan.output, Output::Groups { group_fields, .. } if group_fields.is_empty())
+                && binding.plan.fields.len() == binding.plan.key_fields.len()
+        };
+        is_one_count(earlier.0)
+            && is_one_count(current.0)
+            && earlier.0.columns == current.0.columns
+            && self.overlay.have_equal_conditions([earlier.1, current.1])
     }
 
     /// Returns false unless the catalog still has the plan of every input.
@@ -67,9 +86,8 @@ impl Queries {
         };
         let query = self.get_query(id);
         (query.target, query.definition_id) = (Some(target), None);
-        let (derived, composed) = (query.derived.take(), query.composed.take());
+        let derived = query.derived.take();
         self.release_parent(derived);
-        self.release_parts(composed);
         true
     }
 

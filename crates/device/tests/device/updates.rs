@@ -435,10 +435,7 @@ fn a_count_with_hashed_keys_keeps_a_written_row_while_the_form_changes() {
 fn a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write() {
     let [hashed, derived] = ["jobs", "depot_jobs"]
         .map(|source| format!("SELECT count(*) AS job_count FROM {source} WHERE {FILTER}"));
-    let composed = format!("SELECT count(*) + 0 AS job_count FROM jobs WHERE {FILTER}");
-    let pairs =
-        [(&derived, &hashed), (&hashed, &derived), (&derived, &composed), (&hashed, &composed)];
-    for (first, next) in pairs {
+    for (first, next) in [(&derived, &hashed), (&hashed, &derived)] {
         let case = format!("{first} to {next}");
         let mut backend = assert_rows_survive_update(first, next, "6");
         backend.clear_history();
@@ -459,6 +456,19 @@ fn a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write() {
             Vec::from_iter(backend.get_history("my_jobs").iter().map(|own| own.replace('*', "")));
         history.dedup();
         assert_eq!(history, ["6", "5", "4", "3"], "{case}");
+    }
+}
+
+#[test]
+fn a_blocked_write_keeps_no_version_with_another_condition() {
+    let [hashed, derived] = ["jobs", "depot_jobs"]
+        .map(|source| format!("SELECT count(*) AS job_count FROM {source} WHERE {FILTER}"));
+    for (first, next) in [(&derived, &hashed), (&hashed, &derived)] {
+        let mut backend =
+            assert_rows_survive_update(first, &format!("{next} AND priority = 2"), "6");
+        block_first_write(&mut backend);
+        confirm_both_versions(&mut backend);
+        assert_eq!(backend.get_rows("my_jobs").replace('*', ""), "0", "{next}");
     }
 }
 

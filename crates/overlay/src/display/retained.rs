@@ -104,6 +104,11 @@ impl RetainedRows {
         self.roots.retain(|root| root.row.is_some() && is_kept(&Key::from_slice(&root.key)));
     }
 
+    /// Keeps only the roots that have a row, and whose former entry `is_kept`.
+    pub fn retain_former_entries(&mut self, is_kept: impl Fn(&[Value]) -> bool) {
+        self.roots.retain(|root| root.row.as_ref().is_some_and(|row| is_kept(&row.former_entry)));
+    }
+
     /// The roots of `other` must have other keys.
     pub fn append_roots(&mut self, other: Self) {
         self.roots.extend(other.roots);

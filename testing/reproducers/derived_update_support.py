@@ -1,0 +1,29 @@
+"""A blocked edit of a reassigned row, and an update that derives the row's list from a new parent."""
+
+from harness import require_promise, wait_until
+from offline_support import MUTATIONS, SCHEMA, open_bundled_device, update_application
+
+SITE_SQL = """
+CREATE TABLE sites (id int PRIMARY KEY, name text NOT NULL);
+INSERT INTO sites VALUES (1, 'depot');
+ALTER TABLE jobs ADD site_id int NOT NULL DEFAULT 1 REFERENCES sites;
+CREATE FUNCTION delay_write() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'wait' USING ERRCODE = '55P03'; END$$;
+CREATE TRIGGER delay_write BEFORE UPDATE OF title ON jobs EXECUTE FUNCTION delay_write()"""
+PARENT = "SELECT j.id, j.title, j.status, j.site_id{} WHERE j.owner_id = :auth_owner_id"
+
+
+def check_edited_row(cluster, parent_source, parent_condition=""):
+    """`parent_source` continues the select list of the new parent, and `parent_condition` its WHERE."""
+    query = "SELECT id, title, status, site_id FROM jobs WHERE owner_id = :auth_owner_id AND status = 'assigned' ORDER BY id"
+    cluster.start(SCHEMA + SITE_SQL, {"open_jobs": query}, MUTATIONS)
+    device = open_bundled_device(cluster, "open_jobs")
+    device.run_mutation("rename_job", id=1, title="edited")
+    cluster.run_sql("UPDATE jobs SET owner_id = 2 WHERE id <= 2")
+    wait_until(lambda: device.get_ids("open_jobs") == [1, 3, 4], "only the job without a write has left")
+    update_application(cluster, device, {
+        "my_jobs": PARENT.format(parent_source) + parent_condition,
+        "open_jobs": "SELECT id, title FROM my_jobs WHERE status = 'assigned' ORDER BY id"})
+    device.set_online(True)
+    device.wait_for_status("open_jobs", "current")
+    assert device.get_status()["pending_write_count"] == 1
+    require_promise(1 in device.get_ids("open_jobs"), f"the edited job has left before its verdict: {device.get_ids('open_jobs')}")
