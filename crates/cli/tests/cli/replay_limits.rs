@@ -53,15 +53,13 @@ fn writes_name_a_replayed_row_although_postgres_restarted_after_its_insert() {
 fn rows_get_their_first_keys_if_another_writer_took_a_value_between_them() {
     let (mut cluster, mut device) = start_with_list();
     let insert_sql = "INSERT INTO lines (order_id, label) VALUES ($1, $2)";
-    let wait_sql =
-        "WHILE (SELECT is_open FROM flags WHERE id = 3) LOOP PERFORM pg_sleep(0.01); END LOOP";
-    replace_insert_line(&cluster, &format!("{insert_sql}; {wait_sql}; {insert_sql}"));
+    replace_insert_line(&cluster, &format!("{insert_sql}; {insert_sql}"));
     save_backup(&mut cluster);
-    cluster.run_sql("UPDATE flags SET is_open = true WHERE id = 3");
+    // Every attempt waits for another writer's value.
+    let wait_sql = "WHILE pg_sequence_last_value('lines_id_seq') = currval('lines_id_seq') LOOP PERFORM pg_sleep(0.01); END LOOP";
+    replace_insert_line(&cluster, &format!("{insert_sql}; {wait_sql}; {insert_sql}"));
     device.mutate("call_line", json!({"id": "1", "label": "a"}));
-    cluster.wait_for_sql("SELECT is_called FROM lines_id_seq", "t");
-    cluster
-        .run_sql("SELECT nextval('lines_id_seq'); UPDATE flags SET is_open = false WHERE id = 3");
+    cluster.wait_for_sql("SELECT nextval('lines_id_seq') > 0, count(*) FROM lines", "t|2");
     cluster.wait_until_settled(&mut device);
     let id: u32 = cluster.run_sql("SELECT max(id) FROM lines").parse().unwrap();
     write(&cluster, &mut device, "rename_line", json!({"id": id, "label": "b"}));
