@@ -28,7 +28,8 @@ equal in both. With empty nodes, nothing else remains, so no fix exists. A node 
 time, if it saved that before every release and a slot retained that WAL, which the default temporary slots do not. That was not built.
 
 After a single crash with a node that remembers, Muster accepts the end of the recovery as proof. Otherwise every failover would
-reject such writes. So history 2 goes unnoticed there until its declaration, if its backup has the last mark that the node saw.
+reject such writes. So history 2 goes unnoticed there until its declaration, if its backup has the last mark that the node saw
+(`crash_hides_restore_of_last_second.py`, which is expected to fail).
 
 **Cost.** One statement when a node connects to a new epoch. The open case no longer needs a checkpoint.
 

@@ -3,7 +3,7 @@
 import os
 
 from harness import Device, require_promise
-from operator_support import create_base_backup, list_rejection_codes, wait_for_database
+from operator_support import create_base_backup, list_rejection_codes, wait_for_database, wait_for_saved_history
 
 SCHEMA = """
 CREATE TABLE invoices (id serial PRIMARY KEY, owner_id int NOT NULL DEFAULT 1, customer text NOT NULL, total int NOT NULL DEFAULT 0);
@@ -21,12 +21,15 @@ class ReleasedDevice(Device):
         return [os.environ["MUSTER_RELEASE"], *super().get_command()[1:]]
 
 
-def show_lost_invoice(cluster, device_class):
+def show_lost_invoice(cluster, device_class, has_later_marks=True):
     """Returns an offline device that shows invoice 1, and a backup without that invoice."""
     cluster.start(SCHEMA, QUERIES, MUTATIONS)
     device = device_class(cluster, 1, cluster.create_token(1))
     device.start()
     device.subscribe("invoices")
+    if not has_later_marks:
+        wait_for_saved_history(cluster)
+        cluster.database.open_session().run_sql("BEGIN; SELECT FROM muster.clock_marks FOR UPDATE")
     backup_directory = create_base_backup(cluster)
     cluster.run_sql("INSERT INTO invoices (customer) VALUES ('lost')")
     device.wait_until_settled()

@@ -8,8 +8,8 @@ from invoice_support import OTHER_INVOICE_SQL, require_other_total, show_lost_in
 from operator_support import restore_base_backup, wipe_node
 
 
-def check(cluster, has_trigger, stop_mode="fast", prepare_node=wipe_node):
-    device, backup_directory = show_lost_invoice(cluster, Device)
+def check(cluster, has_trigger, stop_mode="fast", prepare_node=wipe_node, has_later_marks=True):
+    device, backup_directory = show_lost_invoice(cluster, Device, has_later_marks)
     device.run_mutation("charge_invoice", id=1, amount=500)
     prepare_node(cluster)
     node = cluster.nodes.pop()

@@ -47,7 +47,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .await?;
         muster_postgres::deploy_with_decisions(&mut client, &catalog, &decisions).await?;
         // A backup from before the first node's start has no other mark that dates its rows.
-        if let Err(error) = client.batch_execute("SET lock_timeout = '1s'; SELECT muster.mark_clock()").await {
+        if let Err(error) =
+            client.batch_execute("SET lock_timeout = '1s'; SELECT muster.mark_clock()").await
+        {
             tracing::debug!(%error, "cannot mark the clock");
         }
         println!("deployed {}", describe_catalog(&catalog));

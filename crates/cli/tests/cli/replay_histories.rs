@@ -109,18 +109,36 @@ fn check_history(seed: u64, has_reinsertions: bool, reissues_keys: bool) -> usiz
     // The number of writes before each restore, and before its backup.
     let mut restores = Vec::new();
     for round in 0..3 {
-        for _ in 0..random.random_range(8..16) {
-            let index = random.random_range(0..4);
+        // A step is random, or a writer's index and its mutation of option 20.
+        let mut steps = vec![None; random.random_range(8..16i32) as usize];
+        match round {
+            0 if has_reinsertions => steps.push(Some((0, "put_option"))),
+            1 if has_reinsertions => {
+                _ = steps.splice(0..0, [Some((3, "put_option")), Some((3, "remove_option"))])
+            }
+            _ => {}
+        }
+        for step in steps {
+            let index = step.map_or_else(|| random.random_range(0..4), |(index, _)| index);
             if index < 3 && !std::mem::replace(&mut is_online[index], true) {
                 reconnect(&cluster, &mut devices[index]);
             }
-            let (name, arguments, sql, group) = choose_write(
-                &cluster,
-                &mut random,
-                writes.len().to_string(),
-                round > 0 && !has_reinsertions,
-                &mut deleted_ids,
-            );
+            let (name, arguments, sql, group) = match step {
+                Some((_, name)) => {
+                    let sql = match name {
+                        "put_option" => "INSERT INTO options VALUES (20, 'office')",
+                        _ => "DELETE FROM options WHERE id = 20",
+                    };
+                    (name, json!({"id": 20, "label": "lost"}), sql.into(), "option 20".into())
+                }
+                None => choose_write(
+                    &cluster,
+                    &mut random,
+                    writes.len().to_string(),
+                    round > 0 && !has_reinsertions,
+                    &mut deleted_ids,
+                ),
+            };
             let old = read_state(&cluster);
             let origin = match devices.get_mut(index) {
                 Some(device) => Some((index, write(&cluster, device, name, arguments))),
@@ -130,7 +148,7 @@ fn check_history(seed: u64, has_reinsertions: bool, reissues_keys: bool) -> usiz
             let names = old.keys().chain(new.keys()).filter(|&own| old.get(own) != new.get(own));
             let effect = names.map(|own| (own.clone(), new.get(own).cloned())).collect();
             writes.push(Write { origin, effect, group, is_lost: false });
-            if random.random_bool(0.05) {
+            if step.is_none() && random.random_bool(0.05) {
                 save_backup(&mut cluster);
                 dump = uses_dumps.then(|| dump_database(&cluster));
                 saved_count = writes.len();

@@ -1,0 +1,14 @@
+"""`crash_hides_undeclared_restore.py` with a backup that has the last clock mark, as one from the last second does.
+
+Control: no crash.
+"""
+
+import restart_hides_undeclared_restore
+from harness import run_reproducer
+
+
+def check(cluster, has_trigger):
+    restart_hides_undeclared_restore.check(cluster, has_trigger, "immediate", lambda cluster: None, has_later_marks=False)
+
+
+run_reproducer(check, known_failure="the other customer's invoice has a total of 500")
