@@ -1,16 +1,19 @@
 # Without event triggers, a rewrite mixes rows for a second
 
-Found by the review of the manual's caveats, by a model. It is not fixed.
+Found by the review of the manual's caveats, by a model.
 
-**How it shows.** After `ALTER ... TYPE int USING price * 100` and an insert, a `current` list has the prices 5 and 700 until
+**How it showed.** After `ALTER ... TYPE int USING price * 100` and an insert, a `current` list had the prices 5 and 700 until
 a node's next poll.
 
 **Cause.** The change stream has no event for DDL, and only a superuser can create the triggers that add one.
 
-**Options.** None was built. The decoder could compare a table's storage whenever PostgreSQL describes it again. That misses a
-join whose other table changes, and DDL whose commit is not visible yet. Holding every transaction until a poll after it
-is complete, but delays each update of such a database by up to a second.
+**Fix.** PostgreSQL describes an altered table again before its next row. The decoder then compares the table with its
+recorded state, and invalidates it if they differ.
 
-**Cost.** None: nothing changed.
+**Open.** That misses a join whose other table changes first, a migration whose own rows arrive before its commit is
+visible, and a stream that lags behind the poll. Holding every transaction until a later poll would cover those, but delay
+each update of such a database by up to a second. It was not built.
 
-**Test.** `rewrite_mixes_rows_without_triggers.py`, which is expected to fail.
+**Cost.** One more query for each description of a table, and possibly a second fetch after such DDL. Not measured.
+
+**Tests.** `rewrite_mixes_rows_without_triggers.py`. `join_mixes_rewritten_rows_without_triggers.py` is expected to fail.

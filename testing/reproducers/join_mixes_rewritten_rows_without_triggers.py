@@ -1,0 +1,16 @@
+"""Without the event triggers, a join shows a table from before its rewrite with a later row of another, until a node's next poll.
+
+Control: the triggers exist.
+"""
+
+from harness import run_reproducer
+from rewrite_support import check_rewrite
+
+QUERY = "SELECT p.id, p.price, q.price AS quote FROM parts p JOIN quotes q ON q.id = p.id WHERE owner_id = :auth_owner_id"
+
+
+def check(cluster, has_trigger):
+    check_rewrite(cluster, QUERY, "UPDATE quotes SET price = 700", has_trigger, is_failure_expected=has_trigger)
+
+
+run_reproducer(check, known_failure="prices in two units")
