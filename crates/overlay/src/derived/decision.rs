@@ -220,7 +220,19 @@ impl Decider<'_> {
     ) -> bool {
         let (log, parent) = (self.parent.log, self.parent.query);
         let is_rolled_back = log.list_rejections_after(self.rejected_id).into_iter().any(|id| {
-            parent.sources.len() > 1 || log.get_write_ids(root, id - 1).first() == Some(&id)
+            // A later write to the root may have computed a value from the rejected one.
+            let is_affected = |own: &MutationId| {
+                *own == id
+                    || self.parent.range.rebase.mutations.get(own).is_some_and(|later| {
+                        later.writes.iter_row(root).any(|write| {
+                            write
+                                .assignments
+                                .iter()
+                                .any(|(column, _)| !write.list_origins(*column).is_empty())
+                        })
+                    })
+            };
+            parent.sources.len() > 1 || log.get_write_ids(root, id - 1).iter().any(is_affected)
         });
         if is_rolled_back && !entry.was_member {
             return true;

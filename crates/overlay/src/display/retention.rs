@@ -284,7 +284,8 @@ has_every_root && list.get_row(key).is_some() && candidates.eq([key.clone()])
         outcome.after == Truth::NotTrue
             && outcome.is_recent
             && outcome.before != Truth::NotTrue
-            && (!query.is_hashed_table_written(rows.log, rows.range.watermark)
+// A set by whose values the root would be no member is outdated.
+&& Prover::without_assumptions(&snapshot.with_set_values_only()).test_root(key).after != Truth::NotTrue && (!query.is_hashed_table_written(rows.log, rows.range.watermark)
                 || holds_with_hashed_writes())
     }
 

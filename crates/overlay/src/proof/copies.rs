@@ -94,14 +94,12 @@ impl Prover<'_> {
         remaining_count.set(remaining_count.get().checked_sub(1)?);
         mutation.find_only_write(&row.id)?.evaluate_from_rows(column, |origin: RowId, column| {
             let mut earlier = mutation.iter_written_rows().take_while(|own| **own != row.id);
-            if origin != row.id
+            let is_written_first = origin != row.id
                 && mutation.writes.has_row(&origin)
-                && earlier.any(|own| *own == origin)
-            {
-                return UNKNOWN_DATUM.clone();
-            }
+                && earlier.any(|own| *own == origin);
+            let end_id = mutation.id + u64::from(is_written_first);
             let datum =
-                self.compute_datum(&self.visit_row(origin), column, mutation.id, remaining_count);
+                self.compute_datum(&self.visit_row(origin), column, end_id, remaining_count);
             datum.unwrap_or_else(|| UNKNOWN_DATUM.clone())
         })
     }

@@ -23,6 +23,8 @@ pub(crate) struct Snapshot<'a> {
     pub(super) uses_images: bool,
     /// The unwritten entries of large sets at other positions count as if they were at this one.
     assumes_sets: bool,
+    /// The judged query's entries supply values, but prove no join and no subquery.
+    ignores_entries: bool,
     cached_rows: RowCache<SnapshotRow>,
 }
 
@@ -47,7 +49,16 @@ impl<'a> Snapshot<'a> {
         let progress = memberships[0].progress;
         let range = rows.log.get_range(progress.watermark);
         let cached_rows = RowCache::new();
-        Self { rows, memberships, progress, range, uses_images, assumes_sets: false, cached_rows }
+        Self {
+            rows,
+            memberships,
+            progress,
+            range,
+            uses_images,
+            assumes_sets: false,
+            ignores_entries: false,
+            cached_rows,
+        }
     }
 
     /// This position, with the entries of the large sets. A set is confirmed apart from the lists, so
@@ -61,6 +72,11 @@ impl<'a> Snapshot<'a> {
         let range =
             self.rows.log.get_range(self.rows.log.get_last_id().max(self.progress.watermark));
         Self { range, ..Self::new(self.rows, self.memberships, false) }
+    }
+
+    /// As [`Self::with_sets`], but without the writes, and without the fact that a member matches.
+    pub fn with_set_values_only(&self) -> Self {
+        Self { assumes_sets: true, ignores_entries: true, ..self.without_writes() }
     }
 
     pub fn get_memberships(&self) -> &'a [&'a Members] {
@@ -96,7 +112,8 @@ impl<'a> Snapshot<'a> {
     }
 
     pub fn has_judged_query(&self) -> bool {
-        self.memberships.iter().any(|members| std::ptr::eq(*members, self.rows.members))
+        !self.ignores_entries
+            && self.memberships.iter().any(|members| std::ptr::eq(*members, self.rows.members))
     }
 
     /// The values that `columns` of `row` are proven to have in `phase`.
