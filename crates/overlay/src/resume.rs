@@ -37,7 +37,8 @@ impl Overlay {
             let changed_rows = display.prepare_write(members, &self.log, &next);
             self.log.visible_id = Some(next.id);
             display.record_changed_rows(members, &self.log, changed_rows);
-            if next.id <= shown.last_id {
+            // A crash can precede the first result of a write that is still undecided.
+            if next.id <= shown.last_id.min(shown.decided_id) {
                 display.assume_estimates_shown(shown.decided_id);
             }
         }

@@ -235,6 +235,10 @@ impl RowState {
         self.cells.get(column).is_some_and(|cell| cell.has_default)
     }
 
+    pub fn is_deleted(&self) -> bool {
+        self.replacement_id > 0 && self.presence_after == Presence::Absent
+    }
+
     pub fn is_borrowed(&self, column: usize) -> bool {
         self.cells.get(column).is_some_and(|cell| cell.is_borrowed)
     }

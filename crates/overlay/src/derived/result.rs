@@ -101,7 +101,9 @@ impl DerivedResult {
     ) -> Option<Arc<QueryResult>> {
         let members = overlay.get_members(parent_id)?;
         let (progress, parent_query) = (members.progress, members.query.clone());
+        let rewritten_keys = self.list_rewritten_keys(&overlay.log);
         if let Some(last) = &mut self.last
+            && rewritten_keys.is_empty()
             && Arc::ptr_eq(&last.parent, &parent)
             && (last.evidence_version == overlay.evidence_version
                 || self.written_keys.is_empty() && self.window.is_none())
@@ -119,8 +121,13 @@ impl DerivedResult {
         let (overlay, log) = (&*overlay, &overlay.log);
         let memberships = overlay.list_memberships();
         let parent_rows = QueryRows::new(overlay.get_members(parent_id)?, log, &memberships);
-        for (key, parent_row) in self.list_changed_rows(overlay, parent_id, &parent, has_newer_data)
-        {
+        let mut changed_rows = self.list_changed_rows(overlay, parent_id, &parent, has_newer_data);
+        for key in rewritten_keys {
+            changed_rows
+                .entry(key)
+                .or_insert_with_key(|key| Some(self.entries[key].parent_row.clone()));
+        }
+        for (key, parent_row) in changed_rows {
             let decider = Decider {
                 overlay,
                 query: &self.query,
@@ -166,6 +173,17 @@ impl DerivedResult {
     fn is_shown(&self, key: &Key) -> bool {
         let row = self.entries[key].row.as_ref().zip(self.last.as_ref());
         row.is_some_and(|(row, last)| last.result.rows.find_row(row.get_sort_key()).is_some())
+    }
+
+    /// The retained rows with a write since the last result. It can take one out without changing its values.
+    fn list_rewritten_keys(&self, log: &Log) -> Vec<Key> {
+        let Some(last) = self.last.as_ref().filter(|own| own.shown_id < log.get_last_id()) else {
+            return Vec::new();
+        };
+        let is_written = |key: &&Key| {
+            self.entries[*key].root.iter().any(|root| get_last_write_id(log, root) > last.shown_id)
+        };
+        self.retained_keys.iter().filter(is_written).cloned().collect()
     }
 
     /// The keys to decide again, each with its row of `parent` if it has one.

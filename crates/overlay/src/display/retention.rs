@@ -62,8 +62,7 @@ impl<'a> Decider<'a> {
             return None;
         }
         // A rejection or a checkpoint can give an earlier deletion this target.
-        let state = self.rows.get_state(&root);
-        if state.replacement_id > 0 && state.presence_after == Presence::Absent {
+        if self.rows.get_state(&root).is_deleted() {
             return None;
         }
         let earlier = previous.entry.and_then(PendingEntry::get_retention);

@@ -393,6 +393,8 @@ impl Decider<'_> {
             let own = &sources[column.source];
             (own.is_shown_valid() || own.is_confirmed && !own.is_replaced && !is_changed(column))
                 && !self.is_recently_written(own, query.get_column_number(column), previous)
+                && !(query.sources[column.source].kind == Some(LinkKind::LeftJoin)
+                    && own.row.iter().any(|row| self.rows.get_state(row).is_deleted()))
         };
         let Reads { columns, subqueries } = &query.field_reads[field];
         let has_copy = columns.iter().any(|own| sources[own.source].is_shown_valid());

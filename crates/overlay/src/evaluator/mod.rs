@@ -373,7 +373,11 @@ impl<'a> Evaluator<'a> {
                     (source > 0).then(|| query.sources[source].parent)
                 });
                 let is_affected = |source: usize, number| {
-                    let is_written = |state: &Rc<RowState>| state.get_write_id(number) > 0;
+                    let is_written = |state: &Rc<RowState>| {
+                        state.get_write_id(number) > 0
+                            || state.is_deleted()
+                                && query.sources[source].kind == Some(LinkKind::LeftJoin)
+                    };
                     evaluator.bindings[source].after.iter().any(is_written)
                         || rows.iter().filter(|own| own.0 == source).any(|(_, row)| {
                             rollbacks.changes_value(row, number)

@@ -11,7 +11,7 @@ use super::Prover;
 use super::snapshot::SnapshotRow;
 use crate::MutationId;
 use crate::row_state::Phase;
-use crate::tables::{ANY_ORDINAL, Datum, Key, Presence, RowId, UNKNOWN_DATUM, is_unknown};
+use crate::tables::{ANY_ORDINAL, Datum, Key, RowId, UNKNOWN_DATUM, is_unknown};
 
 /// The proof of one value evaluates at most this many assignments.
 const ASSIGNMENT_COUNT_MAX: usize = 8;
@@ -82,9 +82,7 @@ impl Prover<'_> {
         remaining_count: &Cell<usize>,
     ) -> Option<Datum> {
         let (log, range) = (self.snapshot.rows.log, &self.snapshot.range);
-        if row.state.presence_after == Presence::Absent
-            && (1..end_id).contains(&row.state.replacement_id)
-        {
+        if row.state.is_deleted() && row.state.replacement_id < end_id {
             return None;
         }
         let last_id = row.state.get_write_id(column).min(end_id - 1);
