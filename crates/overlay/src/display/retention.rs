@@ -182,10 +182,17 @@ impl<'a> Decider<'a> {
                 may_gain
             })
         };
+        // A newer image can have replaced the link by which a write admitted the root.
+        let was_admitted = !retention.was_member
+            && previous.entry.is_some_and(|own| own.get_retention().is_some())
+            && rows.query.sources[1..]
+                .iter()
+                .any(|own| rows.log.is_table_written(own.table.id, watermark));
         let reason = if is_disproved {
             None
         } else if is_written_after(watermark)
-            || newer_truth == Truth::True && (entry.depends_on_evidence || may_gain_later())
+            || newer_truth == Truth::True
+                && (entry.depends_on_evidence || was_admitted || may_gain_later())
             || may_match
                 && (entry.member.is_some()
                     || outcome.may_gain
