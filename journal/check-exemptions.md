@@ -15,6 +15,8 @@ A check may accept only what follows from the promises, and not what follows fro
 | The overlay's judge | In Wicklow, a row that stays for an unlinked write without a twin. Anywhere, a row whose only insert is rejected | `bugs/unrelated-write-kept-a-ghost.md` |
 | | An inexact result with hashed keys that awaits confirmation, if its membership is exhaustive | Seed 37141500. Without that condition, 3 of 110,000 histories failed on rows beyond the window |
 | The simulation's judge | A twin that changes a large set. Without a `LIMIT`, a flicker of a row that an older state of the database lacks | Seeds 53007845, 53010468 and 53011950 of 25,750 |
+| Both judges | The four kinds of twin that were added after e051899 (`overlay-conflicts.md`) | Their four scripts, which are now expected to fail |
+| The simulation's `check_loss` | `lost` for a rejected write that no epoch has accepted. One that was accepted, erased and then rejected in a replay is `lost`, as `docs/restores.md` promises | Nothing |
 
 ## Those that remain
 

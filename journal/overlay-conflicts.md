@@ -54,8 +54,9 @@ data in both. History 1 is the common one, so the row leaves.
 The count agrees with the list only if it admits a row that its own membership disproves. So the two differ, and the list awaits confirmation.
 
 Both judges recognize the outdated partner by exactly that twin: the real database with the set's values, which must give the same memberships at the list's position and exclude the row. If another
-member shows the partner's new value, there is no such twin, and the row stays. The overlay's judge also accepts a twin that differs in a link which no membership has shown, or which changed
-after a lagging list's position, and one that owes the row to any write that was rejected while the row was shown.
+member shows the partner's new value, there is no such twin, and the row stays. The overlay's judge also finds a twin that differs in a link which no membership has shown, or which changed
+after a lagging list's position, and one that owes the row to any write that was rejected while the row was shown. Reviewers called these four kinds new exemptions, so
+they no longer excuse a history. It fails with the rule `Conflict`, and their `twin_*` scripts are expected to fail.
 
 `conflicts.rs` in `crates/overlay/tests/display` has tests that are expected to fail. That of the
 erased image is in `crates/device/tests/device/erased_images.rs`. A checkpoint now waits 1 s for verdicts, and a window grows unless its query forbids that, so the first four cases need a later verdict or such a window.

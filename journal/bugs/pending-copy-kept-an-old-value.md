@@ -13,4 +13,8 @@
 **Second fix.** A value from a table that the query does not read, such as a part's price, or one that an expression computes, still kept what the device saw at the write.
 A result now records the tables of such origins, and treats their memberships as its evidence. A large set counts if it is newer than the image and not newer than the query.
 
-**Tests.** `pending_copy_follows_a_change_of_its_origin` and `pending_copy_follows_a_table_that_its_list_does_not_read`.
+The independent test of the clients found two more cases. A copy did not follow an origin that an earlier statement of its mutation had written, and the proof now replays
+that statement. A derived list kept a copy of a rejected value, because it counted only the rejected writes to the row itself.
+
+**Tests.** `copy_after_own_update_stays_outdated.py`, `derived_list_keeps_copy_of_rejected_value.py`,
+`pending_copy_follows_a_change_of_its_origin` and `pending_copy_follows_a_table_that_its_list_does_not_read`.

@@ -59,19 +59,30 @@ rejected. The simulation and the fleet's checker found those. So a rule that kee
 
 **Cost.** `cargo bench -p muster-overlay` showed no difference above its noise, in two alternating runs at a load average of 90, before the later corrections. It does not measure the first checkpoint after a write to a linked table.
 
-**The rest is open.** Of the recorded overlay seeds, two fail. In 31245543, only `has_more_rows` and another list together imply that the row matches. In 31590471, two other lists do. A device could deduce
-that, so neither is a conflict, but it would need the judge's solver. These new seeds fail too:
+On that code, 8 of 565,248 overlay histories from 52,000,000 failed, and 1 of 35,000 simulated ones from 70,000,000.
 
-| Rule | Seeds |
-|---|---|
-| `Flicker` | 43070963, 44142119, 48142582, 51100283 |
-| `Restart` | 45001719, 48184371, 50063854, 50113242, 52049538, 52121588 |
-| `Prediction` | 48040400, 52112444 |
-| `Soundness`, `StaleGhost` | 52123888, 52267275. Both are in a reopened list |
-| Not traced | 52303562 (`Flicker`), 52483443 (`RollbackGhost`), 52502493 (`Prediction`) |
-| Simulation, not traced | 66010424 (`NoFlicker`), 69001715 (`NoGhost`), 70014202 (`Rollback`) |
+## A third attempt
 
-Seeds 52049538 and 52112444 pass without these rules. In the first, a reopened list keeps a stored refusal that a restart drops. In the second, a pending insert stays for its written witness.
-On the last code, 8 of 565,248 overlay histories from 52,000,000 failed, and 1 of 35,000 simulated ones from 70,000,000. The machine had no time for more.
+Each overlay cause has a script, and each simulation seed is in `promises_hold_in_rare_histories`.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 31245543 | `has_more_rows` was no evidence | The only candidate beyond the window stays |
+| 48184371 | A prediction counted in a row that failed anyway | It does not |
+| 50063854, 50113242, 52121588 | A set's newly loaded entry linked a hashed partner | It decides such queries again |
+| 48040400 | The unhashed query did not know the end of the window | It does |
+| 45001719, 52049538, 52123888, 52267275, simulation 83035485 | A reopened query took a row for shown, or for refused, that was not | It assumes no row that the store would have or the limit may have cut, nor that of an undecided last write, and decides every root again |
+| Simulation 84002420 | Deleting the last retained row also deleted the write that they reflected | An empty record stays |
+| 52112444, 52502493, 52483443 | A row stayed although a new write was proven to take it out | That proof removes it |
+| 52303562, simulation 83039345 | A row left although a later position proved it | It stays |
+| 80003413 | A rejected insert counted as the cause of an accepted row | No such row refers to it |
+| 81055212, simulation 66010424 | A large set removed a member despite a hashed witness, or by values under which it was no member | It removes neither |
+| 82006585, 82108935, simulation 83028616 and 83031230 | A write did not reach a row that a restart then changed | It reaches it |
+| 83045481, simulation 70014202 and 83027772 | Values of a deleted row were used | They are unknown |
+| 84124183, simulation 83016480 | A link was assumed that an accepted write had changed or copied | It is unknown |
+
+**Cost.** A reopened query with later writes is evaluated once more. The backlog tests took the same CPU time before and after the first half of these fixes. No benchmark was run.
+
+**Open.** In 31590471 and 44142119, several memberships together imply that the row matches. A device could deduce that, so neither is a conflict, but it would need the judge's solver.
 
 The scripts at the end of `crates/overlay/tests/display/scripts.rs` are expected to fail.

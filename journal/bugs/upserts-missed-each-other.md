@@ -20,3 +20,5 @@ for `lower()` or a similar function can now select the row of a later statement.
 
 **Open.** 1 of 100,000 histories still fails, seed 83,966. Late images are only in memory, so a restart forgets one whose cause has left the log.
 If another writer deletes the conflicting row, the shown update stays until its verdict, as P3 requires. The histories leave that out.
+
+**Tests.** Those histories, and `statement_misses_rows_restored_by_rejection.py`, from the independent test of the clients.

@@ -25,7 +25,8 @@ impl ConfirmedStore {
         Ok(row.optional()?.unwrap_or_default())
     }
 
-    /// It is a part of the open transaction, if there is one. Empty `rows` delete the stored ones.
+    /// It is a part of the open transaction, if there is one. Empty `rows` keep their `shown_id`, or a restart
+    /// would replay the result before that write without the rows that it had.
     pub fn save_retained_rows(
         &self,
         key: &str,
@@ -34,7 +35,10 @@ impl ConfirmedStore {
         shown_id: MutationId,
     ) -> Result<(), Error> {
         match rows {
-            [] => self.connection.execute("DELETE FROM retained_rows WHERE key = ?", [key])?,
+            [] => self.connection.execute(
+                "UPDATE retained_rows SET query_id = ?, rows = x'', shown_id = ? WHERE key = ?",
+                (id, shown_id, key),
+            )?,
             _ => self.connection.execute(
                 "REPLACE INTO retained_rows VALUES (?, ?, ?, ?)",
                 (key, id, rows, shown_id),

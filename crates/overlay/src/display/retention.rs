@@ -20,7 +20,7 @@ use crate::proof::{
 };
 use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
-use crate::tables::{Key, Presence, RowId};
+use crate::tables::{Key, Presence, RowId, is_unknown};
 
 /// Why a shown row stays.
 #[derive(Clone, Copy, PartialEq)]
@@ -100,7 +100,24 @@ impl<'a> Decider<'a> {
         // The server has inserted the row with the links that their origin had by then.
         let is_inserted =
             previous.entry.is_some_and(|own| own.has_copied_link) && !entry.has_copied_link;
-        let unlinked_entry = (is_inserted || has_rejected_link && !was_member)
+        // An accepted write has changed the link before the rejected one did, so neither entry has it.
+        let is_outdated = |entry: &Arc<Row>| {
+            let former = EntryPath::new(query, entry.get_fields()).get_image(0, 0);
+            let image = rollbacks
+                .mutations
+                .iter()
+                .find(|own| own.writes.has_row(&root))
+                .and_then(|own| own.images.get(&root));
+            image.is_some_and(|image| {
+                query.iter_link_columns(0).any(|column| {
+                    let values = [image, &former].map(|own| own.get_value(column));
+                    values[0] != values[1] && !values.into_iter().any(is_unknown)
+                })
+            })
+        };
+        let unlinked_entry = (is_inserted
+            || has_rejected_link && former_entry.is_some_and(is_outdated)
+            || has_rejected_link && !was_member)
             .then(|| Arc::new(self.remove_values(key, shown, &list_linked_fields(query))));
         former_entries
             .into_iter()

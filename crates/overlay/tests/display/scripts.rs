@@ -102,6 +102,7 @@ test_scripts! {
     row_stays_when_a_write_restores_its_moved_witness,
     row_stays_when_another_list_shows_it_just_beyond_the_window,
     row_stays_when_its_move_is_rejected_and_its_old_partner_is_written,
+    row_stays_when_the_second_of_its_two_moves_is_rejected,
     row_that_a_sibling_proves_is_decided_again_when_it_leaves,
     row_that_moves_into_the_limit_has_its_position_proven_again,
     row_that_moves_into_the_window_has_the_values_of_a_hashed_partner,

@@ -23,7 +23,7 @@ fn promises_hold_in_rare_histories() {
     for seed in [
         18_049_910, 53_007_845, 53_010_468, 53_011_950, 60_000_087, 62_000_086, 64_000_134,
         64_000_676, 66_010_424, 69_001_715, 70_014_202, 83_016_480, 83_027_772, 83_028_616,
-        83_031_230, 83_035_485, 83_039_345,
+        83_031_230, 83_035_485, 83_039_345, 84_002_420,
     ] {
         let violations = run_history(seed, Options::default()).violations;
         assert!(violations.is_empty(), "seed {seed}: {violations:?}");
