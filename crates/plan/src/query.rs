@@ -94,6 +94,13 @@ pub struct Source {
     pub non_null_columns: Vec<usize>,
 }
 
+impl Source {
+    /// Whether it reads `muster.clock`, of which its filter selects exactly one row.
+    pub fn is_clock(&self) -> bool {
+        (&*self.table.name.schema, &*self.table.name.name) == ("muster", "clock")
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Link {
     pub parent: usize,
@@ -170,11 +177,8 @@ impl QueryPlan {
 
     /// Whether it lists the rows of one table, and reads no other than `muster.clock`.
     pub fn is_clock_list(&self) -> bool {
-        let is_clock = |source: &Source| {
-            (&*source.table.name.schema, &*source.table.name.name) == ("muster", "clock")
-        };
         self.sources.len() > 1
-            && self.sources[1..].iter().all(is_clock)
+            && self.sources[1..].iter().all(Source::is_clock)
             && self.limit.is_none()
             && matches!(self.output, Output::Rows { .. })
     }

@@ -274,8 +274,11 @@ impl<'a> Prover<'a> {
         }
 
         // The rows that were not tested.
-        let has_every_row =
-            is_null || is_link_known && (key_values.is_some() || self.has_every_row(source, &link));
+        let has_clock_row = self.query.plan.sources[source].is_clock()
+            && parent_path.iter().any(|path| path.iter_children(source).next().is_some());
+        let has_every_row = is_null
+            || has_clock_row
+            || is_link_known && (key_values.is_some() || self.has_every_row(source, &link));
         let is_changed =
             link.is_changed || has_unlinked_changes || self.test_inputs(&compiled.outer_reads).0;
         let after = if has_every_row { Truth::NotTrue } else { Truth::Unknown };
