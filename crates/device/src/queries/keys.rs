@@ -5,8 +5,8 @@
 use muster_plan::{Parameter, encode_row, parse_arguments};
 
 use super::Queries;
-use crate::JsonObject;
-use crate::query::create_query_key;
+use crate::query::{Query, create_query_key};
+use crate::{Error, JsonObject};
 
 impl Queries {
     /// The key of the query `name` of the current catalog.
@@ -14,11 +14,29 @@ impl Queries {
         if let Some(id) = self.ids_by_alias.get(&create_query_key(name, arguments)) {
             return self.by_id[id].key.clone();
         }
-        let parameters = self.catalog.as_ref().and_then(|catalog| {
-            let composed = catalog.find_composed_query(name).map(|own| &own.parameters[..]);
-            composed.or_else(|| Some(&catalog.find_query(name)?.parameters))
-        });
-        self.find_equal_key(name, parameters.unwrap_or_default(), arguments)
+        self.find_equal_key(name, self.find_parameters(name).unwrap_or_default(), arguments)
+    }
+
+    fn find_parameters(&self, name: &str) -> Option<&[Parameter]> {
+        let catalog = self.catalog.as_ref()?;
+        let composed = catalog.find_composed_query(name).map(|own| &own.parameters[..]);
+        composed.or_else(|| Some(&catalog.find_query(name)?.parameters))
+    }
+
+    /// Fails if a new catalog tells apart the forms that share `query`, as `text` does `"007"` and `"7"`.
+    pub(super) fn check_equal_forms(&self, query: &Query) -> Result<(), Error> {
+        let parameters = self.find_parameters(&query.name).unwrap_or_default();
+        let Some(values) = encode_arguments(parameters, &query.arguments) else { return Ok(()) };
+        let (id, own_key) =
+            (self.ids_by_key.get(&query.key), create_query_key(&query.name, &query.arguments));
+        let aliases = self.ids_by_alias.iter().filter(|own| Some(own.1) == id).map(|own| own.0);
+        let mut keys = aliases.chain([&query.key]).filter(|key| **key != own_key);
+        if keys.all(|key| encode_key_arguments(parameters, key).as_ref() == Some(&values)) {
+            return Ok(());
+        }
+        let reason =
+            "a parameter has changed its type; end the query's subscriptions, and subscribe again";
+        Err(Error::from_arguments(&query.name, reason))
     }
 
     /// The key of an open query, or else of the newest stored one, whose arguments have the same
@@ -30,8 +48,7 @@ impl Queries {
         arguments: &JsonObject,
     ) -> String {
         let key = create_query_key(name, arguments);
-        let encode_values = |own: &_| Some(encode_row(&parse_arguments(parameters, own).ok()?));
-        let values = encode_values(arguments);
+        let values = encode_arguments(parameters, arguments);
         if arguments.is_empty() || values.is_none() || self.ids_by_key.contains_key(&key) {
             return key;
         }
@@ -41,12 +58,18 @@ impl Queries {
         let stored_keys = self.store.list_keys(&prefix).unwrap_or_default();
         let candidates = open_keys.filter(|own| own.starts_with(&prefix)).chain(&stored_keys);
         let is_equal = |candidate: &&str| {
-            *candidate == key
-                || serde_json::from_str::<(String, JsonObject)>(candidate)
-                    .is_ok_and(|(_, own)| encode_values(&own) == values)
+            *candidate == key || encode_key_arguments(parameters, candidate) == values
         };
         // The key of a replaced parent ends with the id of its plan.
         let mut candidates = candidates.map(|own| own.trim_end_matches(|last| last != ']'));
         candidates.find(is_equal).unwrap_or(&key).to_owned()
     }
+}
+
+fn encode_arguments(parameters: &[Parameter], arguments: &JsonObject) -> Option<Vec<u8>> {
+    Some(encode_row(&parse_arguments(parameters, arguments).ok()?))
+}
+
+fn encode_key_arguments(parameters: &[Parameter], key: &str) -> Option<Vec<u8>> {
+    encode_arguments(parameters, &serde_json::from_str::<(String, JsonObject)>(key).ok()?.1)
 }

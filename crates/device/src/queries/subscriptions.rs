@@ -166,6 +166,7 @@ impl Queries {
     /// Returns `None` while the catalog or the first token is missing.
     fn create_binding(&self, query: &Query) -> Result<Option<Binding>, Error> {
         let Some(catalog) = &self.catalog else { return Ok(None) };
+        self.check_equal_forms(query)?;
         match catalog.find_query(&query.name) {
             None if self.is_catalog_overdue || catalog.has_query(&query.name) => Ok(None),
             None => Err(Error::UnknownQuery(query.name.to_string())),
