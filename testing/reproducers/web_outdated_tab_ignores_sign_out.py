@@ -20,6 +20,9 @@ def check(cluster, has_trigger):
     result = background_tab.get_result("next_tickets")
     require_promise(result["status"] == "hidden" and not result["rows"],
                     f"after the sign-out, the other tab's list is {result['status']} with {len(result['rows'])} rows: {result.get('error')}")
+    background_tab.subscribe("all_tickets")
+    status = background_tab.get_result("all_tickets")["status"]
+    require_promise(status == "hidden", f"a query that is subscribed after the sign-out is {status}")
 
 
 run_reproducer(check)

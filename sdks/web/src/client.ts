@@ -446,9 +446,9 @@ export class Client {
       if (result) this.setResult(query, replaceRows(query.result.rows, result));
       if (!error) return;
       // The token lacks a claim that it had when the rows were confirmed.
-      if (error.code === 'invalid_arguments' && query.result.rows.length > 0) {
+      const lacksClaim = error.code === 'invalid_arguments' && /\bclaim "/.test(error.message);
+      if ((lacksClaim && query.result.rows.length > 0) || this.isHidden)
         this.setResult(query, HIDDEN_RESULT);
-      }
       this.failQuery(query, error);
       if (this.lifetime.signal.aborted) return;
       if (this.queries.get(JSON.stringify(query.target)) !== query) return;
