@@ -16,6 +16,10 @@ declaration records the newest rows of the backup, so a later edit no longer put
 | Every sequence, by the whole step | `lpad` truncates a longer number, `smallint` overflows, and a reserved or another shard's range would be entered. |
 | `ALTER SEQUENCE`, which is transactional | It waits for every open transaction that has used the sequence. |
 
+An independent review, by a model, found that my first version broke inserts: it advanced sequences whose names a function computes, and went past
+the partitions or the `CHECK` of a subpartition, a referencing table or an owning column. Those sequences now stay as they are
+(`declaration_advances_sequence_of_padded_number.py` and `declaration_advances_key_beyond_partitions.py`).
+
 **Open, with a proof.** A key that is issued before the declaration. Take two histories with one backup, in which the office inserts
 order 8 after the restore and a device then writes the number 8. In the first, the lost history had an order 8, which the device's
 draft or column means. In the second it had none, and the device means the new row, or a quantity. If no query showed the lost row,

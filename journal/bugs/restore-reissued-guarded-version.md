@@ -8,6 +8,15 @@
 did so on top of such a version. Making the write depend on its device's `lost` writes, as one test suggested, would miss a version that
 plain SQL had produced.
 
+An independent review, by a model, found four faults in my first version.
+
+| Fault | Fix | Test |
+|---|---|---|
+| It used the replays' record of the backup's values, so a replay overwrote a pending write that had assigned such a value. | Versions have their own table. | `replay_overwrites_later_pending_write.py` |
+| One doubtful row put the write's other rows in doubt. | Each row has its own record. | `edit_of_own_pending_version_is_superseded.py` |
+| After a crash with empty nodes, any other edit of the row caused a rejection. | Versions need evidence of a restore. | `crash_rejects_edit_with_unchanged_version.py` |
+| It missed a parent's version, and `<=`. | Both are checked. | `parent_version_guard_matches_reissued_version.py` |
+
 **Cost.** Each write that was pending at a restore takes a subtransaction and a row of `muster.backlog_transactions`. It is also rejected if
 another writer has changed its row without changing the version, or if its row has since moved to another shard. This was not timed.
 

@@ -8,51 +8,76 @@ CREATE OR REPLACE FUNCTION muster.get_integer_limit(key pg_attribute) RETURNS nu
     FROM jsonb_to_record(muster.describe_type(key.atttypid, key.atttypmod)) AS own (id bigint, modifier integer)
 $$;
 
+-- Whether a constraint, a partition or a computed column may have no room for a higher value of `key`, in its table,
+-- its partitions or the tables that reference it.
+CREATE OR REPLACE FUNCTION muster.is_bounded_key(key pg_attribute) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (
+        WITH RECURSIVE holders (table_id, name) AS (
+            SELECT key.attrelid, key.attname
+            UNION SELECT other.* FROM holders, LATERAL (
+                SELECT inhrelid, name FROM pg_inherits WHERE inhparent = table_id
+                UNION ALL SELECT conrelid, other.attname FROM pg_constraint
+                JOIN pg_attribute AS own ON (own.attrelid, own.attname) = (confrelid, name)
+                JOIN pg_attribute AS other ON (other.attrelid, other.attnum) = (conrelid, conkey[array_position(confkey, own.attnum)])
+                WHERE confrelid = table_id) AS other)
+        SELECT FROM holders JOIN pg_attribute AS own ON (attrelid, attname) = (table_id, name) WHERE EXISTS (
+            SELECT FROM pg_constraint WHERE conrelid = table_id AND contype = 'c' AND own.attnum = ANY (conkey)
+            AND (name = key.attname OR cardinality(conkey) = 1)
+            UNION ALL SELECT FROM pg_constraint WHERE conrelid = 0 AND contypid = own.atttypid AND contype = 'c'
+            UNION ALL SELECT FROM pg_partitioned_table WHERE partrelid = table_id AND partstrat <> 'h' AND (own.attnum = ANY (partattrs)
+                OR partexprs::text ~ format(':varattno %s ', own.attnum)))
+    ) OR EXISTS (
+        SELECT FROM pg_attribute AS other JOIN pg_type AS t ON t.oid = atttypid
+        WHERE attrelid = key.attrelid AND attnum > 0 AND typcategory IN ('N', 'S') AND muster.find_base_column(other) = key.attname);
+END $$;
+
 -- The sequences whose values are keys: those of a unique integer column, and those that nothing in the database
 -- uses, from which another program takes its keys. A computed key, as from `lpad`, may have no room for a higher value.
 CREATE OR REPLACE FUNCTION muster.list_key_sequences()
 RETURNS TABLE (sequence_id oid, table_ids oid[], column_names name[], value_limits bigint[])
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-    WITH uses (sequence_id, table_id, column_number, is_direct) AS (
+    -- Code that computes a sequence's name may use any.
+    WITH named (ids) AS MATERIALIZED (
+        SELECT CASE WHEN bool_or(code ~* '\mnextval\s*\((?![\s(]*''[^'']*''(\s*::\w+|\))*\s*\))') THEN ARRAY(SELECT seqrelid FROM pg_sequence)
+               ELSE muster.list_named_relations(string_agg(code, E'\n'), '{S}') END FROM (
+            SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace
+            UNION SELECT typdefault FROM pg_type
+            UNION SELECT code FROM pg_attrdef, pg_get_expr(adbin, adrelid) AS code WHERE code !~ '^nextval\(''([^'']|'''')+''::regclass\)$'
+            UNION SELECT own ->> 'sql' FROM muster.mutations, jsonb_array_elements(statements) AS own
+        ) AS sources (code) WHERE code ~* '\mnextval\M'),
+    uses (sequence_id, table_id, column_number, is_direct) AS (
         SELECT objid, refobjid, refobjsubid, true FROM pg_depend
         WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype = 'i' AND refobjsubid > 0
         UNION ALL
+        SELECT objid, refobjid, refobjsubid, true FROM pg_depend JOIN pg_sequence ON seqrelid = objid
+        WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype = 'a' AND objid <> ALL ((TABLE named)::oid[])
+        UNION
         SELECT refobjid, adrelid, adnum, pg_get_expr(adbin, 0) ~ '^nextval\(''([^'']|'''')+''::regclass\)$'
         FROM pg_attrdef AS own JOIN pg_depend ON (classid, objid) = ('pg_attrdef'::regclass, own.oid)
         JOIN pg_sequence ON (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)),
     columns AS MATERIALIZED (
         SELECT uses.*, attname, muster.get_integer_limit(own) AS value_limit,
                EXISTS (SELECT FROM pg_index WHERE indrelid = table_id AND indisunique AND attnum = ANY (indkey)) AS is_key,
-               -- A constraint, a partition or a value that is computed from it may have no room for a higher key.
-               EXISTS (SELECT FROM pg_constraint WHERE conrelid = table_id AND contype = 'c' AND own.attnum = ANY (conkey)
-                       UNION ALL SELECT FROM pg_constraint WHERE conrelid = 0 AND contypid = own.atttypid AND contype = 'c'
-                       UNION ALL SELECT FROM pg_partitioned_table WHERE partrelid = table_id AND partstrat <> 'h' AND own.attnum = ANY (partattrs)
-                       UNION ALL SELECT FROM pg_attribute AS other JOIN pg_type AS t ON t.oid = atttypid
-                       WHERE attrelid = table_id AND attnum > 0 AND typcategory IN ('N', 'S') AND muster.find_base_column(other) = own.attname
-               ) AS is_bounded,
+               muster.is_bounded_key(own) AS is_bounded,
                (SELECT min(muster.get_integer_limit(other)) FROM pg_constraint JOIN pg_attribute AS other
                 ON (other.attrelid, other.attnum) = (conrelid, conkey[array_position(confkey, own.attnum)])
                 WHERE confrelid = table_id) AS reference_limit
         FROM uses JOIN pg_attribute AS own ON (attrelid, attnum) = (table_id, column_number)),
-    named (ids) AS MATERIALIZED (
-        SELECT muster.list_named_relations(string_agg(code, E'\n'), '{S}') FROM (
-            SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace
-            UNION SELECT typdefault FROM pg_type
-            UNION SELECT own ->> 'sql' FROM muster.mutations, jsonb_array_elements(statements) AS own
-        ) AS sources (code) WHERE code ~* '\mnextval\M'),
     -- Any primary key without a default may be the one that a program fills.
-    unfilled (value_limits) AS MATERIALIZED (
-        SELECT array_agg(DISTINCT muster.get_integer_limit(own))
+    unfilled (value_limits, is_bounded) AS MATERIALIZED (
+        SELECT array_agg(DISTINCT muster.get_integer_limit(own)), bool_or(muster.is_bounded_key(own))
         FROM pg_constraint JOIN pg_attribute AS own ON attrelid = conrelid AND conkey = ARRAY[attnum]
-        WHERE contype = 'p' AND conrelid >= 16384 AND NOT atthasdef AND attidentity = '')
+        WHERE contype = 'p' AND conrelid >= 16384 AND NOT atthasdef AND attidentity = ''
+          AND connamespace <> 'muster'::regnamespace AND muster.get_integer_limit(own) IS NOT NULL)
     SELECT seqrelid, coalesce(array_agg(table_id) FILTER (WHERE is_key), '{}'), coalesce(array_agg(attname) FILTER (WHERE is_key), '{}'),
-           ARRAY(SELECT least(own, 9223372036854775807)::bigint FROM unnest(CASE count(table_id) WHEN 0 THEN (TABLE unfilled)
+           ARRAY(SELECT least(own, 9223372036854775807)::bigint FROM unnest(CASE count(table_id) WHEN 0 THEN (SELECT value_limits FROM unfilled)
                  ELSE array_agg(value_limit) || array_agg(reference_limit) END) AS own)
     FROM pg_sequence JOIN pg_class AS c ON c.oid = seqrelid LEFT JOIN columns ON sequence_id = seqrelid
     WHERE NOT seqcycle AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace
       AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'e'))
     GROUP BY seqrelid
-    HAVING CASE count(table_id) WHEN 0 THEN seqrelid <> ALL ((TABLE named)::oid[])
+    HAVING CASE count(table_id) WHEN 0 THEN seqrelid <> ALL ((TABLE named)::oid[]) AND (SELECT is_bounded FROM unfilled) IS NOT TRUE
            ELSE bool_or(is_key) AND bool_and(is_direct AND NOT is_bounded AND value_limit IS NOT NULL) END
     ORDER BY 1
 $$;

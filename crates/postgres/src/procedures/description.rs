@@ -94,6 +94,10 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     let operands =
         equalities.flat_map(|own| &own.operands).filter(|own| own.relations.contains(&0));
     description["equated"] = operands.map(|own| &*own.name).collect();
+    let operands = outline.comparisons.iter().flat_map(|own| &own.operands);
+    description["compared"] =
+        operands.filter(|own| own.relations.contains(&0)).map(|own| &*own.name).collect();
+    description["guarded_relations"] = describe_guarded_relations(statement, &outline);
     description["returned_key"] = json!(list_returned_columns(plan, statement));
     description["inputs"] = describe_inputs(plan, statement, &outline);
     description["names"] = describe_names(plan, statement, &outline);
@@ -102,6 +106,32 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         description[key] = texts[key].take();
     }
     description
+}
+
+/// What `known_versions.sql` needs to find the rows of the relations other than the target.
+fn describe_guarded_relations(statement: &Statement, outline: &StatementOutline) -> Json {
+    let describe_relation = |index: usize| {
+        let relation = &outline.relations[index];
+        let equalities = relation.equalities.iter().map(|(name, index)| (&**name, index + 1));
+        json!({"table": relation.table_sql, "exact_equalities": Json::from_iter(equalities)})
+    };
+    let first_index = usize::from(statement.action != Action::Call);
+    let indexes = (first_index..outline.relations.len())
+        .filter(|&own| !outline.relations[own].equalities.is_empty());
+    Json::from_iter(indexes.map(|index| {
+        let mut description = describe_relation(index);
+        let names =
+            Json::from_iter(outline.relations[index].equalities.iter().map(|(own, _)| &**own));
+        (description["equated"], description["compared"]) = (names.clone(), names);
+        description["joins"] = Json::from_iter(outline.relations[index].joins.iter().map(
+            |(column, other, other_column)| {
+                let mut join = describe_relation(*other);
+                (join["column"], join["other_column"]) = (json!(column), json!(other_column));
+                join
+            },
+        ));
+        description
+    }))
 }
 
 /// What `muster.has_changed_input` needs for each assigned value. The `columns` of a source are equated

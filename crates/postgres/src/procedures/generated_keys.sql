@@ -281,8 +281,9 @@ $$;
 -- For a write whose device had seen `known_epoch` up to `known_lsn`: a time up to which this database has
 -- the history that the device saw, or NULL if no restore has come since. A restore that is not declared
 -- shows in a loaded dump, a missing epoch, a later epoch that begins before `known_lsn`, or a node's record.
--- A recovery that no node has checked counts as a restore.
-CREATE OR REPLACE FUNCTION muster.find_known_time(known_epoch bigint, known_lsn numeric) RETURNS bigint LANGUAGE plpgsql AS $$
+-- A recovery that no node has checked counts as a restore, unless it `trusts_recovery`.
+CREATE OR REPLACE FUNCTION muster.find_known_time(known_epoch bigint, known_lsn numeric, trusts_recovery boolean DEFAULT false)
+RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
     known_at_us bigint := coalesce(
         (SELECT muster.get_microseconds(marked_at) FROM muster.clock_marks WHERE epoch = known_epoch AND NOT is_start),
@@ -300,7 +301,7 @@ BEGIN
         OR EXISTS (SELECT FROM muster.detected_restores WHERE epoch = known_epoch)
         OR known_lsn > least(muster.get_start_lsn(), (
             SELECT min(start_lsn) FROM muster.clock_marks WHERE muster.get_microseconds(marked_at) > known_at_us)) - '0/0'
-        OR last_mark.marked_lsn IS NOT NULL AND (known_lsn > last_mark.marked_lsn - '0/0') IS NOT FALSE
+        OR NOT trusts_recovery AND last_mark.marked_lsn IS NOT NULL AND (known_lsn > last_mark.marked_lsn - '0/0') IS NOT FALSE
            AND known_epoch NOT IN (TABLE muster.complete_epochs UNION ALL SELECT epoch FROM muster.epochs)
         OR muster.is_restore_declared(known_at_us)
     THEN known_at_us END;

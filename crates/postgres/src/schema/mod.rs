@@ -227,7 +227,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT UPDATE ON muster.clock TO {role}"),
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.write_effects, muster.stream_origins, \
-             muster.waits, muster.backlog_epochs, muster.backlog_transactions TO {role}"
+             muster.waits, muster.backlog_epochs, muster.backlog_transactions, muster.backlog_versions TO {role}"
         ),
         format!("GRANT INSERT ON muster.rejections, muster.lost_revocations TO {role}"),
         format!(

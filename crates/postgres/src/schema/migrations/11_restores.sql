@@ -28,6 +28,17 @@ CREATE TABLE muster.replayed_transactions (
 );
 CREATE INDEX ON muster.replayed_transactions (top_level_id);
 
+-- The version that a device's pending write has left in a row, on top of one that the device knew. The nil device
+-- stands for the backup, which had that version by `written_by_us`.
+CREATE TABLE muster.backlog_versions (
+    row_id        bytea,
+    column_name   text COLLATE "C",
+    device_id     uuid,
+    value_hash    jsonb,
+    written_by_us bigint NOT NULL,
+    PRIMARY KEY (row_id, column_name, device_id)
+);
+
 -- The subtransactions of writes that were pending at a restore, and that found only versions which their devices knew.
 CREATE TABLE muster.backlog_transactions (
     device_id uuid NOT NULL,
@@ -565,6 +576,7 @@ BEGIN
              GRANT SELECT, INSERT, UPDATE ON muster.replayed_transactions, muster.later_deletions TO %1$s;
              GRANT SELECT, INSERT ON muster.lost_revocations TO %1$s;
              GRANT SELECT, INSERT, UPDATE, DELETE
-             ON muster.write_effects, muster.stream_origins, muster.waits, muster.backlog_epochs, muster.backlog_transactions TO %1$s', node_role);
+             ON muster.write_effects, muster.stream_origins, muster.waits, muster.backlog_epochs, muster.backlog_transactions,
+                 muster.backlog_versions TO %1$s', node_role);
     END LOOP;
 END $$;
