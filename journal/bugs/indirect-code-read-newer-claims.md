@@ -9,10 +9,15 @@ Found by the independent test of the core, by a model.
 **Fix.** It also follows the defaults of parameters, operators, casts, aggregates, domains, the type of a populated record,
 and the tables whose names dynamic SQL can build. A setting with a computed name counts as the claims.
 
+**Regression.** The first version took every table that contained a literal, so one history trigger reached all history
+tables, and valid writes were rejected. The independent test of this fix, by a model, found that, and that the search for
+writing code did not know `TG_TABLE_NAME`. The whole name must now consist of literals and a table's name.
+
 **Open.** A name that comes from a row is in no code. Counting every computed name as every claim was dropped: the usual helper
 `get_claim(name)` has one, and with an issuer that changes a claim in each token, every offline write behind an audit
 trigger would be rejected. Reading every table's defaults for dynamic SQL would lock them all.
 
 **Cost.** One more catalog query for each level of calls, when claims have changed. Not measured.
 
-**Tests.** `indirect_code_reads_newer_claim.py`. `stored_name_hides_changed_claim.py` is expected to fail.
+**Tests.** `indirect_code_reads_newer_claim.py`, `computed_table_name_hides_changed_claim.py` and
+`history_trigger_rejects_unrelated_write.py`. `stored_name_hides_changed_claim.py` is expected to fail.

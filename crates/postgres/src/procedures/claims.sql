@@ -12,9 +12,8 @@ END;
 CREATE OR REPLACE FUNCTION muster.get_function_code(routine pg_proc) RETURNS text LANGUAGE sql STABLE
 RETURN concat_ws(E'\n', coalesce(pg_get_function_sqlbody((routine).oid), (routine).prosrc), pg_get_expr((routine).proargdefaults, 0));
 
--- The names that `code`, which has `words`, can use without containing them: the functions of its operators, casts and
--- aggregates, and the tables whose names its dynamic SQL can build from a table's name or a literal.
-CREATE OR REPLACE FUNCTION muster.list_implied_names(code text, words name[], known_words name[]) RETURNS SETOF name
+-- The functions of the operators, casts and aggregates of `code`, which has `words`.
+CREATE OR REPLACE FUNCTION muster.list_implied_functions(code text, words name[]) RETURNS SETOF name
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN QUERY SELECT proname FROM pg_proc AS own WHERE NOT muster.is_native(own) AND oid = ANY (ARRAY(
@@ -23,14 +22,26 @@ BEGIN
         WHERE c.oid >= 16384 AND (typname = ANY (words) OR castcontext <> 'e')
         UNION ALL SELECT unnest(ARRAY[aggtransfn, aggfinalfn])::oid FROM pg_aggregate JOIN pg_proc AS p ON p.oid = aggfnoid
         WHERE p.oid >= 16384 AND p.proname = ANY (words)));
-    -- The definition of a trigger also has EXECUTE.
-    IF code ~* '\mexecute\M(?!\s+function\M)' THEN
-        RETURN QUERY WITH fragments (fragment) AS MATERIALIZED (
-            SELECT relname::text FROM pg_class WHERE relname = ANY (words || known_words) AND oid >= 16384
-            UNION SELECT lower(own[1] COLLATE "C") FROM regexp_matches(code COLLATE "C", '(?:''|%[\d$]*[sI])(_\w+)', 'g') AS own
-            UNION SELECT lower(own[1] COLLATE "C") FROM regexp_matches(code COLLATE "C", '(\w{2,})(?:%|''\s*\|\|)', 'g') AS own)
-        SELECT relname FROM pg_class JOIN fragments ON strpos(relname, fragment) > 0 WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v');
-    END IF;
+END $$;
+
+-- The tables whose names the dynamic SQL in `code` can build from its literals, one of `words` that is a table, and a number.
+CREATE OR REPLACE FUNCTION muster.list_computed_tables(code text, words name[]) RETURNS SETOF name
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    literal_pattern text := (
+        SELECT concat('(?:', string_agg(DISTINCT coalesce(own[1], own[2]), '|'), ')')
+        FROM regexp_matches(regexp_replace(code COLLATE "C", '%[\d$]*[sI]', '''', 'g'), '(?<='')(\w+)|(\w+)(?='')', 'g') AS own);
+    table_pattern text := (
+        SELECT concat('(?:', string_agg(DISTINCT regexp_replace(relname, '\W', '.', 'g'), '|'), ')')
+        FROM pg_class WHERE relname = ANY (words) AND oid >= 16384);
+    schema_names name[] := ARRAY(SELECT muster.list_words(code));
+BEGIN
+    RETURN QUERY SELECT relname FROM pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v')
+      AND relname ~* format('^%1$s*%2$s?(%1$s+(\d\w*)?)?$', literal_pattern, table_pattern)
+      -- A trigger passes on its own table's name for a table in another schema.
+      AND (relname <> ALL (words) OR relname ~* format('^%1$s+%2$s|%2$s%1$s+$', literal_pattern, table_pattern)
+           OR nspname = ANY (schema_names) AND EXISTS (SELECT FROM pg_class AS other WHERE other.relname = c.relname AND other.oid <> c.oid));
 END $$;
 
 -- Whether `code` names a setting with the claims, or reads one whose name it computes.
@@ -38,23 +49,31 @@ CREATE OR REPLACE FUNCTION muster.may_read_claims(code text) RETURNS boolean LAN
 RETURN code ~* 'request\.jwt|\mcurrent_setting\s*\((?!\s*''[^'']*''(::text)?\s*[,)])';
 
 -- The text of `code`, and of all functions, triggers, defaults, constraints, rules and policies that it can reach.
--- `object_name` is the name of the function or table through which it does.
-CREATE OR REPLACE FUNCTION muster.list_reachable_code(code text[], includes_policies boolean)
+-- `object_name` is the name of the function or table through which it does. `trigger_tables` are those for which `code` can fire.
+CREATE OR REPLACE FUNCTION muster.list_reachable_code(code text[], includes_policies boolean, trigger_tables name[] DEFAULT '{}')
 RETURNS TABLE (source text, can_write boolean, object_name name) LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     known_words name[] := '{}';
     words name[];
     new_code text;
+    dynamic_code text;
     found_code record;
 BEGIN
     RETURN QUERY SELECT own, false, NULL::name FROM unnest(code) AS own;
     WHILE cardinality(code) > 0 LOOP
         new_code := array_to_string(code, E'\n');
+        -- The definition of a trigger also has EXECUTE.
+        SELECT string_agg(own, E'\n') INTO dynamic_code FROM unnest(code || dynamic_code) AS own WHERE own ~* '\mexecute\M(?!\s+function\M)';
         words := ARRAY(SELECT muster.list_words(own) FROM unnest(code) AS own);
-        words := ARRAY(SELECT unnest(words) UNION SELECT muster.list_implied_names(new_code, words, known_words)
+        words := ARRAY(SELECT unnest(words) UNION SELECT muster.list_implied_functions(new_code, words)
+                       UNION SELECT muster.list_computed_tables(dynamic_code, words || known_words || trigger_tables)
                        EXCEPT SELECT unnest(known_words));
         RETURN QUERY SELECT string_agg(attname, ' '), false, NULL::name
-        FROM regexp_matches(new_code, 'populate_record\w*\s*\(([^,]*)', 'gi') AS argument, muster.list_words(argument[1]) AS word
+        FROM regexp_matches(new_code, 'populate_record\w*\s*\(\s*((\w*)[^,]*)', 'gi') AS argument, LATERAL (
+            -- The argument names its type, or is a variable.
+            SELECT argument[1] UNION SELECT own[1] FROM regexp_matches(new_code, '\m' || argument[2] || '\s+([^\s;,]+)', 'gi') AS own
+            WHERE lower(argument[2]) NOT IN ('', 'null')
+        ) AS types (type_name), muster.list_words(type_name) AS word
         JOIN pg_class AS c ON relname = word JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 GROUP BY c.oid;
         known_words := known_words || words;
         code := '{}';
@@ -101,6 +120,7 @@ DECLARE
     write_pattern CONSTANT text := '\m((insert|merge)\M(?!'')[^;]*\minto|delete\M(?!'')[^;]*\mfrom|'
         'update\M(?!'')[^;]*\mset|truncate(?!'')|execute|set_config|set\s+(\w+\s+)?[\w"]+\.\w+)\M';
     writers text[];
+    trigger_tables name[];
 BEGIN
     -- A function can also pass a claim to another that writes, and so can a statement or a trigger's definition.
     WITH RECURSIVE code AS (SELECT * FROM muster.list_reachable_code(own_code, has_role) WITH ORDINALITY),
@@ -108,8 +128,9 @@ BEGIN
     callers AS (
         SELECT ordinality, object_name FROM code WHERE can_write AND source ~* write_pattern
         UNION SELECT uses.ordinality, uses.object_name FROM callers JOIN uses ON word = callers.object_name)
-    SELECT string_agg(source, E'\n'), array_agg(DISTINCT source) FILTER (WHERE can_write AND ordinality IN (SELECT ordinality FROM callers))
-    INTO all_code, writers FROM code;
+    SELECT string_agg(source, E'\n'), array_agg(DISTINCT source) FILTER (WHERE can_write AND ordinality IN (SELECT ordinality FROM callers)),
+           array_agg(DISTINCT object_name) FILTER (WHERE source ~ '^CREATE (CONSTRAINT )?TRIGGER ')
+    INTO all_code, writers, trigger_tables FROM code;
     IF all_code IS NULL OR NOT muster.may_read_claims(all_code) THEN
         SELECT '', '' INTO all_code, writing_code;
         RETURN;
@@ -118,7 +139,7 @@ BEGIN
         writers := writers || ARRAY(SELECT own ->> 'sql' FROM jsonb_array_elements(statements) AS own WHERE own ->> 'action' = 'Call')
             || ARRAY(SELECT match[1] FROM regexp_matches(all_code, '^CREATE .*TRIGGER .* EXECUTE FUNCTION [^(]*(\(.+\))$', 'gn') AS match);
     END IF;
-    SELECT coalesce(string_agg(source, E'\n'), '') INTO writing_code FROM muster.list_reachable_code(writers, has_role);
+    SELECT coalesce(string_agg(source, E'\n'), '') INTO writing_code FROM muster.list_reachable_code(writers, has_role, trigger_tables);
 EXCEPTION WHEN lock_not_available THEN
     all_code := NULL;
 END $$;
