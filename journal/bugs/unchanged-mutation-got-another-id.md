@@ -7,17 +7,16 @@ its pending writes. After a restore, deploying its lost catalog again did not br
 
 **Cause.** The fix that recognizes more unique keys changed such a statement's row count, which the id covered.
 
-**Fix.** Without an annotation, the statement keeps its id, and only the catalog's id changes.
+**Fix.** A deployment does not take a mutation of 5416902 for outdated if its SQL is unchanged, so it is not retired.
 
-Some composed queries get new plans too, and a catalog lacks their SQL. So `--retire-old` retires one of an earlier release
-only by its name (`upgrade_retires_unchanged_query.py`).
+**Tried.** Keeping the id also let a new deployment stand in for a lost catalog. But one id then had two row counts, and the
+last deployment won. The independent test of that fix, by a model, showed that creating or dropping a partial unique index
+changed pending writes, and that a late `-- rows: any` had no effect. It was undone.
 
-**What stays.** 5416902 gave such a statement one id with and without `-- rows: any`. The two now mean different things,
-so only one can keep that id. If both did, removing the line would reject valid pending writes. The annotated one, whose
-line had no effect in 5416902, gets the new id. It is not retired, but a database without its old catalog cannot serve
-it.
+**Open.** A database without the old catalog cannot serve its writes until the program of 5416902 deploys it.
 
-**Cost.** None.
+**Cost.** None expected: only the deployment compares the texts.
 
-**Tests.** `upgrade_retires_unchanged_mutation.py` and `redeployed_catalog_lacks_released_mutation.py`.
-`redeployed_catalog_lacks_annotated_mutation.py` is expected to fail.
+**Tests.** `upgrade_retires_unchanged_mutation.py`, `new_index_rejects_pending_write.py`,
+`dropped_index_confirms_write_without_row.py` and `late_rows_any_misses_released_version.py`.
+`redeployed_catalog_lacks_released_mutation.py` is expected to fail.

@@ -1,4 +1,4 @@
-"""Regression test: after a restore, deploying a lost catalog of 5416902 again does not bring back a mutation whose id the upgrade has changed.
+"""After a restore, deploying a lost catalog of 5416902 again does not bring back a mutation whose id the upgrade has changed.
 
 Its confirmed write is never replayed, and blocks the device. Control: the mutation names its row by the primary key.
 """
@@ -18,12 +18,12 @@ QUERIES = {"contacts": "SELECT id, note FROM contacts WHERE owner_id = :auth_own
 MUTATION = "UPDATE contacts SET note = :note WHERE owner_id = :auth_owner_id AND {} = :key AND deleted_at IS NULL"
 
 
-def check_replay(cluster, sql):
+def check(cluster, has_trigger):
     def deploy_with_release(mutations):
         directory = cluster.write_application(QUERIES, mutations)
         run_command(os.environ["MUSTER_RELEASE"], "deploy", directory, "--database-url", cluster.database.url)
 
-    mutations = {"set_note": sql}
+    mutations = {"set_note": MUTATION.format("code" if has_trigger else "id")}
     cluster.start_database(SCHEMA)
     deploy_with_release({})
     with patch.dict(os.environ, PATH=os.path.dirname(os.environ["MUSTER_RELEASE"])):
@@ -45,5 +45,4 @@ def check_replay(cluster, sql):
     require_promise(is_replayed, f"the confirmed write is not replayed: {device.get_status()['blocked_write']}")
 
 
-if __name__ == "__main__":
-    run_reproducer(lambda cluster, has_trigger: check_replay(cluster, MUTATION.format("code" if has_trigger else "id")))
+run_reproducer(check, known_failure="the confirmed write is not replayed")

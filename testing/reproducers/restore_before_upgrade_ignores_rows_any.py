@@ -1,6 +1,6 @@
 """Regression test: a restore of a backup from before the upgrade from 5416902 must keep a mutation's `-- rows: any`.
 
-The device has the catalog of 5416902, so the backup has its mutation, but lacks
+The application and its catalog id are the same in both releases, so no catalog is newer than the backup, which lacks
 the annotation. The writes must wait for a deployment, with that reason.
 Control: the backup is taken after the upgrade.
 """
@@ -24,11 +24,11 @@ def check(cluster, has_trigger):
     cluster.start_database(SCHEMA)
     run_command(os.environ["MUSTER_RELEASE"], "deploy", cluster.write_application(QUERIES, MUTATIONS), "--database-url", cluster.database.url)
     backup_directory = create_base_backup(cluster) if has_trigger else None
-    catalog_path = cluster.export_catalog()
     cluster.deploy_application(QUERIES, MUTATIONS)
+    assert cluster.run_sql("SELECT count(*) FROM muster.catalogs") == "1"
     backup_directory = backup_directory or create_base_backup(cluster)
     cluster.start_node()
-    device = cluster.open_device("my_members", options=("--catalog", catalog_path))
+    device = cluster.open_device("my_members")
     device.run_mutation("add_member", id=1, email="confirmed@example.com")
     device.wait_until_settled()
     device.assert_no_rejection()

@@ -117,13 +117,6 @@ impl<'a> Compiler<'a> {
             return Compilation { catalog: None, diagnostics: self.diagnostics };
         }
         self.queries.sort_by_key(|(definition, _)| definition.source.line);
-        // The catalog's id covers the row counts that a mutation's id does not.
-        let row_count_ids = Vec::from_iter(self.mutations.iter().filter_map(|own| {
-            let mut pairs = own.plan.statements.iter().zip(&own.identity.statements);
-            pairs
-                .any(|(plan, identity)| plan.row_count != identity.row_count)
-                .then_some(own.plan.id)
-        }));
         let mutations: Vec<_> = self.mutations.into_iter().map(|own| Arc::new(own.plan)).collect();
         let mut queries: Vec<_> =
             self.queries.into_iter().map(|(_, own)| Arc::new(own.plan)).collect();
@@ -132,7 +125,6 @@ impl<'a> Compiler<'a> {
         }
         let mut ids: Vec<_> = queries.iter().map(|plan| plan.id).collect();
         ids.extend(mutations.iter().map(|plan| plan.id));
-        ids.extend(row_count_ids);
         // A mutation's id omits its predictions, but a device must download a catalog that adds some.
         for plan in &mutations {
             let predictions =
@@ -350,8 +342,16 @@ impl<'a> Compiler<'a> {
         definition.annotations.add_defaults(&self.default_annotations);
         let mut mutation = compile_mutation(self.schema, &definition, &mut self.references)?;
         check_parameter_types(self.schema, &definition, &mutation.plan)?;
+        // The fields that are cleared here do not change what the SQL does, so the id omits them.
         compute_id(&mutation.plan, source.line)?;
-        mutation.plan.id = compute_id(&mutation.identity, source.line)?;
+        let mut identity = mutation.plan.clone();
+        for statement in &mut identity.statements {
+            statement.predictions.clear();
+            statement.default_assignments.clear();
+            statement.generated_columns.clear();
+            statement.indirect_relations = None;
+        }
+        mutation.plan.id = compute_id(&identity, source.line)?;
         self.add_statements(MUTATIONS_FILE, &definition, &mutation.plan.parameters, "");
         self.mutations.push(mutation);
         Ok(())

@@ -65,8 +65,6 @@ struct BoundValue<'n> {
 pub(crate) struct CompiledMutation<'a> {
     /// Its id is not assigned yet.
     pub plan: MutationPlan,
-    /// What the id covers.
-    pub identity: MutationPlan,
     free_values: Vec<FreeValue<'a>>,
 }
 
@@ -85,7 +83,7 @@ pub(crate) fn compile_mutation<'a>(
 ) -> Result<CompiledMutation<'a>> {
     let mut parameter_types = infer_remaining_types(schema, definition)?;
     let subject_parameter = subject::declare_subject(schema, definition, &mut parameter_types);
-    let (mut statements, mut identities, mut writes) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut statements, mut writes) = (Vec::new(), Vec::new());
     for (index, (text, statement)) in definition.statements.iter().enumerate() {
         let mut binder = Binder::new(schema, Mode::Mutation, None, parameter_types);
         binder.subject_parameter = subject_parameter;
@@ -105,7 +103,6 @@ pub(crate) fn compile_mutation<'a>(
             writes.extend(conflict::plan_conflict(&mut bound, clause, text, rules, &mut plan)?);
         }
         writes.push(bound.create_write(&plan, text));
-        identities.push(bound.create_identity(definition, index, &plan));
         statements.push(plan);
         parameter_types = bound.binder.parameter_types;
     }
@@ -132,8 +129,7 @@ pub(crate) fn compile_mutation<'a>(
     let policy_role = definition.annotations.role.clone().map(|name| PolicyRole { name, tables });
     let plan =
         MutationPlan { id: DefinitionId::default(), name, parameters, statements, policy_role };
-    let identity = MutationPlan { statements: identities, ..plan.clone() };
-    Ok(CompiledMutation { plan, identity, free_values })
+    Ok(CompiledMutation { plan, free_values })
 }
 
 fn is_indirect_relation(schema: &Schema, name: &str) -> bool {

@@ -44,35 +44,6 @@ impl BoundStatement<'_> {
         }
     }
 
-    /// What the mutation's id covers of `plan`, which is statement `index` of `definition`.
-    pub fn create_identity(
-        &self,
-        definition: &ParsedDefinition,
-        index: usize,
-        plan: &Statement,
-    ) -> Statement {
-        // These fields do not change what the SQL does.
-        let mut identity = Statement {
-            predictions: Vec::new(),
-            default_assignments: Vec::new(),
-            generated_columns: Vec::new(),
-            indirect_relations: None,
-            ..plan.clone()
-        };
-        // Saved writes name such SQL by the id that it had while its key was not recognized.
-        let any = Some(RowCount::Any);
-        if self.choose_row_count() == any
-            && matches!(self.infer_row_count(definition, index), Ok(None))
-        {
-            if !plan.is_row_count_declared {
-                (identity.row_count, identity.filter) = (any, self.plan(&plan.sql, any).filter);
-            } else if plan.row_count == any {
-                identity.sql += "\n-- rows: any";
-            }
-        }
-        identity
-    }
-
     /// A statement that names one row by conditions that a device can evaluate must find it, and an
     /// insert must have a row to insert.
     pub fn choose_row_count(&self) -> Option<RowCount> {

@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_catalog::{ExposedColumns, Predicate, find_unsafe_definitions, load_schema};
-use muster_plan::{Catalog, DefinitionId, MutationPlan, Name, QualifiedName, quote_literal};
+use muster_plan::{
+    Catalog, DefinitionId, MutationPlan, Name, QualifiedName, Statement, quote_literal,
+};
 use tokio_postgres::Client;
 
 use super::load_captures;
@@ -181,7 +183,12 @@ impl DefinitionStates {
             for old in &earlier.mutations {
                 let describe =
                     |plan| (Predicate::from_mutation(plan), ExposedColumns::from_mutation(plan));
-                let new = catalog.find_mutation(&old.name).map(|new| describe(new));
+                // The upgrade has given an earlier release's plan the row counts that its SQL gets now.
+                let is_unchanged = |new: &MutationPlan| {
+                    self.rechecked_ids.contains(&old.id) && has_same_sql(old, new)
+                };
+                let new = catalog.find_mutation(&old.name);
+                let new = new.map(|new| describe(if is_unchanged(new) { old } else { new }));
                 let change = find_narrowing(describe(old), new).or(describe_suspension(old.id));
                 outdated.extend(change.map(|change| (old.id, (&*old.name, change, false))));
             }
@@ -228,6 +235,16 @@ fn find_narrowing(
         Some((_, columns)) if !old.1.is_subset(&columns) => Some("a column is removed or changed"),
         Some(_) => None,
     }
+}
+
+fn has_same_sql(old: &MutationPlan, new: &MutationPlan) -> bool {
+    let get_table_name = |own: &Statement| own.get_table().map(|table| table.name.clone());
+    (&old.parameters, &old.policy_role) == (&new.parameters, &new.policy_role)
+        && old.statements.len() == new.statements.len()
+        && old.statements.iter().zip(&new.statements).all(|(old, new)| {
+            (&old.sql, get_table_name(old)) == (&new.sql, get_table_name(new))
+                && (old.row_count == new.row_count || !new.is_row_count_declared)
+        })
 }
 
 fn list_ids(catalog: &Catalog) -> impl Iterator<Item = DefinitionId> {
