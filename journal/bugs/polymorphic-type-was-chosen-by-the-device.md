@@ -11,6 +11,10 @@ constant.
 **Fix.** The fact includes the constant. A claim needs the type too, unless the column's name says what it identifies,
 as in `device_id = :auth_device_id`.
 
+An independent test, by a model, showed that a join to a table of types also counted as a constant
+(`joined_type_restricts_polymorphic_reference.py`). Another column now counts only if constants select its row, or if it is
+the type of the reference on the other side.
+
 **Cost.** None at run time. A deployed definition that omits the type is suspended until it is corrected or annotated.
 
 **Tests.** `polymorphic_type_alternatives_restrict.py`; `access_proofs.rs`.

@@ -112,8 +112,9 @@ pub(super) struct Facts<'a> {
     pub claim_columns: BTreeSet<ColumnRef>,
     /// The columns that equal a claim in any branch of an OR, or in another statement.
     pub owner_columns: Vec<TableColumn<'a>>,
-    /// The columns that equal a value without an argument, each with that value.
+    /// The columns that equal one value which no device chooses, each with that value.
     pub fixed_columns: Vec<(ColumnRef, Expr)>,
+    pub equal_columns: BTreeSet<(ColumnRef, ColumnRef)>,
     /// `(column, row, column of that row)`: an equality that is only a part of a composite key.
     pub partial_links: BTreeSet<(ColumnRef, RowSource, usize)>,
     /// The statement of a mutation whose relations these are.
@@ -125,6 +126,10 @@ pub(super) struct Facts<'a> {
 impl<'a> Facts<'a> {
     pub fn has_relation(&self, relation: usize) -> bool {
         self.has_role || self.relations.contains(&relation)
+    }
+
+    fn is_fixed(&self, column: ColumnRef) -> bool {
+        self.fixed_columns.iter().any(|own| own.0 == column)
     }
 
     fn add_owner_column(&mut self, column: TableColumn<'a>) {
@@ -139,6 +144,7 @@ impl<'a> Facts<'a> {
             + required
             + self.relations.len()
             + column_count
+            + self.equal_columns.len()
             + usize::from(self.has_role)
     }
 
@@ -149,6 +155,7 @@ impl<'a> Facts<'a> {
             relations,
             claim_columns,
             fixed_columns,
+            equal_columns: BTreeSet::new(),
             partial_links,
             statement_index,
             ..self.clone()
@@ -163,6 +170,7 @@ impl<'a> Facts<'a> {
         self.relations.retain(|relation| other.relations.contains(relation));
         self.claim_columns.retain(|column| other.claim_columns.contains(column));
         self.fixed_columns.retain(|column| other.fixed_columns.contains(column));
+        self.equal_columns.retain(|pair| other.equal_columns.contains(pair));
         self.partial_links.retain(|link| other.partial_links.contains(link));
         self.parameters.retain(|index, origin| {
             let merged = other.parameters.get(index).and_then(|own| origin.merge(*own, schema));
@@ -377,10 +385,13 @@ impl<'a> Analysis<'_, 'a> {
         for (from, to) in [(left, right), (right, left)] {
             if let Some(Term::Column(column)) = get_term(to)
                 && is_equality
-                && !from.contains(|own| matches!(own, Expr::Parameter(_)) && !is_claim(own, facts))
-                && !facts.fixed_columns.iter().any(|own| own.0 == column)
             {
-                facts.fixed_columns.push((column, from.clone()));
+                if self.statement.is_fixed_value(from, facts) && !facts.is_fixed(column) {
+                    facts.fixed_columns.push((column, from.clone()));
+                }
+                if let Some(Term::Column(other)) = get_term(from) {
+                    facts.equal_columns.insert((column, other));
+                }
             }
             let Some(origin) = self.statement.find_origin(from, facts) else { continue };
             match get_term(to) {
@@ -517,7 +528,27 @@ impl<'a> Statement<'a> {
     fn lacks_type(&self, column: ColumnRef, other: TableColumn<'a>, facts: &Facts) -> bool {
         self.find_required_type(self.get_table_column(column), other, facts).is_some_and(|own| {
             let kind = ColumnRef { column: own.index, ..column };
-            !facts.fixed_columns.iter().any(|own| own.0 == kind)
+            // Two polymorphic references with equal types refer to the same table.
+            let is_paired = facts.equal_columns.iter().any(|&(left, right)| {
+                left == kind
+                    && left != right
+                    && find_type_column(other) == Some(self.get_table_column(right))
+            });
+            !facts.is_fixed(kind) && !is_paired
+        })
+    }
+
+    /// Whether `expr` has one value, which no device chooses.
+    fn is_fixed_value(&self, expr: &Expr, facts: &Facts) -> bool {
+        !expr.contains(|own| match own {
+            Expr::Parameter(_) => !is_claim(own, facts),
+            Expr::Column(column) => {
+                let fixed = facts.fixed_columns.iter().filter(|own| own.0.source == column.source);
+                let indexes = Vec::from_iter(fixed.map(|own| own.0.column));
+                !facts.is_fixed(*column)
+                    && !self.relations[column.source].table.has_unique_key_within(&indexes)
+            }
+            _ => false,
         })
     }
 
@@ -566,8 +597,14 @@ impl<'a> Statement<'a> {
                 let origin = Origin::Column(own, row);
                 // Whether a text needs its type depends on the column that it is linked to.
                 let is_integer = own.get_schema().value_type.as_ref().is_some_and(Type::is_integer);
-                let lacks_type =
-                    is_integer && row != RowSource::Claim && self.lacks_type(column, own, facts);
+                let references =
+                    self.relations.iter().flat_map(|own| TableColumn::iter_columns(own.table));
+                let lacks_type = is_integer
+                    && row != RowSource::Claim
+                    && [own]
+                        .into_iter()
+                        .chain(references)
+                        .all(|other| self.lacks_type(column, other, facts));
                 (facts.relations.contains(&relation) && !lacks_type).then_some(origin)
             }
         }

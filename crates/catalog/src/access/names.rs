@@ -35,3 +35,8 @@ pub(super) fn has_label_name(column: TableColumn) -> bool {
 pub(super) fn is_named_in(column: TableColumn, name: &str) -> bool {
     name.to_lowercase().replace('_', "").contains(&list_words(column).concat())
 }
+
+/// As in `created_by` or `updated_by_id`, which say who has written a row, and not whose it is.
+pub(super) fn has_editor_name(column: TableColumn) -> bool {
+    matches!(&list_words(column)[..], [.., verb, last] if last == "by" && verb != "owned")
+}

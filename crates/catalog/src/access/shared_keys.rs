@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use muster_plan::Type;
 
 use super::keys::{is_row_key, list_ancestors};
-use super::names::{has_tenant_name, has_user_name, is_named_in};
+use super::names::{has_editor_name, has_tenant_name, has_user_name, is_named_in};
 use super::references::TableColumn;
 use crate::schema::{Schema, TableSchema};
 
@@ -116,7 +116,7 @@ fn is_shared_by_owners<'a>(
         false => |own| !own.get_schema().is_nullable && !has_user_name(own),
     };
     reaches_owner(to.table, is_followed)
-        && !keys.into_iter().any(|own| reaches_owner(own.table, |_| true))
+        && !keys.into_iter().any(|own| reaches_owner(own.table, |own| !has_editor_name(own)))
 }
 
 /// The columns of `table`, and of each table to which references that satisfy `is_followed` lead.

@@ -197,6 +197,10 @@ const UNSAFE: &[(&str, &str)] = &[
         "deliveries",
     ),
     ("SELECT id FROM comments WHERE subject_id = :auth_user", "comments"),
+    (
+        "DELETE FROM comments c USING posts p WHERE c.subject_type = p.audience AND c.subject_id = p.id AND p.user_id = :auth_user",
+        "comments",
+    ),
     ("DELETE FROM comments WHERE subject_id = :auth_user AND subject_type = :x", "comments"),
     (
         "SELECT id FROM comments WHERE (subject_type = 'Project' OR subject_type = 'Team') AND subject_id IN (SELECT id FROM projects WHERE tenant_id = :auth_tenant)",
@@ -209,6 +213,7 @@ const UNSAFE: &[(&str, &str)] = &[
 ];
 
 const SAFE: &[&str] = &[
+    "SELECT a.id FROM attachments a WHERE EXISTS (SELECT FROM comments c WHERE c.subject_type = a.record_type AND c.subject_id = a.record_id AND c.user_id = :auth_user)",
     "SELECT id FROM readings WHERE device_id = :auth_device AND device_type = :x",
     "SELECT id FROM attachments WHERE record_id = :auth_sub::int",
     "SELECT id FROM comments WHERE subject_id = :auth_user AND subject_type = :auth_kind",
