@@ -75,7 +75,7 @@ Each overlay cause has a script, and each simulation seed is in `promises_hold_i
 | Simulation 84002420 | Deleting the last retained row also deleted the write that they reflected | An empty record stays |
 | 52112444, 52502493, 52483443 | A row stayed although a new write was proven to take it out | That proof removes it |
 | 52303562, simulation 83039345 | A row left although a later position proved it | It stays |
-| 80003413 | A rejected insert counted as the cause of an accepted row | No such row refers to it |
+| 80003413, 43070963 | A rejected insert, or a rejected write to a deleted witness, counted as the cause of an accepted row | Neither does |
 | 81055212, simulation 66010424 | A large set removed a member despite a hashed witness, or by values under which it was no member | It removes neither |
 | 82006585, 82108935, simulation 83028616 and 83031230 | A write did not reach a row that a restart then changed | It reaches it |
 | 83045481, simulation 70014202 and 83027772 | Values of a deleted row were used | They are unknown |

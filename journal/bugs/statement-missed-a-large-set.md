@@ -25,7 +25,11 @@ before the index, and 0.4 to 0.7 s with it. 1,000 rows take 0.1 s and 10,000 tak
 
 That costs a read of each changed page while such a statement is pending, and of the whole set at a restart if the set has advanced.
 
-**Open.** Each target is in memory, so a search that finds over 100,000 loads none, and the set awaits confirmation. Without a limit, one write could exhaust
+A review of that fix found two faults at a restart. A statement beyond the limit hid the earlier ones too, and a list lost the rows that only a closed set had. The limit now
+drops the last statements first, and a write records each set whose targets it did not store, which then loads as evidence
+(`restart_hides_statements_on_set.py`, `closed_set_hides_statement_in_list.py`). A write on a full disk makes no such record.
+
+**Open.** Each target is in memory, so a statement that takes their total over 100,000 loads none, and the set awaits confirmation. Without a limit, one write could exhaust
 the memory at every start. Applying the statement as pages are read would need other order pages, indexes and checksums, and was not built.
 
 **Tests.** `statement_changes_large_set.py`, `wide_statement_misses_large_set.py`, `statement_misses_later_rows_of_set.py` and `statement_on_many_rows_changes_a_large_set`.

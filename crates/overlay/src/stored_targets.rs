@@ -12,7 +12,7 @@ use crate::images::CompleteLookup;
 use crate::local_rows::LocalRows;
 use crate::mutation::BoundStatement;
 use crate::tables::{RowId, encode_key};
-use crate::target_search::identify_search;
+use crate::target_search::{identify_search, identify_unstored_search};
 use crate::{OverlayError, Row};
 
 /// A mutation stores an image of each target. If those of a statement would have more bytes, they
@@ -81,6 +81,11 @@ impl LocalRows<'_> {
             if size <= remaining_size {
                 remaining_size -= size;
                 targets.append(&mut keys);
+            } else {
+                searches.insert(
+                    CompleteLookup { fingerprint: identify_unstored_search(&name), ..search },
+                    true,
+                );
             }
         }
         Ok(targets)

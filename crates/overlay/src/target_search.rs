@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use muster_plan::{decode_row, encode_row};
+use muster_plan::{QualifiedName, decode_row, encode_row};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::checkpoint::decode_puts;
 use crate::compiled::CompiledQuery;
 use crate::entry::EntryPath;
 use crate::images::CompleteLookup;
+use crate::log::LogRange;
 use crate::members::{Members, get_root_key};
 use crate::mutation::LoggedMutation;
 use crate::tables::{Key, RowId, encode_key};
@@ -33,13 +34,19 @@ pub(crate) fn identify_search(query: &CompiledQuery, progress: Progress) -> Comp
     CompleteLookup { fingerprint, ordinal: progress.ordinal }
 }
 
+/// The fingerprint that a mutation stores, with a set's ordinal, if it lacks the images of its targets there.
+pub(crate) fn identify_unstored_search(table: &QualifiedName) -> u64 {
+    xxh3_64(table.to_sql().as_bytes())
+}
+
 impl TargetSearch {
-    /// Returns the key of `entry` if a condition matches it, or may match it after an earlier write.
+    /// Returns the first mutation that matches `entry`, and its key. That is 0 if the log has the row
+    /// already, which may so match after an earlier write.
     pub fn find_target_key(
         &self,
         overlay: &Overlay,
         entry: &[u8],
-    ) -> Result<Option<Vec<u8>>, OverlayError> {
+    ) -> Result<Option<(MutationId, Vec<u8>)>, OverlayError> {
         let row = Row::from_entry(&self.query.plan, entry)?;
         let id =
             RowId { table: self.query.sources[0].table.id, key: get_root_key(&self.query, &row) };
@@ -47,15 +54,27 @@ impl TargetSearch {
         let candidates = self.mutations.iter().filter_map(|(column, by_value)| {
             by_value.get(&image.get_lookup_key(column.as_slice())?)
         });
-        let is_target = overlay.log.has_row(&id)
-            || candidates.flatten().any(|own| own.is_filter_match(&id, &image));
-        Ok(is_target.then(|| row.get_key().to_vec()))
+        let matches =
+            candidates.filter_map(|own| own.iter().find(|own| own.is_filter_match(&id, &image)));
+        let first_id =
+            if overlay.log.has_row(&id) { Some(0) } else { matches.map(|own| own.id).min() };
+        Ok(first_id.map(|own| (own, row.get_key().to_vec())))
     }
 }
 
 impl Overlay {
     pub fn get_last_mutation_id(&self) -> MutationId {
         self.log.get_last_id()
+    }
+
+    /// The lowest ordinal of a large set of `table` in which a mutation after `watermark` has unstored targets.
+    pub fn find_unstored_ordinal(
+        &self,
+        table: &QualifiedName,
+        watermark: MutationId,
+    ) -> Option<u64> {
+        let range = LogRange { watermark, ..LogRange::default() };
+        self.log.iter_lookup_ordinals(identify_unstored_search(table), &range).min()
     }
 
     /// Returns `None` if no mutation after `after_id` can lack a target in the large set `id`.

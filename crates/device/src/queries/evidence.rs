@@ -44,7 +44,12 @@ impl Queries {
                 .clone()
                 .any(|name| self.last_write_ids.get(name) > Some(&confirmed.checkpoint.watermark))
             {
-                tables.extend(names.map(|name| (name.clone(), confirmed.checkpoint.ordinal)));
+                // Only the set that a statement has searched has the targets that it could not store.
+                let Progress { watermark, ordinal } = confirmed.checkpoint.get_progress();
+                tables.extend(names.map(|name| {
+                    let set_ordinal = self.overlay.find_unstored_ordinal(name, watermark);
+                    (name.clone(), set_ordinal.map_or(ordinal, |own| own.min(ordinal)))
+                }));
             }
         }
         tables
@@ -85,7 +90,7 @@ impl Queries {
             }
         }
         self.remove_evidence(|key| !needed_keys.contains(key));
-        Ok(())
+        self.load_set_targets(false).map_err(|(_, error)| error)
     }
 
     /// Gives the overlay the sets whose confirmations follow the lists of a checkpoint, and returns their

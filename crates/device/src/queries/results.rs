@@ -17,7 +17,7 @@ static NO_ROWS: LazyLock<Arc<muster_overlay::QueryResult>> = LazyLock::new(Arc::
 impl Queries {
     /// Brings the large sets and then the derived queries up to date with the overlay.
     pub(super) fn update_results(&mut self) -> Result<(), (QueryId, SetError)> {
-        self.load_set_targets()?;
+        self.load_set_targets(true)?;
         let row_count_max = self.storage_limits.result_row_count_max;
         for (&id, query) in &mut self.by_id {
             if let Some(shown_writes) = query.shown_writes.take() {

@@ -121,12 +121,14 @@ impl Queries {
     }
 
     /// Gives the overlay the rows of the large sets that a pending statement matches without an image.
-    pub(super) fn load_set_targets(&mut self) -> Result<(), (QueryId, SetError)> {
+    /// `is_open` selects the open sets, or those that are evidence.
+    pub(super) fn load_set_targets(&mut self, is_open: bool) -> Result<(), (QueryId, SetError)> {
         let mut changed_id = None;
-        for (&id, query) in &mut self.by_id {
-            let Some(set) = query.confirmed.as_mut().and_then(|own| own.set.as_mut()) else {
-                continue;
-            };
+        let open =
+            self.by_id.iter_mut().filter_map(|(&id, own)| Some((id, own.confirmed.as_mut()?)));
+        let closed = self.evidence.values_mut().map(|own| (own.id, &mut own.confirmed));
+        for (id, confirmed) in open.filter(|_| is_open).chain(closed.filter(|_| !is_open)) {
+            let Some(set) = &mut confirmed.set else { continue };
             let keys =
                 set.find_new_targets(&self.store, &self.overlay, id).map_err(|own| (id, own))?;
             if !keys.is_empty() {

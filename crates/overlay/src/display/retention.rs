@@ -394,8 +394,17 @@ has_every_root && list.get_row(key).is_some() && candidates.eq([key.clone()])
                     source == 0 || own.is_monotone && own.table.is_key_covered(&own.link_columns)
                 })
         };
+        // A deleted witness or partner had kept no root.
+        let is_deleted = |row: &RowId| {
+            self.rows.get_state(row).is_deleted() && {
+                let query = query.unhashed.as_deref().unwrap_or(query);
+                query.iter_sources(row.table).all(|source| query.sources[source].is_monotone)
+            }
+        };
         !log.is_written(root, range)
-            && proof_rows.iter().any(|row| is_rolled_back(row) && !is_unreferenced(row))
+            && proof_rows
+                .iter()
+                .any(|row| is_rolled_back(row) && !is_unreferenced(row) && !is_deleted(row))
             && !self.has_admitting_write(proof_rows)
             && self.estimate_restored_root(&root.key, previous).0 != Truth::True
     }

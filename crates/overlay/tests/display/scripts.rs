@@ -87,6 +87,7 @@ test_scripts! {
     retained_row_keeps_the_link_that_another_list_has_shown,
     retained_row_stays_when_the_list_that_linked_its_write_advances,
     rollback_that_relaxes_a_comparison_removes_no_row,
+    row_beyond_the_window_outlasts_the_rejected_move_of_a_deleted_witness,
     row_beyond_the_window_stays_when_a_newer_list_moves_it_inside,
     row_follows_a_write_through_the_link_of_its_newest_copy,
     row_leaves_although_a_nested_write_can_only_exclude_it,
