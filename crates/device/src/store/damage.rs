@@ -28,7 +28,31 @@ pub(super) const MIGRATION: &str = "
 
 /// Fails if a row is missing, or if the identity, the definition or the verdict of a write is
 /// damaged. No push would be safe then.
-pub(super) fn verify_copies(connection: &Connection) -> Result<(), Error> {
+pub(super) fn verify_copies(connection: &mut Connection) -> Result<(), Error> {
+    compare_copies(connection).or_else(|error| repair_reports(connection).map_err(|_| error))
+}
+
+/// No push reads a report, and its stream and sequence follow from its id. It changes nothing
+/// unless both copies have the same ids and flags, and no other damage is left.
+fn repair_reports(connection: &mut Connection) -> Result<(), Error> {
+    let transaction = connection.transaction()?;
+    let sql = "SELECT (SELECT group_concat(mutation_id || is_withdrawable) FROM rejections NOT INDEXED)
+                   IS (SELECT group_concat(mutation_id || is_withdrawable) FROM rejections INDEXED BY rejections_copy)";
+    if !transaction.query_row(sql, [], |row| row.get::<_, bool>(0))? {
+        return Err(Error::from_corruption("the id of a report is damaged"));
+    }
+    transaction.execute_batch(
+        "REINDEX rejections_copy;
+         UPDATE rejections SET (stream_id, sequence) = (
+             SELECT id, mutation_id - first_mutation_id + 1 FROM streams
+             WHERE first_mutation_id <= mutation_id ORDER BY first_mutation_id DESC LIMIT 1)
+         WHERE mutation_id >= (SELECT min(first_mutation_id) FROM streams)",
+    )?;
+    compare_copies(&transaction)?;
+    Ok(transaction.commit()?)
+}
+
+fn compare_copies(connection: &Connection) -> Result<(), Error> {
     let sql = "SELECT min(integrity_check) FROM sqlite_schema, pragma_integrity_check(tbl_name)
                WHERE name = tbl_name || '_copy' AND integrity_check <> 'ok'";
     let problem: Option<String> = connection.query_row(sql, [], |row| row.get(0))?;

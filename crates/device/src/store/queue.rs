@@ -126,7 +126,7 @@ impl Queue {
         let mut connection = open_connection(path)?;
         prepare_file(&mut connection, &FORMAT)?;
         super::wal::truncate_wal_at_limit(&mut connection)?;
-        verify_copies(&connection)?;
+        verify_copies(&mut connection)?;
         connection.execute(
             "INSERT INTO device (id, claims, decided_id, verified_id)
              SELECT ?, '{}', 0, 0 WHERE NOT EXISTS (SELECT 1 FROM device)",

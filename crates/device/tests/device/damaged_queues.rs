@@ -138,3 +138,29 @@ fn no_flipped_bit_changes_or_drops_a_rejection_report() {
     }
     assert!(damaged_count > 0);
 }
+
+#[test]
+fn a_damaged_stream_id_of_a_report_keeps_no_write_from_being_pushed() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.take_part(1);
+    let mut checkpoint = script.create_checkpoint(&[1]);
+    checkpoint.rejections.push(script.create_rejection(0, 1));
+    script.receive(ServerMessage::Checkpoint(checkpoint));
+    script.take_part(1);
+    script.reopen(&[]);
+    let (report, writes) = (script.get_reports()[0].clone(), list_pushed_writes(&mut script));
+    script.close();
+    let path = script.config.store_path.clone();
+    let bytes = std::fs::read(&path).unwrap();
+    let count_ids = |file: &[u8]| file.windows(16).filter(|own| *own == report.stream_id.0).count();
+    for table in ["rejections", "rejections_copy"] {
+        let mut files = iter_damaged_files(&path, &bytes, table).map(|(_, damaged)| damaged);
+        let damaged = files.find(|own| count_ids(own) < count_ids(&bytes)).unwrap();
+        std::fs::write(&path, damaged).unwrap();
+        script.events.clear();
+        script.reopen(&[]);
+        assert_eq!(*script.get_reports()[0], report, "{table}");
+        assert_eq!(list_pushed_writes(&mut script), writes, "{table}");
+        script.close();
+    }
+}
