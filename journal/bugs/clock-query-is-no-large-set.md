@@ -30,3 +30,6 @@ A plan of 5416902 with a descending order still fails until it is deployed again
 
 **Tests.** `clock_query_not_a_set.py`; `clock_list_becomes_set.py`; `clock_set_stays_loading.py`;
 `query_after_clock_set_stays_loading.py`; `update_to_clock_set_empties_list.py`.
+
+The second query of `query_after_clock_set_stays_loading.py` is the tester's own again. It exceeds `view_size_mb = 1` by the rows that the node holds,
+so the restart raises that limit. The script fails if the device keeps asking for a set.

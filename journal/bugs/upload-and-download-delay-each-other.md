@@ -24,3 +24,5 @@ The last two pass the test only by its choice of seeds. They break seeds 202 and
 were taken back too. Five of the last six failures have resets, and one of them has no upload.
 
 **Test.** `upload_and_download_do_not_delay_each_other` has the original bounds, and is expected to fail.
+
+**Cost.** None: no attempt was kept.
