@@ -11,6 +11,9 @@ use crate::ServerError;
 use crate::node::Node;
 use crate::session::Session;
 
+/// The read of the revocations shares their connection, and the node closes every session if it is late.
+pub(crate) const PIPELINED_RECORD_COUNT_MAX: usize = 8;
+
 /// Adds a set unless it is the device's newest. Keeps its first set and its 16 newest.
 const RECORD_SQL: &str = "
     WITH insertion AS (
@@ -84,6 +87,7 @@ async fn insert_claims(node: &Node, session: &Session) -> Result<(), ServerError
         (&claims as _, Type::TEXT),
         (&sequences as _, Type::TEXT),
     ];
+    let _permit = node.claim_record_permits.acquire().await;
     node.control.query(RECORD_SQL, &parameters).await.map(drop)
 }
 

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_postgres::{Client, Database};
+use tokio::runtime::Handle;
 use tokio_postgres::Row;
 use tokio_postgres::types::{ToSql, Type};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::ServerError;
 
@@ -51,17 +53,28 @@ enum Target {
 pub(crate) struct ControlConnection {
     target: Target,
     durability: Durability,
+    /// Runs the connection to a followed server, in place of the first caller's runtime.
+    runtime: Option<Handle>,
     /// With the URL or the address at which it was opened.
     client: tokio::sync::Mutex<Option<(String, Arc<Client>)>>,
 }
 
 impl ControlConnection {
     pub fn new(url: &str, durability: Durability) -> Self {
-        Self { target: Target::Url(url.to_owned()), durability, client: None.into() }
+        Self { target: Target::Url(url.to_owned()), durability, runtime: None, client: None.into() }
     }
 
     pub fn follow_stream(database: &Database, durability: Durability) -> Self {
-        Self { target: Target::Followed(database.clone()), durability, client: None.into() }
+        Self {
+            target: Target::Followed(database.clone()),
+            durability,
+            runtime: None,
+            client: None.into(),
+        }
+    }
+
+    pub fn with_runtime(self, runtime: &Handle) -> Self {
+        Self { runtime: Some(runtime.clone()), ..self }
     }
 
     /// Concurrent calls are pipelined, and each is a transaction of its own.
@@ -98,7 +111,13 @@ impl ControlConnection {
         }
         let client = match &self.target {
             Target::Url(url) => muster_postgres::connect(url).await?,
-            Target::Followed(database) => database.connect().await?,
+            Target::Followed(database) => {
+                let (database, runtime) =
+                    (database.clone(), self.runtime.clone().unwrap_or_else(Handle::current));
+                let task =
+                    AbortOnDropHandle::new(runtime.spawn(async move { database.connect().await }));
+                task.await.or(Err(ServerError::StreamEnded))??
+            }
         };
         let commit_mode = match self.durability {
             Durability::Disposable => "off",

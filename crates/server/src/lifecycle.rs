@@ -64,7 +64,14 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         let address = listener.local_addr().unwrap_or(config.listen);
         let scheme = if tls.is_some() { "wss" } else { "ws" };
         let url = config.public_url.clone().unwrap_or_else(|| format!("{scheme}://{address}"));
-        let node = Arc::new(Node::new(config, url, verifier, set_storage, database));
+        let node = Arc::new(Node::new(
+            config,
+            url,
+            verifier,
+            set_storage,
+            database,
+            stream_runtime.get_handle(),
+        ));
         let own_node = node.clone();
         let mut stream =
             stream_runtime.spawn(node.partitions.follow_stream(events, move |event| {

@@ -49,6 +49,7 @@ pub(crate) struct Node {
     pub url: String,
     pub database: Database,
     pub control: ControlConnection,
+    pub claim_record_permits: tokio::sync::Semaphore,
     /// Each checkpoint of a storm can add a statement, which must not delay the reading of revocations.
     pub effect_connection: ControlConnection,
     pub claim_readers: ClaimReaderCache,
@@ -86,6 +87,7 @@ impl Node {
         verifier: Verifier,
         set_storage: SetStorage,
         database: Database,
+        stream_runtime: &tokio::runtime::Handle,
     ) -> Self {
         let Config { limits, routing, database_url, .. } = &config;
         let options = EngineOptions {
@@ -123,7 +125,11 @@ impl Node {
             ),
             directory: Directory::new(limits.get_partition_count()).into(),
             sets,
-            control: ControlConnection::follow_stream(&database, Durability::Disposable),
+            claim_record_permits: tokio::sync::Semaphore::new(
+                crate::claim_history::PIPELINED_RECORD_COUNT_MAX,
+            ),
+            control: ControlConnection::follow_stream(&database, Durability::Disposable)
+                .with_runtime(stream_runtime),
             effect_connection: ControlConnection::follow_stream(&database, Durability::Disposable),
             claim_readers: ClaimReaderCache::default(),
             admission: Admission::new(limits),
