@@ -39,3 +39,16 @@ In the second run, the whole tail is the arrivals of the first 8 s; from the twe
 Freshness cannot reach 2 s on this design: the connected devices' views take about 25 s to hydrate. Views that are stored outside the node, as large sets are, were not tried.
 
 A minute after the restart, the nodes move the devices that connected to their second node. With `check.convergence_timeout_s=30` that is still going on at the deadline, so T3 needs the default.
+
+## Without other writers
+
+To see whether a quiet server misses P4 too, I ran `storm_cold.toml` with one node, 5,000 devices, 10 million rows, 190 backlogs and no dispatchers in the window. That is the full size of one node, with a quarter of its rows.
+The node, the database and the devices shared 12 cores with other work, and got 3 to 5 of them.
+
+| Run | Devices with a backlog settled | Idle devices after 30 s |
+|---|---|---|
+| Load average about 200 | 16 s | 4,312 |
+| Load average about 230 | 41 s | 2,998 |
+
+Devices became current at a steady 100 to 200 per second, and no result was wrong. So the delay is the work of hydration, during which the server is not quiet, and no stall. Whether it ends within 30 s on the reference machines is
+unknown, and admission is unchanged. With 2,500 backlogs in 6 s, a third of the writes were applied by the 30 s deadline. These runs found `bugs/storm-delayed-the-revocations.md`.

@@ -106,6 +106,18 @@ It was not run on one machine again, so what the new index gains there is unknow
 
 Times follow the machine's load. `bulk_transactions` had lists max 9.9 s on c75f994 at a load average near 100, and 2.9 s on 8 idle cores.
 
+These runs came after most fixes of the bugs of 5416902. Each is one run of a release build on PostgreSQL 15, on a 32-core machine that others shared.
+
+| Build | Workloads | Result | Results checked | Minutes | Load average |
+|---|---|---|---:|---:|---|
+| 4e56893 | The matrix without `overload.toml`, two at a time | 61 of 61 pass | 1,120,278 | 29 | 53 to 174 |
+| 4e56893 | `overload.toml` | Four [false alarms](bugs/overload-showed-wrong-results.md#a-false-alarm); settled in 43 s | 229,832 | 19 | 56 to 174 |
+| Shortly before 03438bf | `overload.toml` | Passes; settled in 19 s | 205,252 | 9 | 52 to 91 in the storm |
+| The same | `smoke.toml` | Passes | | 2 | 90 to 99 |
+| The same | `storm_faults.toml`, on 12 cores | Passes; lists p99 3.4 s | 885,165 | 10 | Up to 279 |
+
+`storm_faults.toml` had its data on tmpfs, where an fsync is free. I had stopped a first attempt during its first sync, when it had taken over 20 GB of the disk.
+
 ## Random mixes of faults
 
 Each matrix workload has one fault. A script therefore drew workloads on the same base: two to four node faults in a row, mostly with

@@ -13,3 +13,4 @@ That limit counts reserved memory too, so it is stricter than a control group's,
 
 An independent test had once seen devices reconnect during a `DELETE` of 1,200,000 rows, with the nodes' public URLs closed. With three nodes whose URLs were open, and six devices that had been
 placed for 15 s, three runs had no new connection. Writes applied within 0.1 s, and the lists settled in 4 to 7 s. A move to another node is the likely cause of the first sighting.
+`stream_is_not_interrupted_while_the_server_decodes_a_bulk_transaction` tests that such a transaction gives a node no reason to send its devices away.

@@ -19,5 +19,5 @@ with another tenant's frame.
 whole frames, which cannot go to a file, so it is told to retry while the budget is used up. So is any device when the
 disk is full too.
 
-**Tests.** `shared_list_is_copied_for_each_slow_device.py`; `distinct_lists_for_slow_devices.py`;
+**Tests.** `shared_list_is_copied_for_each_slow_device.py`; `distinct_lists_for_slow_devices.py`; `stalled_encoding_drops_connections.py`;
 `frames_are_shared_then_kept_in_files_and_then_refused`.
