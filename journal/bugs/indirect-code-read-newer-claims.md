@@ -11,7 +11,8 @@ and the tables whose names dynamic SQL can build. A setting with a computed name
 
 **Regression.** The first version took every table that contained a literal, so one history trigger reached all history
 tables, and valid writes were rejected. The independent test of this fix, by a model, found that, and that the search for
-writing code did not know `TG_TABLE_NAME`. The whole name must now consist of literals and a table's name.
+writing code did not know `TG_TABLE_NAME`. The whole name must now consist of literals and a table's name. With 4,000
+literals that pattern timed out (`long_dynamic_function_blocks_pushes.py`), so it has only those that occur in some table's name.
 
 **Open.** A name that comes from a row is in no code. Counting every computed name as every claim was dropped: the usual helper
 `get_claim(name)` has one, and with an issuer that changes a claim in each token, every offline write behind an audit

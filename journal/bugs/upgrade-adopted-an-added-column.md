@@ -18,4 +18,5 @@ is no proof, because a dump loads it after every column. The binder misses the s
 **Cost.** A right mutation needs `--keep-old=NAME` if no plan lists its column, and that was altered, dumped or passed
 through `pg_upgrade` after the last deployment. A mutation that 5416902 deployed again after the migration keeps the meaning of that deployment.
 
-**Test.** `upgrade_binds_mutation_to_added_column.py`.
+**Tests.** `upgrade_binds_mutation_to_added_column.py`. The independent test of this fix, by a model, found that an older
+table can be renamed into place (`upgrade_adopts_column_of_swapped_table.py`), so its row type must be older too.

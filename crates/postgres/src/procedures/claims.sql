@@ -28,9 +28,13 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.list_computed_tables(code text, words name[]) RETURNS SETOF name
 LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+    all_names text := (SELECT lower(string_agg(DISTINCT relname, ' ')) FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v'));
+    -- A pattern with thousands of alternatives would take seconds to compile.
     literal_pattern text := (
-        SELECT concat('(?:', string_agg(DISTINCT coalesce(own[1], own[2]), '|'), ')')
-        FROM regexp_matches(regexp_replace(code COLLATE "C", '%[\d$]*[sI]', '''', 'g'), '(?<='')(\w+)|(\w+)(?='')', 'g') AS own);
+        SELECT concat('(?:', string_agg(DISTINCT literal, '|'), ')')
+        FROM regexp_matches(regexp_replace(code COLLATE "C", '%[\d$]*[sI]', '''', 'g'), '(?<='')(\w+)|(\w+)(?='')', 'g') AS own,
+            lower(coalesce(own[1], own[2])) AS literal
+        WHERE strpos(all_names, literal) > 0);
     table_pattern text := (
         SELECT concat('(?:', string_agg(DISTINCT regexp_replace(relname, '\W', '.', 'g'), '|'), ')')
         FROM pg_class WHERE relname = ANY (words) AND oid >= 16384);

@@ -14,11 +14,12 @@ use super::Decision;
 use crate::error::Error;
 
 /// A dump creates the functions before the tables, so after one, no column counts as older.
+/// The row type changes when its table is renamed.
 const IS_OLDER_SQL: &str = "
     SELECT FROM pg_proc AS p, pg_attribute AS a JOIN pg_class AS c ON c.oid = attrelid
-    JOIN pg_namespace AS n ON n.oid = relnamespace
+    JOIN pg_namespace AS n ON n.oid = relnamespace JOIN pg_type AS t ON t.oid = reltype
     WHERE pronamespace = 'muster'::regnamespace AND proname = $1 AND (nspname, relname, attname) = ($2, $3, $4)
-      AND age(p.xmin) >= 0 AND age(a.xmin) > age(p.xmin)";
+      AND age(p.xmin) >= 0 AND least(age(a.xmin), age(t.xmin)) > age(p.xmin)";
 
 /// Why each such mutation is suspended. The `muster` schema may have any version.
 pub(crate) async fn load_captures(
