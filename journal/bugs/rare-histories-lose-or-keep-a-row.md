@@ -67,7 +67,7 @@ Each overlay cause has a script, and each simulation seed is in `promises_hold_i
 
 | Seeds | Cause | Fix |
 |---|---|---|
-| 31245543 | `has_more_rows` was no evidence | The only candidate beyond the window stays |
+| 31245543 | `has_more_rows` was no evidence | A row stays if each candidate beyond the window has its links |
 | 48184371 | A prediction counted in a row that failed anyway | It does not |
 | 50063854, 50113242, 52121588 | A set's newly loaded entry linked a hashed partner | It decides such queries again |
 | 48040400 | The unhashed query did not know the end of the window | It does |

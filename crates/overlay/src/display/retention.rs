@@ -20,6 +20,7 @@ use crate::proof::{
 };
 use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
+use crate::row_state::Phase;
 use crate::tables::{Key, Presence, RowId, is_unknown};
 
 /// Why a shown row stays.
@@ -267,17 +268,30 @@ impl<'a> Decider<'a> {
                 && is_removal(test_root(self.get_retention_snapshot()))
     }
 
-    /// Whether some row matches beyond the window, and a list with every possible root has no other candidate.
+    /// Whether some row matches beyond the window, and each candidate in a list with every possible root
+    /// matches only if the root `key` does.
     fn is_only_row_beyond_window(&self, key: &Key) -> bool {
         let (query, members) = (self.rows.query, self.rows.members);
         let snapshot = self.get_current_snapshot().without_writes();
+        let columns = query.list_matching_relation_columns(0);
+        let get_links =
+            |key: &Key| snapshot.get_proven_values(&self.get_root_id(key), &columns, Phase::Before);
+        let is_implied_by = |other: Key| {
+            other == *key || {
+                let links = get_links(key);
+                !links.iter().any(is_unknown)
+                    && links == get_links(&other)
+                    && Prover::without_assumptions(&snapshot).test_single_row(0, key).after
+                        == Truth::True
+            }
+        };
         snapshot.get_memberships().iter().any(|list| {
 let has_every_root = list.is_exhaustive && !list.is_partial
 && matches!(&list.query.sources[..], [root] if root.table.id == query.sources[0].table.id && root.residual_reads.is_empty())
 && (0..list.query.sources[0].filter_reads.len()).all(|index| is_implied((query, 0), (&list.query, 0), index));
-let candidates = list.iter_rows().map(|row| get_root_key(&list.query, row)).filter(|own| {
+let mut candidates = list.iter_rows().map(|row| get_root_key(&list.query, row)).filter(|own| {
 members.get_row(own).is_none() && Prover::without_assumptions(&snapshot).test_root(own).after != Truth::NotTrue });
-has_every_root && list.get_row(key).is_some() && candidates.eq([key.clone()])
+has_every_root && list.get_row(key).is_some() && candidates.all(is_implied_by)
 })
     }
 

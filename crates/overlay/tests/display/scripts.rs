@@ -95,6 +95,7 @@ test_scripts! {
     row_leaves_although_an_unlinked_partner_is_deleted,
     row_leaves_although_an_unread_column_of_a_partner_is_written,
     row_leaves_when_a_move_links_it_to_a_written_row_that_fails,
+    row_stays_if_each_row_that_can_follow_the_window_has_its_partner,
     row_stays_if_no_other_can_follow_the_window,
     row_stays_when_a_copy_is_rejected_and_a_witness_remains,
     row_stays_when_a_later_write_replaces_a_rejected_value,
