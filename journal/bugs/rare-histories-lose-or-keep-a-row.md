@@ -77,7 +77,8 @@ Each overlay cause has a script, and each simulation seed is in `promises_hold_i
 | 52303562, simulation 83039345 | A row left although a later position proved it | It stays |
 | 80003413, 43070963 | A rejected insert, or a rejected write to a deleted witness, counted as the cause of an accepted row | Neither does |
 | 81055212, simulation 66010424 | A large set removed a member despite a hashed witness, or by values under which it was no member | It removes neither |
-| 82006585, 82108935, simulation 83028616 and 83031230 | A write did not reach a row that a restart then changed | It reaches it |
+| 85111301 | A link from newer data counted as proven for a list behind a rejection | The list awaits confirmation |
+| 82006585, 82108935, 85131284, simulation 83028616 and 83031230 | A write did not reach a row that a restart then changed | It reaches it |
 | 83045481, simulation 70014202 and 83027772 | Values of a deleted row were used | They are unknown |
 | 84124183, simulation 83016480 | A link was assumed that an accepted write had changed or copied | It is unknown |
 

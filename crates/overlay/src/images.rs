@@ -28,8 +28,9 @@ pub(crate) struct CompleteLookup {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredImage {
     row: StoredRow,
-    /// The `ordinal` and `is_predicted` of each value.
-    provenances: Vec<(u64, bool)>,
+    /// The `ordinal` of each value, and the sum of its `is_predicted` and `is_guess`. An earlier release
+    /// has stored only the first, as the same byte.
+    provenances: Vec<(u64, u8)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,7 +49,7 @@ fn decode_format_1(body: &[u8]) -> postcard::Result<MutationImages> {
     let (decided_id, rows, fingerprints): (_, Vec<StoredRow>, Vec<u64>) =
         postcard::from_bytes(body)?;
     let create_image =
-        |row: StoredRow| StoredImage { provenances: vec![(0, false); row.values.len()], row };
+        |row: StoredRow| StoredImage { provenances: vec![(0, 0); row.values.len()], row };
     let create_lookup = |fingerprint| CompleteLookup { fingerprint, ordinal: 0 };
     Ok(MutationImages {
         decided_id,
@@ -111,7 +112,13 @@ impl StoredImage {
             .iter_known()
             .map(|(column, datum)| {
                 let name = tables.get_column_name(id.table, column).clone();
-                (name, (datum.value.clone(), (datum.ordinal, datum.is_predicted)))
+                (
+                    name,
+                    (
+                        datum.value.clone(),
+                        (datum.ordinal, u8::from(datum.is_predicted) + u8::from(datum.is_guess)),
+                    ),
+                )
             })
             .unzip();
         let table = tables.get_table_name(id.table).clone();
@@ -125,12 +132,17 @@ impl StoredImage {
         let row = &self.row;
         let table = tables.intern_table(&row.table);
         let mut image = Image::new(row.presence);
-        for ((name, value), &(ordinal, is_predicted)) in
+        for ((name, value), &(ordinal, flag_count)) in
             row.columns.iter().zip(&row.values).zip(&self.provenances)
         {
             image.set_datum(
                 tables.intern_column(table, name),
-                Datum { value: value.clone(), ordinal, is_predicted },
+                Datum {
+                    value: value.clone(),
+                    ordinal,
+                    is_predicted: flag_count > 0,
+                    is_guess: flag_count > 1,
+                },
             );
         }
         (RowId { table, key: encode_key(&row.key) }, image)

@@ -60,6 +60,12 @@ impl Overlay {
                     .cloned(),
             );
         }
+        // A row that arrived after an upsert, and has prevented its insert, may have left again.
+        for mutation in self.log.iter_after(self.get_decided_id()) {
+            rows.extend(
+                mutation.late_rows.keys().take_while(|_| mutation.has_conflict_clause()).cloned(),
+            );
+        }
         for (&id, rebased) in &rebase.mutations {
             rows.extend(
                 self.log
@@ -181,6 +187,13 @@ fn changes_targets(mutation: &LoggedMutation, row: &RowId, image: &Image) -> boo
         |own: &Image| own.presence == Presence::Present && mutation.is_filter_match(row, own);
     match mutation.images.get(row).filter(|own| is_match(own)) {
         Some(_) if !mutation.has_conflict_clause() => false,
+        Some(_)
+            if image.presence == Presence::Unknown
+                && mutation.late_rows.contains_key(row)
+                && mutation.writes.iter().any(|own| own.is_skipped) =>
+        {
+            true
+        }
         // An upsert inserts after all if another writer has changed the row that it conflicted with.
         Some(stored) => {
             let mut merged = image.clone();

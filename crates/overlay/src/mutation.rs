@@ -15,7 +15,7 @@ pub(crate) use self::resolution::{BoundMutation, BoundStatement, ImageSource};
 pub(crate) use self::writes::Writes;
 use crate::compiled::Reads;
 use crate::images::CompleteLookup;
-use crate::prediction::evaluate_field;
+use crate::prediction::{evaluate_field, rests_on_prediction};
 use crate::tables::{
     ANY_ORDINAL, Datum, Image, Presence, RowId, TableId, Tables, UNKNOWN_DATUM, encode_key,
     encode_lookup_key, is_unknown,
@@ -73,7 +73,9 @@ impl StatementScope<'_> {
         let (_, expr) = &statement.assignments[index];
         let (value, is_predicted) =
             evaluate_field(expr, self, &|column| self.get_datum(column).is_predicted);
-        let mut datum = Datum { value, ordinal: ANY_ORDINAL, is_predicted };
+        let is_guess = is_predicted
+            && !rests_on_prediction(expr, self, &|column| self.get_datum(column).is_inexact());
+        let mut datum = Datum { value, ordinal: ANY_ORDINAL, is_predicted, is_guess };
         if is_unknown(&datum.value)
             && let Some(prediction) = statement.find_prediction(index)
         {

@@ -107,18 +107,25 @@ pub(crate) struct Datum {
     pub ordinal: u64,
     /// The value rests on the device's clock.
     pub is_predicted: bool,
+    /// It is predicted only because an upsert may conflict with a row that the device lacks.
+    pub is_guess: bool,
 }
 
 pub(crate) static UNKNOWN_DATUM: Datum = Datum::new(Value::Unknown, 0);
 
 impl Datum {
     pub const fn new(value: Value, ordinal: u64) -> Self {
-        Self { value, ordinal, is_predicted: false }
+        Self { value, ordinal, is_predicted: false, is_guess: false }
     }
 
     /// Returns `Unknown` for a predicted value.
     pub fn get_certain_value(&self) -> &Value {
         if self.is_predicted { &Value::Unknown } else { &self.value }
+    }
+
+    /// Whether the value rests on the device's clock, or on what only PostgreSQL evaluates exactly.
+    pub fn is_inexact(&self) -> bool {
+        self.is_predicted && !self.is_guess
     }
 
     /// Whether `older` is from an earlier position and has another value.

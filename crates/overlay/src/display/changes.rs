@@ -167,7 +167,8 @@ impl Display {
         }
         let (rows, query) = (QueryRows::new(members, log, &[]), &self.query);
         let (mut roots, mut indirect_roots) = (AffectedRoots::default(), AffectedRoots::default());
-        let (has_known_links, mut has_new_partner) = (query.has_known_links(), false);
+        let (has_known_links, mut has_new_partner) =
+            (query.has_known_links(), changed_rows.has_lookups);
         for (row, previous) in changed_rows.states {
             if row.table == query.sources[0].table.id {
                 roots.keys.insert(row.key.clone());

@@ -183,6 +183,7 @@ fn is_unplaced(rows: &QueryRows, snapshot: Option<&Snapshot>, source: usize, row
     };
     let names_root = |phase| {
         compiled.parent == 0
+            && !state.is_disputed
             && query.sources[0].table.is_key_covered(&compiled.parent_link_columns)
             && !state.get_values(&compiled.link_columns, phase).iter().any(is_unknown)
             && has_proven_link(phase)

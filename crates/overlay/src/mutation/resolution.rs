@@ -144,17 +144,10 @@ impl BoundStatement {
         let Some(filter) = &self.plan.filter else { return Truth::True };
         let target = self.read_target(get_datum);
         let scope = StatementScope { target: &target, rows: &[], parameters };
-        // A statement acts on the row that is shown, also if an upsert has guessed its values. Only the
-        // device's clock selects no row.
-        let is_predicted_time = |column| {
-            let Datum { value, is_predicted, .. } = scope.get_datum(column);
-            *is_predicted
-                && matches!(
-                    value,
-                    Value::Timestamp(_) | Value::Date(_) | Value::Time(_) | Value::Interval { .. }
-                )
+        // A statement acts on the row that is shown, also if an upsert has guessed its values.
+        let test = |own| {
+            get_truth(&evaluate_proven(own, &scope, &|column| scope.get_datum(column).is_inexact()))
         };
-        let test = |own| get_truth(&evaluate_proven(own, &scope, &is_predicted_time));
         let truths = Vec::from_iter(filter.iter().map(test));
         [Truth::NotTrue, Truth::Unknown]
             .into_iter()
@@ -272,7 +265,9 @@ impl Resolver<'_> {
         {
             if let Some(datum) = datum.as_mut().filter(|own| !is_unknown(&own.value)) {
                 let updated = known.iter().find(|(own, _)| own == column);
-                datum.is_predicted |= updated.is_none_or(|(_, value)| *value != datum.value);
+                if !datum.is_predicted && updated.is_none_or(|(_, value)| *value != datum.value) {
+                    (datum.is_predicted, datum.is_guess) = (true, true);
+                }
             }
         }
     }
