@@ -243,6 +243,11 @@ BEGIN
     PERFORM muster.check_effect(mutation_id, checks -> 'effect', result.effect);
     -- This fires the deferred triggers. The push restores the modes.
     SET CONSTRAINTS ALL IMMEDIATE;
+    -- An upsert also returns the key of a row that it has updated.
+    result.targets := to_jsonb(ARRAY(
+        SELECT own FROM jsonb_array_elements(result.targets) AS own WHERE NOT EXISTS (
+            SELECT FROM jsonb_array_elements(targets) AS target
+            WHERE target #> '{old,row_id}' = own #> '{old,row_id}' AND target #> '{old,version}' <> 'null')));
     targets := to_jsonb(ARRAY(
         SELECT target || jsonb_build_object('new', muster.read_target(target, false))
         FROM jsonb_array_elements(targets || result.targets) AS target));
