@@ -58,6 +58,11 @@ impl Listener {
         }
     }
 
+    /// The open connections continue.
+    pub fn refuse_new_connections(&self) {
+        self.is_refusing.store(true, Ordering::SeqCst);
+    }
+
     /// No connection that was open forwards anything after this returns.
     pub fn drop_connections(&self) {
         self.drop_signal.notify_waiters();

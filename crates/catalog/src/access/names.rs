@@ -5,6 +5,8 @@ use super::references::TableColumn;
 const TENANT_NAMES: &str = "tenant org organization organisation company workspace";
 const USER_NAMES: &str = "user uid sub profile person member employee staff worker technician \
     engineer driver agent owner author creator assignee sender recipient email username by to";
+const EDITOR_NAMES: &str =
+    "by creator editor updater modifier createdby updatedby modifiedby create write";
 const LABEL_NAMES: &str = "name email username slug title number position version";
 
 fn is_listed(names: &str, name: &str) -> bool {
@@ -38,5 +40,6 @@ pub(super) fn is_named_in(column: TableColumn, name: &str) -> bool {
 
 /// As in `created_by` or `updated_by_id`, which say who has written a row, and not whose it is.
 pub(super) fn has_editor_name(column: TableColumn) -> bool {
-    matches!(&list_words(column)[..], [.., verb, last] if last == "by" && verb != "owned")
+    let words = list_words(column);
+    words[0] != "owned" && words.iter().any(|own| is_listed(EDITOR_NAMES, own))
 }

@@ -115,8 +115,14 @@ fn is_shared_by_owners<'a>(
         true => |_| true,
         false => |own| !own.get_schema().is_nullable && !has_user_name(own),
     };
+    // Where the joined table has the owner's column, an optional person gives the key no owner.
+    let is_owning: fn(TableColumn) -> bool = match TableColumn::iter_columns(to.table).any(is_owner)
+    {
+        true => |own| !(has_editor_name(own) || has_user_name(own) && own.get_schema().is_nullable),
+        false => |own| !has_editor_name(own),
+    };
     reaches_owner(to.table, is_followed)
-        && !keys.into_iter().any(|own| reaches_owner(own.table, |own| !has_editor_name(own)))
+        && !keys.into_iter().any(|own| reaches_owner(own.table, is_owning))
 }
 
 /// The columns of `table`, and of each table to which references that satisfy `is_followed` lead.

@@ -81,6 +81,8 @@ fn connected_devices_move_to_an_added_node_and_keep_their_lists() {
     let mut devices = Vec::from_iter((10..34).map(|id| cluster.start_device(id, &[STOCK])));
     let first_events = Vec::from_iter(devices.iter().map(|device| device.events.len()));
     cluster.add_node(configure);
+    // A device returns to its old node, and stays, if the new one takes 0.3 s to answer.
+    cluster.nodes[0].proxy.refuse_new_connections();
     let url = cluster.nodes[1].get_url();
     muster_cluster::wait_until("a device has moved", 3 * TIMEOUT, || {
         Ok(devices.iter_mut().any(|device| device.get_status()["url"] == url))

@@ -72,6 +72,10 @@ impl MessageProxy {
         self.listener.set_refusing(is_refusing);
     }
 
+    pub fn refuse_new_connections(&self) {
+        self.listener.refuse_new_connections();
+    }
+
     /// Returns the traffic since the last call.
     pub fn take_traffic(&self) -> Traffic {
         std::mem::take(&mut self.traffic.lock().unwrap())
