@@ -6,8 +6,9 @@
 
 **Cause.** A proof uses the memberships of one position. The clock's value is in another part, which is never at a set's position.
 
-**Fix.** A set's proofs take the clock from any position, and its one witness is known to be the only one.
+**Fix.** A set's proofs take the clock from any position, and find its one row by the key in the filter. The first version took that row from
+the entry's witness, which a pending insert lacks, as the independent test of the fix found.
 
 **Cost.** None expected: one more lookup per written row of such a set.
 
-**Test.** `clock_set_keeps_postponed_row.py`.
+**Tests.** `clock_set_keeps_postponed_row.py`, `clock_set_keeps_postponed_insert.py`.

@@ -8,6 +8,7 @@ use muster_plan::{LinkKind, Truth, Value};
 use super::outcome::RollbackEffect;
 use super::snapshot::SnapshotRow;
 use super::{Binding, Outcome, Prover, Standard};
+use crate::compiled::find_implied_value;
 use crate::completeness::holds_every_match;
 use crate::entry::EntryPath;
 use crate::evaluator::{FIRST_INSERT_COUNT, compare_link};
@@ -232,7 +233,8 @@ impl<'a> Prover<'a> {
             self.test_candidate(source, &link, path.get_key(source), Some(path), &mut matches);
         }
 
-        let key_values = compiled.table.extract_key(&compiled.link_columns, &link.values);
+        let key_values = (compiled.table.extract_key(&compiled.link_columns, &link.values))
+            .or_else(|| self.find_clock_key(source));
         let is_link_known = !link.values.iter().any(is_unknown);
         let is_null = link.values.contains(&Value::Null);
         let (mut has_unlinked_changes, mut rollback) = (false, RollbackEffect::NONE);
@@ -274,11 +276,8 @@ impl<'a> Prover<'a> {
         }
 
         // The rows that were not tested.
-        let has_clock_row = self.query.plan.sources[source].is_clock()
-            && parent_path.iter().any(|path| path.iter_children(source).next().is_some());
-        let has_every_row = is_null
-            || has_clock_row
-            || is_link_known && (key_values.is_some() || self.has_every_row(source, &link));
+        let has_every_row =
+            is_null || is_link_known && (key_values.is_some() || self.has_every_row(source, &link));
         let is_changed =
             link.is_changed || has_unlinked_changes || self.test_inputs(&compiled.outer_reads).0;
         let after = if has_every_row { Truth::NotTrue } else { Truth::Unknown };
@@ -306,6 +305,18 @@ impl<'a> Prover<'a> {
             matches.outcome.or(if is_listed { others.with_fact(Truth::NotTrue) } else { others });
         matches.outcome.rollback.may_lose &= !self.is_match_guaranteed(source, &link);
         matches
+    }
+
+    /// The key of the one row that `source` reads, if it is the clock of a large set.
+    fn find_clock_key(&self, source: usize) -> Option<Vec<Value>> {
+        if !self.snapshot.rows.members.is_partial || !self.query.plan.sources[source].is_clock() {
+            return None;
+        }
+        let table = &self.query.sources[source].table;
+        self.query.plan.sources[source].filter.iter().find_map(|conjunct| {
+            let (column, unit) = find_implied_value(conjunct, &self.query.parameters)?;
+            table.extract_key(&[table.columns[column]], &[unit])
+        })
     }
 
     /// Whether a foreign key alone gives the parent a match.

@@ -104,7 +104,7 @@ impl<'a> Snapshot<'a> {
     }
 
     /// The same for the clock of a large set. Another query has its value, and never at the set's position.
-    fn merge_clock(&self, id: &RowId, image: &mut Image) -> Vec<usize> {
+    fn merge_clock(&self, id: &RowId, image: &mut Option<Image>) -> Vec<usize> {
         let query = self.rows.query;
         let is_clock = self.rows.members.is_partial
             && query.iter_sources(id.table).any(|source| query.plan.sources[source].is_clock());
@@ -112,7 +112,7 @@ impl<'a> Snapshot<'a> {
         for members in self.rows.memberships.iter().take_while(|_| is_clock) {
             let Some(mut entry) = members.get_image(id).0 else { continue };
             entry.set_ordinal(self.progress.ordinal);
-            image.merge_older(&entry);
+            image.get_or_insert_with(|| entry.clone()).merge_older(&entry);
             columns.extend(entry.iter_known().map(|(column, _)| column));
         }
         columns
@@ -154,7 +154,7 @@ impl<'a> Snapshot<'a> {
         let mut assumed_columns = (merged.as_mut())
             .filter(|_| self.assumes_sets && id.table != self.rows.query.sources[0].table.id)
             .map_or_else(Vec::new, |image| self.merge_set_entries(&id, image));
-        assumed_columns.extend(merged.iter_mut().flat_map(|image| self.merge_clock(&id, image)));
+        assumed_columns.extend(self.merge_clock(&id, &mut merged));
         let (estimate, query) = (self.rows.get_state(&id), self.rows.query);
         let key_columns = query
             .iter_sources(id.table)
