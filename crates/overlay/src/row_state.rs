@@ -103,6 +103,7 @@ impl RowState {
         }
         if self.presence_before == image.presence {
             let outdated_ordinal = self.forget_contradicted_values(image);
+            self.forget_replaced_rollback(image);
             let is_usable = |(_, datum): &(_, &Datum)| Some(datum.ordinal) > outdated_ordinal;
             for (column, datum) in image.iter_known().filter(is_usable) {
                 let cell = self.get_cell_mut(column);
@@ -111,6 +112,27 @@ impl RowState {
                     (cell.before, cell.is_borrowed) = (datum.clone(), true);
                     cell.is_restored = image.restored_columns.contains(&column);
                 }
+            }
+        }
+    }
+
+    /// If `image` adds a value that is newer than those that a rollback has restored, they no longer
+    /// explain why a membership lacks the row. After a restore, it can even have the rejected write's effect.
+    fn forget_replaced_rollback(&mut self, image: &Image) {
+        let is_replaced = |(column, datum): (usize, &Datum)| {
+            self.cells.get(column).is_none_or(|cell| {
+                cell.written.is_none()
+                    && (is_unknown(&cell.before.value)
+                        || cell.is_restored && datum.ordinal > cell.before.ordinal)
+            })
+        };
+        let data = image
+            .iter_known()
+            .filter(|own| !image.restored_columns.contains(&own.0) && is_replaced(*own));
+        let ordinal = data.map(|(_, datum)| datum.ordinal).filter(|&own| own != ANY_ORDINAL).max();
+        for cell in self.cells.iter_mut().filter(|own| own.is_restored && own.written.is_some()) {
+            if Some(cell.before.ordinal) < ordinal {
+                cell.before = UNKNOWN_DATUM.clone();
             }
         }
     }

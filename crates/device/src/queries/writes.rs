@@ -90,6 +90,8 @@ impl Queries {
     /// Applies a mutation that the write log has just stored to every query.
     pub fn show_write(&mut self, mutation: Mutation, images: &MutationImages) {
         self.overlay.add_mutation(mutation, images, false);
+        // A closed set can have targets that the mutation has not stored.
+        self.is_evidence_outdated |= self.evidence.values().any(|own| own.confirmed.set.is_some());
     }
 
     fn record_written_tables(&mut self, mutation: &Mutation) {

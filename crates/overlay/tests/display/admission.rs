@@ -112,3 +112,30 @@ fn member_stays_when_a_pending_copy_replaces_a_witness_that_another_writer_has_m
     wicklow.synchronize_except(&["job_links"]);
     assert_eq!(wicklow.get_ids("busy_sites"), json!([1, 2]));
 }
+
+#[test]
+fn job_whose_claim_a_replay_rejects_enters_no_new_membership() {
+    const QUERIES: [&str; 3] =
+        ["my_open_job_details", "my_open_job_tasks", "my_open_jobs_by_priority"];
+    let (mut wicklow, arguments) = (Wicklow::new(), json!({"job_id": format_uuid(1)}));
+    wicklow.put_job(1, json!({"technician_id": null, "status": "unassigned"}));
+    wicklow.put_task(11, 1);
+    wicklow.synchronize();
+    wicklow.mutate("claim_job", arguments.clone());
+    wicklow.mutate("hold_job", arguments.clone());
+    wicklow.decide_mutation(false);
+    // The query that is behind keeps the claim in the log.
+    wicklow.synchronize_except(&["parts_catalogue"]);
+
+    wicklow.reassign_job(1, 2);
+    wicklow.server.rejected_ids.insert(1);
+    wicklow.device.apply_checkpoint(&wicklow.server, &[]);
+    // Its images are from the history that the restore has lost.
+    wicklow.mutate("start_job", arguments);
+    for query in QUERIES {
+        wicklow.unsubscribe(query);
+        wicklow.subscribe(query);
+    }
+    wicklow.synchronize();
+    assert_eq!(json!(QUERIES.map(|query| wicklow.get_ids(query))), json!([[], [], []]));
+}

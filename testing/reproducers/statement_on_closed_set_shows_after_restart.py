@@ -1,0 +1,34 @@
+"""A statement brings the rows of a closed large set into a list at once, and not only after a restart.
+
+The statement flags 1,200 rows of 1 kB. Control: it flags 600, whose images the write stores.
+"""
+
+from harness import require_promise, run_reproducer
+
+SCHEMA = """
+CREATE TABLE items (id int PRIMARY KEY, owner_id int NOT NULL, is_flagged bool NOT NULL, description text NOT NULL);
+INSERT INTO items SELECT n, 1, false, repeat(md5(n::text), 32) FROM generate_series(1, 3000) AS n;
+"""
+QUERIES = {
+    "all_items": "SELECT id, is_flagged, description FROM items WHERE owner_id = :auth_owner_id",
+    "first_items": "SELECT id, is_flagged FROM all_items ORDER BY id LIMIT 2",
+    "flagged_items": "SELECT id FROM items WHERE owner_id = :auth_owner_id AND is_flagged ORDER BY id LIMIT 3",
+}
+MUTATIONS = {"flag_items": "-- rows: any\nUPDATE items SET is_flagged = true WHERE owner_id = :auth_owner_id AND id <= :last_id"}
+
+
+def check(cluster, has_trigger):
+    cluster.start(SCHEMA, QUERIES, MUTATIONS)
+    device = cluster.open_device("flagged_items")
+    device.subscribe("first_items")
+    device.wait_for_status("first_items", "current")
+    device.unsubscribe("first_items")
+    device.restart("--offline")
+    device.run_mutation("flag_items", last_id=1200 if has_trigger else 600)
+    shown_ids = [device.get_ids("flagged_items")]
+    device.restart("--offline")
+    shown_ids.append(device.get_ids("flagged_items"))
+    require_promise(shown_ids == [[1, 2, 3]] * 2, f"after the write and after a restart, the list had {shown_ids}")
+
+
+run_reproducer(check)
