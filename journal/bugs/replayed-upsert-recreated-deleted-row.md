@@ -29,7 +29,8 @@ record the difference. A base backup or a dump has no slot, and Muster promises 
 cover only the time between steps 3 and 4 of the procedure. A table that no query reads could be covered by publishing it, which changes
 the customer's publication and was not built.
 
-**Cost.** A whole write is rejected if its trigger would set a marker row that someone has set and cleared since the restore.
+**Cost.** A whole write is rejected if its trigger would set a marker row that someone has set and cleared since the restore
+(`cleared_marker_rejects_replayed_inserts.py`, which is expected to fail). Applying it would undo that deletion silently.
 The later of two devices' upserts of a new row is rejected if it returns first. In those 30 days each node writes
 two rows per deletion, one with its key, and each replayed push waits for one barrier. Neither was timed.
 
