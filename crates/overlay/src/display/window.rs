@@ -260,8 +260,12 @@ impl Window {
         }
 
         // An unwritten row beyond the limit follows the members that precede it, up to the cutoff.
-        let unwritten_rows =
-            selected.values().map(|(row, _)| *row).filter(|row| !row.has_pending_writes());
+        // So does a written one that is beyond the limit only because of rows that may not match.
+        let unwritten_rows = selected.values().map(|(row, _)| *row).filter(|row| {
+            !row.has_pending_writes()
+                || !is_beyond(row, cutoff)
+                    && self.displacing_rows.find_row(row.get_sort_key()).is_some()
+        });
         let last_unwritten = unwritten_rows
             .max_by_key(|row| row.get_sort_key())
             .filter(|row| is_beyond(row, last_row));

@@ -118,3 +118,20 @@ fn member_stays_if_its_partner_is_outdated_in_a_large_set() {
     let part_ids = wicklow.get_column("depot_stock_by_part_name", "part_id");
     assert_eq!(part_ids, json!([1, 2]), "the used-up part has left");
 }
+
+#[test]
+fn written_member_within_the_limit_follows_every_member_before_it() {
+    let sql = format!("SELECT id, status {OPEN_JOBS} ORDER BY id LIMIT 3");
+    let mut wicklow = create_wicklow(&[("first_jobs", &sql)]);
+    [3, 6].into_iter().for_each(|id| wicklow.put_job(id, json!({})));
+    wicklow.synchronize();
+    for id in [1, 3, 6] {
+        wicklow.mutate("start_job", create_job_arguments(id));
+    }
+    [1, 3].into_iter().for_each(|id| wicklow.reassign_job(id, 2));
+    [4, 5].into_iter().for_each(|id| wicklow.put_job(id, json!({})));
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_ids("first_jobs"), json!([1, 3, 4, 5, 6]));
+    wicklow.device.restart();
+    assert_eq!(wicklow.get_ids("first_jobs"), json!([1, 3, 4, 5, 6]));
+}
