@@ -22,7 +22,8 @@ its author's depot's (`author_reference_suspends_site_notes.py`). So only requir
 independent test, by a model, then read other tenants' expenses through their technicians (`shared_key_reaches_rows_of_other_tenants_users.py`). Under a usual name for a tenant,
 every reference counts again. Under another, those expenses and the sites' notes are the same schema. The same check found that `categories.updated_by` made a
 category one tenant's (`author_column_hides_shared_key.py`, `editor_id_hides_shared_key.py`). Such a column no longer counts, but a required
-`author_id` still does: it cannot be told from the owner of a post.
+`author_id` still does: it cannot be told from the owner of a post. Ignoring every such column refused the cards of a tenant's users'
+boards (`creator_column_refuses_children_of_own_rows.py`), so it counts if the statement restricts its row through it.
 
 **What stays.** `school_categories (school_id, category_id)` and `members (user_id, team_id)` are the same schema and query under other names. One leaks, and the other
 is how the manual grants a team's rows, so no check of the SQL can refuse only the first.

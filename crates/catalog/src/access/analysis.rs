@@ -112,6 +112,8 @@ pub(super) struct Facts<'a> {
     pub claim_columns: BTreeSet<ColumnRef>,
     /// The columns that equal a claim in any branch of an OR, or in another statement.
     pub owner_columns: Vec<TableColumn<'a>>,
+    /// The columns through which a link has restricted their rows.
+    pub linked_columns: Vec<TableColumn<'a>>,
     /// The columns that equal one value which no device chooses, each with that value.
     pub fixed_columns: Vec<(ColumnRef, Expr)>,
     pub equal_columns: BTreeSet<(ColumnRef, ColumnRef)>,
@@ -170,6 +172,7 @@ impl<'a> Facts<'a> {
         self.relations.retain(|relation| other.relations.contains(relation));
         self.claim_columns.retain(|column| other.claim_columns.contains(column));
         self.fixed_columns.retain(|column| other.fixed_columns.contains(column));
+        self.linked_columns.retain(|column| other.linked_columns.contains(column));
         self.equal_columns.retain(|pair| other.equal_columns.contains(pair));
         self.partial_links.retain(|link| other.partial_links.contains(link));
         self.parameters.retain(|index, origin| {
@@ -490,12 +493,14 @@ impl<'a> Analysis<'_, 'a> {
                 [from, to],
                 &claim_columns,
                 &facts.owner_columns,
+                &facts.linked_columns,
             );
         let is_whole = !is_shared
             && (!from.is_time() || from.refers_to(to))
             && is_whole_link(self.statement.schema, [from, to], row == RowSource::Claim);
         if from.can_link(to) && (is_whole || facts.is_lenient) {
             self.references.add_link(from, to);
+            facts.linked_columns.push(to);
             facts.relations.insert(column.source);
         } else if let RowSource::Relation { .. } = row {
             facts.partial_links.insert((column, row, from.index));

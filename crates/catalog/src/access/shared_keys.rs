@@ -52,12 +52,14 @@ pub(super) fn names_one_kind<'a>(
 }
 
 /// Whether an equality of `from`, in a restricted row, and `to` can lead to another tenant's rows.
-/// `claim_columns` equal a claim in that row, and `owner_columns` in any restricted row.
+/// `claim_columns` equal a claim in that row, and `owner_columns` in any restricted row. `linked_columns`
+/// have restricted their rows, so they name an owner.
 pub(super) fn is_shared_by_tenants<'a>(
     schema: &'a Schema,
     [from, to]: [TableColumn<'a>; 2],
     claim_columns: &[usize],
     owner_columns: &[TableColumn<'a>],
+    linked_columns: &[TableColumn<'a>],
 ) -> bool {
     // Another key of the row that a claim identifies is as good as that claim.
     if from.is_unique() && from.table.has_unique_key_within(claim_columns) {
@@ -79,7 +81,8 @@ pub(super) fn is_shared_by_tenants<'a>(
         |own: &TableColumn| may_be_tenant(own) && (has_tenant_name(*own) || !has_tenant_name(to));
     let implied = implied.filter(|_| !has_tenant_name(to));
     let mut tenants = owner_columns.iter().copied().filter(may_be_tenant).chain(implied);
-    tenants.any(|own| is_shared_by_owners(schema, [from, to], own))
+    let restricting_columns = [owner_columns, linked_columns].concat();
+    tenants.any(|own| is_shared_by_owners(schema, [from, to], own, &restricting_columns))
 }
 
 /// Whether the rows of `to` belong to values of `owner`, and the row that `to` identifies does not.
@@ -87,6 +90,7 @@ fn is_shared_by_owners<'a>(
     schema: &'a Schema,
     [from, to]: [TableColumn<'a>; 2],
     owner: TableColumn<'a>,
+    restricting_columns: &[TableColumn<'a>],
 ) -> bool {
     let owner_keys = list_ancestors(schema, owner);
     let is_owner = |column: TableColumn<'a>| {
@@ -95,7 +99,7 @@ fn is_shared_by_owners<'a>(
     if to.is_unique() || is_owner(to) || is_owner(from) {
         return false;
     }
-    let reaches_owner = |table, is_followed| {
+    let reaches_owner = |table, is_followed: &dyn Fn(TableColumn<'a>) -> bool| {
         list_reachable_columns(schema, table, is_followed).into_iter().any(is_owner)
     };
     let keys = [from, to].into_iter().flat_map(|own| {
@@ -121,15 +125,17 @@ fn is_shared_by_owners<'a>(
         true => |own| !(has_editor_name(own) || has_user_name(own) && own.get_schema().is_nullable),
         false => |own| !has_editor_name(own),
     };
-    reaches_owner(to.table, is_followed)
-        && !keys.into_iter().any(|own| reaches_owner(own.table, is_owning))
+    reaches_owner(to.table, &is_followed)
+        && !keys.into_iter().any(|own| {
+            reaches_owner(own.table, &|own| is_owning(own) || restricting_columns.contains(&own))
+        })
 }
 
 /// The columns of `table`, and of each table to which references that satisfy `is_followed` lead.
 fn list_reachable_columns<'a>(
     schema: &'a Schema,
     table: &'a TableSchema,
-    is_followed: fn(TableColumn) -> bool,
+    is_followed: &dyn Fn(TableColumn<'a>) -> bool,
 ) -> Vec<TableColumn<'a>> {
     let mut columns = Vec::from_iter(TableColumn::iter_columns(table));
     let mut table_names = BTreeSet::from([&table.name]);
