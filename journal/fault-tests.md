@@ -118,6 +118,14 @@ These runs came after most fixes of the bugs of 5416902. Each is one run of a re
 
 `storm_faults.toml` had its data on tmpfs, where an fsync is free. I had stopped a first attempt during its first sync, when it had taken over 20 GB of the disk.
 
+A second run of the matrix, shortly before 98b0083 and at load averages of up to 305, had three failures:
+
+| Workload | Report | Cause |
+|---|---|---|
+| `late_verdicts.toml` | One of P2 | `bugs/list-skipped-a-member.md` |
+| `relay_database_primary_partition.toml` | One of P5 | A false alarm. A job entered a list just before the partition and left it just after, so the node rightly confirmed the old rows. The checker now compares a `current` result with every state of its last 5 s, as it did for a `stale` one (`current_result_may_equal_a_later_state_than_its_time_requires`). |
+| `overload.toml` | 51 of 130 devices missed the deadline | `bugs/untraced-failures.md` |
+
 ## Random mixes of faults
 
 Each matrix workload has one fault. A script therefore drew workloads on the same base: two to four node faults in a row, mostly with

@@ -27,6 +27,8 @@ impl Freshness {
         current_results: &[Snapshot],
         output: &mut DeviceRecord,
     ) {
+        // The rows may have changed and changed back since the required state.
+        let last_state = history.get_state_at(time_us);
         let Some(time_us) = self.last_probe_us.replace(time_us) else { return };
         let required_us = time_us.saturating_sub(CURRENT_AGE_MAX_US);
         for result in current_results {
@@ -35,6 +37,7 @@ impl Freshness {
             else {
                 continue;
             };
+            let claim = Claim { last_state, ..claim };
             // One claim covers the whole time for which a position is current.
             match self.claim_indexes.get(&result.view.id) {
                 Some(&index) if output.claims[index].states[0] == result.state => {

@@ -277,6 +277,21 @@ async fn current_result_has_every_change_that_is_five_seconds_old() {
     }
 }
 
+#[tokio::test]
+async fn current_result_may_equal_a_later_state_than_its_time_requires() {
+    let cases: [(u64, &[Rule]); 2] = [(5, &[]), (6, &[Rule::Freshness])];
+    for (quantity, expected) in cases {
+        let mut run = Run::start().await;
+        run.show_checkpoint(0, &[(1, 5), (2, 5)]);
+        run.run_sql(DECREMENT_SQL);
+        run.clock_offset_s = 5;
+        run.log(Event::Probe);
+        run.run_sql(&format!("UPDATE items SET quantity = {quantity} WHERE id = 1"));
+        run.log(Event::Probe);
+        assert_eq!(run.list_broken_rules().await, expected, "{quantity}");
+    }
+}
+
 /// A node confirms rows that have changed and changed back, without a checkpoint.
 #[tokio::test]
 async fn stale_result_may_equal_a_later_state_than_its_time_requires() {
