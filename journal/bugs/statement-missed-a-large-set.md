@@ -30,8 +30,8 @@ drops the last statements first, and a write records each set whose targets it d
 (`restart_hides_statements_on_set.py`, `closed_set_hides_statement_in_list.py`). A write on a full disk makes no such record.
 A set that was closed at the write was searched only after a restart (`statement_on_closed_set_shows_after_restart.py`).
 
-A target that has since left the set cannot be found again, so a restart drops that retained row. Storing all images avoided that for up to 10,000 rows, but evicted the set from a nearly
-full disk. `restart_drops_retained_row_of_large_statement.py` is expected to fail.
+A target that has since left the set cannot be found again, so a restart dropped that retained row. A stored row without a known write now stays while
+such a statement is pending (`restart_drops_retained_row_of_large_statement.py`).
 
 **Open.** Each target is in memory, so a statement that takes their total over 100,000 loads none, and the set awaits confirmation. Without a limit, one write could exhaust
 the memory at every start. Applying the statement as pages are read would need other order pages, indexes and checksums, and was not built.

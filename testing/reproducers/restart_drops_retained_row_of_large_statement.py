@@ -34,4 +34,4 @@ def check(cluster, has_trigger):
     require_promise(shown_ids == expected, f"a restart changed the list from {expected} to {shown_ids}")
 
 
-run_reproducer(check, known_failure="a restart changed the list")
+run_reproducer(check)

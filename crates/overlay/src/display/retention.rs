@@ -22,6 +22,7 @@ use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
 use crate::row_state::Phase;
 use crate::tables::{Key, Presence, RowId, is_unknown};
+use crate::target_search::identify_unstored_search;
 
 /// Why a shown row stays.
 #[derive(Clone, Copy, PartialEq)]
@@ -206,9 +207,21 @@ impl<'a> Decider<'a> {
             && rows.query.sources[1..]
                 .iter()
                 .any(|own| rows.log.is_table_written(own.table.id, watermark));
+        // A restart cannot find the target of a large statement again once it has left its set.
+        let may_be_unstored_target = || {
+            previous
+                .entry
+                .is_some_and(|own| own.get_retention().is_some() && own.written_rows.is_empty())
+                && {
+                    let fingerprint =
+                        identify_unstored_search(&rows.query.plan.sources[0].table.name);
+                    rows.log.iter_lookup_ordinals(fingerprint, &rows.range).next().is_some()
+                }
+        };
         let reason = if is_disproved {
             None
         } else if is_written_after(watermark)
+            || may_be_unstored_target()
             || newer_truth == Truth::True
                 && (entry.depends_on_evidence || was_admitted || may_gain_later())
             || may_match
