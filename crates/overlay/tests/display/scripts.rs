@@ -146,4 +146,6 @@ test_scripts! {
     twin_can_owe_a_row_to_an_earlier_rejection,
     #[should_panic(expected = "rule: Conflict")]
     twin_of_a_lagging_list_can_differ_in_a_later_link,
+    #[should_panic(expected = "rule: VanishedWrite")]
+    written_row_that_another_writer_closed_outlasts_an_unrelated_rejection,
 }

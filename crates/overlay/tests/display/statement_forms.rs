@@ -156,12 +156,22 @@ fn run_history(mut wicklow: Wicklow, seed: u64) -> Result<(), Vec<String>> {
     Ok(())
 }
 
-#[test]
-fn upserts_and_statements_without_a_key_equal_the_model_in_random_histories() {
+fn create_wicklow() -> Wicklow {
     let mutations = list_mutations();
     let mutations = mutations.each_ref().map(|(name, sql)| (*name, sql.as_str()));
     let queries = [("all_parts", "SELECT id, sku, list_price FROM parts ORDER BY id")];
-    let catalog = Wicklow::with_definitions(&queries, &mutations).catalog;
+    Wicklow::with_definitions(&queries, &mutations)
+}
+
+#[test]
+#[should_panic(expected = "restart")]
+fn restart_keeps_the_rows_of_upserts_whose_conflicts_another_writer_changed() {
+    run_history(create_wicklow(), 83_966).unwrap();
+}
+
+#[test]
+fn upserts_and_statements_without_a_key_equal_the_model_in_random_histories() {
+    let catalog = create_wicklow().catalog;
     let count =
         std::env::var("MUSTER_HISTORY_COUNT").map_or(HISTORY_COUNT, |own| own.parse().unwrap());
     let mut traces = Vec::from_iter(
