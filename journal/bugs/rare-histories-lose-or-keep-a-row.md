@@ -84,6 +84,24 @@ Each overlay cause has a script, and each simulation seed is in `promises_hold_i
 
 **Cost.** A reopened query with later writes is evaluated once more. The backlog tests took the same CPU time before and after the first half of these fixes. No benchmark was run.
 
-**Open.** In 31590471 and 44142119, several memberships together imply that the row matches. A device could deduce that, so neither is a conflict, but it would need the judge's solver.
+Each of these sweeps ran on a later build than the one above it.
+
+| First seed | Overlay histories | Failures | Simulated histories | Failures |
+|---|---|---|---|---|
+| 83,000,000 | 300,000 | 2 | 40,000 | 7 |
+| 84,000,000 | 350,000 | 2 | 30,000 | 2 |
+| 85,000,000 | 650,000 | 3 | 30,000 | 1 |
+| 86,000,000 | 150,000 | 1 | | |
+
+**Open.** These seeds still fail. Simulation seed 84026084 passes on later builds, and was not traced.
+
+| Seeds | Finding |
+|---|---|
+| 83024122 | `Conflict`: the wider search finds a twin |
+| 48142582, simulation 83026890 | By reading, the conflict of a changed link. The judges find no twin |
+| 51100283 | By reading, the conflict of an outdated set. Its twin also differs in a column that no query selects |
+| 31590471, 44142119 | Several memberships together imply that the row matches. That is no conflict, but deducing it would need the judge's solver |
+| 85513515 | A written row that another writer has closed leaves at an unrelated rejection. No fix was tried |
+| 84074315, 86059851, simulation 85005689 | A row leaves early. Not traced |
 
 The scripts at the end of `crates/overlay/tests/display/scripts.rs` are expected to fail.
