@@ -15,7 +15,8 @@ with a deployment of the same SQL, so that does not resume it: `--keep-old=NAME`
 **Dropped.** Suspending every such name would stop the usual `IN (SELECT id FROM ...)`. The `xmin` of the catalog's row
 is no proof, because a dump loads it after every column. The binder misses the subqueries that it leaves to the server.
 
-**Cost.** A right mutation needs `--keep-old=NAME` if no plan lists its column, and that was altered, dumped or passed
+**Cost.** A change of a table's owner looks like a renaming, so it too can make the upgrade ask for `--keep-old=NAME`.
+A right mutation needs `--keep-old=NAME` if no plan lists its column, and that was altered, dumped or passed
 through `pg_upgrade` after the last deployment. A mutation that 5416902 deployed again after the migration keeps the meaning of that deployment.
 
 **Tests.** `upgrade_binds_mutation_to_added_column.py`. The independent test of this fix, by a model, found that an older

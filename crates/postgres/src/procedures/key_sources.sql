@@ -62,8 +62,8 @@ BEGIN
             UNION
             SELECT muster.get_function_code(own) COLLATE "C" FROM bodies, pg_proc AS own
             WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND proname = ANY (ARRAY(
-                SELECT coalesce(names[1], lower(names[2]))::name
-                FROM regexp_matches(body, '"([^"]+)"\s*\(|((?:[\w$]|[^[:ascii:]])+)\s*\(', 'g') AS names)))
+                SELECT coalesce(replace(names[1], '""', '"'), lower(names[2]))::name
+                FROM regexp_matches(body, '"((?:[^"]|"")+)"\s*\(|((?:[\w$]|[^[:ascii:]])+)\s*\(', 'g') AS names)))
         SELECT string_agg(body, E'\n') FROM bodies);
 END $$;
 
