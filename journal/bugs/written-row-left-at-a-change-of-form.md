@@ -35,13 +35,14 @@ written row or if either version has the written table's keys only as hashes (`d
 to the new parent sees the row there until then, marked as pending.
 
 **Second fix.** With a blocked write and hashed keys, neither applied. The switch now waits for that write too, and the device subscribes
-to the earlier version meanwhile, so that its other rows follow the server (`queries/kept_versions.rs`). That costs the node one more view per
-input, and the device one more round trip after the verdict.
+to the earlier version meanwhile, so that its other rows follow the server (`queries/kept_versions.rs`). That costs the node the view of the
+old parent. The same was built for an earlier version with hashed keys, and taken back: an independent test found that it was behind the lists until its
+subscription, so that the count dropped the row and regained it (`kept_count_drops_and_regains_row_at_restart.py`).
 
-**Open.** That needs a node that still serves the earlier version, a catalog that still has its inputs, and one count of the same rows in both. Otherwise the new version's
+**Open.** That needs a derived earlier version, a catalog that still has its parent, and one count of the same rows in both. Otherwise the new version's
 first membership has five hashes, and the device gets the same messages whether the written job or another one was reassigned. Adding the row would
 count it twice in one of the cases. From hashed keys to real ones, the other lists can tell in some cases, which was not built.
-`a_count_inherits_the_row_of_a_blocked_write_from_a_retired_version` is expected to fail.
+`a_derived_count_inherits_the_row_of_a_blocked_write_from_hashed_keys` is expected to fail.
 
 A new parent or part can also test a column that the device never had. Two rows that differ only in it leave the same store: one must stay, and the other
 would be a ghost in the parent. `update_to_unproven_parent_drops_edited_row.py` is expected to fail.

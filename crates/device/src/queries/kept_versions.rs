@@ -1,4 +1,4 @@
-//! Keeps a query's earlier version subscribed while a blocked write delays the switch to the current one.
+//! Keeps a count's earlier, derived version subscribed while a blocked write delays the switch to the current one.
 //!
 //! A row with a hashed key cannot pass between the versions. Without a subscription, the earlier
 //! one would show its other rows unchanged for as long as the write is blocked.
@@ -18,11 +18,9 @@ impl Queries {
         if query.kept_version != KeptVersion::Unsubscribed {
             return query.kept_version == KeptVersion::Subscribed;
         }
-        let is_subscribed = self.have_equal_counts(id)
-            && match query.earlier_id {
-                Some(earlier_id) => self.subscribe_earlier_inputs(log, earlier_id),
-                None => self.bind_to_stored_plan(id),
-            };
+        let is_subscribed = (query.earlier_id).is_some_and(|own| {
+            self.have_equal_counts(id) && self.subscribe_earlier_inputs(log, own)
+        });
         if is_subscribed {
             self.get_query(id).kept_version = KeptVersion::Subscribed;
         }
@@ -75,24 +73,8 @@ impl Queries {
         has_every_input
     }
 
-    /// Makes the plan of the membership that query `id` shows its target again.
-    fn bind_to_stored_plan(&mut self, id: QueryId) -> bool {
-        let Query { confirmed: Some(confirmed), arguments, .. } = &self.by_id[&id] else {
-            return false;
-        };
-        let Ok(target) = Binding::from_arguments(&confirmed.binding.plan, arguments, &self.claims)
-        else {
-            return false;
-        };
-        let query = self.get_query(id);
-        (query.target, query.definition_id) = (Some(target), None);
-        let derived = query.derived.take();
-        self.release_parent(derived);
-        true
-    }
-
     /// Ends that subscription after the last verdict, or if a node refuses it. Returns whether it did.
-    pub(super) fn review_kept_version(&mut self, log: &mut WriteLog, id: QueryId) -> bool {
+    pub(super) fn review_kept_version(&mut self, log: &WriteLog, id: QueryId) -> bool {
         let query = &self.by_id[&id];
         if query.kept_version != KeptVersion::Subscribed {
             return false;
@@ -102,9 +84,6 @@ impl Queries {
             return false;
         }
         self.unsubscribe_kept_version(id);
-        if self.by_id[&id].earlier_id.is_none() {
-            self.bind_query(log, id);
-        }
         self.get_query(id).kept_version = KeptVersion::Ended;
         true
     }

@@ -186,7 +186,7 @@ impl Queries {
         }
     }
 
-    pub(super) fn bind_query(&mut self, log: &mut WriteLog, id: QueryId) {
+    fn bind_query(&mut self, log: &mut WriteLog, id: QueryId) {
         // A parent may have been removed with its last derived query's earlier binding.
         let Some(query) = self.by_id.get(&id).filter(|own| own.is_used()) else { return };
         let (target, error) = self

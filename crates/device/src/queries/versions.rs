@@ -11,7 +11,7 @@ use super::derived::IMMEDIATE_PAGE_COUNT;
 use super::{Effect, Queries};
 use crate::binding::Binding;
 use crate::definition::{Compatibility, Definition};
-use crate::query::{Composed, KeptVersion, Query};
+use crate::query::{Composed, Query};
 use crate::write_log::WriteLog;
 use crate::{Error, QueryId};
 
@@ -94,10 +94,7 @@ impl Queries {
     /// Call it with updated results. Returns whether they must be updated again.
     pub(super) fn switch_versions(&mut self, log: &mut WriteLog) -> bool {
         let is_unsettled = |query: &Query| {
-            query.is_used()
-                && (!query.is_version_stored
-                    || query.shows_earlier_version()
-                    || query.kept_version == KeptVersion::Subscribed)
+            query.is_used() && (!query.is_version_stored || query.shows_earlier_version())
         };
         let unsettled = self.by_id.iter().filter(|(_, query)| is_unsettled(query));
         let mut has_changed = false;

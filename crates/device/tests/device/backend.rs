@@ -213,10 +213,6 @@ impl Backend {
         self.restart_offline(queries);
     }
 
-    pub fn retire_earlier_catalogs(&mut self) {
-        self.catalogs.drain(..self.catalogs.len() - 1);
-    }
-
     /// The device must be connected, and have no bundled catalog.
     pub fn send_catalog(&mut self, catalog: Catalog) {
         self.script.receive(ServerMessage::Catalog(catalog.to_json().into()));

@@ -435,28 +435,25 @@ fn a_count_with_hashed_keys_keeps_a_written_row_while_the_form_changes() {
 fn a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write() {
     let [hashed, derived] = ["jobs", "depot_jobs"]
         .map(|source| format!("SELECT count(*) AS job_count FROM {source} WHERE {FILTER}"));
-    for (first, next) in [(&derived, &hashed), (&hashed, &derived)] {
-        let case = format!("{first} to {next}");
-        let mut backend = assert_rows_survive_update(first, next, "6");
-        backend.clear_history();
-        for number in [3, 4] {
-            block_first_write(&mut backend);
-            backend.assign_job(number, OTHER_TECHNICIAN_ID);
-            confirm_both_versions(&mut backend);
-            assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current, "{case}");
-            backend.restart_offline(&["my_jobs"]);
-            backend.connect();
-        }
+    let mut backend = assert_rows_survive_update(&derived, &hashed, "6");
+    backend.clear_history();
+    for number in [3, 4] {
         block_first_write(&mut backend);
+        backend.assign_job(number, OTHER_TECHNICIAN_ID);
         confirm_both_versions(&mut backend);
-        backend.run_mutation(false);
-        confirm_both_versions(&mut backend);
-        assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current, "{case}");
-        let mut history =
-            Vec::from_iter(backend.get_history("my_jobs").iter().map(|own| own.replace('*', "")));
-        history.dedup();
-        assert_eq!(history, ["6", "5", "4", "3"], "{case}");
+        assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current);
+        backend.restart_offline(&["my_jobs"]);
+        backend.connect();
     }
+    block_first_write(&mut backend);
+    confirm_both_versions(&mut backend);
+    backend.run_mutation(false);
+    confirm_both_versions(&mut backend);
+    assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current);
+    let mut history =
+        Vec::from_iter(backend.get_history("my_jobs").iter().map(|own| own.replace('*', "")));
+    history.dedup();
+    assert_eq!(history, ["6", "5", "4", "3"]);
 }
 
 #[test]
@@ -472,17 +469,6 @@ fn a_blocked_write_keeps_no_version_with_another_condition() {
     }
 }
 
-/// Changes a count with hashed keys to a derived one, whose write is then blocked. No node serves the first.
-fn block_write_after_retirement() -> Backend {
-    let [hashed, derived] = ["jobs", "depot_jobs"]
-        .map(|source| format!("SELECT count(*) AS job_count FROM {source} WHERE {FILTER}"));
-    let mut backend = assert_rows_survive_update(&hashed, &derived, "6");
-    backend.retire_earlier_catalogs();
-    block_first_write(&mut backend);
-    confirm_both_versions(&mut backend);
-    backend
-}
-
 /// The checkpoint for one version of a query can make the device subscribe to the other.
 fn confirm_both_versions(backend: &mut Backend) {
     for _ in 0..2 {
@@ -492,17 +478,13 @@ fn confirm_both_versions(backend: &mut Backend) {
 }
 
 #[test]
-fn a_blocked_write_keeps_no_retired_version() {
-    let backend = block_write_after_retirement();
-    assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current);
-    let changes = backend.script.get_changes("my_jobs");
-    assert!(changes.iter().all(|own| !matches!(own.result.status, QueryStatus::Error { .. })));
-}
-
-#[test]
 #[should_panic(expected = "the job of the blocked write has left")]
-fn a_count_inherits_the_row_of_a_blocked_write_from_a_retired_version() {
-    let count = block_write_after_retirement().get_rows("my_jobs").replace('*', "");
+fn a_derived_count_inherits_the_row_of_a_blocked_write_from_hashed_keys() {
+    let [hashed, derived] = ["jobs", "depot_jobs"]
+        .map(|source| format!("SELECT count(*) AS job_count FROM {source} WHERE {FILTER}"));
+    let mut backend = assert_rows_survive_update(&hashed, &derived, "6");
+    block_first_write(&mut backend);
+    let count = backend.get_rows("my_jobs").replace('*', "");
     assert_eq!(count, "6", "the job of the blocked write has left");
 }
 
