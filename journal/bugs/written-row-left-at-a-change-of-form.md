@@ -26,7 +26,8 @@ written row or if either version has the written table's keys only as hashes (`d
 - Giving a parent any row of the old version showed a closed job among the open ones. The independent test of this fix
   found that (`change_of_form_adds_ghost_to_parent.py`). The old condition must now imply the parent's.
 - That rule dropped the row under a parent with a further join or condition, as the next such test found
-  (`update_to_derived_drops_edited_row.py`). The row's own values, a left join and a foreign key now count in the proof.
+  (`update_to_derived_drops_edited_row.py`). The row's own values, a left join and a foreign key now count in the proof. Its values before the writes alone were not
+  enough: a job that a pending write had closed entered the parent (`inherited_row_ignores_write_that_removes_it.py`).
 - Keeping any earlier version with equal columns subscribed would have shown the old filter's count as `current`.
 
 **Wrong guess.** That rows cannot be converted because a new parent or part need not have them. It retains them as a list does.
@@ -46,6 +47,9 @@ count it twice in one of the cases. From hashed keys to real ones, the other lis
 
 A new parent or part can also test a column that the device never had. Two rows that differ only in it leave the same store: one must stay, and the other
 would be a ghost in the parent. `update_to_unproven_parent_drops_edited_row.py` is expected to fail.
+
+A query's own narrowed filter does not test an inherited row's written values. No fix was tried, for lack of time.
+`narrowed_list_keeps_closed_row.py` is expected to fail.
 
 **Tests.** In `crates/device/tests/device/updates.rs`: `every_form_inherits_the_row_of_a_blocked_write_and_no_ghost`,
 `a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write`, `a_full_list_keeps_a_written_row_while_it_becomes_composed`, and those that end in `while_the_form_changes`.

@@ -1,7 +1,7 @@
-"""A blocked edit of a reassigned row, and an update that derives the row's list from a new parent."""
+"""A blocked edit of a reassigned row, and an update that changes the row's list."""
 
 from harness import require_promise, wait_until
-from offline_support import MUTATIONS, SCHEMA, open_bundled_device, update_application
+from offline_support import MUTATIONS, OWN_JOB, SCHEMA, open_bundled_device, update_application
 
 SITE_SQL = """
 CREATE TABLE sites (id int PRIMARY KEY, name text NOT NULL);
@@ -9,6 +9,7 @@ INSERT INTO sites VALUES (1, 'depot');
 ALTER TABLE jobs ADD site_id int NOT NULL DEFAULT 1 REFERENCES sites;
 CREATE FUNCTION delay_write() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'wait' USING ERRCODE = '55P03'; END$$;
 CREATE TRIGGER delay_write BEFORE UPDATE OF title ON jobs EXECUTE FUNCTION delay_write()"""
+ALL_JOBS = "SELECT id, title, status FROM jobs WHERE owner_id = :auth_owner_id"
 PARENT = "SELECT j.id, j.title, j.status, j.site_id{} WHERE j.owner_id = :auth_owner_id"
 
 
@@ -27,3 +28,18 @@ def check_edited_row(cluster, parent_source, parent_condition=""):
     device.wait_for_status("open_jobs", "current")
     assert device.get_status()["pending_write_count"] == 1
     require_promise(1 in device.get_ids("open_jobs"), f"the edited job has left before its verdict: {device.get_ids('open_jobs')}")
+
+
+def check_closed_row(cluster, has_trigger, queries):
+    """A blocked write closes job 1, which `has_trigger` reassigns. The update to `queries` narrows `job_list` to assigned jobs."""
+    mutations = MUTATIONS | {"close_job": f"UPDATE jobs SET status = 'closed', title = 'done' {OWN_JOB}"}
+    cluster.start(SCHEMA + SITE_SQL, {"job_list": ALL_JOBS + " ORDER BY id"}, mutations)
+    device = open_bundled_device(cluster, "job_list")
+    device.run_mutation("close_job", id=1)
+    cluster.run_sql(f"UPDATE jobs SET owner_id = 2 WHERE id = 2 OR id = 1 AND {has_trigger}")
+    wait_until(lambda: device.get_ids("job_list") == [1, 3, 4, 5], "only the job without a write has left")
+    update_application(cluster, device, queries)
+    device.set_online(True)
+    device.wait_for_status("job_list", "current")
+    assert device.get_status()["pending_write_count"] == 1
+    require_promise(device.get_ids("job_list") == [3, 4], f"the list of assigned jobs is {device.get_rows('job_list')}")

@@ -144,7 +144,7 @@ impl Overlay {
         let mut rows = inherited.rows.clone();
         // A parent is a query of its own, which must get no row that has never matched it.
         if derived.is_some() {
-            rows.retain_former_entries(|entry| inherited.has_matched(&registered.query, entry));
+            rows.retain_matching_rows(|entry| inherited.has_matched(&registered.query, entry));
         }
         registered.add_shown_rows(&self.log, convert(rows));
         let parent = self.get_result(id)?;

@@ -104,9 +104,11 @@ impl RetainedRows {
         self.roots.retain(|root| root.row.is_some() && is_kept(&Key::from_slice(&root.key)));
     }
 
-    /// Keeps only the roots that have a row, and whose former entry `is_kept`.
-    pub fn retain_former_entries(&mut self, is_kept: impl Fn(&[Value]) -> bool) {
-        self.roots.retain(|root| root.row.as_ref().is_some_and(|row| is_kept(&row.former_entry)));
+    /// Keeps only the roots that have a row, if both its former entry and its values after the writes pass `is_kept`.
+    pub fn retain_matching_rows(&mut self, is_kept: impl Fn(&[Value]) -> bool) {
+        self.roots.retain(|root| {
+            root.row.as_ref().is_some_and(|row| is_kept(&row.former_entry) && is_kept(&row.fields))
+        });
     }
 
     /// The roots of `other` must have other keys.
