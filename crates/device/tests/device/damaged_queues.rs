@@ -164,3 +164,22 @@ fn a_damaged_stream_id_of_a_report_keeps_no_write_from_being_pushed() {
         script.close();
     }
 }
+
+#[test]
+#[should_panic(expected = "the store does not open")]
+fn no_flipped_bit_of_a_report_keeps_the_store_from_opening() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.take_part(1);
+    let mut checkpoint = script.create_checkpoint(&[1]);
+    checkpoint.rejections.push(script.create_rejection(0, 1));
+    script.receive(ServerMessage::Checkpoint(checkpoint));
+    script.take_part(1);
+    script.close();
+    let path = script.config.store_path.clone();
+    let bytes = std::fs::read(&path).unwrap();
+    for (offset, damaged) in iter_damaged_files(&path, &bytes, "rejections") {
+        std::fs::write(&path, damaged).unwrap();
+        assert_eq!(script.try_reopen(), Ok(()), "the store does not open: offset {offset}");
+        script.close();
+    }
+}
