@@ -124,7 +124,9 @@ A second run of the matrix, shortly before 98b0083 and at load averages of up to
 |---|---|---|
 | `late_verdicts.toml` | One of P2 | `bugs/list-skipped-a-member.md` |
 | `relay_database_primary_partition.toml` | One of P5 | A false alarm. A job entered a list just before the partition and left it just after, so the node rightly confirmed the old rows. The checker now compares a `current` result with every state of its last 5 s, as it did for a `stale` one (`current_result_may_equal_a_later_state_than_its_time_requires`). |
-| `overload.toml` | 51 of 130 devices missed the deadline | `bugs/untraced-failures.md` |
+| `overload.toml` | 52 of 130 devices missed the deadline | `bugs/untraced-failures.md` |
+
+All three pass on d400061, at load averages of 16 to 32. `overload.toml` then settled in 17 s and took 4 minutes, with 199,687 results checked.
 
 ## Random mixes of faults
 
