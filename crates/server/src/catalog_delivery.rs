@@ -1,9 +1,9 @@
 //! Keeps the catalog of a connected device correct for the schema.
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
-use muster_plan::DefinitionId;
+use muster_plan::{Catalog, DefinitionId};
 use muster_protocol::{CatalogRequest, ErrorCode, ServerMessage};
 
 use crate::ServerError;
@@ -36,6 +36,13 @@ impl CatalogDelivery {
             self.has_failed_query.store(true, Ordering::Relaxed);
         }
     }
+}
+
+/// Whether the newest of `catalogs` has a query that the deployments of `previous` have removed.
+pub(crate) fn reinstates_query(previous: &[Arc<Catalog>], catalogs: &[Arc<Catalog>]) -> bool {
+    let Some((old, new)) = previous.last().zip(catalogs.last()) else { return false };
+    let mut names = new.queries.iter().map(|plan| plan.get_definition_name());
+    names.any(|name| !old.has_query(name) && previous.iter().any(|own| own.has_query(name)))
 }
 
 impl Node {
@@ -109,8 +116,15 @@ impl Node {
     }
 
     /// Follows a change of the schema or the catalogs, which may also have repaired failed queries.
-    pub async fn deliver_catalogs(&self) {
+    /// A node cannot see a query that a device's catalog lacks, so `is_rollback` reaches every device.
+    pub async fn deliver_catalogs(&self, is_rollback: bool) {
         for session in self.sessions.list_sessions() {
+            if is_rollback
+                && let Some(state) = lock(&session.catalog_delivery.state).as_mut()
+                && !state.is_bundled
+            {
+                state.deployed_id = None;
+            }
             self.deliver_catalog(&session);
             if session.catalog_delivery.has_failed_query.swap(false, Ordering::Relaxed) {
                 session.send_message(ServerMessage::RetryQueries);

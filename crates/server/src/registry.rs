@@ -25,6 +25,7 @@ use self::retirements::Retirements;
 pub(crate) use self::revocations::Revocations;
 use self::revocations::VERSION_SQL;
 use crate::ServerError;
+use crate::catalog_delivery::reinstates_query;
 use crate::control::ControlConnection;
 use crate::definitions::{Definitions, format_definition_id};
 use crate::error::create_error;
@@ -194,9 +195,10 @@ impl<'a> Registry<'a> {
                 retired = retired_ids.len(),
                 "loaded catalogs"
             );
+            let is_rollback = reinstates_query(&self.catalogs, &catalogs);
             (self.catalogs, self.retired_catalog_ids) = (catalogs, retired_ids);
             self.states_version = states_version;
-            self.node.deliver_catalogs().await;
+            self.node.deliver_catalogs(is_rollback).await;
             self.report_usage().await?;
         }
         Ok(())
