@@ -178,6 +178,9 @@ impl Connection {
         node.sessions.insert(&session, node.config.limits.subject_connection_count_max)?;
         node.metrics.sessions.inc();
         let connection = Self { node: node.clone(), session: session.clone(), hello_received_at };
+        // A revocation or a fence during the wait for the transfers has not found this session.
+        node.check_connection_access(&session.token.load(), device_id)?;
+        node.check_shard(&session.token.load(), session.shard_key.as_deref())?;
         check_hold(node, &session)?;
         if let (Some(shards), Some(shard_key)) = (&node.shards, &session.shard_key) {
             let subject = session.token.load().subject.clone();
