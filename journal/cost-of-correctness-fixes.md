@@ -3,6 +3,9 @@
 The fixes since release 5416902 make a Wicklow storm take 2.2 times as long, backlogs of 500 writes 2.5 times, and a write on the device 2.4 times,
 by the medians. The `peer` application, which has no triggers, is as fast as before.
 
+The storm and the backlogs were [repeated on 3d0c947](../docs/performance.md#a-storm-on-one-machine), with 0 violations: 2.9 and 2.6 times. That commit's two undisturbed runs
+are close to the times below. The storm's ratio rose because 5416902 was faster on that machine. The peer workloads and the single device were not repeated.
+
 ## Method
 
 5416902 and 1516cc1 ran alternately, three times each without a warm-up, on an otherwise idle 32-core AMD EPYC virtual machine with 128 GiB,
