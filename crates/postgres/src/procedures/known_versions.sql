@@ -57,7 +57,11 @@ CREATE OR REPLACE FUNCTION muster.run_with_known_versions(
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     backup_id CONSTANT uuid := '00000000-0000-0000-0000-000000000000';
-    known_at_us bigint := checks -> 'known_at_us';
+    marked_at_us bigint := checks -> 'known_at_us';
+    -- The backup also has the pushes that its server committed after its last clock mark.
+    known_at_us bigint := greatest(marked_at_us, (
+        SELECT muster.get_microseconds(max(marked_at)) FROM muster.push_marks
+        WHERE xmin = own_xid AND muster.get_microseconds(started_at) <= marked_at_us));
     -- The writes of a transaction share the search of the catalogs.
     setting_name text := 'muster.version_columns_' || to_hex(mutation_id);
     version_columns jsonb := nullif(current_setting(setting_name, true), '');
