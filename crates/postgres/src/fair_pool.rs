@@ -7,7 +7,7 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use muster_stream::{Lane, Owner};
@@ -37,7 +37,7 @@ pub(crate) struct FairPool {
     pool: Pool,
     /// The connection that observes and cancels the statements of `pool`.
     monitor: Arc<Pool>,
-    retry_permits: Semaphore,
+    retry_permits: Arc<Semaphore>,
     slow_permits: Arc<Semaphore>,
     owner_permits: SemaphoreMap<Owner>,
     /// For the slow statements of owners that run to their end. It has fewer permits than `slow_permits`.
@@ -53,6 +53,8 @@ pub(crate) struct Turn {
     /// The owner's if it has one, and the pool's. A slow statement has a permit of each.
     semaphores: Vec<Arc<Semaphore>>,
     slow_permit: OnceLock<Vec<OwnedSemaphorePermit>>,
+    /// Released once `slow_permit` is set, so that no retry waits for a slow statement.
+    retry_permit: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 struct WaitGuard<'a>(&'a AtomicUsize);
@@ -88,6 +90,7 @@ impl Turn {
                 self.semaphores.iter().map(|own| own.clone().try_acquire_owned()).collect()
         {
             let _ = self.slow_permit.set(permits);
+            *self.retry_permit.lock().unwrap() = None;
         }
         self.slow_permit.get().is_some()
     }
@@ -101,7 +104,7 @@ impl FairPool {
     pub fn with_slow_count(slow_count_max: usize, pool: Pool) -> Self {
         Self {
             monitor: pool.create_monitor().into(),
-            retry_permits: Semaphore::new(Lane::get_retry_count_max(pool.size)),
+            retry_permits: Semaphore::new(Lane::get_retry_count_max(pool.size)).into(),
             slow_permits: Semaphore::new(slow_count_max).into(),
             owner_permits: SemaphoreMap::new(Lane::get_owner_count_max(slow_count_max)),
             long_permits: Semaphore::new(Lane::get_owner_count_max(slow_count_max)),
@@ -128,11 +131,12 @@ impl FairPool {
     ) -> Result<T, Error> {
         let mut semaphores = Vec::from_iter(owner.map(|own| self.owner_permits.get_semaphore(own)));
         semaphores.push(self.slow_permits.clone());
-        let turn = Turn { lane, time_slice_us: 0.into(), semaphores, slow_permit: OnceLock::new() };
-        let _retry_permit = match lane {
-            Lane::Retry => Some(self.retry_permits.acquire().await),
+        let retry_permit = Mutex::new(match lane {
+            Lane::Retry => self.retry_permits.clone().acquire_owned().await.ok(),
             _ => None,
-        };
+        });
+        let slow_permit = OnceLock::new();
+        let turn = Turn { lane, time_slice_us: 0.into(), semaphores, slow_permit, retry_permit };
         if lane == Lane::Slow {
             let mut permits = Vec::new();
             for semaphore in &turn.semaphores {

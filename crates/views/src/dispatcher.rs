@@ -162,7 +162,8 @@ impl Dispatcher {
             Lane::Shared | Lane::Single => {
                 count_lane(Lane::Shared) + count_lane(Lane::Single) < count_max
             }
-            Lane::Retry => count_lane(lane) < Lane::get_retry_count_max(count_max),
+            // The retries that have become slow leave one slot to the others.
+            Lane::Retry => count_lane(lane) <= Lane::get_slow_count_max(count_max),
             // One more waits in the pool, which then ends another's turn.
             Lane::Slow => count_lane(lane) <= Lane::get_slow_count_max(count_max),
         }

@@ -39,6 +39,20 @@ fn slow_view_leaves_its_batch_and_completes_in_the_slow_lane() {
 }
 
 #[test]
+fn slow_retry_leaves_a_slot_to_other_retries_in_a_small_pool() {
+    let mut script = Script::new(EngineOptions { fetch_count_max: 2, ..Default::default() });
+    (script.failing_region, script.fetch_error) = (Some(5), FetchError::Preempted);
+    script.holds_retries = true;
+    (0..10).for_each(|session| script.connect(session, session as i64));
+    script.run_for(SECOND);
+    script.fetched_regions.retain(|&region| region > 5);
+    assert_eq!(
+        (script.failed_lanes, script.fetched_regions),
+        (vec![Lane::Shared], vec![6, 7, 8, 9])
+    );
+}
+
+#[test]
 fn unreadable_table_is_probed_by_one_fetch_at_a_time_and_counts_as_no_load() {
     let mut script = Script::new(EngineOptions::default());
     (script.failing_region, script.fetch_error) = (Some(0), FetchError::Transient("locked".into()));

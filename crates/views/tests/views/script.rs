@@ -23,6 +23,8 @@ pub struct Script {
     pub fetch_error: FetchError,
     pub failed_lanes: Vec<Lane>,
     pub holds_barriers: bool,
+    /// A fetch of `failing_region` in [`Lane::Retry`] gets no result.
+    pub holds_retries: bool,
     pub fetched_regions: Vec<i64>,
     pub messages: Vec<(SessionId, ServerMessage)>,
     pub set_commands: Vec<SetCommand>,
@@ -50,6 +52,7 @@ impl Script {
             fetch_error: FetchError::Query("division by zero".into()),
             failed_lanes: Vec::new(),
             holds_barriers: false,
+            holds_retries: false,
             fetched_regions: Vec::new(),
             messages: Vec::new(),
             set_commands: Vec::new(),
@@ -161,6 +164,9 @@ impl Script {
                 continue;
             };
             let lane = request.limits.lane;
+            if self.holds_retries && lane == Lane::Retry && self.failing_region == Some(region) {
+                return;
+            }
             if self.failing_region.is_some_and(|own| own == region || self.fails_all_regions)
                 && !matches!((&self.fetch_error, lane), (FetchError::Preempted, Lane::Slow))
             {
