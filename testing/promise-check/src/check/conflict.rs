@@ -11,7 +11,14 @@ use crate::record::{Change, DatabaseRecord, Row, get_text};
 /// A commit becomes visible after its record is written, so later commits can be visible before it.
 const VISIBILITY_LAG_COMMIT_COUNT: usize = 100;
 
-pub fn check_conflicts(writes: &[Write], oracle: &Oracle, technician_id: i64, report: &mut Report) {
+/// From the log index `restored_notes_index` on, edits expect revisions of the restored database.
+pub fn check_conflicts(
+    writes: &[Write],
+    oracle: &Oracle,
+    technician_id: i64,
+    restored_notes_index: Option<usize>,
+    report: &mut Report,
+) {
     let database = &oracle.database;
     let mut changes_by_key: HashMap<&str, Vec<&Change>> = HashMap::new();
     for change in database.changes.iter().filter(|change| !change.is_lost) {
@@ -37,6 +44,12 @@ pub fn check_conflicts(writes: &[Write], oracle: &Oracle, technician_id: i64, re
         } else {
             changes_by_key.get(write.get_key()).and_then(|changes| {
                 let commit_indexes = find_commit_range(writes, index, database)?;
+                if write.is_superseded
+                    && restored_notes_index.is_none_or(|index| index > write.sent_index)
+                    && is_revision_reissued(write, changes, database)
+                {
+                    return Some(true);
+                }
                 let versions = list_versions(changes, commit_indexes);
                 let outcomes = versions.map(|row| is_guard_true(write, row, technician_id));
                 Some(outcomes.collect::<Option<Vec<_>>>()?.contains(&false))
@@ -48,6 +61,18 @@ pub fn check_conflicts(writes: &[Write], oracle: &Oracle, technician_id: i64, re
             report.add_violation(Promise::Rejection, write.sent_index, text);
         }
     }
+}
+
+/// Whether the revision that `write` expects includes an edit that the dispatcher has made since the
+/// restore. `changes` has all changes of its note.
+fn is_revision_reissued(write: &Write, changes: &[&Change], database: &DatabaseRecord) -> bool {
+    let expected_revision = write.arguments["expected_revision"].as_u64();
+    changes.iter().any(|change| {
+        change.is_dispatcher
+            && database.restore.is_some_and(|restore| change.commit_index > restore.commit_index)
+            && (change.new.as_ref().and_then(|row| row.get("revision")?.as_u64()))
+                .is_some_and(|revision| Some(revision) <= expected_revision)
+    })
 }
 
 /// The writes of `earlier` that raised the revision which `write` expects, and were rejected.

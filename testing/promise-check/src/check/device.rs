@@ -16,7 +16,7 @@ use super::writes::{
 };
 use super::{Promise, Report, Shown, agreement, visibility};
 use crate::oracle::Oracle;
-use crate::queries::PARENT_NAMES;
+use crate::queries::{PARENT_NAMES, RECENT_NOTES};
 use crate::record::{Entry, Row, SetDifference, get_number, get_row_key};
 
 pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> Report {
@@ -26,7 +26,6 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
     match_commits(&mut writes, &oracle.database, device.technician.id, &mut report);
     match_lost_commits(&mut writes, &oracle.database, device.technician.id, &mut report);
     bound_rejections(&mut writes, oracle);
-    check_conflicts(&writes, oracle, device.technician.id, &mut report);
     let timelines = || {
         (device.query_indexes.iter())
             .map(|(name, &index)| (name.as_str(), &oracle.timelines[index]))
@@ -49,12 +48,20 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
         confirmed: HashMap::new(),
         decided_id: 0,
         new_rejection_id: 0,
+        restored_notes_index: None,
         separated_queries: HashSet::new(),
         connection_commit_index: 0,
         rejection_count: 0,
         report,
     };
     checker.check_entries();
+    check_conflicts(
+        &writes,
+        oracle,
+        device.technician.id,
+        checker.restored_notes_index,
+        &mut checker.report,
+    );
     checker.check_convergence(entries.len().saturating_sub(1));
     checker.report
 }
@@ -69,10 +76,12 @@ struct DeviceChecker<'a> {
     stored_queries: HashSet<&'a str>,
     /// Per query, across restarts: the lowest commit index that its last confirmed result can have.
     confirmed: HashMap<&'a str, usize>,
-    /// The highest watermark of any result so far.
+    /// The highest watermark of any result or status so far.
     decided_id: usize,
     /// The last rejection that was reported since the last reply, or 0.
     new_rejection_id: usize,
+    /// The log index of the first result of `RECENT_NOTES` that only the restored database explains.
+    restored_notes_index: Option<usize>,
     separated_queries: HashSet<&'static str>,
     /// A commit that was acknowledged before the current connection began.
     connection_commit_index: usize,
@@ -157,6 +166,8 @@ impl<'a> DeviceChecker<'a> {
 
     /// The workload acknowledges no rejection, so the device must keep every report.
     fn check_status(&mut self, status: &Value, index: usize) {
+        // A kill can follow the commit of verdicts, and precede that of the results.
+        self.decided_id = self.decided_id.max(get_number(&status["watermark"]));
         let error = status["last_error"].as_str().unwrap_or_default();
         let is_throttled = error.ends_with("mutations per second");
         self.report.add_count("statuses_throttled", usize::from(is_throttled));
@@ -449,6 +460,9 @@ impl<'a> DeviceChecker<'a> {
         let restore = self.explainer.oracle.database.restore;
         let is_after_restore = restore.is_some_and(|restore| commit_index >= restore.commit_index);
         self.report.add_count("results_after_restore", usize::from(is_after_restore));
+        if is_after_restore && query == RECENT_NOTES {
+            self.restored_notes_index.get_or_insert(shown.index);
+        }
         Ok(commit_index)
     }
 

@@ -185,6 +185,9 @@ impl<'a> Overlay<'a> {
                     let sum = expected.and_then(|value| value.as_f64()).map(|value| value + amount);
                     (sum.map(|sum| ((sum * 1_000.0).round() / 1_000.0).into()), None)
                 }
+                Assignment::Coalesce(value) => {
+                    (expected.map(|own| if own.is_null() { value.clone() } else { own }), None)
+                }
                 Assignment::Now => (None, Some(!value.is_null())),
                 Assignment::Unspecified => (None, Some(true)),
             };
@@ -202,6 +205,7 @@ impl<'a> Overlay<'a> {
                     || value.is_null()
                     || self.is_committed((&key, column), value, 0)
                     || self.is_kept_prediction(&key, column)
+                    || self.is_coalesced_from_copy((&key, column), value)
             })
         })
     }
@@ -216,6 +220,19 @@ impl<'a> Overlay<'a> {
                 .any(|(name, assignment)| *name == column && matches!(assignment, Assignment::Now))
     }
 
+    /// A row that is no member gets no confirmed value for a `coalesce`. On the device's copy, a write
+    /// that is not rejected yields its argument, or an unknown value.
+    fn is_coalesced_from_copy(&self, (key, column): (&str, &str), value: &Value) -> bool {
+        let Unreflected { reflected, writes, .. } = self.unreflected;
+        let writes = reflected.iter().chain(writes).filter(|w| !self.unreflected.is_rolled_back(w));
+        let effects = writes.flat_map(|write| &write.effects).filter(|effect| effect.key == key);
+        let is_unknown = self.shown.unknown_values.contains(&(key.into(), column.into()));
+        effects.flat_map(|effect| &effect.assignments).any(|(name, assignment)| {
+            *name == column
+                && matches!(assignment, Assignment::Coalesce(own) if is_unknown || own == value)
+        })
+    }
+
     /// Whether each value was committed at some time, apart from the writes without a verdict.
     /// A row that is no member may have unknown values where no write assigns one.
     fn has_newer_values(&self, row: &Row, is_member: bool) -> bool {
@@ -225,7 +242,7 @@ impl<'a> Overlay<'a> {
                 self.shown.unknown_values.contains(&(key.clone(), column.clone()))
                     && self.list_assignments(&key, column).next().is_none()
             };
-            (!is_member && is_unknown())
+            (!is_member && (is_unknown() || self.is_coalesced_from_copy((&key, column), value)))
                 || [0, self.unreflected.decided_id]
                     .iter()
                     .any(|&first_id| self.is_committed((&key, column), value, first_id))

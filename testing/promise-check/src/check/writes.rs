@@ -12,7 +12,9 @@ pub enum Assignment {
     Add(f64),
     /// `now()`, which a device predicts.
     Now,
-    /// Depends on the row or on a trigger.
+    /// `coalesce(column, value)`.
+    Coalesce(Value),
+    /// Depends on a trigger.
     Unspecified,
 }
 
@@ -39,6 +41,8 @@ pub struct Write {
     pub rejection_time_ms: Option<u64>,
     /// The log index of that report.
     pub rejection_index: Option<usize>,
+    /// That report has the code `superseded`.
+    pub is_superseded: bool,
     /// The first commit that is known to follow its rejection.
     pub later_commit_index: Option<usize>,
     /// Its commit in the final database.
@@ -62,7 +66,7 @@ impl Write {
 }
 
 fn list_effects(mutation: &str, arguments: &Value, technician_id: i64) -> Vec<Effect> {
-    use Assignment::{Add, Now, Unspecified};
+    use Assignment::{Add, Coalesce, Now, Unspecified};
     let set = |column, value: Value| (column, Assignment::Set(normalize_value(&value)));
     let copy = |column| set(column, arguments[column].clone());
     let stamp = |column| set(column, arguments["occurred_at"].clone());
@@ -79,7 +83,8 @@ fn list_effects(mutation: &str, arguments: &Value, technician_id: i64) -> Vec<Ef
     match mutation {
         "claim_job" => vec![job("assigned", vec![own("technician_id")])],
         "start_job" => {
-            vec![job("in_progress", vec![clear("hold_reason"), ("started_at", Unspecified)])]
+            let start_time = Coalesce(normalize_value(&arguments["occurred_at"]));
+            vec![job("in_progress", vec![clear("hold_reason"), ("started_at", start_time)])]
         }
         "hold_job" => vec![job("on_hold", vec![copy("hold_reason"), clear("scheduled_start")])],
         "close_job" => {
@@ -161,6 +166,7 @@ pub fn collect_writes(entries: &[Entry], technician_id: i64, report: &mut Report
                         arguments: request["args"].clone(),
                         rejection_time_ms: None,
                         rejection_index: None,
+                        is_superseded: false,
                         later_commit_index: None,
                         original_commit_index: None,
                         commit_index: None,
@@ -195,6 +201,7 @@ fn check_rejection(
 ) {
     write.rejection_time_ms.get_or_insert(time_ms);
     write.rejection_index.get_or_insert(index);
+    write.is_superseded = line["code"] == "superseded";
     let mut arguments = write.arguments.as_object().into_iter().flatten();
     let has_arguments = arguments
         .all(|(name, value)| normalize_value(&line["args"][name]) == normalize_value(value));

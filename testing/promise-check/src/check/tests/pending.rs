@@ -353,3 +353,82 @@ fn current_is_at_most_five_seconds_old_and_stale_has_the_true_time() {
         assert_eq!(list_age_violations(entries), expected);
     }
 }
+
+#[test]
+fn written_row_may_leave_once_the_status_has_its_verdict() {
+    for (watermark, expected) in [(1, vec![]), (0, vec![Promise::Visible])] {
+        let status = create_line(json!({"id": 9, "ok": true, "status": {"watermark": watermark}}));
+        assert_eq!(start_reassigned_job(&[status, create_result("stale", 0, ONLY_B)]), expected);
+    }
+}
+
+/// The device starts and holds job a, which is a member at watermark 0 and none at watermark 1.
+#[test]
+fn start_time_is_the_confirmed_one_or_the_argument_of_a_start() {
+    for (watermark, seeded_time, shown_time, is_correct) in [
+        (0, None, "own", true),
+        (0, None, "other", false),
+        (0, Some("old"), "old", true),
+        (0, Some("old"), "own", false),
+        (1, None, "own", true),
+        (1, None, "other", false),
+    ] {
+        let create_job = |time| json!([{"id": "a", "started_at": time}]);
+        let create_jobs = |time, watermark| {
+            let members = json!({"query": JOBS_BY_PRIORITY, "rows": create_job(time),
+                "pending_rows": [{"index": 0}]});
+            set_members(create_result("stale", watermark, &[]), members)
+        };
+        let mut entries = vec![create_jobs(seeded_time, 0)];
+        entries.extend(create_write(1, "start_job", json!({"job_id": "a", "occurred_at": "own"})));
+        entries.extend(create_write(2, "hold_job", json!({"job_id": "a"})));
+        entries.push(create_jobs(Some(shown_time), watermark));
+        let violations = list_early_violations(&[SEEDED], entries, |oracle| {
+            oracle.devices[0].query_indexes.insert(JOBS_BY_PRIORITY.into(), 1);
+            let mut timeline = create_timeline(&vec![&[][..]; watermark + 1]);
+            timeline.versions[0].rows = normalize_rows(&create_job(seeded_time));
+            oracle.timelines.push(timeline);
+            oracle.database.final_results.push(Vec::new());
+        });
+        assert_eq!(violations, Vec::from_iter((!is_correct).then_some(Promise::Membership)));
+    }
+}
+
+/// Note n gets revision 2 in the lost commit 1, and again in commit 3, after the restore. The edit that
+/// expects it follows two accepted writes.
+#[test]
+fn edit_is_superseded_only_if_it_expects_a_revision_from_before_the_restore() {
+    for (shown_body, code, expected) in [
+        ("lost", "superseded", vec![]),
+        ("lost", "no_row", vec![Promise::Rejection]),
+        ("new", "superseded", vec![Promise::Rejection]),
+    ] {
+        let create_notes = |body| json!([{"id": "n", "body": body}]);
+        let members = json!({"query": RECENT_NOTES, "rows": create_notes(shown_body)});
+        let arguments = json!({"note_id": "n", "expected_revision": 2});
+        let mut entries = vec![set_members(create_result("stale", 0, &[]), members)];
+        entries.extend(create_write(1, "start_job", json!({"job_id": "a"})));
+        entries.extend(create_write(2, "start_job", json!({"job_id": "b"})));
+        entries.extend(create_write(3, "edit_note", arguments.clone()));
+        entries
+            .push(set_members(create_rejection(3, "edit_note", arguments), json!({"code": code})));
+        let violations = list_early_violations(&[SEEDED], entries, |oracle| {
+            let new = json!({"id": "n", "author_id": 1, "revision": 2}).as_object().cloned();
+            let edit =
+                Change { table: "notes".into(), is_dispatcher: true, new, ..create_change(3, "n") };
+            oracle.database.changes = vec![edit, create_change(200, "a"), create_change(201, "b")];
+            oracle.database.acknowledgements.clear();
+            oracle.database.restore = Some(Restore { commit_index: 2, time_ms: 50 });
+            oracle.database.final_results.push(Vec::new());
+            oracle.devices[0].query_indexes.insert(RECENT_NOTES.into(), 1);
+            let create_version = |(commit_index, body)| Version {
+                commit_index,
+                rows: normalize_rows(&create_notes(body)),
+            };
+            let versions =
+                ["old", "lost", "old", "new"].into_iter().enumerate().map(create_version).collect();
+            oracle.timelines.push(Timeline { versions, ..Timeline::default() });
+        });
+        assert_eq!(violations, expected);
+    }
+}
