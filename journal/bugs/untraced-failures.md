@@ -10,4 +10,3 @@ Found by the project's own checks, which a model ran. None has a cause, a fix or
 | The whole promise check | It finds no violation, but fails because no write ran as a set-based statement. A `--quick` run has none either, and does not require one. |
 | One node restarted empty under 5,000 devices, twice, at load averages of 130 to 290 | No result was wrong, but 25 and 404 devices were `stale` at the end. Those examined had been confirmed in the run's last seconds. `../cold-start.md` has the runs. |
 | `overload.toml` shortly before 98b0083, at a load average of about 250 | 52 of 130 devices missed the deadline. The only violations were of the two rules that report unfinished writes and lists. Their offline writes had also taken several times as long as in the run that passed, so the load is the likely cause. |
-| A quick promise check on 7671fcd | A note left `my_open_job_notes` while its edit was pending. Its job's claim had been rejected, and a pending `start_job` had kept it there. It left after a restart, with that write's rejection and the confirmation of its insert. |

@@ -1,5 +1,7 @@
 //! Whether a write could bring a row into a result, judged by the images that it stored.
 
+use std::sync::Arc;
+
 use muster_plan::{Action, Truth, Value};
 
 use crate::compiled::CompiledQuery;
@@ -22,6 +24,17 @@ impl LoggedMutation {
     pub fn keeps_conditions(&self, query: &CompiledQuery, row: &RowId) -> bool {
         let test_effect = |adds_rows| self.test_effect(query, |own| own == row, adds_rows);
         [true, false].map(test_effect) == [Truth::NotTrue; 2]
+    }
+
+    /// Whether `others` assign each column of the predicate of `query` that the writes to `row` assign.
+    pub fn is_repeated_by(&self, others: &[Arc<Self>], query: &CompiledQuery, row: &RowId) -> bool {
+        let iter_columns = |mutation| Self::iter_assigned_columns(mutation, row);
+        (iter_columns(self).filter(|&column| query.is_predicate_column(row.table, column)))
+            .all(|column| others.iter().any(|other| iter_columns(other).any(|own| own == column)))
+    }
+
+    fn iter_assigned_columns(&self, row: &RowId) -> impl Iterator<Item = usize> {
+        self.writes.iter_row(row).flat_map(|write| &write.assignments).map(|own| own.0)
     }
 
     fn test_effect(

@@ -299,6 +299,12 @@ impl Log {
             .any(|mutation| mutation.changes_row(row))
     }
 
+    /// Whether a mutation after both `id` and `visible_id` writes `row`. `false` without a `visible_id`.
+    pub fn has_hidden_write(&self, row: &RowId, id: MutationId) -> bool {
+        self.visible_id
+            .is_some_and(|last_id| !self.get_stored_write_ids(row, id.max(last_id)).is_empty())
+    }
+
     /// Returns the last mutation of `range` up to `last_id` that assigns `column` of `row`.
     pub fn find_last_assignment(
         &self,

@@ -288,12 +288,14 @@ impl<'a> Decider<'a> {
         let is_unaffected = |(_, row): &(usize, RowId)| {
             log.iter_rollbacks(row, range).all(|own| own.keeps_conditions(query, row))
         };
+        let (root, decided_id) = (self.get_root_id(key), self.environment.decided_id);
         let may_have_been_shown = self.is_resumed
             && !self.has_hashed_removal
             && previous.entry.is_none_or(|own| own.history.is_none())
             && !disputed_rows.is_empty()
             && disputed_rows.iter().all(is_unaffected)
-            && log.is_written(&self.get_root_id(key), &log.get_range(self.environment.decided_id));
+            && (log.is_written(&root, &log.get_range(decided_id))
+                || log.has_hidden_write(&root, decided_id));
         let rows = may_have_been_shown.then(|| QueryRows::new(members, log, &[]))?;
         let member = members.get_row(key);
         let mut evaluator = Evaluator::new(&rows, key, member).with_restored_values();

@@ -149,8 +149,11 @@ impl<'a> Decider<'a> {
             true => find_newest_proven_truth(self.retention_snapshots, ordinal, key),
             false => find_newest_truth(self.retention_snapshots, ordinal, Standard::Strict, key),
         };
-        let is_written_after =
-            |watermark| rows.log.is_written(&root, &rows.log.get_range(watermark));
+        // A replayed result must not drop a row, on today's data, that a later write keeps.
+        let has_hidden_write = rows.log.has_hidden_write(&root, self.environment.decided_id);
+        let is_written_after = |watermark| {
+            has_hidden_write || rows.log.is_written(&root, &rows.log.get_range(watermark))
+        };
         let watermark = members.progress.watermark;
         let is_undecided = is_written_after(self.environment.decided_id.max(watermark));
         // A rollback then only reveals another writer's change, which removes no written row.
@@ -371,12 +374,18 @@ has_every_root && list.get_row(key).is_some() && candidates.all(is_implied_by)
         let Rollbacks { mutations, earlier_mutations, .. } = previous.recent.rollbacks;
         let has_other_cause =
             retention.was_member || self.rows.get_state(&self.get_root_id(key)).is_new;
-        mutations.iter().chain(earlier_mutations.iter().filter(|_| !has_other_cause)).any(
-            |mutation| {
-                let truth = mutation.test_admission(self.rows.query, |row| rows.contains(row));
+        let query = self.rows.query;
+        let may_have_admitted =
+            |mutation: &LoggedMutation, is_relevant: &dyn Fn(&RowId) -> bool| {
+                let truth =
+                    mutation.test_admission(query, |row| rows.contains(row) && is_relevant(row));
                 truth == Truth::True || truth == Truth::Unknown && !retention.was_member
-            },
-        )
+            };
+        mutations.iter().any(|mutation| may_have_admitted(mutation, &|_| true))
+            || !has_other_cause
+                && earlier_mutations.iter().any(|earlier| {
+                    may_have_admitted(earlier, &|row| earlier.is_repeated_by(mutations, query, row))
+                })
     }
 
     /// Whether a write to one of `rows` that is still applied may have brought a root in.

@@ -322,3 +322,53 @@ fn edited_task_stays_when_the_start_of_its_unassigned_job_is_rejected() {
     wicklow.synchronize();
     assert_eq!(wicklow.get_ids("my_open_job_tasks"), json!([11]), "the edited task has left");
 }
+
+#[test]
+fn edited_note_outlasts_the_rejected_start_of_a_job_whose_claim_was_rejected() {
+    let mut wicklow = Wicklow::new();
+    wicklow.put_job(1, json!({"technician_id": null, "status": "unassigned"}));
+    wicklow.synchronize();
+    let note = json!({"note_id": format_uuid(5), "job_id": format_uuid(1), "expected_revision": 1});
+    wicklow.mutate("claim_job", create_job_arguments(1));
+    wicklow.mutate("create_note", note.clone());
+    wicklow.mutate("start_job", create_job_arguments(1));
+    wicklow.mutate("edit_note", note);
+    wicklow.reassign_job(1, 2);
+    for is_rejected in [true, false, true] {
+        wicklow.decide_mutation(is_rejected);
+        wicklow.synchronize();
+        assert_eq!(wicklow.get_ids("my_open_job_notes"), json!([5]), "the edited note has left");
+    }
+    wicklow.decide_mutation(false);
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_ids("my_open_job_notes"), json!([]));
+}
+
+#[test]
+fn reopened_list_keeps_an_admitted_job_that_was_started_while_it_was_closed() {
+    const QUERY: &str = "my_open_jobs_by_priority";
+    for has_rejected_hold in [false, true] {
+        let mut wicklow = Wicklow::new();
+        wicklow.put_job(1, json!({"technician_id": null, "status": "unassigned"}));
+        wicklow.synchronize();
+        wicklow.mutate("claim_job", create_job_arguments(1));
+        wicklow.set_open(QUERY, false);
+        wicklow.decide_mutation(false);
+        wicklow.reassign_job(1, 2);
+        if has_rejected_hold {
+            wicklow.mutate("hold_job", create_job_arguments(1));
+            wicklow.decide_mutation(true);
+        }
+        wicklow.mutate("start_job", create_job_arguments(1));
+        wicklow.synchronize();
+        wicklow.set_open(QUERY, true);
+        assert_eq!(
+            wicklow.get_column(QUERY, "status"),
+            json!(["in_progress"]),
+            "{has_rejected_hold}"
+        );
+        wicklow.decide_mutation(true);
+        wicklow.synchronize_except(&[QUERY]);
+        assert_eq!(wicklow.get_ids(QUERY), json!([]));
+    }
+}
