@@ -1,6 +1,8 @@
-//! Decides whether the filter of one query implies a conjunct of another on the same table.
+//! Decides whether the conditions of one query imply those of another on the same table.
 
-use muster_plan::{CompareOperator, Expr, RowScope, Value};
+use std::fmt::Debug;
+
+use muster_plan::{ColumnRef, CompareOperator, Expr, LinkKind, RowScope, SqlNames, Truth, Value};
 
 use crate::compiled::{CompiledQuery, find_column, find_implied_value};
 use crate::mutation::evaluate_or_unknown;
@@ -26,22 +28,96 @@ fn find_allowed_values(conjunct: &Expr, parameters: &[Value]) -> Option<(usize, 
     }
 }
 
+/// The link and the conditions of `source`, in which other sources appear as their indexes.
+fn describe_source(query: &CompiledQuery, source: usize) -> impl PartialEq + Debug + use<> {
+    let own = &query.sources[source];
+    let residual = query.plan.sources[source].residual.iter().map(|expr| expr.to_sql(query));
+    let read_sources = own.residual_reads.iter().flat_map(|reads| &reads.columns);
+    (
+        (own.table.id, own.parent, own.kind),
+        [own.parent_link_columns.clone(), own.link_columns.clone()],
+        query.get_filter_fingerprints(source).to_vec(),
+        (Vec::from_iter(residual), Vec::from_iter(read_sources.map(|column| column.source))),
+    )
+}
+
 /// Whether the same root rows match both queries, whatever their LIMITs.
 pub(crate) fn have_equal_predicates(left: &CompiledQuery, right: &CompiledQuery) -> bool {
-    let describe_source = |query: &CompiledQuery, source: usize| {
-        let own = &query.sources[source];
-        let residual = query.plan.sources[source].residual.iter().map(|expr| expr.to_sql(query));
-        let read_sources = own.residual_reads.iter().flat_map(|reads| &reads.columns);
-        (
-            (own.table.id, own.parent, own.kind),
-            [own.parent_link_columns.clone(), own.link_columns.clone()],
-            query.get_filter_fingerprints(source).to_vec(),
-            (Vec::from_iter(residual), Vec::from_iter(read_sources.map(|column| column.source))),
-        )
-    };
     left.sources.len() == right.sources.len()
         && (0..left.sources.len())
             .all(|own| describe_source(left, own) == describe_source(right, own))
+}
+
+/// Prints conditions without source indexes, so that equal texts of two queries have one meaning.
+struct CanonicalNames<'a>(&'a CompiledQuery);
+
+impl CanonicalNames<'_> {
+    /// Describes which rows a root row reaches as `source`, by the links that lead to it.
+    fn format_path(&self, source: usize) -> String {
+        let own = &self.0.sources[source];
+        let parent_path = if source > 0 { self.format_path(own.parent) } else { String::new() };
+        // The ON of a left join decides whether its columns are NULL.
+        let on = (own.kind == Some(LinkKind::LeftJoin)).then(|| describe_source(self.0, source));
+        let link = (own.table.id, own.kind, &own.parent_link_columns, &own.link_columns);
+        format!("{parent_path}{link:?}{on:?}")
+    }
+}
+
+impl SqlNames for CanonicalNames<'_> {
+    fn get_column_sql(&self, column: ColumnRef) -> String {
+        format!("{}.{}", self.format_path(column.source), self.0.get_column_sql(column))
+    }
+
+    fn get_parameter_sql(&self, index: usize) -> String {
+        self.0.get_parameter_sql(index)
+    }
+
+    fn get_exists_sql(&self, source: usize) -> String {
+        let residual = self.0.plan.sources[source].residual.iter().map(|own| own.to_sql(self));
+        let (path, filter) = (self.format_path(source), self.0.get_filter_fingerprints(source));
+        format!("EXISTS ({path} {filter:?} {})", Vec::from_iter(residual).join(" AND "))
+    }
+}
+
+/// Whether both sources reach the same rows, and each that passes the filter and the residual of `premise`
+/// passes those of `conclusion`. `truths` are known for the first conjuncts of the latter's filter.
+pub(crate) fn is_source_implied(
+    premise: SourceRef,
+    conclusion: SourceRef,
+    truths: &[Truth],
+) -> bool {
+    let ((query, source), (other, other_source)) = (premise, conclusion);
+    let (known, required) = (&query.plan.sources[source], &other.plan.sources[other_source]);
+    CanonicalNames(query).format_path(source) == CanonicalNames(other).format_path(other_source)
+        && (0..required.filter.len()).all(|index| {
+            truths.get(index) == Some(&Truth::True) || is_implied(premise, conclusion, index)
+        })
+        && required.residual.iter().all(|expr| {
+            known.residual.iter().any(|own| is_residual_implied((query, own), (other, expr)))
+        })
+}
+
+/// Whether `required` is true for each row for which `known` is.
+fn is_residual_implied(
+    (query, known): (&CompiledQuery, &Expr),
+    (other, required): (&CompiledQuery, &Expr),
+) -> bool {
+    match (known, required) {
+        (Expr::Exists(left), Expr::Exists(right)) => {
+            is_source_implied((query, *left), (other, *right), &[])
+        }
+        // EXISTS is never NULL, so contraposition holds.
+        (Expr::Not(left), Expr::Not(right)) if matches!(**right, Expr::Exists(_)) => {
+            is_residual_implied((other, right), (query, left))
+        }
+        (Expr::Or(operands), _) => {
+            operands.iter().all(|own| is_residual_implied((query, own), (other, required)))
+        }
+        (_, Expr::Or(operands)) => {
+            operands.iter().any(|own| is_residual_implied((query, known), (other, own)))
+        }
+        _ => known.to_sql(&CanonicalNames(query)) == required.to_sql(&CanonicalNames(other)),
+    }
 }
 
 /// Whether every row that passes the filter of `premise` passes conjunct `index` of `conclusion`.

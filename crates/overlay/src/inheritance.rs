@@ -9,7 +9,7 @@ use muster_plan::{LinkKind, Truth, Value};
 use crate::compiled::CompiledQuery;
 use crate::display::RetainedRows;
 use crate::entry::EntryPath;
-use crate::implication::{have_equal_predicates, is_implied};
+use crate::implication::{have_equal_predicates, is_implied, is_source_implied};
 use crate::tables::Key;
 use crate::{DerivedResult, Overlay, QueryId};
 
@@ -36,17 +36,13 @@ impl InheritedRows {
 
     /// `truths` are those that one row is known to have for the first conjuncts of the source's filter.
     fn implies_source(&self, condition: &CompiledQuery, index: usize, truths: &[Truth]) -> bool {
-        let source = &condition.plan.sources[index];
-        let premises = self.condition.iter_sources(condition.sources[index].table.id);
-        let is_implied_by = |premise: usize| {
-            source.residual.len() <= self.condition.plan.sources[premise].residual.len()
-                && (0..source.filter.len()).all(|conjunct| {
-                    truths.get(conjunct) == Some(&Truth::True)
-                        || is_implied((&self.condition, premise), (condition, index), conjunct)
-                })
-        };
-        keeps_every_root(condition, index, |_| false)
-            || premises.filter(|premise| (*premise == 0) == (index == 0)).any(is_implied_by)
+        let [premise, conclusion] =
+            [&*self.condition, condition].map(|own| own.unhashed.as_deref().unwrap_or(own));
+        // A subquery counts through the residual that tests it.
+        conclusion.sources[index].kind == Some(LinkKind::Subquery)
+            || keeps_every_root(condition, index, |_| false)
+            || (0..premise.sources.len())
+                .any(|own| is_source_implied((premise, own), (conclusion, index), truths))
     }
 
     /// The same for one row, with the values of its `entry`.
