@@ -4,7 +4,8 @@
 use std::collections::BTreeSet;
 
 use muster_plan::{
-    ColumnRef, Expr, GroupValue, MutationPlan, Name, Output, QueryPlan, SqlNames, Statement,
+    AssignedValue, ColumnRef, Expr, GroupValue, MutationPlan, Name, Output, QueryPlan, SqlNames,
+    Statement, list_placeholders,
 };
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
@@ -69,7 +70,7 @@ impl Predicate {
     }
 }
 
-/// The values that a query selects, or the columns to which a mutation writes an argument.
+/// The values that a query selects, or the assignments through which a mutation writes an argument.
 #[derive(Debug)]
 pub struct ExposedColumns(BTreeSet<String>);
 
@@ -120,12 +121,38 @@ impl ExposedColumns {
                 }
             }
         }
+        columns.extend(list_argument_expressions(plan));
         Self(columns)
     }
 
     pub fn is_subset(&self, other: &Self) -> bool {
         self.0.is_subset(&other.0)
     }
+}
+
+/// Each assignment that can write an argument, as text without the arguments' names. Another expression,
+/// such as `least(:amount, 100)` or `now()`, can leave a device fewer values to choose from.
+fn list_argument_expressions(plan: &MutationPlan) -> Vec<String> {
+    let mut expressions = Vec::new();
+    for (index, statement) in plan.statements.iter().enumerate() {
+        let outline = statement.create_outline(&plan.parameters);
+        for AssignedValue { column, range, .. } in outline.assigned_values {
+            let is_inserted = outline.inserted_ranges.iter().any(|own| own.1 == range);
+            let mut sql = statement.sql[range].to_owned();
+            let mut has_argument = tokenize(&sql).0.iter().any(|(token, _)| {
+                matches!(&token.token, Token::Word(word) if word.value.eq_ignore_ascii_case("excluded"))
+            });
+            for (parameter, range) in list_placeholders(&sql).into_iter().rev() {
+                let parameter = &plan.parameters[parameter];
+                has_argument |= !parameter.is_claim;
+                let name = if parameter.is_claim { &parameter.name } else { "" };
+                sql.replace_range(range, &format!(":{name}"));
+            }
+            expressions
+                .extend(has_argument.then(|| format!("{index} {is_inserted} {column} = {sql}")));
+        }
+    }
+    expressions
 }
 
 /// Each statement and each update that it makes after a conflict, with the statement's index.

@@ -52,6 +52,8 @@ pub struct StatementOutline {
 #[derive(Clone, Debug, PartialEq)]
 pub struct AssignedValue {
     pub column: Name,
+    /// Where its expression is in [`Statement::sql`].
+    pub range: Range<usize>,
     /// The part of [`Statement::sql`] that can determine it: its expression, or the whole statement if
     /// that computes with `excluded`.
     pub input_range: Range<usize>,

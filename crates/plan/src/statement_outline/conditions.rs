@@ -115,10 +115,11 @@ impl Reader<'_> {
             self.assigned_column = columns.get(index).cloned();
             if let Some(column) = self.assigned_column.clone().filter(|_| !value.is_empty()) {
                 let is_computed = self.find_text_operand(value.clone()).is_none();
+                let range = self.ranges[value.start].start..self.ranges[value.end - 1].end;
                 let input_range =
                     match is_computed && value.clone().any(|own| self.is_at(own, &["excluded"])) {
                         true => 0..self.statement.sql.len(),
-                        false => self.ranges[value.start].start..self.ranges[value.end - 1].end,
+                        false => range.clone(),
                     };
                 // A name before a literal is its type.
                 let is_column =
@@ -126,7 +127,12 @@ impl Reader<'_> {
                 let reads_rows = is_computed && value.clone().any(is_column);
                 let relations =
                     scope.iter().copied().filter(|&own| reads_rows && own > 0).collect();
-                self.outline.assigned_values.push(AssignedValue { column, input_range, relations });
+                self.outline.assigned_values.push(AssignedValue {
+                    column,
+                    range,
+                    input_range,
+                    relations,
+                });
             }
             self.read_value(
                 value,
