@@ -13,7 +13,8 @@ as in `device_id = :auth_device_id`.
 
 An independent test, by a model, showed that a join to a table of types also counted as a constant
 (`joined_type_restricts_polymorphic_reference.py`). Another column now counts only if constants select its row, or if it is
-the type of the reference on the other side.
+the type of the reference on the other side. Django's `model = 'job'` alone does not: two applications can each have that model.
+The refusal names the type's column and the condition that it needs.
 
 **Cost.** None at run time. A deployed definition that omits the type is suspended until it is corrected or annotated.
 

@@ -530,7 +530,12 @@ impl<'a> Statement<'a> {
 
     /// Whether `column` is a polymorphic reference that can equal `other` by chance, and `facts` leave
     /// open which table it refers to.
-    fn lacks_type(&self, column: ColumnRef, other: TableColumn<'a>, facts: &Facts) -> bool {
+    pub(super) fn lacks_type(
+        &self,
+        column: ColumnRef,
+        other: TableColumn<'a>,
+        facts: &Facts,
+    ) -> bool {
         self.find_required_type(self.get_table_column(column), other, facts).is_some_and(|own| {
             let kind = ColumnRef { column: own.index, ..column };
             // Two polymorphic references with equal types refer to the same table.

@@ -13,14 +13,18 @@ mod shared_keys;
 mod values;
 mod writes;
 
+use muster_plan::ColumnRef;
+
 pub(crate) use self::analysis::Statement;
 use self::analysis::{Analysis, Facts, Origin};
 pub(crate) use self::references::References;
+use self::shared_keys::find_type_column;
 pub(crate) use self::values::FreeValue;
 pub(crate) use self::writes::{Write, check_mutation_access};
 use crate::annotations::{Annotations, REPLACES_POLICIES, ROLE, UNRESTRICTED, format_table_name};
 use crate::binder::{Binder, Block, Relation};
 use crate::diagnostic::{Problem, Result};
+use crate::expr_tree::collect_columns;
 use crate::guard_order::{UnguardedForm, count_fallible_conditions, find_unguarded_form};
 use crate::source::StatementText;
 
@@ -169,7 +173,11 @@ fn check_relations<'a>(
     );
     let statement = analysis.statement;
     let blocks = statement.subqueries.iter().chain([&statement.block]);
-    if blocks.flat_map(|block| &block.conjuncts).any(|own| statement.can_fail(own)) {
+    let conjuncts = Vec::from_iter(blocks.flat_map(|block| &block.conjuncts));
+    let joins = statement.relations.iter().flat_map(|own| own.left_join.iter().flatten());
+    let mut columns = conjuncts.iter().copied().chain(joins).flat_map(collect_columns);
+    rewrite.extend(columns.find_map(|own| format_type_fix(statement, facts, own)));
+    if conjuncts.iter().any(|own| statement.can_fail(own)) {
         rewrite += ", and cast the claim instead of the column, as in data ->> 'team' = \
             CAST(CAST(:auth_team AS integer) AS text), since a cast could fail on another tenant's row";
     }
@@ -179,6 +187,19 @@ fn check_relations<'a>(
     };
     let exemption = Some(format_exemption(&table));
     Err(Problem { exemption, ..Problem::new(relation.line, message, fix) })
+}
+
+/// Names the condition that `column` needs, if it is a polymorphic reference whose type `facts` leave open.
+fn format_type_fix(statement: &Statement, facts: &Facts, column: ColumnRef) -> Option<String> {
+    let reference = statement.get_table_column(column);
+    let type_name = &find_type_column(reference)?.get_schema().name;
+    let (table, name) = (format_table_name(&reference.table.name), &reference.get_schema().name);
+    statement.lacks_type(column, reference, facts).then(|| {
+        format!(
+            ", and, since {table}.{name} can refer to several tables, declare its foreign key or equate \
+             {type_name} with a constant (a joined table of types needs a constant for each column of a unique key)"
+        )
+    })
 }
 
 /// Refuses a mutation's condition that could fail on a row before a claim has excluded that row.

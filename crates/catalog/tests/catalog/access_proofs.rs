@@ -46,6 +46,9 @@ const SCHEMA: &str = "
     CREATE TABLE profiles (id int PRIMARY KEY, tenant_id int NOT NULL, login_id int UNIQUE REFERENCES logins);
     CREATE TABLE readings (id int PRIMARY KEY, device_id int, device_type text);
     CREATE TABLE expenses (id int PRIMARY KEY, user_id int NOT NULL REFERENCES users, kind_id int REFERENCES kinds);
+    CREATE TABLE content_types (id int PRIMARY KEY, app_label text, model text, UNIQUE (app_label, model));
+    CREATE TABLE votes (id int PRIMARY KEY, content_type_id int REFERENCES content_types, object_id int);
+    CREATE TABLE reviews (id int PRIMARY KEY, author_type text, author_id text);
     CREATE FUNCTION touch(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1';
     CREATE FUNCTION negate(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT -$1';
     CREATE FUNCTION touch(int) RETURNS int LANGUAGE sql AS 'SELECT 1'";
@@ -203,6 +206,14 @@ const UNSAFE: &[(&str, &str)] = &[
     ),
     ("DELETE FROM comments WHERE subject_id = :auth_user AND subject_type = :x", "comments"),
     (
+        "DELETE FROM comments WHERE subject_id = :auth_user AND subject_type = initcap(:x::text)",
+        "comments",
+    ),
+    (
+        "DELETE FROM votes WHERE object_id = :auth_user AND content_type_id = touch(:x::int)",
+        "votes",
+    ),
+    (
         "SELECT id FROM comments WHERE (subject_type = 'Project' OR subject_type = 'Team') AND subject_id IN (SELECT id FROM projects WHERE tenant_id = :auth_tenant)",
         "comments",
     ),
@@ -286,6 +297,28 @@ async fn unproved_restrictions_are_refused_and_suspended_if_deployed() {
         // A catalog has no annotations, so this is the one that the earlier release stored.
         let catalog = expect_catalog(compile_case(&schema, "-- access: public", sql), sql);
         assert!(!find_suspensions(&schema, &catalog).is_empty(), "{sql} is still served");
+    }
+}
+
+#[tokio::test]
+async fn refusal_of_a_polymorphic_reference_names_a_rewrite_that_compiles() {
+    let schema = create_schema().await;
+    for (sql, type_name, condition) in [
+        (
+            "SELECT id FROM reviews WHERE author_id = :auth_sub",
+            "author_type",
+            "author_type = 'User'",
+        ),
+        (
+            "SELECT v.id FROM votes v JOIN content_types t ON t.id = content_type_id JOIN posts p ON p.id = object_id WHERE p.user_id = :auth_user AND t.model = 'post'",
+            "content_type_id",
+            "t.app_label = 'blog'",
+        ),
+    ] {
+        let diagnostics = compile_case(&schema, "", sql).diagnostics;
+        let expected = format!("equate {type_name} with a constant");
+        assert!(diagnostics.iter().any(|own| own.fix.contains(&expected)), "{diagnostics:?}");
+        expect_catalog(compile_case(&schema, "", &format!("{sql} AND {condition}")), sql);
     }
 }
 
