@@ -118,7 +118,7 @@ fn cold_node_with_blocked_fetches_serves_its_devices_and_shows_no_false_result()
     });
     let node = &cluster.nodes[0];
     let mut connected = cluster.start_device(1, &[JOBS]);
-    let first_event = connected.events.len();
+    let first_event = connected.get_result_index(JOBS);
 
     // While this lock is held, no new session can get its first checkpoint.
     let runtime = Runtime::new().unwrap();
@@ -133,7 +133,7 @@ fn cold_node_with_blocked_fetches_serves_its_devices_and_shows_no_false_result()
     runtime.block_on(locker.batch_execute("COMMIT")).unwrap();
 
     wait_for_devices(&cluster, &runtime, devices);
-    assert_eq!(connected.get_history(JOBS, first_event, read_numbers), [[1, 2]]);
+    assert_eq!(connected.get_history(JOBS, first_event, read_numbers), [vec![1, 2, 3], vec![1, 2]]);
     assert_eq!(node.read_metric(r#"muster_refusals_total{code="Overloaded"}"#), 0.0);
 }
 
@@ -152,7 +152,7 @@ fn cold_node_under_tenfold_load_queues_the_excess_without_work_and_shows_no_fals
     });
     let node = &cluster.nodes[0];
     let mut connected = cluster.start_device(1, &[JOBS]);
-    let first_event = connected.events.len();
+    let first_event = connected.get_result_index(JOBS);
 
     fetches.set_holding(true);
     let runtime = Runtime::new().unwrap();
@@ -169,7 +169,7 @@ fn cold_node_under_tenfold_load_queues_the_excess_without_work_and_shows_no_fals
     fetches.set_holding(false);
 
     wait_for_devices(&cluster, &runtime, devices);
-    assert_eq!(connected.get_history(JOBS, first_event, read_numbers), [[1, 2]]);
+    assert_eq!(connected.get_history(JOBS, first_event, read_numbers), [vec![1, 2, 3], vec![1, 2]]);
 }
 
 #[test]

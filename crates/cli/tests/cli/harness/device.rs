@@ -192,7 +192,16 @@ impl DeviceProcess {
     /// The last result event of `query`.
     #[track_caller]
     pub fn get_result(&self, query: &str) -> &Json {
-        self.events.iter().rfind(|event| event["query"] == query).expect("the query has a result")
+        &self.events[self.get_result_index(query)]
+    }
+
+    /// The index in `events` of the last result of `query`.
+    #[track_caller]
+    pub fn get_result_index(&self, query: &str) -> usize {
+        self.events
+            .iter()
+            .rposition(|event| event["query"] == query)
+            .expect("the query has a result")
     }
 
     /// The numbers from which `make_id` made the ids of the last result's rows.
