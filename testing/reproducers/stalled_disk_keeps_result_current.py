@@ -4,11 +4,13 @@ Control: the fsync returns at once.
 """
 
 import json
+import time
 
 from harness import require_promise, run_command, run_reproducer, wait_until
 from stress_support import poll_until
 
 TIMEOUT_S = 30
+CURRENT_AGE_MAX_S = 5
 FSYNC_LIBRARY = """
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -51,11 +53,16 @@ def check(cluster, has_trigger):
     cluster.run_sql("UPDATE tickets SET owner_id = 2 WHERE id = 1")
     require_promise(poll_until(lambda: not is_current() or 1 not in device.get_ids("next_tickets"), TIMEOUT_S),
                     f"the list is current {TIMEOUT_S} s after one of its rows was reassigned")
+    # Until the update has this age, a confirmation from before it may make the old rows current again.
+    time.sleep(CURRENT_AGE_MAX_S)
+    start_index = len(device.events)
     fault_path.unlink(missing_ok=True)
     device.replies.get()
-    require_promise(not is_current() or 1 not in device.get_ids("next_tickets"), "the write's result is current with the reassigned row")
     require_promise(poll_until(lambda: is_current() and 1 not in device.get_ids("next_tickets"), TIMEOUT_S),
                     "the list does not become current after the stall")
+    for result in device.list_results("next_tickets", start_index):
+        require_promise(result["status"] != "current" or all(row["id"] != 1 for row in result["rows"]),
+                        "a result after the stall is current with the reassigned row")
 
 
 run_reproducer(check)
