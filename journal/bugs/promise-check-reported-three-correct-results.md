@@ -5,7 +5,7 @@
 | Violation | What happened | Cause | Rule now |
 |---|---|---|---|
 | `Rejection`, 4 runs | An edit expected revision 3 of the lost history. The dispatcher had made another revision 3 since the restore, so the edit was `superseded`, as `docs/restores.md` promises | The checker compared only the numbers | That code is a conflict if the list of notes could still be from before the restore, and the expected revision includes a later edit by the dispatcher. An edit on a list that shows the restored database still fails |
-| `Visible`, 2 runs | A kill fell between the commit of verdicts and that of the lists. After the restart, newer data removed the row of a decided write | The checker learned of verdicts only from the watermarks of results | It also reads the watermark of the status |
+| `Visible`, 2 runs | A kill fell between the commit of verdicts and that of the lists. After the restart, newer data removed the row of a decided write | The checker learned of verdicts only from the watermarks of results | It also reads the watermark of the status, and takes a rejection for the verdict on every earlier write |
 | `Membership`, in one of the first 4 | A start was accepted and its job reassigned, and a pending hold kept the job. It showed the start's own `started_at`, but PostgreSQL's `coalesce` had kept a colleague's, which the device was never sent | The checker accepted any `started_at` under a pending start, and only a committed one afterwards | A member must show exactly the `coalesce`. Another row may show a committed value, the argument of a start that is not rejected, or an unknown one |
 
 **Cost.** None.

@@ -193,7 +193,12 @@ impl<'a> DeviceChecker<'a> {
         let writes = self.explainer.writes;
         let sent = &writes[..writes.partition_point(|write| write.sent_index < index)];
         let (reflected, writes) = sent.split_at(shown.watermark.min(sent.len()));
-        Unreflected { writes, reflected, decided_id: self.decided_id, end_index: index }
+        // Verdicts are stored in order, also while no query is open.
+        let end_index = index.max(shown.end_index);
+        let rejected =
+            sent.iter().rfind(|write| write.rejection_index.is_some_and(|own| own < end_index));
+        let decided_id = self.decided_id.max(rejected.map_or(0, |write| write.id));
+        Unreflected { writes, reflected, decided_id, end_index: index }
     }
 
     /// Checks the state at a reply, which no group of result lines straddles.

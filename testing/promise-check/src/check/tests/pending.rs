@@ -432,3 +432,14 @@ fn edit_is_superseded_only_if_it_expects_a_revision_from_before_the_restore() {
         assert_eq!(violations, expected);
     }
 }
+
+#[test]
+fn written_row_may_leave_once_a_later_write_is_rejected() {
+    let arguments = json!({"note_id": "n"});
+    let [request, reply] = create_write(2, "delete_note", arguments.clone());
+    let rejection = create_rejection(2, "delete_note", arguments);
+    let mut entries = vec![request, reply, rejection, create_result("stale", 0, ONLY_B)];
+    assert_eq!(start_reassigned_job(&entries), []);
+    entries.remove(2);
+    assert_eq!(start_reassigned_job(&entries), [Promise::Visible]);
+}
