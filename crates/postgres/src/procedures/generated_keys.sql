@@ -126,9 +126,10 @@ END $$;
 -- The generated keys for which each argument may stand. It `is_certain` to stand for those of its
 -- column and of the columns that this references, or else for those of the table in its name, as in
 -- `invoice_id`. One that a function or an expression gets may stand for any key within their reach.
+-- The planner expects a million rows, and `work_mem` limits the hash tables that each call allocates for them.
 CREATE OR REPLACE FUNCTION muster.list_key_arguments(mutation_id bigint)
 RETURNS TABLE (number integer, table_id oid, key_column name, is_integer boolean, is_array boolean, is_certain boolean, is_inserted boolean)
-LANGUAGE plpgsql STABLE SET jit = off ROWS 4 AS $$
+LANGUAGE plpgsql STABLE SET jit = off SET work_mem = '64kB' ROWS 4 AS $$
 #variable_conflict use_column
 DECLARE
     mutation muster.mutations := (SELECT own FROM muster.mutations AS own WHERE id = mutation_id);
