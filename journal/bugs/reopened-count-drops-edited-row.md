@@ -5,11 +5,12 @@ Found by the independent test of the client fixes, by a model.
 **How it showed.** With a blocked edit of a reassigned row, a count without `-- keys:` went 3, 2, 3 when it was opened
 again.
 
-**Cause.** By reading, `identify_root` proves that a row is no member only with lists of the count's own position.
+**Cause.** `identify_root` proved that a row is no member only with lists of the count's own position. Once the list was
+ahead, the write's image made another entry stand for the row.
 
-**Fix.** None was tried. A row that the store retains under its real key could count as no member until the membership
-changes.
+**Fix.** A former member that the result retains under its real key is no member until the membership gains an entry, or a
+list proves otherwise.
 
 **Cost.** None.
 
-**Tests.** `reopened_count_drops_and_regains_edited_row.py` is expected to fail.
+**Tests.** `reopened_count_drops_and_regains_edited_row.py`.

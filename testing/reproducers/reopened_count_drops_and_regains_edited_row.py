@@ -1,4 +1,4 @@
-"""A count that is opened again lacks the reassigned row of a blocked edit until it synchronizes, and then regains it.
+"""A count that is opened again must keep the reassigned row of a blocked edit.
 
 Control: the count stays open.
 """
@@ -30,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise(all(total == 3 for _, total in totals), f"the edited job has left the count before its verdict: {totals}")
 
 
-run_reproducer(check, known_failure="the edited job has left the count")
+run_reproducer(check)

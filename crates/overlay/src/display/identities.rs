@@ -54,13 +54,15 @@ impl Identities {
     }
 
     /// Identifies the roots that `changed_rows` affect, and with `is_total` every other one again.
-    /// Returns the keys to decide again. `find_shown_row` reads the last result.
+    /// Returns the keys to decide again. `find_shown_row` reads the last result, and `has_left` says
+    /// whether that result retained a former member under its real key.
     pub fn update(
         &mut self,
         (members, unhashed): (&Members, &Decider),
         (changed_rows, is_total): (&HashSet<RowId>, bool),
         former_members: &HashMap<Key, Option<Arc<Row>>>,
         find_shown_row: impl Fn(&Key) -> Option<Arc<Row>>,
+        has_left: impl Fn(&Key) -> bool,
     ) -> Vec<Key> {
         let rows = unhashed.rows;
         let peers = unhashed.get_current_snapshot().get_memberships();
@@ -94,13 +96,15 @@ impl Identities {
         }
         let mut changed_keys = Vec::from_iter(former_keys.values().cloned());
         self.former_rows.clear();
+        let has_new_entry = former_members.values().any(Option::is_none);
         for key in keys
             .iter()
             .filter(|key| !is_total || roots.keys.contains(*key) || is_linked_root(unhashed, key))
         {
             let former_key = former_keys.get(key);
+            let is_still_absent = !has_new_entry && has_left(key);
             let identity = match members.query.get_hashed_root_table() {
-                Some(_) => self.identify_root(members, unhashed, key, former_key),
+                Some(_) => self.identify_root(members, unhashed, key, former_key, is_still_absent),
                 None => Identity::Unknown,
             };
             if let Identity::Member(entry_key) = &identity {
@@ -133,6 +137,7 @@ impl Identities {
         unhashed: &Decider,
         key: &Key,
         former_key: Option<&Key>,
+        is_still_absent: bool,
     ) -> Identity {
         let plan = &members.query.plan;
         let mut evaluator = Evaluator::new(unhashed.rows, key, None);
@@ -156,7 +161,7 @@ impl Identities {
         }
         match (truth, estimate.before) {
             (Truth::NotTrue, _) | (Truth::Unknown, Truth::NotTrue) => return Identity::NonMember,
-            (Truth::Unknown, _) if is_new => return Identity::NonMember,
+            (Truth::Unknown, _) if is_new || is_still_absent => return Identity::NonMember,
             (Truth::Unknown, Truth::Unknown) => return Identity::Unknown,
             _ => {}
         }

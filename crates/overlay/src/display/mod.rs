@@ -258,12 +258,17 @@ impl Display {
                     .map_or_else(|| members.get_row(key), Option::as_ref);
                 self.find_shown_row(self.entries.get(key), member).cloned()
             };
+            let has_left = |key: &Key| {
+                let retention = self.entries.get(key).and_then(PendingEntry::get_retention);
+                retention.is_some_and(|own| own.was_member)
+            };
             let is_total = changes.is_total || changes.has_new_evidence;
             let keys = identities.update(
                 (members, unhashed),
                 (&changes.rows, is_total),
                 &changes.former_members,
                 find_shown_row,
+                has_left,
             );
             changes.roots.extend(keys);
         } else {
