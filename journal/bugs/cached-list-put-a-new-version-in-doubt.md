@@ -12,5 +12,5 @@ own insert has put that row there. Other arguments can still match by chance; no
 
 **Cost.** None measured. It runs only while such a list is open.
 
-**Tests.** `cached_list_rejects_version_made_after_restore.py`. `cached_list_rejects_version_with_other_name.py` is
+**Tests.** `cached_list_rejects_version_made_after_restore.py` and `cached_list_rejects_version_of_own_insert.py`. `cached_list_rejects_version_with_other_name.py` is
 expected to fail.

@@ -17,12 +17,8 @@ An independent review, by a model, found four faults in my first version.
 | After a crash with empty nodes, any other edit of the row caused a rejection. | Versions need evidence of a restore. | `crash_rejects_edit_with_unchanged_version.py` |
 | It missed a parent's version, and `<=`. | Both are checked. | `parent_version_guard_matches_reissued_version.py` |
 
-**Open.** A version still counts as known after a replay without that guard, and after an earlier pending write that reached the row
-without its key (`replay_reissues_version_of_lost_edit.py` and `earlier_pending_write_hides_reissued_version.py`, which are expected to
-fail). A fix needs the version that the first run left, and the old versions of the rows that such a write changes.
-Two cases fail closed and are expected failures too: a move gives every row a new `xmin`
-(`shard_move_after_restore_rejects_version_guard.py`), and the nodes' role may lack `SELECT` on a parent
-(`parent_version_guard_waits_after_restore.py`). No fix was tried for these four.
+**Open.** A move gives every row a new `xmin`, so its versions are in doubt (`shard_move_after_restore_rejects_version_guard.py`,
+which is expected to fail).
 
 **Cost.** Each write that was pending at a restore takes a subtransaction and a row of `muster.backlog_transactions`. It is also rejected if
 another writer has changed its row without changing the version, or if its row has since moved to another shard. This was not timed.

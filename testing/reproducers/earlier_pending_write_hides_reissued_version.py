@@ -1,4 +1,4 @@
-"""A pending edit overwrites the writer who got its version again, if an earlier pending write touched the row without its key.
+"""Regression test: a pending edit overwrites the writer who got its version again, if an earlier pending write touched the row without its key.
 
 For order 1 that is a line's trigger, and for order 2 an update of several rows. Control: there are no earlier writes.
 """
@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
     require_promise(bodies == ["other", "other"], f"the edits overwrote texts that their device never saw: {bodies}")
 
 
-run_reproducer(check, known_failure="overwrote texts that their device never saw")
+run_reproducer(check)

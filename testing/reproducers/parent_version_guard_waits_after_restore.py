@@ -1,4 +1,4 @@
-"""After a restore, a pending write under a policy role waits if its guard reads a parent's version. The node has what `muster grants` prints.
+"""Regression test: after a restore, a pending write under a policy role waits if its guard reads a parent's version. The node has what `muster grants` prints.
 
 Control: there is no restore.
 """
@@ -33,4 +33,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT body FROM lines"), f"a valid write waits: {cluster.run_sql('SELECT detail FROM muster.waits')}")
 
 
-run_reproducer(check, known_failure="a valid write waits")
+run_reproducer(check)

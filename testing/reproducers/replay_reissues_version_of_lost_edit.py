@@ -1,4 +1,4 @@
-"""A pending edit overwrites another device's confirmed write, whose replay has produced the version of a lost edit by the office.
+"""Regression test: a pending edit overwrites another device's confirmed write, whose replay has produced the version of a lost edit by the office.
 
 Control: there is no restore, so the stale edit is rejected.
 """
@@ -30,4 +30,4 @@ def check(cluster, has_trigger):
     require_promise("confirmed" in body, f"the stale edit overwrote a confirmed write: the body is {body!r}")
 
 
-run_reproducer(check, known_failure="the stale edit overwrote a confirmed write")
+run_reproducer(check)

@@ -34,6 +34,11 @@ pub(crate) fn bind_push(
     let positions = push.dependencies.iter();
     let positions =
         BTreeMap::from_iter(positions.filter_map(|own| Some((own.index, own.get_position()?))));
+    let is_earlier_epoch = |epoch| {
+        epoch != push.epoch
+            && !node.shards.as_ref().is_some_and(|shards| shards.is_foreign_epoch(epoch))
+    };
+    let last_older = positions.iter().rfind(|(_, own)| own.lsn != 0 && is_earlier_epoch(own.epoch));
     for (index, pushed) in push.mutations.iter().enumerate() {
         let bound = match pushed {
             PushedMutation::Tombstone if push.replay.is_some() => Ok(Mutation::Reject {
@@ -90,11 +95,13 @@ pub(crate) fn bind_push(
         };
         let known_state = known_state.filter(|state| match *state {
             KnownState::Position(Position { epoch, .. }) | KnownState::Epoch(epoch) => {
-                epoch != push.epoch
-                    && !node.shards.as_ref().is_some_and(|shards| shards.is_foreign_epoch(epoch))
+                is_earlier_epoch(epoch)
             }
-            KnownState::Time(_) => true,
+            _ => true,
         });
+        let known_state = known_state.or(last_older
+            .filter(|(start, _)| index < **start as usize && push.replay.is_none())
+            .map(|(_, &position)| KnownState::BeforeOlderWrite(position)));
         if recorded_parameters.is_some()
             || push.replay.is_some()
             || effect.is_some()

@@ -60,6 +60,14 @@ fn replayed_insert_is_rejected_after_a_transaction_without_row_events_only_if_th
     assert_eq!(replay_insert_after(&format!("{sql}; {deletion_sql}; COMMIT")), "");
 }
 
+#[test]
+#[should_panic(expected = "the insert of option 8 is missing")]
+fn replayed_insert_comes_back_after_a_deletion_of_another_row_without_row_events() {
+    let sql = "BEGIN; ALTER TABLE options ADD note text;
+        INSERT INTO options VALUES (9, 'office'); DELETE FROM options WHERE id = 9; COMMIT";
+    assert_eq!(replay_insert_after(sql), "8", "the insert of option 8 is missing");
+}
+
 /// Deletions arrive during each recording, so the node's queue is never empty.
 #[test]
 fn replay_proceeds_while_rows_are_deleted_continuously() {

@@ -24,7 +24,9 @@ fn has_scalar(value: &Value, predicate: &impl Fn(&Value) -> bool) -> bool {
 /// Whether an application may have taken `argument` from `shown`, or from within it.
 fn may_come_from(argument: &Value, shown: &Value) -> bool {
     match (argument, shown) {
-        (Value::Json(_), _) | (_, Value::Json(_)) => true,
+        (Value::Json(_), _) | (Value::Numeric(_), Value::Json(_)) => true,
+        (Value::Int(number), Value::Json(json)) => json.contains(&number.to_string()),
+        (Value::Text(text), Value::Json(json)) => json.contains(&**text) || json.contains('\\'),
         (Value::Int(number), Value::Text(text)) | (Value::Text(text), Value::Int(number)) => {
             text.parse() == Ok(*number)
         }
@@ -119,8 +121,8 @@ impl Queries {
                     has_match(false)
                         || has_match(true) && self.may_show_version(mutation, (key, result), row)
                 };
-                // The application may have read any page of a large set.
-                (result.large_set.is_some()
+                // The application may have read the pages of a large set that `rows` omits.
+                (result.large_set.is_some() && result.row_count > result.rows.len() as u64
                     || result.rows.iter_rows().any(|row| has_argument(row.get_values())))
                 .then_some(position)
             });

@@ -217,7 +217,7 @@ BEGIN
                 IF known_at_us IS NOT NULL THEN
                     checks[index] := own_checks || jsonb_build_object('known_at_us', known_at_us);
                 ELSE
-                    checks[index] := nullif(own_checks - '{known_epoch, known_lsn}'::text[], '{}');
+                    checks[index] := nullif(own_checks - '{known_epoch, known_lsn, is_current}'::text[], '{}');
                 END IF;
             END IF;
             -- Before any trigger of this transaction changes a row that a later replay writes.

@@ -8,6 +8,7 @@
 --   effect              it is a replay that must have this effect, or null if none was recorded
 --   known_epoch         its device had seen this epoch when it made it, up to known_lsn if that is known
 --   known_at_us         a restore has come since, which kept what the device had seen up to this time
+--   is_current          those three are a later write's, for which it only records its versions
 --   keys                the key of each statement's target
 --   rejected_writes     the rejections that it rests on, unless a trial shows that it is independent
 --   assumptions         those of such a trial
@@ -223,7 +224,7 @@ BEGIN
         checks['known_at_us'] := to_jsonb(coalesce(
             nullif((checks -> 'latest_us')::bigint, 0), muster.get_microseconds(muster.find_backup_time()), 0));
     END IF;
-    IF checks ? 'known_at_us' THEN
+    IF checks ? 'known_at_us' AND NOT checks ? 'is_current' THEN
         doubtful_keys := muster.check_key_arguments(mutation_id, arguments, argument_offset, checks);
     END IF;
     IF checks ? 'latest_us' THEN

@@ -7,22 +7,32 @@ CREATE OR REPLACE FUNCTION muster.list_guarded_relations(statements jsonb) RETUR
         LATERAL (SELECT statement UNION ALL SELECT jsonb_array_elements(statement -> 'guarded_relations')) AS relations (own)
 $$;
 
+CREATE OR REPLACE FUNCTION muster.is_version_name(name text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN name ~* 'version|revision|(^|_)rev($|_)';
+
 -- Whether a guard takes column `name` of `relation` for a version. Only a name tells a bound on a version from one on a quantity.
 CREATE OR REPLACE FUNCTION muster.is_guarded_version(relation jsonb, name text, is_incremented boolean) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
-    SELECT CASE WHEN name ~* 'version|revision|(^|_)rev($|_)' THEN relation -> 'compared' ? name ELSE is_incremented AND relation -> 'equated' ? name END
+    SELECT CASE WHEN muster.is_version_name(name) THEN relation -> 'compared' ? name ELSE is_incremented AND relation -> 'equated' ? name END
 $$;
 
--- By the id of each table of the mutation, the integer columns that some guard takes for a version.
-CREATE OR REPLACE FUNCTION muster.list_version_columns(mutation_id bigint) RETURNS jsonb LANGUAGE sql STABLE SET jit = off AS $$
+-- By the id of each table, the integer columns that some guard takes for a version.
+CREATE OR REPLACE FUNCTION muster.list_version_columns() RETURNS jsonb LANGUAGE sql STABLE SET jit = off AS $$
     WITH others AS MATERIALIZED (
         SELECT own.* FROM muster.mutations, muster.list_guarded_relations(statements) AS own JOIN pg_class AS c ON c.oid = table_id
-        WHERE relkind IN ('r', 'p')
-          AND table_id IN (SELECT table_id FROM muster.mutations, muster.list_guarded_relations(statements) WHERE id = mutation_id)),
+        WHERE relkind IN ('r', 'p')),
+    calls AS MATERIALIZED (
+        SELECT code, muster.filter_by_schema(muster.list_named_relations(code, '{r, p}'), code) AS table_ids FROM muster.append_called_code((
+            SELECT string_agg(DISTINCT own ->> 'sql', ' ') FROM muster.mutations, jsonb_array_elements(statements) AS own
+            WHERE own ->> 'action' = 'Call')) AS code WHERE code IS NOT NULL),
     columns AS (
         SELECT DISTINCT table_id, attname FROM others JOIN pg_attribute AS own ON attrelid = table_id
-        WHERE attnum > 0 AND relation -> 'compared' ? attname AND muster.get_integer_limit(own) IS NOT NULL
+        WHERE attnum > 0 AND CASE WHEN relation -> 'compared' ? attname THEN muster.get_integer_limit(own) END IS NOT NULL
           AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype IN ('p', 'f') AND attnum = ANY (conkey))
-          AND muster.is_guarded_version(relation, attname, EXISTS (SELECT FROM others WHERE table_id = attrelid AND relation -> 'incremented' ? attname)))
+          AND muster.is_guarded_version(relation, attname, EXISTS (SELECT FROM others WHERE table_id = attrelid AND relation -> 'incremented' ? attname))
+        -- Only its name shows that a function may take a column for a version.
+        UNION SELECT attrelid, attname FROM calls JOIN pg_attribute AS own ON attrelid = ANY (table_ids)
+        WHERE attnum > 0 AND CASE WHEN muster.is_version_name(attname) THEN muster.has_word(code, attname) AND muster.get_integer_limit(own) IS NOT NULL END
+          AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype IN ('p', 'f') AND attnum = ANY (conkey)))
     SELECT coalesce(jsonb_object_agg(table_id, names), '{}') FROM (SELECT table_id, jsonb_agg(attname) AS names FROM columns GROUP BY 1) AS own
 $$;
 
@@ -51,28 +61,148 @@ EXCEPTION WHEN undefined_column OR undefined_function OR data_exception THEN
     NULL;  -- The outline took another relation's column for this one's, or no row can have the value.
 END $$;
 
+-- Runs after a replay. If a lost edit is missing, a number that the replay has changed in `targets` differs from its
+-- first result, unless the guard has equated the old value with an argument, or the new value is an argument.
+CREATE OR REPLACE FUNCTION muster.record_unguarded_changes(mutation_id bigint, arguments text[], targets jsonb, device uuid)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE muster.replayed_assignments SET unguarded_at_us = muster.get_microseconds(clock_timestamp())
+    FROM jsonb_to_recordset(targets) AS target ("table" text, old jsonb, new jsonb)
+    WHERE (row_id, device_id) = ((target.old ->> 'row_id')::bytea, device)
+      AND jsonb_typeof(target.new -> 'content' -> column_name) = 'number'
+      AND target.old -> 'content' -> column_name <> target.new -> 'content' -> column_name AND NOT EXISTS (
+        SELECT FROM muster.mutations, muster.list_guarded_relations(statements),
+             jsonb_path_query(statements, '$[*].names.parameter_uses[*]') AS usage
+        WHERE id = mutation_id AND table_id = to_regclass(target.table) AND usage ->> 'column' = column_name
+          AND arguments[(usage -> 'number')::integer] IN (
+              CASE WHEN relation -> 'equated' ? column_name THEN target.old -> 'content' ->> column_name END,
+              CASE WHEN NOT is_increment AND relation -> 'updated' ? column_name THEN target.new -> 'content' ->> column_name END));
+END $$;
+
+-- Reads the version columns `names` of a row before a pending write, and returns `target` for each, with its `name`,
+-- the row's `old` state, and whether the value `is_known` to be the one that `device` means by that number.
+CREATE OR REPLACE FUNCTION muster.read_versions(target jsonb, names jsonb, needs_lock boolean, known_at_us bigint, device uuid)
+RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    backup_id CONSTANT uuid := '00000000-0000-0000-0000-000000000000';
+    own record;
+BEGIN
+    FOR own IN
+        SELECT name, row_id, row_xid, value_hashes -> name AS hash, to_jsonb(state) AS old,
+               muster.find_version_time(row_xid, table_id) AS written_by_us
+        FROM muster.read_target(target, needs_lock) AS state, jsonb_array_elements_text(names) AS name
+    LOOP
+        IF own.written_by_us <= known_at_us THEN
+            INSERT INTO muster.backlog_versions VALUES (own.row_id, own.name, backup_id, own.hash, own.written_by_us)
+            ON CONFLICT (row_id, column_name, device_id) DO UPDATE SET value_hash = own.hash, written_by_us = own.written_by_us;
+        END IF;
+        RETURN NEXT target || jsonb_build_object('name', own.name, 'old', own.old, 'is_known', own.row_xid IS NULL OR EXISTS (
+            SELECT FROM muster.backlog_versions WHERE (row_id, column_name, value_hash) = (own.row_id, own.name, own.hash)
+            AND device_id IN (device, backup_id) AND written_by_us <= known_at_us
+            UNION ALL SELECT FROM muster.replayed_rows
+            WHERE row_id = own.row_id AND value_hashes -> own.name = own.hash AND known_at_us BETWEEN written_by_us AND recorded_at_us
+            AND NOT EXISTS (SELECT FROM muster.replayed_assignments WHERE (row_id, column_name) = (own.row_id, own.name)
+                            AND device_id <> device AND unguarded_at_us > known_at_us)
+            -- A replay's function or trigger has inserted the row.
+            UNION ALL SELECT FROM muster.replayed_transactions WHERE id = (SELECT muster.extend_xid(own.row_xid)) AND xmin = own_xid
+            AND NOT EXISTS (SELECT FROM muster.replayed_rows WHERE row_id = own.row_id)
+            UNION ALL SELECT FROM muster.backlog_transactions WHERE device_id = device AND id = own.row_xid::text::bigint AND xmin = own.row_xid));
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION muster.get_root_id(table_id oid) RETURNS oid LANGUAGE sql STABLE
+RETURN coalesce(pg_partition_root(table_id)::oid, table_id);
+
+-- Whether `statements` may compare the version `name` of the rows of `table_id` that they change. A function may
+-- if it uses the column other than to increment it.
+CREATE OR REPLACE FUNCTION muster.may_guard_version(statements jsonb, table_id oid, name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM jsonb_array_elements(statements) AS own WHERE CASE own ->> 'action'
+        WHEN 'Call' THEN muster.has_word(
+            regexp_replace(muster.append_called_code(own ->> 'sql'), '\m(\w+)\s*=\s*(\w+\.)?\1\s*\+\s*1\M', '', 'g'), name)
+        ELSE to_regclass(own ->> 'table') = table_id AND muster.is_guarded_version(own, name, true) END);
+END $$;
+
+-- Runs a pending write, and returns its `no_row_reason` and the input of muster.find_other_changes for the tables of
+-- `version_columns`. The search `is_partial` if a table has too many changed rows, or the role cannot read it.
+CREATE OR REPLACE FUNCTION muster.attempt_pending_write(
+    mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid, targets jsonb, version_columns jsonb)
+RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    row_count_max CONSTANT integer := 1000;
+    scan_size_max CONSTANT bigint := 128 << 20;
+    statements jsonb := (SELECT own.statements FROM muster.mutations AS own WHERE id = mutation_id);
+    old_counters jsonb;
+    no_row_reason text;
+    counts jsonb;
+    needs_guarded_row boolean;
+BEGIN
+    IF version_columns <> '{}' AND current_setting('track_counts')::boolean THEN
+        old_counters := (SELECT jsonb_object_agg(key, value) FROM jsonb_each(muster.read_change_counters())
+                         WHERE version_columns ? muster.get_root_id(key::oid)::text);
+    END IF;
+    no_row_reason := muster.run_new_mutation(mutation_id, arguments, argument_offset, checks, device);
+    IF no_row_reason IS NOT NULL OR old_counters IS NULL THEN
+        RETURN jsonb_build_object('no_row_reason', no_row_reason, 'counts', '{}'::jsonb, 'is_partial', version_columns <> '{}');
+    END IF;
+    targets := to_jsonb(ARRAY(
+        SELECT target || jsonb_build_object('new', muster.read_target(target, false)) FROM jsonb_array_elements(targets) AS target));
+    counts := muster.count_other_changes(old_counters, targets);
+    -- The limits do not apply to the search for the row that the write's own guard has matched.
+    needs_guarded_row := EXISTS (
+        SELECT FROM jsonb_object_keys(counts) AS id, muster.get_root_id(id::oid) AS root, jsonb_array_elements_text(version_columns -> root::text) AS name
+        WHERE muster.may_guard_version(statements, root, name) AND NOT EXISTS (
+            SELECT FROM jsonb_to_recordset(targets) AS target (old jsonb, new jsonb, is_guarded boolean)
+            WHERE is_guarded AND old ->> 'table_id' = id AND old -> 'version' <> new -> 'version'));
+    RETURN (
+        WITH tables AS (
+            SELECT key, value, root, (value::bigint <= row_count_max OR needs_guarded_row)
+                   AND has_table_privilege(root, 'SELECT') AND NOT row_security_active(root) AS is_searched
+            FROM jsonb_each(counts), muster.get_root_id(key::oid) AS root)
+        SELECT jsonb_build_object(
+            'targets', targets, 'counts', coalesce(jsonb_object_agg(key, value) FILTER (WHERE is_searched), '{}'),
+            'is_partial', bool_and(is_searched) IS FALSE, 'scan_size_max', CASE WHEN NOT needs_guarded_row THEN scan_size_max END,
+            'searches', ARRAY(
+                SELECT jsonb_build_object('table', key, 'columns', columns)
+                FROM tables JOIN jsonb_array_elements(statements) AS own (statement) ON to_regclass(statement ->> 'table') = root, LATERAL (
+                    SELECT muster.create_selection(statement, arguments[argument_offset + 1:])
+                    UNION ALL SELECT jsonb_strip_nulls(muster.list_unique_keys(statement, arguments[argument_offset + 1:]))) AS search (columns)
+                WHERE columns <> '{}'))
+        FROM tables);
+END $$;
+
+-- The last time that is known to precede the restore of a backup which has the history up to `marked_at_us`. It also has
+-- its server's later pushes, and each commit of the next second: no restore is that fast.
+CREATE OR REPLACE FUNCTION muster.find_backup_end(marked_at_us bigint) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    -- A server that gets a dump or a moved key, or that is promoted, may have started before the mark.
+    next_epoch_us bigint := (
+        SELECT min(coalesce(muster.get_epoch_time(epoch), 0)) FROM muster.clock_marks WHERE muster.get_microseconds(marked_at) > marked_at_us);
+BEGIN
+    RETURN greatest(marked_at_us, (
+        SELECT muster.get_microseconds(max(marked_at)) FROM muster.push_marks
+        WHERE xmin = own_xid AND muster.get_microseconds(started_at) <= marked_at_us AND muster.get_microseconds(marked_at) < next_epoch_us),
+        CASE WHEN current_setting('track_commit_timestamp')::boolean
+             THEN least(marked_at_us + 1000000, muster.get_microseconds(pg_postmaster_start_time()), next_epoch_us) END);
+END $$;
+
 -- Has the result of muster.run_mutation, for a write whose device saw the database at `known_at_us`, before a restore.
+-- As in a replay, an attempt that changes rows other than its targets is rolled back, and they are targets of the next one.
 CREATE OR REPLACE FUNCTION muster.run_with_known_versions(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    backup_id CONSTANT uuid := '00000000-0000-0000-0000-000000000000';
-    marked_at_us bigint := checks -> 'known_at_us';
-    -- The backup also has the pushes that its server committed after its last clock mark.
-    known_at_us bigint := greatest(marked_at_us, (
-        SELECT muster.get_microseconds(max(marked_at)) FROM muster.push_marks
-        WHERE xmin = own_xid AND muster.get_microseconds(started_at) <= marked_at_us));
+    known_at_us bigint := muster.find_backup_end((checks -> 'known_at_us')::bigint);
     -- The writes of a transaction share the search of the catalogs.
-    setting_name text := 'muster.version_columns_' || to_hex(mutation_id);
-    version_columns jsonb := nullif(current_setting(setting_name, true), '');
-    own record;
-    known_targets jsonb[] := '{}';
-    doubtful_targets jsonb[] := '{}';
-    no_row_reason text;
+    version_columns jsonb := nullif(current_setting('muster.version_columns', true), '');
+    statements jsonb;
+    own_arguments text[];
+    targets jsonb[];
+    attempt jsonb;
     table_name text;
 BEGIN
     IF version_columns IS NULL THEN
-        version_columns := set_config(setting_name, muster.list_version_columns(mutation_id)::text, true);
+        version_columns := set_config('muster.version_columns', muster.list_version_columns()::text, true);
     END IF;
     -- After a mere crash, any other writer's edit of another column would put the version in doubt.
     IF version_columns <> '{}' AND checks ? 'known_epoch' AND NOT muster.is_restore_declared(known_at_us)
@@ -80,56 +210,53 @@ BEGIN
     THEN
         version_columns := '{}';
     END IF;
-    FOR own IN
-        SELECT target || jsonb_build_object('name', name, 'version', old.version, 'is_written', relation ? 'action',
-                                            'is_guarded', muster.is_guarded_version(relation, name, true)) AS target,
-               name, row_id, row_xid, value_hashes -> name AS hash, muster.find_version_time(row_xid, old.table_id) AS written_by_us
-        FROM muster.list_guarded_relations((SELECT statements FROM muster.mutations WHERE id = mutation_id)) AS relations,
-             muster.list_primary_keys(relation, arguments[argument_offset + 1:], version_columns -> relations.table_id::text) AS key,
-             jsonb_build_object('table', relation -> 'table', 'key', key) AS target,
-             muster.read_target(target, (relation -> 'needs_lock' = 'true') IS TRUE) AS old,
-             jsonb_array_elements_text(version_columns -> relations.table_id::text) AS name
-    LOOP
-        IF own.written_by_us <= known_at_us THEN
-            INSERT INTO muster.backlog_versions VALUES (own.row_id, own.name, backup_id, own.hash, own.written_by_us)
-            ON CONFLICT (row_id, column_name, device_id) DO UPDATE SET value_hash = own.hash, written_by_us = own.written_by_us;
-        END IF;
-        IF own.row_xid IS NULL OR EXISTS (
-            SELECT FROM muster.backlog_versions WHERE (row_id, column_name, value_hash) = (own.row_id, own.name, own.hash)
-            AND device_id IN (device, backup_id) AND written_by_us <= known_at_us
-            UNION ALL SELECT FROM muster.replayed_rows
-            WHERE row_id = own.row_id AND value_hashes -> own.name = own.hash AND known_at_us BETWEEN written_by_us AND recorded_at_us
-            -- A replay's function or trigger has inserted the row.
-            UNION ALL SELECT FROM muster.replayed_transactions WHERE id = (SELECT muster.extend_xid(own.row_xid)) AND xmin = own_xid
-            AND NOT EXISTS (SELECT FROM muster.replayed_rows WHERE row_id = own.row_id)
-            UNION ALL SELECT FROM muster.backlog_transactions WHERE device_id = device AND id = own.row_xid::text::bigint AND xmin = own.row_xid)
-        THEN
-            known_targets := known_targets || own.target;
-        ELSE
-            doubtful_targets := doubtful_targets || own.target;
-        END IF;
+    SELECT own.statements, arguments[argument_offset + 1 : argument_offset + cardinality(parameter_names)]
+    INTO statements, own_arguments FROM muster.mutations AS own WHERE id = mutation_id;
+    targets := ARRAY(
+        SELECT target || jsonb_build_object('is_written', relation ? 'action', 'is_guarded', muster.is_guarded_version(relation, target ->> 'name', true))
+        FROM muster.list_guarded_relations(statements),
+             muster.list_primary_keys(relation, own_arguments, version_columns -> table_id::text) AS key,
+             muster.read_versions(jsonb_build_object('table', relation -> 'table', 'key', key), version_columns -> table_id::text,
+                                  (relation -> 'needs_lock' = 'true') IS TRUE, known_at_us, device) AS target);
+    FOR attempt_number IN 1 .. 2 LOOP
+        -- The block gives the write an xid of its own, which covers the inserted rows whose keys are unknown.
+        BEGIN
+            -- One statement, so that the search has the snapshot from before the attempt.
+            SELECT muster.find_other_changes(muster.attempt_pending_write(
+                mutation_id, arguments, argument_offset, checks, device, to_jsonb(targets), version_columns)) INTO attempt;
+            IF attempt ->> 'no_row_reason' IS NOT NULL THEN
+                RETURN attempt ->> 'no_row_reason';
+            ELSIF attempt -> 'found' <> '[]' AND attempt_number = 1 THEN
+                RAISE USING ERRCODE = 'MU100';
+            ELSIF (attempt -> 'found', attempt -> 'counts', attempt -> 'is_partial') = ('[]', '{}', 'false')
+                AND NOT to_jsonb(targets) @? '$[*] ? (@.is_known == false || @.is_unlocked == true)'
+            THEN
+                INSERT INTO muster.backlog_transactions VALUES (device, 0);
+                UPDATE muster.backlog_transactions SET id = xmin::text::bigint WHERE (device_id, id) = (device, 0);
+            END IF;
+            EXIT;
+        EXCEPTION WHEN SQLSTATE 'MU100' THEN
+            -- Another writer could change a row that is not locked, so only the backup's version is recorded for it.
+            targets := targets || ARRAY(
+                SELECT target || jsonb_build_object(CASE WHEN can_lock THEN 'is_written' ELSE 'is_unlocked' END, true, 'is_guarded',
+                    muster.may_guard_version(statements, table_id, target ->> 'name') AND (NOT statements @> '[{"action": "Call"}]' OR EXISTS (
+                        -- A function's guard needs the old or the next number in an argument.
+                        SELECT FROM unnest(own_arguments) AS argument, generate_series(0, 1) AS step
+                        WHERE muster.has_word(argument, ((target #>> ARRAY['old', 'content', target ->> 'name'])::numeric + step)::text))))
+                FROM jsonb_array_elements(attempt -> 'found') AS own, CAST((own ->> 'table')::regclass AS oid) AS table_id,
+                     has_table_privilege(table_id, 'UPDATE') AS can_lock,
+                     muster.read_versions(own, version_columns -> table_id::text, can_lock, known_at_us, device) AS target);
+        END;
     END LOOP;
-    -- The block gives the write an xid of its own, which covers the rows whose keys are unknown.
-    BEGIN
-        no_row_reason := muster.run_new_mutation(mutation_id, arguments, argument_offset, checks, device);
-        IF no_row_reason IS NOT NULL THEN
-            RETURN no_row_reason;
-        ELSIF doubtful_targets = '{}' THEN
-            INSERT INTO muster.backlog_transactions VALUES (device, 0);
-            UPDATE muster.backlog_transactions SET id = xmin::text::bigint WHERE (device_id, id) = (device, 0);
-        END IF;
-    EXCEPTION WHEN SQLSTATE 'MU100' THEN
-        RAISE;
-    END;
-    SELECT target ->> 'table' INTO table_name FROM unnest(doubtful_targets) AS target WHERE target -> 'is_guarded' = 'true'
-    AND (target -> 'is_written' = 'false' OR (muster.read_target(target, false)).version IS DISTINCT FROM target ->> 'version');
-    IF FOUND THEN
+    SELECT target ->> 'table' INTO table_name FROM unnest(targets) AS target WHERE target @> '{"is_known": false, "is_guarded": true}'
+    AND (target -> 'is_written' = 'false' OR (muster.read_target(target, false)).version IS DISTINCT FROM target #>> '{old,version}');
+    IF FOUND AND NOT checks ? 'is_current' THEN
         RAISE 'this write is older than a restore of the database, after which another edit of % may have got its version', table_name
         USING ERRCODE = 'MU003';
     END IF;
     INSERT INTO muster.backlog_versions
     SELECT DISTINCT row_id, target ->> 'name', device, value_hashes -> (target ->> 'name'), 0
-    FROM unnest(known_targets) AS target, muster.read_target(target, false) WHERE target -> 'is_written' = 'true'
+    FROM unnest(targets) AS target, muster.read_target(target, false) WHERE target @> '{"is_known": true, "is_written": true}'
     ON CONFLICT (row_id, column_name, device_id) DO UPDATE SET value_hash = excluded.value_hash;
     RETURN NULL;
 END $$;

@@ -374,6 +374,7 @@ BEGIN
             THEN
                 PERFORM muster.check_replay(
                     attempt -> 'targets', increments, device, (checks -> 'earliest_us')::bigint, latest_us);
+                PERFORM muster.record_unguarded_changes(mutation_id, arguments[argument_offset + 1:], attempt -> 'targets', device);
                 IF checks -> 'effect' = 'null' THEN
                     PERFORM muster.record_existence(attempt -> 'targets', device, latest_us);
                 END IF;

@@ -134,15 +134,16 @@ CREATE OR REPLACE FUNCTION muster.is_own_version(row_xid xid) RETURNS boolean LA
 RETURN pg_xact_status((pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - age(row_xid))::text::xid8)
     = 'in progress';
 
--- Adds the rows that the `counts` of an attempt stand for as `found`, and subtracts them. It follows
--- foreign keys from the changed rows, and then scans the tables whose counts remain. Being STABLE, it
--- reads the rows as they were before the attempt, while muster.read_target reads the present ones.
+-- Adds the rows that the `counts` of an attempt stand for as `found`, and subtracts them. It runs the attempt's `searches`,
+-- follows foreign keys from the changed rows, and then scans the tables whose counts remain, up to `scan_size_max` bytes each.
+-- Being STABLE, it reads the rows as they were before the attempt, while muster.read_target reads the present ones.
 CREATE OR REPLACE FUNCTION muster.find_other_changes(attempt jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     counts jsonb := attempt -> 'counts';
     versions text[] := ARRAY(SELECT value #>> '{old,version}' FROM jsonb_array_elements(attempt -> 'targets'));
     -- A stack, so the scans run last.
-    searches jsonb[] := ARRAY(SELECT jsonb_build_object('table', key) FROM jsonb_each(counts));
+    searches jsonb[] := ARRAY(SELECT jsonb_build_object('table', key) FROM jsonb_each(counts)
+                              WHERE (pg_relation_size(key::oid) > (attempt ->> 'scan_size_max')::bigint) IS NOT TRUE);
     search_count integer;
     search jsonb;
     searched_id text;
@@ -153,7 +154,7 @@ BEGIN
     searches := searches || ARRAY(
         SELECT DISTINCT unnest(muster.list_linked_searches((own ->> 'table')::regclass, own -> state -> 'content', counts))
         FROM jsonb_array_elements(attempt -> 'targets') AS own, unnest('{old,new}'::text[]) AS state
-        WHERE counts <> '{}');
+        WHERE counts <> '{}') || ARRAY(SELECT jsonb_array_elements(attempt -> 'searches'));
     search_count := cardinality(searches);
     WHILE search_count > 0 LOOP
         searched_id := searches[search_count] ->> 'table';

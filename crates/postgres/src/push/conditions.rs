@@ -29,6 +29,8 @@ pub struct Conditions {
 #[derive(Clone, Copy, Debug)]
 pub enum KnownState {
     Position(Position),
+    /// The present epoch, but a later mutation of the push has this position, and may match this one's version.
+    BeforeOlderWrite(Position),
     /// A device of an earlier version reports only the epoch that it had when it connected.
     Epoch(u64),
     /// The time of its last lost write, in Unix microseconds.
@@ -95,9 +97,12 @@ impl Conditions {
             None => {}
         }
         match self.known_state {
-            Some(KnownState::Position(Position { epoch, lsn })) => {
-                checks["known_epoch"] = epoch.cast_signed().into();
-                checks["known_lsn"] = lsn.into();
+            Some(state @ (KnownState::Position(own) | KnownState::BeforeOlderWrite(own))) => {
+                checks["known_epoch"] = own.epoch.cast_signed().into();
+                checks["known_lsn"] = own.lsn.into();
+                if matches!(state, KnownState::BeforeOlderWrite(_)) {
+                    checks["is_current"] = true.into();
+                }
             }
             Some(KnownState::Epoch(epoch)) => checks["known_epoch"] = epoch.cast_signed().into(),
             Some(KnownState::Time(time_us)) => checks["known_at_us"] = time_us.into(),

@@ -18,6 +18,9 @@ ADD recorded_at_us bigint NOT NULL DEFAULT muster.get_microseconds(clock_timesta
 UPDATE muster.replayed_rows
 SET recorded_at_us = coalesce((SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores), 0);
 
+-- When a replay last changed the number without a guard on its old value.
+ALTER TABLE muster.replayed_assignments ADD unguarded_at_us bigint;
+
 -- The transactions and subtransactions of applied replays. `own_xid` is the row's xmin until a dump is loaded.
 CREATE TABLE muster.replayed_transactions (
     id            bigint PRIMARY KEY,
