@@ -2,7 +2,8 @@
 
 **Found by** the independent test of access, by a model.
 
-**Symptom.** It stayed `current` after `REVOKE` on a table without policies or on the schema, after `NOINHERIT`, and after row-level security was disabled.
+**Symptom.** It stayed `current` after `REVOKE` on a table without policies or on the schema, after `NOINHERIT`, `BYPASSRLS` or a renaming of the role,
+and after row-level security was disabled. `muster check` accepted a role that does not exist.
 
 **Cause.** A fetch compared only the policies of tables that had row-level security, and nothing else made the views reload.
 

@@ -11,6 +11,8 @@ from harness import require_promise, run_reproducer
 CHANGES = {
     "schema_usage": "REVOKE USAGE ON SCHEMA {name} FROM {name}_group",
     "no_inherit": "ALTER ROLE {name}_role NOINHERIT",
+    "bypass": "ALTER ROLE {name}_role BYPASSRLS",
+    "renamed": "ALTER ROLE {name}_role RENAME TO {name}_former; CREATE ROLE {name}_role",
     "disabled_security": "ALTER TABLE {name}.documents DISABLE ROW LEVEL SECURITY",
 }
 SCHEMA = """
@@ -36,7 +38,8 @@ def fetch_expected_ids(cluster, name):
 def check(cluster, has_trigger):
     cluster.start_database("".join(SCHEMA.format(name=name) for name in CHANGES))
     queries = {name: f"-- policies of: {name}_role\nSELECT id FROM {name}.documents ORDER BY id" for name in CHANGES}
-    assert not try_deployment(cluster, queries, {})
+    refusal = try_deployment(cluster, {"bypass": queries["bypass"].replace("bypass_role", "missing_role")}, {})
+    assert not try_deployment(cluster, queries, {}, "--keep-old")
     cluster.start_node()
     device = start_device(cluster, "user1", tenant_id=1)
     for name in CHANGES:
@@ -52,6 +55,7 @@ def check(cluster, has_trigger):
                 for name in CHANGES if device.last_results[name]["status"] != "error" and device.get_ids(name) != expected_ids[name]]
 
     require_promise(is_true_within(lambda: not list_differences(), 30), "; ".join(list_differences()))
+    require_promise("missing_role" in (refusal or ""), f"the policies of a role that does not exist are not refused: {refusal}")
 
 
 run_reproducer(check)
