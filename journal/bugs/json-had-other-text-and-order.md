@@ -15,6 +15,12 @@ compared by bytes. SQL does not define this order, and the manual says so. A dev
 documents and the line breaks. The device aggregates, and an old plan sends it no ranks, so a node could only fail the query.
 That would take a valid result from installed applications.
 
+**Attempt for old plans.** The query was deployed with 5416902 under the ICU locales `en` and `sv`, to find something in the
+plan by which a device could sort. PostgreSQL gave `a, ä, B, z` and `a, B, z, ä`, but the two catalogs were equal byte for byte,
+and their only fields are the object and the hash of its key. A device that bundles that catalog has the same inputs in both
+cases, so no code on it can give both orders. A new deployment gave both to devices without a bundled catalog. The others need
+the new release of the application that the changelog asks for.
+
 **Cost.** A query with `json_agg(t)`, `to_json(t)` or `row_to_json(t)` gets a new plan, so its deployment needs `--keep-old`.
 Under a linguistic collation, the members of distinct objects are sent twice.
 

@@ -10,10 +10,19 @@ a node's next poll.
 **Fix.** PostgreSQL describes an altered table again before its next row. The decoder then compares the table with its
 recorded state, and invalidates it if they differ.
 
-**Open.** That misses a join whose other table changes first, a migration whose own rows arrive before its commit is
-visible, and a stream that lags behind the poll. Holding every transaction until a later poll would cover those, but delay
-each update of such a database by up to a second. It was not built.
+That missed a join whose other table changes first, a migration whose own rows arrive before its commit is visible, and a
+stream that lags behind the poll. So a node without the triggers now releases a transaction only after it has read the versions
+of the published tables' columns in a snapshot that sees that transaction. If a version has changed, the transaction
+invalidates that table (`stream/rewrites.rs`). One such query covers every transaction that had committed before it.
 
-**Cost.** One more query for each description of a table, and possibly a second fetch after such DDL. Not measured.
+**Dropped.** Holding every transaction until the next poll would delay each update by up to a second.
 
-**Tests.** `rewrite_mixes_rows_without_triggers.py`. `join_mixes_rewritten_rows_without_triggers.py` is expected to fail.
+**Limits.** A node notices within a second that the triggers are gone. A superuser's single session that turns them off has
+only the decoder's check.
+
+**Cost.** One query for each description of a table, and up to two more fetches after such DDL. With the triggers, one
+catalog query a second. Without them, up to one every 2 ms, whose round trip delays each update, and the stream waits
+until a commit is visible, which under `remote_apply` includes the standbys' replay. Not measured.
+
+**Tests.** `rewrite_mixes_rows_without_triggers.py`, `join_mixes_rewritten_rows_without_triggers.py` and
+`lagging_stream_mixes_rewritten_rows.py`.

@@ -15,6 +15,11 @@ with a deployment of the same SQL, so that does not resume it: `--keep-old=NAME`
 **Dropped.** Suspending every such name would stop the usual `IN (SELECT id FROM ...)`. The `xmin` of the catalog's row
 is no proof, because a dump loads it after every column. The binder misses the subqueries that it leaves to the server.
 
+**Open.** To exempt a change of owner, two tables were compared on PostgreSQL 15: one only got another owner, and the other was
+also renamed back into place. Their rows in `pg_class`, `pg_type`, `pg_attribute`, `pg_constraint`, `pg_index`, `pg_depend` and
+`pg_shdepend` were alike in being older or newer than the deployment, and each key's name matched its table. Any exemption would
+therefore also run a mutation on a swapped table. `upgrade_suspends_mutation_after_owner_change.py` is expected to fail.
+
 **Cost.** A change of a table's owner looks like a renaming, so it too can make the upgrade ask for `--keep-old=NAME`.
 A right mutation needs `--keep-old=NAME` if no plan lists its column, and that was altered, dumped or passed
 through `pg_upgrade` after the last deployment. A mutation that 5416902 deployed again after the migration keeps the meaning of that deployment.

@@ -1,4 +1,4 @@
-"""Without the event triggers, a join shows a table from before its rewrite with a later row of another, until a node's next poll.
+"""Regression test: without the event triggers, a join must not show a table from before its rewrite with a later row of another.
 
 Control: the triggers exist.
 """
@@ -10,7 +10,7 @@ QUERY = "SELECT p.id, p.price, q.price AS quote FROM parts p JOIN quotes q ON q.
 
 
 def check(cluster, has_trigger):
-    check_rewrite(cluster, QUERY, "UPDATE quotes SET price = 700", has_trigger, is_failure_expected=has_trigger)
+    check_rewrite(cluster, QUERY, "UPDATE quotes SET price = 700", has_trigger)
 
 
-run_reproducer(check, known_failure="prices in two units")
+run_reproducer(check)

@@ -10,7 +10,7 @@ QUERY = "SELECT id, price FROM parts WHERE owner_id = :auth_owner_id ORDER BY id
 
 
 def check(cluster, has_trigger):
-    check_rewrite(cluster, QUERY, "INSERT INTO parts VALUES (2, 1, 700)", has_trigger, is_failure_expected=False)
+    check_rewrite(cluster, QUERY, "INSERT INTO parts VALUES (2, 1, 700)", has_trigger)
 
 
 run_reproducer(check)

@@ -10,6 +10,7 @@ use tokio_postgres::types::PgLsn;
 
 use super::barrier::{HEARTBEAT_INTERVAL, create_rate_limiter};
 use super::output::{DecodedTransaction, Output};
+use super::rewrites::RewriteMonitor;
 use crate::error::{Error, run_with_timeout};
 use crate::pool::{CONTROL_TIMEOUT, DatabaseSession};
 use crate::settings::{Topology, parse_quorum_size};
@@ -56,17 +57,21 @@ impl Gate {
         mut self,
         mut queue: mpsc::Receiver<QueuedTransaction>,
         output: &mut Output,
+        rewrites: &mut RewriteMonitor,
     ) -> Result<Infallible, Error> {
+        rewrites.start_session();
         loop {
-            let mut next = std::pin::pin!(async {
+            let next = async {
                 let Some(queued) = queue.recv().await else {
                     // The reader has ended, and the session ends with its error.
                     return std::future::pending().await;
                 };
                 self.wait_until_durable(queued.0.end_lsn).await?;
+                self.check_rewrites(&queued.0, rewrites).await?;
                 Ok::<_, Error>(queued)
-            });
-            let (transaction, _permit) =
+            };
+            let (mut transaction, _permit) = {
+                let mut next = std::pin::pin!(next);
                 match timeout_at(Instant::now() + RELEASE_TIMEOUT, &mut next).await {
                     Ok(result) => result?,
                     Err(_) => {
@@ -75,21 +80,43 @@ impl Gate {
                         }
                         next.await?
                     }
-                };
+                }
+            };
+            rewrites.add_invalidations(&mut transaction);
             output.release(transaction).await;
+            rewrites.handle_release();
         }
+    }
+
+    /// A durable commit becomes visible a moment later, and its own DDL with it.
+    async fn check_rewrites(
+        &mut self,
+        transaction: &DecodedTransaction,
+        rewrites: &mut RewriteMonitor,
+    ) -> Result<(), Error> {
+        let (start_time, mut poll_count) = (Instant::now(), 0);
+        while transaction.end_lsn > 0 && !rewrites.has_checked(transaction.commit.xid) {
+            self.wait_for_poll(start_time, &mut poll_count).await;
+            let query = rewrites.read_versions(&mut self.session);
+            run_with_timeout("reading the tables' versions", CONTROL_TIMEOUT, query).await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_poll(&self, start_time: Instant, poll_count: &mut usize) {
+        // A standby's flush takes about as long as two polls, and a timer at least 1 ms.
+        if *poll_count > 3 {
+            tokio::time::sleep((start_time.elapsed() / 4).min(POLL_DELAY_MAX)).await;
+        }
+        *poll_count += 1;
+        self.rate_limiter.until_ready().await;
     }
 
     async fn wait_until_durable(&mut self, lsn: u64) -> Result<(), Error> {
         let start_time = Instant::now();
         let mut poll_count = 0;
         while lsn > self.durable_lsn && self.standalone_until.is_none_or(|time| time < start_time) {
-            // A standby's flush takes about as long as two polls, and a timer at least 1 ms.
-            if poll_count > 3 {
-                tokio::time::sleep((start_time.elapsed() / 4).min(POLL_DELAY_MAX)).await;
-            }
-            poll_count += 1;
-            self.rate_limiter.until_ready().await;
+            self.wait_for_poll(start_time, &mut poll_count).await;
             run_with_timeout(
                 "reading the standbys' flush LSNs",
                 CONTROL_TIMEOUT,

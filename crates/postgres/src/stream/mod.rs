@@ -21,6 +21,7 @@ mod reader;
 mod relay;
 mod replication;
 mod retention;
+mod rewrites;
 mod session;
 mod slot;
 mod source;

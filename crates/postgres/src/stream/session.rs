@@ -16,6 +16,7 @@ use super::gate::Gate;
 use super::output::Output;
 use super::reader::Reader;
 use super::replication::is_decoding_error;
+use super::rewrites::RewriteMonitor;
 use super::source::Source;
 use super::{barrier_writer, maintenance, retention, slot};
 use crate::error::{Error, run_with_timeout};
@@ -36,11 +37,18 @@ pub(super) struct Follower {
     refusal_count: usize,
     /// The library version of each collation on the server with which the views were built.
     collation_versions: HashMap<u32, Option<String>>,
+    rewrites: RewriteMonitor,
 }
 
 impl Follower {
     pub fn new(context: Arc<Context>, output: Output) -> Self {
-        Self { context, output, refusal_count: 0, collation_versions: HashMap::default() }
+        Self {
+            context,
+            output,
+            refusal_count: 0,
+            collation_versions: HashMap::default(),
+            rewrites: RewriteMonitor::default(),
+        }
     }
 
     pub async fn run_session(&mut self) -> Result<Infallible, Error> {
@@ -147,7 +155,7 @@ impl Follower {
         }
         let gate = Gate::new(gate_session, topology);
         tokio::select! {
-            result = gate.release_transactions(queue, &mut self.output) => result,
+            result = gate.release_transactions(queue, &mut self.output, &mut self.rewrites) => result,
             error = wait_for_failure(&mut tasks) => Err(error),
         }
     }
