@@ -422,6 +422,8 @@ pub(crate) struct Composed {
     /// The results of the parts from which `rows` were computed.
     pub part_rows: Vec<Rows>,
     pub composition: Composition,
+    /// The held keys of `composition` if they differ from the stored ones, with the record of a part.
+    pub unsaved_keys: Option<(RecordId, Vec<u8>)>,
     pub error: Option<String>,
     pub columns: Arc<[(Name, Type)]>,
     pub rows: Rows,
@@ -449,6 +451,7 @@ impl Composed {
             part_plans: inputs.iter().map(|(plan, _)| plan.clone()).collect(),
             part_rows: Vec::new(),
             composition: Composition::default(),
+            unsaved_keys: None,
             error: None,
             rows: Rows::default(),
         })

@@ -228,11 +228,23 @@ impl Queries {
         }
         composed.part_rows = part_rows;
         let held_keys = composed.composition.encode_held_keys();
-        if let Some(record_id) = record_id.filter(|_| held_keys != composed.composition.stored_keys)
-            && self.store.save_retained_rows(key, record_id, &held_keys, 0).is_ok()
-        {
-            composed.composition.stored_keys = held_keys;
+        composed.unsaved_keys =
+            record_id.zip(Some(held_keys).filter(|own| *own != composed.composition.stored_keys));
+    }
+
+    /// Stores the keys of the written rows that the composed queries keep beyond their LIMITs.
+    pub(super) fn save_held_keys(&mut self) -> Result<(), Error> {
+        let changes = self
+            .by_id
+            .iter_mut()
+            .filter_map(|(&id, query)| Some((id, query.composed.as_mut()?.unsaved_keys.take()?)));
+        for (id, (record_id, held_keys)) in Vec::from_iter(changes) {
+            self.write_retained_rows(id, record_id, &held_keys, 0)?;
+            if let Some(composed) = &mut self.get_query(id).composed {
+                composed.composition.stored_keys = held_keys;
+            }
         }
+        Ok(())
     }
 
     pub(super) fn find_oldest_part(&self, composed: &Composed) -> Option<&Query> {

@@ -9,7 +9,7 @@ use crate::query::Query;
 use crate::sets::SetError;
 use crate::store::{RecordId, ReserveShare};
 use crate::write_log::WriteLog;
-use crate::{Error, Event, QueryId, QueryResult, ResultChange, Rows};
+use crate::{Error, Event, MutationId, QueryId, QueryResult, ResultChange, Rows};
 
 /// The overlay's part of a large set that has no rows on the device.
 static NO_ROWS: LazyLock<Arc<muster_overlay::QueryResult>> = LazyLock::new(Arc::default);
@@ -38,7 +38,6 @@ impl Queries {
 
     /// Stores the written rows that the results keep, so that they are the same after a restart.
     pub(super) fn save_retained_rows(&mut self, log: &WriteLog) -> Result<(), Error> {
-        let is_in_transaction = self.store.is_in_transaction();
         let (own_changes, mut changes) = (self.overlay.take_changed_retained_rows(), Vec::new());
         for (&id, query) in &mut self.by_id {
             let is_shown = !query.shows_earlier_version();
@@ -55,20 +54,28 @@ impl Queries {
             let Some(query) = self.by_id.get(&id) else { continue };
             let source = if is_own { query } else { self.get_source(query) };
             let Some(record_id) = source.get_record_id() else { continue };
-            let key = query.key.clone();
-            // An eviction would change the results that these rows belong to.
-            while let Err(error) =
-                self.store.save_retained_rows(&key, record_id, &rows, log.get_last_id())
-            {
-                if error != Error::StoreFull
-                    || is_in_transaction
-                    || !self.lend_reserve(ReserveShare::Lists)
-                {
-                    return Err(error);
-                }
+            self.write_retained_rows(id, record_id, &rows, log.get_last_id())?;
+        }
+        self.save_held_keys()
+    }
+
+    /// A failure can roll back the open transaction, so the caller must not ignore it.
+    pub(super) fn write_retained_rows(
+        &mut self,
+        id: QueryId,
+        record_id: RecordId,
+        rows: &[u8],
+        shown_id: MutationId,
+    ) -> Result<(), Error> {
+        let is_in_transaction = self.store.is_in_transaction();
+        loop {
+            match self.store.save_retained_rows(&self.by_id[&id].key, record_id, rows, shown_id) {
+                // An eviction would change the results that these rows belong to.
+                Err(Error::StoreFull)
+                    if !is_in_transaction && self.lend_reserve(ReserveShare::Lists) => {}
+                result => return result,
             }
         }
-        Ok(())
     }
 
     /// The stored retained rows of the query `key`, and the writes that it has shown.
