@@ -27,7 +27,7 @@ That costs a read of each changed page while such a statement is pending, and of
 
 A review of that fix found two faults at a restart. A statement beyond the limit hid the earlier ones too, and a list lost the rows that only a closed set had. The limit now
 drops the last statements first, and a write records each set whose targets it did not store, which then loads as evidence
-(`restart_hides_statements_on_set.py`, `closed_set_hides_statement_in_list.py`). A write on a full disk makes no such record.
+(`restart_hides_statements_on_set.py`, `closed_set_hides_statement_in_list.py`).
 A set that was closed at the write was searched only after a restart (`statement_on_closed_set_shows_after_restart.py`).
 
 A target that has since left the set cannot be found again, so a restart dropped that retained row. A stored row without a known write now stays while

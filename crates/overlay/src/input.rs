@@ -100,6 +100,11 @@ pub trait RowLookup {
     /// Returns the queries whose entries [`Self::find_entries`] reads for `table`.
     fn list_queries(&self, table: &QualifiedName) -> Vec<StoredQuery>;
 
+    /// False if a statement without a key has no space for the images of its targets among those entries.
+    fn can_store_targets(&self) -> bool {
+        true
+    }
+
     /// Visits the entries of the query with `index` in [`Self::list_queries`], until `visitor` breaks.
     fn visit_entries(&self, table: &QualifiedName, index: usize, visitor: &mut EntryVisitor);
 }

@@ -35,6 +35,13 @@ impl LocalRows<'_> {
         let name = self.tables.get_table_name(table.id).clone();
         for (index, stored) in self.lookup.list_queries(&name).into_iter().enumerate() {
             let query = CompiledQuery::new(stored.plan, stored.parameters, self.tables)?;
+            let search = identify_search(&query, stored.progress);
+            let unstored_search =
+                CompleteLookup { fingerprint: identify_unstored_search(&name), ..search };
+            if !self.lookup.can_store_targets() {
+                searches.insert(unstored_search, true);
+                continue;
+            }
             // The log's index finds the rows to which a mutation has assigned one of these values.
             let lookup = statement.find_lookup(parameters).and_then(|(column, values)| {
                 let root = &query.sources[0];
@@ -76,16 +83,12 @@ impl LocalRows<'_> {
                 }
             });
             error.map_or(Ok(()), Err)?;
-            let search = identify_search(&query, stored.progress);
             *searches.entry(search).or_insert(true) &= size <= remaining_size;
             if size <= remaining_size {
                 remaining_size -= size;
                 targets.append(&mut keys);
             } else {
-                searches.insert(
-                    CompleteLookup { fingerprint: identify_unstored_search(&name), ..search },
-                    true,
-                );
+                searches.insert(unstored_search, true);
             }
         }
         Ok(targets)

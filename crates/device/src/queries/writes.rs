@@ -40,7 +40,11 @@ impl RowLookup for SetLookup<'_> {
     }
 
     fn list_queries(&self, table: &QualifiedName) -> Vec<StoredQuery> {
-        self.iter_sets(table).filter(|_| self.is_searched).map(|set| set.query.clone()).collect()
+        self.iter_sets(table).map(|set| set.query.clone()).collect()
+    }
+
+    fn can_store_targets(&self) -> bool {
+        self.is_searched
     }
 
     fn visit_entries(&self, table: &QualifiedName, index: usize, visitor: &mut EntryVisitor) {
