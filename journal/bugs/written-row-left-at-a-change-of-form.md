@@ -48,8 +48,5 @@ count it twice in one of the cases. From hashed keys to real ones, the other lis
 A new parent or part can also test a column that the device never had. Two rows that differ only in it leave the same store: one must stay, and the other
 would be a ghost in the parent. `update_to_unproven_parent_drops_edited_row.py` is expected to fail.
 
-A query's own narrowed filter does not test an inherited row's written values. No fix was tried, for lack of time.
-`narrowed_list_keeps_closed_row.py` is expected to fail.
-
 **Tests.** In `crates/device/tests/device/updates.rs`: `every_form_inherits_the_row_of_a_blocked_write_and_no_ghost`,
 `a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write`, `a_full_list_keeps_a_written_row_while_it_becomes_composed`, and those that end in `while_the_form_changes`.

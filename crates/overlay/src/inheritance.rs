@@ -136,8 +136,10 @@ impl Overlay {
             return None;
         }
         let convert = |rows: RetainedRows| rows.convert(&inherited.query, &registered.query);
-        let keys: Vec<Key> = convert(inherited.rows.clone()).iter_keys().collect();
         let mut rows = inherited.rows.clone();
+        let watermark = registered.members.as_ref()?.progress.watermark;
+        rows.remove_excluded_rows(&self.log, watermark, &inherited.query, condition?);
+        let keys: Vec<Key> = convert(rows.clone()).iter_keys().collect();
         // A parent is a query of its own, which must get no row that has never matched it.
         if derived.is_some() {
             rows.retain_matching_rows(|entry| inherited.has_matched(&registered.query, entry));

@@ -121,6 +121,7 @@ impl RegisteredQuery {
             && successor.is_written(log, members.progress.watermark)
         {
             rows.add_members(members, self.display.as_ref(), log.get_last_id());
+            rows.remove_excluded_rows(log, members.progress.watermark, &self.query, successor);
         }
         rows.convert(&self.query, successor)
     }

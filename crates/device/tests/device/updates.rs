@@ -342,6 +342,42 @@ fn a_row_that_a_blocked_write_keeps_stays_while_the_form_changes() {
 }
 
 #[test]
+fn a_narrowed_filter_removes_only_the_rows_that_a_pending_write_makes_fail_it() {
+    let compile_version = |select: &str, condition: &str| {
+        compile_catalog(Source::List, |_| {
+            format!(
+                "-- name: depot_jobs\nSELECT id, title, status, technician_id, depot_id FROM jobs WHERE depot_id = :auth_depot_id;
+                 \n-- name: my_jobs\nSELECT {select} WHERE depot_id = :auth_depot_id
+                 AND technician_id = :auth_technician_id {condition} ORDER BY id;"
+            )
+        })
+    };
+    let selects = [
+        "id, title, status FROM jobs",
+        "id, title FROM jobs",
+        &format!("id, title, 1 AS {SET_COLUMN} FROM jobs"),
+        "id, title FROM depot_jobs",
+    ];
+    for (first, next) in selects.into_iter().flat_map(|first| selects.map(|next| (first, next))) {
+        let mut backend = Backend::start(Source::List, JOB_COUNT, &[]);
+        backend.install_catalog(compile_version(first, ""), &["my_jobs"]);
+        backend.connect();
+        backend.send_checkpoint();
+        backend.mutate("edit_job", 2);
+        backend.mutate("close_job", 5);
+        backend.assign_job(2, OTHER_TECHNICIAN_ID);
+        backend.install_catalog(compile_version(next, "AND status <> 'closed'"), &["my_jobs"]);
+        backend.connect();
+        backend.send_checkpoint();
+        block_first_write(&mut backend);
+        backend.script.advance_time(SECOND * 2);
+        assert_eq!(backend.get_rows("my_jobs"), "1 2* 3 4 6", "{first} to {next}");
+        backend.restart_offline(&["my_jobs"]);
+        assert_eq!(backend.get_rows("my_jobs"), "1 2* 3 4 6", "{first} to {next}, restarted");
+    }
+}
+
+#[test]
 fn every_form_inherits_the_row_of_a_blocked_write_and_no_ghost() {
     let forms = [
         Form::Plain,

@@ -3,19 +3,21 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use muster_plan::{DefinitionId, Expr, QueryPlan, Value, strip_ranks};
+use muster_plan::{DefinitionId, Expr, QueryPlan, Truth, Value, strip_ranks};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{History, Retention, ValueOrdinals};
 use super::{Display, PendingEntry};
-use crate::compiled::CompiledQuery;
+use crate::compiled::{CompiledQuery, Origin};
 use crate::conversion::convert_value;
 use crate::entry::check_entry_shape;
 use crate::images::{deserialize_row, serialize_row};
+use crate::implication::is_implied;
 use crate::log::Log;
 use crate::members::{Members, get_root_key};
 use crate::rollbacks::Rollbacks;
-use crate::tables::Key;
+use crate::row_state::Phase;
+use crate::tables::{Datum, Image, Key, RowId};
 use crate::{MutationId, OverlayError, Row};
 
 const FORMAT_VERSION: u8 = 1;
@@ -108,6 +110,52 @@ impl RetainedRows {
     pub fn retain_matching_rows(&mut self, is_kept: impl Fn(&[Value]) -> bool) {
         self.roots.retain(|root| {
             root.row.as_ref().is_some_and(|row| is_kept(&row.former_entry) && is_kept(&row.fields))
+        });
+    }
+
+    /// Removes each row of `query` that a write after `watermark` takes out of `successor`: it has assigned
+    /// a column of a new conjunct, which the root fails.
+    pub fn remove_excluded_rows(
+        &mut self,
+        log: &Log,
+        watermark: MutationId,
+        query: &CompiledQuery,
+        successor: &CompiledQuery,
+    ) {
+        let (old, new) = (&query.sources[0], &successor.sources[0]);
+        let is_new = |&index: &usize| {
+            old.table.id == new.table.id && !is_implied((query, 0), (successor, 0), index)
+        };
+        let indexes = Vec::from_iter((0..new.filter_reads.len()).filter(is_new));
+        let range = log.get_range(watermark);
+        self.roots.retain(|root| {
+            let Some(row) = root.row.as_ref().filter(|_| !indexes.is_empty()) else { return true };
+            let id = RowId { table: old.table.id, key: Key::from_slice(&root.key) };
+            let (state, mut values) = (log.replay_row(&id, None, &range), Image::default());
+            for (column, &number) in
+                successor.plan.sources[0].table.columns.iter().zip(&new.table.columns)
+            {
+                // A pending row need not pass the filter that would imply a constant.
+                let mut value =
+                    match old.table.find_plan_column(number).map(|own| &old.origins[own]) {
+                        Some(Origin::Field(field)) if !row.predicted_fields.contains(field) => {
+                            row.fields[*field].clone()
+                        }
+                        _ if state.get_write_id(number) > 0 => {
+                            state.get_value(number, Phase::After).clone()
+                        }
+                        _ => Value::Unknown,
+                    };
+                convert_value(&mut value, &column.value_type);
+                values.set_datum(number, Datum::new(value, 0));
+            }
+            !indexes.iter().any(|&index| {
+                let mut columns = new.filter_reads[index].columns.iter();
+                columns.any(|&own| state.get_write_id(successor.get_column_number(own)) > 0)
+                    && successor
+                        .test_filter_conjuncts(0, index..index + 1, |own| values.get_value(own))
+                        == Truth::NotTrue
+            })
         });
     }
 
