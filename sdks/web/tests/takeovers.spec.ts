@@ -30,6 +30,25 @@ function crashWorker(page: Page) {
   return page.workers()[0]!.evaluate(() => void setTimeout(() => reportError(new Error('crash'))));
 }
 
+const UNSYNCED_TITLE = 'an unsynced title';
+
+/** Runs in a worker. The flush after a write of `text` fails, and so does every later change of a file. */
+function failSyncOfText(text: string) {
+  type Methods = Record<'write' | 'flush' | 'truncate', (...values: unknown[]) => unknown>;
+  const { prototype } = Reflect.get(self, 'FileSystemSyncAccessHandle') as { prototype: Methods };
+  let [hasText, isReadOnly] = [false, false];
+  for (const name of ['write', 'flush', 'truncate'] as const) {
+    const original = prototype[name];
+    prototype[name] = function (...values) {
+      isReadOnly ||= hasText && name === 'flush';
+      if (isReadOnly) throw new DOMException('injected', 'InvalidStateError');
+      hasText ||=
+        name === 'write' && new TextDecoder().decode(values[0] as Uint8Array).includes(text);
+      return original.apply(this, values);
+    };
+  }
+}
+
 function incrementOrFail(page: Page, id: number) {
   return page.evaluate(
     (id) =>
@@ -99,6 +118,38 @@ test('a new client finds out which unanswered writes were saved', async ({ owner
   await page.evaluate((options) => window.muster.Client.deleteStore(options), options);
   await reopenClient(page, owner.options);
   expect(await findWrites()).toEqual(Array(2).fill('write_outcome_unknown'));
+});
+
+test('a write that the disk neither syncs nor erases is unknown until the next worker', async ({
+  owner,
+  cluster,
+}) => {
+  const page = await owner.openList();
+  const id = owner.itemIds[2] + 1;
+  await waitUntilSettled(page);
+  await setOnline(page, false);
+  await page.workers()[0]!.evaluate(failSyncOfText, UNSYNCED_TITLE);
+  const error = await page.evaluate(
+    (values) =>
+      window.mutate('create_item', values).then(
+        () => undefined,
+        ({ code, writeKey }: MusterError) => ({ code, writeKey }),
+      ),
+    { id, title: UNSYNCED_TITLE },
+  );
+  expect(error?.code).toBe('write_outcome_unknown');
+  const findWrite = () =>
+    page.evaluate(
+      (key) => window.client.findWrite(key).catch(({ code }: MusterError) => code),
+      error!.writeKey!,
+    );
+  expect(await findWrite()).toBe('write_outcome_unknown');
+
+  await page.reload();
+  await reopenClient(page, owner.options);
+  expect(await findWrite()).toBe(1);
+  const readTitle = () => cluster.runSql('SELECT title FROM items WHERE id = $1', id);
+  await expect.poll(readTitle).toEqual([{ title: UNSYNCED_TITLE }]);
 });
 
 test('a result expires without its worker, and is current again with one', async ({ owner }) => {

@@ -77,6 +77,8 @@ export class Hub {
   private readonly queue: QueuedRequest[] = [];
   private activeRequest: QueuedRequest | undefined;
   private lastMutationId: number;
+  /** The writes whose sync has failed. The next worker may recover one, unless a later write is saved. */
+  private readonly unsyncedRequestKeys = new Set<string>();
   private outputs: Output[] = [];
   private state: SharedState;
   private changedState: Partial<SharedState> = {};
@@ -216,6 +218,9 @@ export class Hub {
   }
 
   private findWrite(key: WriteKey): Response {
+    if (this.unsyncedRequestKeys.has(key.requestKey)) {
+      return { error: createUnknownOutcome(key, 'the disk has not confirmed or erased it') };
+    }
     try {
       const mutationId = this.receipts.findMutationId(key, this.lastMutationId);
       if (mutationId !== undefined) return mutationId ? { mutation_id: mutationId } : {};
@@ -315,12 +320,14 @@ export class Hub {
       const [requestKey, { storeId }] = [getRequestKey(clientId, id), this.state];
       const key: WriteKey = { requestKey, storeId, baseId: this.lastMutationId };
       response = { error: createUnknownOutcome(key, response.error.message) };
+      this.unsyncedRequestKeys.add(requestKey);
     }
     this.activeRequest = undefined;
     this.outputs.push({ clientId, requestId: id, response });
     // eslint-disable-next-line @typescript-eslint/only-throw-error -- it fails the opening
     if (response.error && clientId === HUB_CLIENT_ID) throw response.error;
     if (response.error) return;
+    if ((response.mutation_id ?? 0) > this.lastMutationId) this.unsyncedRequestKeys.clear();
     this.lastMutationId = Math.max(this.lastMutationId, response.mutation_id ?? 0);
     if (operation.op === 'mutate') {
       this.recovery.recordSavedWrite();
