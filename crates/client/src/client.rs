@@ -248,3 +248,32 @@ impl Drop for Subscription {
         let _ = self.commands.send(Command::Unsubscribe(self.get_name_and_arguments()));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_subscription_does_not_start_from_the_channel_of_a_dropped_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/../device/tests/fixtures/0.1.0");
+        for name in ["store", "store-confirmed"] {
+            std::fs::copy(format!("{fixture}/{name}"), directory.path().join(name)).unwrap();
+        }
+        let options =
+            Options::new(directory.path().join("store"), vec!["ws://node.invalid".into()], None);
+        let client = Client::open(Options { is_online: false, ..options }).await.unwrap();
+        // The derived query keeps the id of its parent in use.
+        let _derived = client.subscribe("nonzero_readings", json!({})).await.unwrap();
+        let first = client.subscribe("all_readings", json!({})).await.unwrap();
+        // `drop` unsubscribes before the receiver is closed, and its thread can be preempted in between.
+        let (first_result, _receiver) = (first.get_result(), first.results.clone());
+        drop(first);
+        client.mutate("set_amount", json!({"id": 1, "amount": 9})).await.unwrap();
+        let second_result = client.subscribe("all_readings", json!({})).await.unwrap().get_result();
+        assert_eq!(second_result.query_id, first_result.query_id);
+        assert!(!second_result.is_same(&first_result), "the result lacks the write");
+    }
+}
