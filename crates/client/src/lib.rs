@@ -1,5 +1,6 @@
 //! Muster's Rust SDK: a tokio driver around `muster_device`. Start with [`Client::open`].
 
+mod address_race;
 mod client;
 mod connector;
 mod dispatch;

@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::io::{Interest, ReadBuf};
-use tokio::net::{TcpStream, UdpSocket};
+use tokio::net::UdpSocket;
 
+use crate::address_race::connect_any_address;
 use crate::{ByteStream, Connector, DatagramSocket};
 
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(20);
@@ -34,11 +35,7 @@ impl Connector for TcpConnector {
         host: &'a str,
         port: u16,
     ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
-        Box::pin(async move {
-            let stream = TcpStream::connect(&resolve_host(host, port).await?[..]).await?;
-            stream.set_nodelay(true)?;
-            Ok(Box::new(stream) as Box<dyn ByteStream>)
-        })
+        Box::pin(async move { connect_any_address(resolve_host(host, port).await?).await })
     }
 
     fn connect_datagrams<'a>(
@@ -74,7 +71,7 @@ impl Connector for TcpConnector {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 

@@ -6,6 +6,9 @@ use super::{Action, ConnectionId, Failure, HEARTBEAT_INTERVAL, Link, OpenConnect
 
 /// For the oldest attempt, from its last progress. The others end with it.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A browser runs one WebSocket handshake at a time per address. The other attempts may not have
+/// started when the oldest one times out, so there they do not end with it.
+const HAS_SERIAL_HANDSHAKES: bool = cfg!(target_family = "wasm");
 /// A node sends a heartbeat after 2.2 s without another message.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Both timeouts grow up to this factor while they keep firing, so that a slow link works.
@@ -132,9 +135,20 @@ impl Link {
         let (_, timeout) =
             self.get_timeout().filter(|&(active_at, timeout)| active_at + timeout <= now)?;
         let reason = format!("{}: nothing received for {} s", self.get_url()?, timeout.as_secs());
-        if self.dials.get_oldest().is_some() {
+        if let Some(oldest_id) = self.dials.get_oldest().map(|dial| dial.id) {
             self.timeout_count += self.dialer.get_node_count();
-            self.fail(Failure::Unreachable, Duration::ZERO, now);
+            for url in self.end_connections(|id| id == oldest_id || !HAS_SERIAL_HANDSHAKES, now) {
+                self.dialer.record_failure(
+                    &url,
+                    Failure::Unreachable,
+                    Duration::ZERO,
+                    &mut self.random,
+                    now,
+                );
+            }
+            if let Some(next_id) = self.dials.get_oldest().map(|dial| dial.id) {
+                self.dials.record_progress(next_id, now);
+            }
             // The timeout has paced the round, and a pause would only delay noticing the link.
             if self.is_down() {
                 self.dialer.postpone_attempts(now);

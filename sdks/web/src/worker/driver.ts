@@ -1,8 +1,10 @@
 import type { Socket, WasmDevice } from '../../wasm/dist/muster_wasm.js';
+import { ReconnectDelays } from './reconnect-delays.js';
 
 /** Gives the device its WebSockets and its timer. `onInput` runs after each input from them. */
 export class Driver implements Socket {
   private readonly sockets = new Map<bigint, WebSocket>();
+  private readonly delays = new ReconnectDelays();
   private timer: ReturnType<typeof setTimeout> | undefined;
   /** Queues a task behind the frames and requests that have arrived. A timer would wait 4 ms. */
   private readonly tasks = new MessageChannel();
@@ -30,12 +32,13 @@ export class Driver implements Socket {
 
   dial(connection: bigint, url: string): void {
     const reportDisconnection = (reason: string) => {
+      this.delays.endAttempt(connection, 'failed');
       this.device.handleDisconnected(connection, reason);
       this.onInput();
     };
     let socket: WebSocket;
     try {
-      socket = new WebSocket(url);
+      socket = new WebSocket(this.delays.startAttempt(connection, url));
     } catch (error) {
       // A malformed URL, or ws:// on an HTTPS page.
       return queueMicrotask(() => reportDisconnection(String(error)));
@@ -43,6 +46,7 @@ export class Driver implements Socket {
     this.sockets.set(connection, socket);
     socket.binaryType = 'arraybuffer';
     socket.onopen = () => {
+      this.delays.endAttempt(connection, 'opened');
       this.device.handleConnected(connection);
       this.onInput();
     };
@@ -60,6 +64,7 @@ export class Driver implements Socket {
   disconnect(connection: bigint): void {
     const socket = this.sockets.get(connection);
     if (!socket) return;
+    this.delays.endAttempt(connection, 'cancelled');
     socket.onopen = socket.onmessage = socket.onclose = null;
     socket.close();
     this.sockets.delete(connection);
