@@ -15,7 +15,7 @@ count could also give a write another identity, or drop it.
 | Images | The write continues without them, as after signing out. |
 | A plan | The catalog replaces it. If the catalog lacks it, `StoreCorrupt`. |
 | The catalog | It is downloaded again. |
-| Ids, streams, verdicts, discards, or the structure of their tables | `StoreCorrupt` at the opening. An index has a second copy, which `integrity_check` compares. |
+| Ids, streams, verdicts, discards, or the structure of their tables | An index has a second copy, which `integrity_check` compares. That gave `StoreCorrupt` until [a third](flipped-bit-kept-the-store-closed.md) was added. |
 
 The node decides the discard, because an earlier push may have applied the intact write.
 

@@ -11,10 +11,7 @@ would have applied that. Damage that broke the JSON kept the store from opening,
 from the write while that is stored. Whatever cannot be repaired gives the code `damaged`. The report's stream and
 sequence have a second copy in an index, like those of a write.
 
-The independent test of the core then found that 25 of 120 flips around reports kept the store from opening. If only the two copies of a report differ,
-its stream and sequence are now computed from its id (`a_damaged_stream_id_of_a_report_keeps_no_write_from_being_pushed`). Damage to that id or to
-SQLite's page structure still gives `store_corrupt`, and deletes nothing: the device cannot tell which rejection it would drop. A later test
-counted 56 such flips of 154. `no_flipped_bit_of_a_report_keeps_the_store_from_opening` is expected to fail.
+The independent test of the core then found that 25 of 120 flips around reports kept the store from opening. [A third copy](flipped-bit-kept-the-store-closed.md) repairs those.
 
 **Cost.** About 35 bytes per report. The reports of 5416902 get their checksums at the upgrade.
 

@@ -84,6 +84,11 @@ impl Device {
                 device.queries.is_reserve_lent = true;
                 Ok(device)
             }
+            Ok(mut device) if !device.queries.is_reserve_lent => {
+                // If the copies do not fit beside the reserve, the next opening creates them.
+                let _ = device.writes.queue.create_copies();
+                Ok(device)
+            }
             result => result,
         }
     }

@@ -1,14 +1,12 @@
 //! Finds damage in the queue's file, whose pages SQLite stores without checksums.
 
 use muster_plan::Catalog;
-use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Queue, encode_json, has_checksum, hash_values};
 use crate::Error;
 
-/// The indexes are second copies of their columns, which [`verify_copies`] compares with the first.
 pub(super) const MIGRATION: &str = "
     ALTER TABLE mutations ADD parameters_checksum INTEGER;
     ALTER TABLE mutations ADD images_checksum INTEGER;
@@ -17,47 +15,7 @@ pub(super) const MIGRATION: &str = "
     ALTER TABLE rejections ADD arguments_checksum INTEGER;
     ALTER TABLE rejections ADD verdict_checksum INTEGER;
     ALTER TABLE rejections ADD parameters BLOB;
-    ALTER TABLE rejections ADD parameters_checksum INTEGER;
-    CREATE INDEX device_copy ON device (id, decided_id, verified_id, decided_at_us, lost_after_us);
-    CREATE INDEX streams_copy ON streams (first_mutation_id, id);
-    CREATE INDEX mutations_copy ON mutations (id, plan_id, is_rejected, base_id, ordinal);
-    CREATE INDEX discards_copy ON discards (mutation_id);
-    CREATE INDEX rejected_dependencies_copy ON rejected_dependencies (rejected_id);
-    CREATE INDEX earlier_claims_copy ON earlier_claims (claims);
-    CREATE INDEX rejections_copy ON rejections (mutation_id, stream_id, sequence, is_withdrawable)";
-
-/// Fails if a row is missing, or if the identity, the definition or the verdict of a write is
-/// damaged. No push would be safe then.
-pub(super) fn verify_copies(connection: &mut Connection) -> Result<(), Error> {
-    compare_copies(connection).or_else(|error| repair_reports(connection).map_err(|_| error))
-}
-
-/// No push reads a report, and its stream and sequence follow from its id. It changes nothing
-/// unless both copies have the same ids and flags, and no other damage is left.
-fn repair_reports(connection: &mut Connection) -> Result<(), Error> {
-    let transaction = connection.transaction()?;
-    let sql = "SELECT (SELECT group_concat(mutation_id || is_withdrawable) FROM rejections NOT INDEXED)
-                   IS (SELECT group_concat(mutation_id || is_withdrawable) FROM rejections INDEXED BY rejections_copy)";
-    if !transaction.query_row(sql, [], |row| row.get::<_, bool>(0))? {
-        return Err(Error::from_corruption("the id of a report is damaged"));
-    }
-    transaction.execute_batch(
-        "REINDEX rejections_copy;
-         UPDATE rejections SET (stream_id, sequence) = (
-             SELECT id, mutation_id - first_mutation_id + 1 FROM streams
-             WHERE first_mutation_id <= mutation_id ORDER BY first_mutation_id DESC LIMIT 1)
-         WHERE mutation_id >= (SELECT min(first_mutation_id) FROM streams)",
-    )?;
-    compare_copies(&transaction)?;
-    Ok(transaction.commit()?)
-}
-
-fn compare_copies(connection: &Connection) -> Result<(), Error> {
-    let sql = "SELECT min(integrity_check) FROM sqlite_schema, pragma_integrity_check(tbl_name)
-               WHERE name = tbl_name || '_copy' AND integrity_check <> 'ok'";
-    let problem: Option<String> = connection.query_row(sql, [], |row| row.get(0))?;
-    problem.map_or(Ok(()), |problem| Err(Error::from_corruption(problem)))
-}
+    ALTER TABLE rejections ADD parameters_checksum INTEGER";
 
 pub(super) fn hash_bytes(bytes: impl AsRef<[u8]>) -> i64 {
     xxh3_64(bytes.as_ref()).cast_signed()

@@ -2,6 +2,7 @@
 
 mod clock;
 mod confirmed;
+mod copies;
 mod damage;
 mod definitions;
 mod earlier_claims;

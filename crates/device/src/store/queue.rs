@@ -11,7 +11,8 @@ use muster_plan::{DefinitionId, MutationPlan, Value, decode_row};
 use muster_protocol::{DatabaseId, DeviceId, Position, PushedMutation, StreamCursor, StreamId};
 use rusqlite::{Connection, OptionalExtension};
 
-use super::damage::{hash_bytes, read_verified_bytes, verify_copies};
+use super::copies::{INDEX_COUNT, repair_tables};
+use super::damage::{hash_bytes, read_verified_bytes};
 use super::earlier_claims::RecentTokens;
 use super::{Format, Verdicts, decode_json, encode_json, open_connection, prepare_file};
 use crate::{Error, JsonObject, MutationId};
@@ -126,7 +127,7 @@ impl Queue {
         let mut connection = open_connection(path)?;
         prepare_file(&mut connection, &FORMAT)?;
         super::wal::truncate_wal_at_limit(&mut connection)?;
-        verify_copies(&mut connection)?;
+        repair_tables(&mut connection)?;
         connection.execute(
             "INSERT INTO device (id, claims, decided_id, verified_id)
              SELECT ?, '{}', 0, 0 WHERE NOT EXISTS (SELECT 1 FROM device)",
@@ -249,9 +250,12 @@ impl Queue {
                 position.epoch.cast_signed(),
                 position.lsn.cast_signed(),
             ))?;
-        let sql = "SELECT (page_count - freelist_count) * page_size
+        // The root pages of the copies are a fixed cost, which a small `size_max` could not cover.
+        let sql = "SELECT max(page_count - freelist_count - ?, 0) * page_size
                    FROM pragma_page_count, pragma_freelist_count, pragma_page_size";
-        if self.size_max < transaction.prepare_cached(sql)?.query_row([], |row| row.get(0))? {
+        if self.size_max
+            < transaction.prepare_cached(sql)?.query_row([INDEX_COUNT], |row| row.get(0))?
+        {
             return Ok(false);
         }
         transaction.commit().map_err(Error::from).inspect_err(|error| {

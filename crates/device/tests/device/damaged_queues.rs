@@ -166,7 +166,6 @@ fn a_damaged_stream_id_of_a_report_keeps_no_write_from_being_pushed() {
 }
 
 #[test]
-#[should_panic(expected = "the store does not open")]
 fn no_flipped_bit_of_a_report_keeps_the_store_from_opening() {
     let mut script = Script::start(&[("stock", &[(1, 5)])]);
     script.take_part(1);
@@ -182,4 +181,110 @@ fn no_flipped_bit_of_a_report_keeps_the_store_from_opening() {
         assert_eq!(script.try_reopen(), Ok(()), "the store does not open: offset {offset}");
         script.close();
     }
+}
+
+/// A store with a rejection report, a discard, and `write_count` further writes in two streams.
+fn create_queue(write_count: usize) -> Script {
+    let mut script = Script::start(&[("stock", &[(1, 500), (2, 500)])]);
+    script.take_part(1);
+    let mut checkpoint = script.create_checkpoint(&[1]);
+    checkpoint.rejections.push(script.create_rejection(0, 1));
+    script.receive(ServerMessage::Checkpoint(checkpoint));
+    script.take_part(2);
+    script.reopen(&["stock"]);
+    for part_id in [1, 2].into_iter().cycle().take(write_count) {
+        script.take_part(part_id);
+    }
+    script.close();
+    let sql = "INSERT INTO discards VALUES (3); REPLACE INTO rejected_dependencies VALUES (3, 1);
+               INSERT INTO earlier_claims SELECT 1, claims FROM device";
+    rusqlite::Connection::open(&script.config.store_path).unwrap().execute_batch(sql).unwrap();
+    script
+}
+
+/// Flips bits in the root page of each of `names`. The store must open with its identity and its report,
+/// and push every write. Only those whose offset and count pass `allows_discards` may go as discards.
+fn check_repairs(script: &mut Script, names: &[&str], allows_discards: fn(usize, usize) -> bool) {
+    let reopen_store = |script: &mut Script, case: &str| {
+        script.events.clear();
+        assert_eq!(script.try_reopen(), Ok(()), "the store does not open: {case}");
+        let reports = script.get_reports();
+        let reports = Vec::from_iter(
+            reports.iter().map(|own| (own.mutation_id, own.stream_id, own.sequence)),
+        );
+        let writes = list_pushed_writes(script);
+        let device_id = script.hello.as_ref().unwrap().device_id;
+        script.close();
+        (device_id, reports, writes)
+    };
+    let expected = reopen_store(script, "no damage");
+    let path = script.config.store_path.clone();
+    let bytes = std::fs::read(&path).unwrap();
+    for name in names {
+        for (offset, damaged) in iter_damaged_files(&path, &bytes, name) {
+            std::fs::write(&path, damaged).unwrap();
+            let (case, mut discard_count) = (format!("{name}, offset {offset}"), 0);
+            let mut actual = reopen_store(script, &case);
+            for (own, original) in actual.2.iter_mut().zip(&expected.2) {
+                if own.2 == PushedMutation::Discard && own != original {
+                    (own.2, discard_count) = (original.2.clone(), discard_count + 1);
+                }
+            }
+            assert_eq!(actual, expected, "{case}");
+            assert!(
+                discard_count == 0 || allows_discards(offset, discard_count),
+                "{case}: {discard_count} discards"
+            );
+        }
+    }
+    std::fs::write(&path, bytes).unwrap();
+}
+
+#[test]
+fn two_copies_repair_any_flipped_bit_of_the_third() {
+    let mut script = create_queue(2);
+    let names = [
+        "device",
+        "device_copy",
+        "streams",
+        "streams_second_copy",
+        "plans_copy",
+        "sqlite_autoindex_plans_1",
+        "mutations_copy",
+        "mutations_second_copy",
+        "withdrawable_mutations",
+        "discards",
+        "discards_copy",
+        "rejected_dependencies",
+        "rejected_dependencies_copy",
+        "rejected_dependencies_second_copy",
+        "earlier_claims",
+        "rejections",
+        "rejections_copy",
+    ];
+    check_repairs(&mut script, &names, |_, _| false);
+}
+
+#[test]
+fn a_flipped_bit_in_the_row_of_a_write_costs_no_other_write() {
+    const PAGE_HEADER_SIZE: usize = 8;
+    check_repairs(&mut create_queue(2), &["mutations"], |offset, count| {
+        offset < PAGE_HEADER_SIZE || count == 1
+    });
+}
+
+#[test]
+fn a_flipped_bit_in_an_interior_page_changes_or_drops_no_write() {
+    check_repairs(&mut create_queue(200), &["mutations"], |_, _| true);
+}
+
+#[test]
+#[should_panic(expected = "the store does not open")]
+fn a_flipped_bit_of_the_schema_does_not_keep_the_store_from_opening() {
+    let mut script = create_queue(2);
+    let mut bytes = std::fs::read(&script.config.store_path).unwrap();
+    // The type of the first page, which follows the file's header.
+    bytes[100] ^= 2;
+    std::fs::write(&script.config.store_path, bytes).unwrap();
+    assert_eq!(script.try_reopen(), Ok(()), "the store does not open");
 }
