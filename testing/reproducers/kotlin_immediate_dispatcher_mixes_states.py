@@ -1,8 +1,13 @@
 """Kotlin flows change together on an immediate dispatcher too, as `viewModelScope` and `lifecycleScope` have it.
 
 The JVM lacks `Dispatchers.Main.immediate`, so the program defines the same: one thread, and no dispatch from that thread.
-Each of 200 writes changes both results. Control: the same thread always dispatches, as `Dispatchers.Main` does.
+Each write changes both results: 200 in turn with the screen, then 500 from another thread while the screen is slow.
+The program has one CPU, so that a conversion often preempts the screen's thread and ends before its caller suspends.
+
+Control: the same thread always dispatches, as `Dispatchers.Main` does.
 """
+
+import os
 
 from clients_support import build_kotlin_program
 from harness import require_promise, run_command, run_reproducer
@@ -34,6 +39,8 @@ fun main(arguments: Array<String>) = runBlocking(ScreenDispatcher(arguments[3] =
         client.mutate(Mutations.AddQuantity(id = 1, amount = 1))
         screen.first { it == quantity to quantity }
     }
+    launch(Dispatchers.Default) { repeat(500) { client.mutate(Mutations.AddQuantity(id = 1, amount = 1)) } }
+    screen.onEach { Thread.sleep(5) }.first { it == 700 to 700 }
     println(mixedCount)
     coroutineContext.cancelChildren()
     client.close()
@@ -44,6 +51,7 @@ fun main(arguments: Array<String>) = runBlocking(ScreenDispatcher(arguments[3] =
 def check(cluster, has_trigger):
     node = cluster.start(queries={"first_ticket": QUERY.format(1), "two_tickets": QUERY.format(2)})
     command = build_kotlin_program(cluster, "screen", SOURCE)
+    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
     mixed_count = int(run_command(*command, cluster.directory / "store", node.url, cluster.create_token(1), str(has_trigger)))
     require_promise(mixed_count == 0, f"{mixed_count} screens show two quantities of one row")
 

@@ -10,6 +10,7 @@ import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.sync.Mutex
 import kotlinx.coroutines.sync.withLock
 import kotlinx.coroutines.withContext
+import kotlinx.coroutines.yield
 import uniffi.muster_mobile.CoreChange
 import uniffi.muster_mobile.CoreSubscription
 import uniffi.muster_mobile.takeChanges
@@ -66,6 +67,9 @@ private class CollectorGroup {
                 val changes = callCore { takeChanges(collectors.map { it.subscription }) }
                 collectors.zip(changes) { collector, change -> change?.let(collector::prepareResult) }
             }
+            // `combine` yields after each result, and its collectors must all wait again before any gets the next.
+            // The first yield leaves the task of the previous results. The second follows all that this task queued.
+            repeat(2) { yield() }
             // An immediate dispatcher would resume each collector inside its send. This event loop queues them.
             withContext(Dispatchers.Unconfined) { senders.forEach { it?.invoke() } }
         }
