@@ -1,4 +1,4 @@
-"""Regression test: regression test: `muster deploy` refuses the children of a tenant's rows if those reach their tenant through `creator_id`.
+"""Regression test: `muster deploy` refuses the children of a tenant's rows if those reach their tenant through `creator_id`.
 
 The query itself follows that reference to the claim, and a card has no other path to a tenant.
 Control: the column is named `user_id`.

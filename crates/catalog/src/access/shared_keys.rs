@@ -125,10 +125,16 @@ fn is_shared_by_owners<'a>(
         true => |own| !(has_editor_name(own) || has_user_name(own) && own.get_schema().is_nullable),
         false => |own| !has_editor_name(own),
     };
+    // A row that has its own tenant does not take that of the key's editor.
+    let has_own_tenant = reaches_owner(to.table, &|own| {
+        own != to && !(own.get_schema().is_nullable || has_user_name(own) || has_editor_name(own))
+    });
+    let is_restricting =
+        |own| restricting_columns.contains(&own) && !(has_own_tenant && has_editor_name(own));
     reaches_owner(to.table, &is_followed)
-        && !keys.into_iter().any(|own| {
-            reaches_owner(own.table, &|own| is_owning(own) || restricting_columns.contains(&own))
-        })
+        && !keys
+            .into_iter()
+            .any(|own| reaches_owner(own.table, &|own| is_owning(own) || is_restricting(own)))
 }
 
 /// The columns of `table`, and of each table to which references that satisfy `is_followed` lead.
