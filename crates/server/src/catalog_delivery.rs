@@ -1,9 +1,10 @@
 //! Keeps the catalog of a connected device correct for the schema.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use muster_plan::{Catalog, DefinitionId};
+use muster_plan::{Catalog, DefinitionId, Name, Type};
 use muster_protocol::{CatalogRequest, ErrorCode, ServerMessage};
 
 use crate::ServerError;
@@ -38,11 +39,21 @@ impl CatalogDelivery {
     }
 }
 
-/// Whether the newest of `catalogs` has a query that the deployments of `previous` have removed.
+/// Whether the newest of `catalogs` has a query that the deployments of `previous` have removed, or
+/// given other arguments.
 pub(crate) fn reinstates_query(previous: &[Arc<Catalog>], catalogs: &[Arc<Catalog>]) -> bool {
     let Some((old, new)) = previous.last().zip(catalogs.last()) else { return false };
-    let mut names = new.queries.iter().map(|plan| plan.get_definition_name());
-    names.any(|name| !old.has_query(name) && previous.iter().any(|own| own.has_query(name)))
+    new.queries.iter().map(|plan| plan.get_definition_name()).any(|name| {
+        let arguments = list_arguments(new, name);
+        let has_query =
+            |own: &Arc<Catalog>| own.has_query(name) && list_arguments(own, name) == arguments;
+        !has_query(old) && previous.iter().any(has_query)
+    })
+}
+
+fn list_arguments<'a>(catalog: &'a Catalog, query: &str) -> BTreeMap<&'a Name, &'a Type> {
+    let parameters = catalog.iter_parts(query).flat_map(|plan| &plan.parameters);
+    parameters.filter(|own| !own.is_claim).map(|own| (&own.name, &own.value_type)).collect()
 }
 
 impl Node {
@@ -119,9 +130,11 @@ impl Node {
     /// A node cannot see a query that a device's catalog lacks, so `is_rollback` reaches every device.
     pub async fn deliver_catalogs(&self, is_rollback: bool) {
         for session in self.sessions.list_sessions() {
-            if is_rollback
-                && let Some(state) = lock(&session.catalog_delivery.state).as_mut()
+            let is_repaired =
+                |id| self.definitions.load().repairs_claims(id, &session.token.load());
+            if let Some(state) = lock(&session.catalog_delivery.state).as_mut()
                 && !state.is_bundled
+                && (is_rollback || state.deployed_id.is_some_and(is_repaired))
             {
                 state.deployed_id = None;
             }

@@ -156,6 +156,22 @@ impl Definitions {
         names.all(|name| first.claims.get(name) == second.claims.get(name))
     }
 
+    /// Whether `token` has the claims of a query in the newest catalog, and lacks them in catalog `id`.
+    pub fn repairs_claims(&self, id: DefinitionId, token: &Token) -> bool {
+        let newest =
+            self.newest_catalog_id.filter(|own| *own != id).and_then(|own| self.catalogs.get(&own));
+        let Some(((old, _), (new, _))) = self.catalogs.get(&id).zip(newest) else { return false };
+        let has_claims = |plan: &Arc<QueryPlan>| {
+            let mut claims =
+                plan.parameters.iter().filter(|own| own.is_claim).map(std::slice::from_ref);
+            claims.all(|claim| bind_parameters(claim, Vec::new(), &token.claims).is_ok())
+        };
+        let failed = old.queries.iter().filter(|plan| !has_claims(plan));
+        failed
+            .map(|plan| plan.get_definition_name())
+            .any(|name| new.has_query(name) && new.iter_parts(name).all(has_claims))
+    }
+
     /// The id and the JSON of what devices get for the deployed catalog `id`, unless that is retired.
     pub fn get_served_catalog(&self, id: DefinitionId) -> Option<(DefinitionId, Bytes)> {
         let (catalog, json) = self.catalogs.get(&id)?;
