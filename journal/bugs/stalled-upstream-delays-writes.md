@@ -1,0 +1,17 @@
+# A connection that stalls only towards the node delays writes for a minute
+
+**Found by** a model that tested the transports.
+
+**How it shows.** A proxy keeps forwarding the node's bytes, and drops the device's. A write then stayed pending for 60 s. The first
+sighting took 74 s. Nothing is lost, and a list that falls behind becomes `stale`.
+
+**Cause.** The device's timeout watches only what it receives. The node closes the connection after 60 s of silence. QUIC has
+[its own check](quic-did-not-fall-back.md), but a proxy acknowledges TCP segments that it does not forward.
+
+**Open.** An attempt closed the connection when a confirmation proved that the node had not read a heartbeat for 10 s. The write then took
+26 s. But 9 of the 200 simulated slow links lost a working connection, all with uplinks of 10 or 20 kbit/s. A node also stops reading while its
+queues are full, so an overloaded node's devices would reconnect. The attempt was taken back. Limiting it to connections that have sent little was not tried.
+
+**Test.** `stalled_upstream_delays_write.py` is expected to fail.
+
+**Cost.** None: no attempt was kept.
