@@ -9,6 +9,8 @@ The three memory reproducers only compare a peak with the sizing formula. I also
 | One insert into 60 sets | 500 MB | Holds |
 | A paused peer | 30,000 rows of 1 MB | Holds |
 
+All three held again on a test build of 424d2eb with the fix in `bugs/slow-retry-blocked-evaluations.md`, with peaks of 390, 126 and 194 MB.
+
 That limit counts reserved memory too, so it is stricter than a control group's, except that it ignores the page cache and the sockets' buffers.
 
 An independent test had once seen devices reconnect during a `DELETE` of 1,200,000 rows, with the nodes' public URLs closed. With three nodes whose URLs were open, and six devices that had been

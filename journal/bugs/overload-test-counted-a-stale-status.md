@@ -10,7 +10,7 @@ change stream stalled for over 4.5 s, so the device correctly reported the same 
 the other devices write their backlogs gave the same failure.
 
 **Fix.** Both tests of a cold node begin the history with that result, and expect exactly the old rows and then the new ones.
-The test then passes with that pause.
+The test then passes with that pause. Another model's review found it as strict on the rows.
 
 **What remains.** A stall of 4 s in the few seconds between the arrival of the devices and the update still fails it. The node then
 closes every connection, as documented, and the connected device waits behind the others for fetches that the test holds.

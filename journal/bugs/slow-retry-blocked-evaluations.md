@@ -16,4 +16,4 @@ same fault, also in the partition's slots. A partition now has one more slot for
 **Cost.** None was measured. Slow statements and retries together take no more connections than they could before.
 
 **Test.** `slow_retry_blocks_other_evaluations.py` fills ten lists in one transaction. It failed in each of three runs without the fix.
-`slow_retry_leaves_a_slot_to_other_retries_in_a_small_pool` covers the fetches.
+`slow_retry_leaves_a_slot_to_other_retries_in_a_small_pool` covers the fetches. With the fix, the first script passed 120 runs in a row.

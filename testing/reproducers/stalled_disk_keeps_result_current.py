@@ -55,12 +55,12 @@ def check(cluster, has_trigger):
                     f"the list is current {TIMEOUT_S} s after one of its rows was reassigned")
     # Until the update has this age, a confirmation from before it may make the old rows current again.
     time.sleep(CURRENT_AGE_MAX_S)
-    start_index = len(device.events)
+    start_index = len(device.list_results("next_tickets")) - 1
     fault_path.unlink(missing_ok=True)
     device.replies.get()
     require_promise(poll_until(lambda: is_current() and 1 not in device.get_ids("next_tickets"), TIMEOUT_S),
                     "the list does not become current after the stall")
-    for result in device.list_results("next_tickets", start_index):
+    for result in device.list_results("next_tickets")[start_index:]:
         require_promise(result["status"] != "current" or all(row["id"] != 1 for row in result["rows"]),
                         "a result after the stall is current with the reassigned row")
 
