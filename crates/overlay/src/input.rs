@@ -100,6 +100,12 @@ pub trait RowLookup {
     /// Returns the queries whose entries [`Self::find_entries`] reads for `table`.
     fn list_queries(&self, table: &QualifiedName) -> Vec<StoredQuery>;
 
+    /// Returns the page that has the entry key `key`, for each query on `table`. [`Self::find_entries`]
+    /// decodes a page once for consecutive keys in it.
+    fn find_page_ids(&self, _table: &QualifiedName, _key: &[u8]) -> Vec<Option<i64>> {
+        Vec::new()
+    }
+
     /// False if a statement without a key has no space for the images of its targets among those entries.
     fn can_store_targets(&self) -> bool {
         true

@@ -171,6 +171,12 @@ impl LocalRows<'_> {
             }
             keys.sort_unstable();
             keys.dedup();
+            // The order of encoded keys is not that of pages. `get_image` keeps each result.
+            let (mut paged_keys, name) = (keys.clone(), self.tables.get_table_name(table.id));
+            paged_keys.sort_by_cached_key(|key| self.lookup.find_page_ids(name, key));
+            for key in paged_keys {
+                self.get_image(table, &RowId { table: table.id, key }, None);
+            }
         }
         let rows = keys.into_iter().map(|key| {
             let row = RowId { table: table.id, key };

@@ -43,6 +43,10 @@ impl RowLookup for SetLookup<'_> {
         self.iter_sets(table).map(|set| set.query.clone()).collect()
     }
 
+    fn find_page_ids(&self, table: &QualifiedName, key: &[u8]) -> Vec<Option<i64>> {
+        self.iter_sets(table).map(|set| Some(set.find_page(key)?.0.id)).collect()
+    }
+
     fn can_store_targets(&self) -> bool {
         self.is_searched
     }

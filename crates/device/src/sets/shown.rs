@@ -104,7 +104,7 @@ impl ShownSet {
     }
 
     /// The page that may have this entry key, and its set key.
-    pub(super) fn find_page(&self, key: &[u8]) -> Option<(&Page, Vec<u8>)> {
+    pub fn find_page(&self, key: &[u8]) -> Option<(&Page, Vec<u8>)> {
         let set_key = self.format.keys.encode_entry_key(key).ok()?;
         let index = self.pages.partition_point(|page| page.last_key < set_key);
         Some((self.pages.get(index).filter(|page| page.first_key <= set_key)?, set_key))
