@@ -31,6 +31,12 @@ After a single crash with a node that remembers, Muster accepts the end of the r
 reject such writes. So history 2 goes unnoticed there until its declaration, if its backup has the last mark that the node saw
 (`crash_hides_restore_of_last_second.py`, which is expected to fail).
 
+The commit's time would not close that case or the one with a restart. The checkpoint after each recovery recycles every earlier
+segment before a node can connect, and a restored server has no slot that retains one. In history 1 that happens whenever a segment
+ends between the commit and the crash, so a missing record proves nothing. The two histories then stay equal. Only a mark that commits
+between each transaction and its release separates them. That doubles the commits before a result is confirmed, and stops all
+results while the marks are locked or the disk is full.
+
 **Cost.** One statement when a node connects to a new epoch. The open case no longer needs a checkpoint.
 
 **Tests.** `clean_restart_rejects_pending_write.py`, `restart_hides_undeclared_restore.py` and

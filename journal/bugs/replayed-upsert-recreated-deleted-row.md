@@ -31,6 +31,9 @@ the customer's publication and was not built.
 
 **Cost.** A whole write is rejected if its trigger would set a marker row that someone has set and cleared since the restore
 (`cleared_marker_rejects_replayed_inserts.py`, which is expected to fail). Applying it would undo that deletion silently.
+A deletion whose rows the stream omits also rejects the inserts of other keys
+(`replayed_insert_comes_back_after_a_deletion_of_another_row_without_row_events`, which is expected to fail). Keeping those keys would
+undo the bound on a node's memory, and a `TRUNCATE` has none.
 The later of two devices' upserts of a new row is rejected if it returns first. In those 30 days each node writes
 two rows per deletion, one with its key, and each replayed push waits for one barrier. Neither was timed.
 

@@ -1,6 +1,6 @@
 //! Decides what happens to the writes that were made under other claims than the token's.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use muster_plan::{ISSUANCE_CLAIMS, JsonObject, MutationPlan, Value};
 use muster_postgres::{Mutation, PushRequest};
@@ -13,6 +13,7 @@ use crate::claim_readers::ClaimReaders;
 use crate::claims::is_same_claim;
 use crate::error::create_error;
 use crate::node::Node;
+use crate::push_binding::find_receipt;
 use crate::session::Session;
 
 /// A device repeats the claims before each push, so only those of its pushes in flight matter.
@@ -108,6 +109,8 @@ pub(crate) async fn check_changed_claims(
         ))
     };
     let ranges = Vec::from_iter(ranges.iter().filter_map(parse_range));
+    let receipt_key = node.receipt_key.load_full();
+    let mut proofs = BTreeMap::new();
     for (index, mutation) in request.mutations.iter_mut().enumerate() {
         let Mutation::Run { plan, parameters } = &*mutation else { continue };
         let sequence = request.first_sequence + index as u64;
@@ -117,15 +120,35 @@ pub(crate) async fn check_changed_claims(
             .and_then(|own| own.recorded_parameters.as_ref())
             .unwrap_or(parameters);
         // The claims among its parameters can refute an inferred range.
-        let is_possible = |claims: &JsonObject| {
+        let has_parameters = |claims: &JsonObject| {
             let mut values = plan.parameters.iter().zip(own_parameters);
-            !may_lack_claims
-                || values.all(|(own, value)| !own.is_claim || is_same_claim(own, value, claims))
+            values.all(|(own, value)| !own.is_claim || is_same_claim(own, value, claims))
         };
-        let recorded = match ranges
-            .iter()
-            .find(|(sequences, claims)| sequences.contains(&sequence) && is_possible(claims))
-        {
+        let proof = find_receipt(push, sequence).and_then(|receipt| {
+            let verify_receipt =
+                || receipt_key.verify_receipt(receipt, &token.subject, session.device_id);
+            proofs
+                .entry((receipt.first_sequence, receipt.last_sequence))
+                .or_insert_with(verify_receipt)
+                .as_ref()
+        });
+        let recorded = match ranges.iter().find(|(sequences, claims)| {
+            sequences.contains(&sequence) && (!may_lack_claims || has_parameters(claims))
+        }) {
+            Some((_, claims))
+                if proof.is_some_and(|own| {
+                    own.has_claim_set(claims) && !own.has_claim_set(&token.claims)
+                }) && own_parameters == parameters
+                    && has_parameters(claims) =>
+            {
+                let is_issuance =
+                    |(name, _): &(String, _)| ISSUANCE_CLAIMS.contains(&name.as_str());
+                let claims = claims.clone().into_iter().filter(|own| !is_issuance(own));
+                let claims = claims.chain(token.claims.clone().into_iter().filter(is_issuance));
+                request.conditions.entry(index).or_default().first_claims =
+                    Some(serde_json::Value::from_iter(claims).to_string());
+                continue;
+            }
             Some((_, claims)) => {
                 let Some(readers) = node.claim_readers.load_readers(&node.control, plan.id).await?
                 else {

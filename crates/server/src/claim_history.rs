@@ -1,15 +1,17 @@
 //! Records the claims with which devices connect, as proof of those that they record with writes.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use muster_plan::{ISSUANCE_CLAIMS, JsonObject};
-use muster_protocol::{RecordedClaims, StreamId};
+use muster_protocol::{RecordedClaims, ServerMessage, StreamId};
+use muster_views::PendingMessage;
 use tokio_postgres::types::Type;
 use uuid::Uuid;
 
 use crate::ServerError;
 use crate::node::Node;
-use crate::session::Session;
+use crate::session::{Session, lock};
 
 /// The read of the revocations shares their connection, and the node closes every session if it is late.
 pub(crate) const PIPELINED_RECORD_COUNT_MAX: usize = 8;
@@ -89,6 +91,51 @@ async fn insert_claims(node: &Node, session: &Session) -> Result<(), ServerError
     ];
     let _permit = node.claim_record_permits.acquire().await;
     node.control.query(RECORD_SQL, &parameters).await.map(drop)
+}
+
+/// Reads the claims for the receipts in `messages` that were decided before `session` opened. After a
+/// failure, such a receipt gets the token's claims.
+pub(crate) async fn load_decision_claims(
+    node: &Node,
+    session: &Session,
+    messages: &[Box<PendingMessage>],
+) {
+    let mut times_us = Vec::new();
+    for message in messages {
+        let ServerMessage::Checkpoint(checkpoint) = message.get_header() else { continue };
+        times_us.extend(checkpoint.receipts.iter().map(|own| own.decided_at_us).filter(
+            |&time_us| {
+                let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                time_us < now.saturating_sub(session.opened_at.elapsed()).as_micros() as i64
+            },
+        ));
+    }
+    if times_us.is_empty() {
+        return;
+    }
+    let sql = "SELECT DISTINCT ON (time_us) time_us, claims FROM unnest($3) AS time_us
+        JOIN muster.claim_sets ON (subject, device_id) = ($1, $2) AND muster.get_microseconds(presented_at) <= time_us
+        ORDER BY time_us, presented_at DESC";
+    let (subject, device_id) =
+        (session.token.load().subject.clone(), Uuid::from_bytes(session.device_id.0));
+    let parameters = [
+        (&&*subject as _, Type::TEXT),
+        (&device_id as _, Type::UUID),
+        (&times_us as _, Type::INT8_ARRAY),
+    ];
+    match Box::pin(node.effect_connection.query(sql, &parameters)).await {
+        Ok(rows) => {
+            *lock(&session.decision_claims) = (rows.iter())
+                .filter_map(|row| {
+                    Some((
+                        row.get(0),
+                        muster_plan::parse_claims(row.get::<_, &str>(1).as_bytes()).ok()?,
+                    ))
+                })
+                .collect();
+        }
+        Err(error) => tracing::warn!(%error, "cannot read the claims of a device's earlier writes"),
+    }
 }
 
 /// For a device of release 5416902 or earlier, which does not record its claims. A write that was pending

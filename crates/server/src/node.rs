@@ -352,8 +352,11 @@ impl Node {
             let (token, definitions) = (session.token.load(), self.definitions.load());
             let (claims, key) = (definitions.get_mutation_claims(), self.receipt_key.load());
             let effects = session.effects.take_effects(&receipt);
+            let earlier_claims =
+                lock(&session.decision_claims).get(&receipt.decided_at_us).cloned();
+            let identity = (&*token.subject, earlier_claims.as_ref().unwrap_or(&token.claims));
             for (mut part, effects) in split_receipt(receipt, effects) {
-                key.sign_receipt(&mut part, &token, session.device_id, claims, &effects);
+                key.sign_receipt(&mut part, identity, session.device_id, claims, &effects);
                 receipts.push(part);
             }
         }

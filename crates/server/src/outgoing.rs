@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::claim_history::load_decision_claims;
 use crate::effects::load_effects;
 use crate::node::Node;
 use crate::partitions::Command;
@@ -59,6 +60,7 @@ pub(crate) async fn write_frames(
             Box::pin(wait_for_token(node, session, writer)).await?;
         }
         load_effects(node, session, &queued).await?;
+        load_decision_claims(node, session, &queued).await;
         queue_messages(node, session, writer, queued, &mut memory_permits).await?;
         // New messages come first, but the socket must take a frame for each batch of them.
         while let Some(frames) = poll_frames(node, session).await? {

@@ -116,6 +116,7 @@ pub(crate) fn bind_push(
                     dependencies,
                     recorded_parameters,
                     recorded_claims: None,
+                    first_claims: None,
                     shown_rows: Vec::new(),
                     first_decision,
                     effect,
@@ -219,7 +220,7 @@ fn reject_foreign_replay(mutation: Mutation) -> Mutation {
 }
 
 /// A device sends the receipts in order. A mutation whose receipt is out of order counts as having none.
-fn find_receipt(push: &Push, sequence: u64) -> Option<&Receipt> {
+pub(crate) fn find_receipt(push: &Push, sequence: u64) -> Option<&Receipt> {
     let receipts = &push.replay.as_ref()?.receipts;
     let receipt = receipts.get(receipts.partition_point(|own| own.last_sequence < sequence))?;
     let sequences = receipt.first_sequence..=receipt.last_sequence;

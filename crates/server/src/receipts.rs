@@ -1,15 +1,16 @@
 //! Proves, after a restore, which claims a device had when its lost writes were decided, and what
 //! those writes did.
 //!
-//! A proof is a signature of the receipt and of one digest per claim, followed by those digests. It
+//! A proof is a signature of the receipt and of one digest per claim and of all together, followed by those digests. It
 //! covers only sequences that were decided, so it lets a device run nothing but a write that is lost.
 //! A separator and the JSON of the effects may follow, which earlier versions take for more digests.
 //! That JSON is encrypted, because it has keys that no query may select.
 
-use muster_plan::{Parameter, Value, encode_row};
+use std::collections::BTreeMap;
+
+use muster_plan::{ISSUANCE_CLAIMS, JsonObject, Parameter, Value, encode_row};
 use muster_protocol::{DeviceId, Receipt};
 
-use crate::auth::{Token, bind_claim};
 use crate::effects::Effects;
 
 const DIGEST_SIZE: usize = 8;
@@ -31,25 +32,26 @@ impl ReceiptKey {
         Self(blake3::derive_key("muster receipts 1", shard_secret))
     }
 
-    /// `claims` are those that some mutation reads.
+    /// `claims` are the parameters of all mutations, and `values` the token's claims at the decision.
     pub fn sign_receipt(
         &self,
         receipt: &mut Receipt,
-        token: &Token,
+        (subject, values): (&str, &JsonObject),
         device_id: DeviceId,
         claims: &[Parameter],
         effects: &Effects,
     ) {
-        let digests = claims
-            .iter()
-            .filter_map(|claim| Some(self.hash_claim(claim, &bind_claim(claim, token)?)));
-        let mut digests: Vec<u8> = digests.flatten().collect();
+        let digests = claims.iter().filter_map(|claim| {
+            let value = Value::from_claim(&claim.value_type, values.get(&*claim.name)?).ok()?;
+            Some(self.hash_claim(claim, &value))
+        });
+        let mut digests: Vec<u8> = digests.chain([self.hash_claim_set(values)]).flatten().collect();
         let effects_start = digests.len() + DIGEST_SIZE;
         if !effects.is_empty() {
             digests.extend(EFFECTS_SEPARATOR);
             serde_json::to_writer(&mut digests, effects).expect("serializing to a Vec cannot fail");
         }
-        let signature = self.create_signature(receipt, &token.subject, device_id, &digests);
+        let signature = self.create_signature(receipt, subject, device_id, &digests);
         self.apply_keystream(
             signature.as_bytes(),
             digests.get_mut(effects_start..).unwrap_or_default(),
@@ -108,6 +110,13 @@ impl ReceiptKey {
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
 
+    fn hash_claim_set(&self, claims: &JsonObject) -> [u8; DIGEST_SIZE] {
+        let claims = claims.iter().filter(|(name, _)| !ISSUANCE_CLAIMS.contains(&name.as_str()));
+        let texts = BTreeMap::from_iter(claims.map(|(name, value)| (name, value.to_string())));
+        let hash = self.hash_content(&("claim set", texts));
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
     fn hash_content(&self, content: &impl serde::Serialize) -> blake3::Hash {
         let bytes =
             postcard::to_extend(content, Vec::new()).expect("serializing to a Vec cannot fail");
@@ -118,5 +127,10 @@ impl ReceiptKey {
 impl ProvenClaims<'_> {
     pub fn contains(&self, claim: &Parameter, value: &Value) -> bool {
         self.digests.as_chunks().0.contains(&self.key.hash_claim(claim, value))
+    }
+
+    /// Whether the token had exactly `claims`, apart from those of its issuance.
+    pub fn has_claim_set(&self, claims: &JsonObject) -> bool {
+        self.digests.as_chunks().0.contains(&self.key.hash_claim_set(claims))
     }
 }

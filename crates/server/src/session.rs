@@ -41,6 +41,8 @@ pub(crate) struct Session {
     pub profile: Profile,
     pub partition_index: usize,
     pub opened_at: Instant,
+    /// By `decided_at_us`, the claims under which earlier connections pushed the writes of a receipt.
+    pub decision_claims: Mutex<std::collections::BTreeMap<i64, muster_plan::JsonObject>>,
     /// The streams as the device reported them when it connected.
     pub streams: Vec<StreamState>,
     /// The epoch of the device's last checkpoint when it connected.
@@ -99,6 +101,7 @@ impl Session {
             profile,
             partition_index,
             opened_at: Instant::now(),
+            decision_claims: Mutex::default(),
             streams,
             known_epoch: OnceLock::new(),
             is_held: false.into(),

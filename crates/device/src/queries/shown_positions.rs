@@ -1,14 +1,13 @@
 //! Finds the state of the database from which the arguments of a new mutation may come.
 
-use std::mem::discriminant;
 use std::sync::Arc;
 
 use muster_overlay::Mutation;
-use muster_plan::{Action, Value};
+use muster_plan::{Action, QueryPlan, Table, Value};
 use muster_protocol::Position;
 
 use super::Queries;
-use crate::QueryResult;
+use crate::{QueryId, QueryResult};
 
 /// An application can close a list when it opens the form for one of its rows.
 const CLOSED_RESULT_COUNT_MAX: usize = 4;
@@ -51,48 +50,60 @@ fn may_name_row(query_key: &str, value: &Value) -> bool {
     }
 }
 
+/// Whether the first `column_count` fields of `plan` may have a column of `table` without its row's key.
+fn may_omit_key(plan: &QueryPlan, column_count: usize, table: &Table) -> bool {
+    let original = plan.restore_hashed_tables();
+    let sources = &original.as_ref().unwrap_or(plan).sources;
+    let has_root_key = plan.key_fields.iter().all(|&index| index < column_count);
+    plan.parent.is_some()
+        || sources.iter().skip(has_root_key.into()).any(|own| own.table.name == table.name)
+}
+
 impl Queries {
-    /// Whether `mutation` may have taken a version from `row` of `result`. It must be a target's row.
-    fn may_show_version(
-        &self,
-        mutation: &Mutation,
-        (query_key, result): (&str, &QueryResult),
-        row: &[Value],
-    ) -> bool {
-        let statements = mutation.plan.statements.iter().filter(|own| own.action != Action::Insert);
-        let statements = Vec::from_iter(statements);
-        statements.is_empty()
-            || statements.into_iter().any(|statement| {
-                let Some((table, key)) =
-                    statement.get_table().zip(statement.evaluate_key(&mutation.parameters))
-                else {
-                    return true;
-                };
-                // A guard can read another row's version, and a result can omit the key.
-                let has_other_rows =
-                    statement.create_outline(&mutation.plan.parameters).relations.len() > 1;
-                let omits_key = |value| {
-                    row.iter().all(|own| discriminant(own) != discriminant(value))
-                        && result.columns.iter().any(|own| is_version_name(&own.0))
-                };
-                let is_claim = |value| {
-                    (mutation.plan.parameters.iter().zip(&mutation.parameters))
-                        .any(|(parameter, own)| parameter.is_claim && own == value)
-                };
-                has_other_rows
-                    || key.iter().any(|own| {
-                        row.contains(own)
-                            || may_name_row(query_key, own)
-                            || omits_key(own)
-                            || is_claim(own)
-                    }) && !self.overlay.is_inserted_after(result.watermark, table, &key)
-            })
+    /// `None` for a composed query.
+    fn get_shown_plan(&self, id: QueryId) -> Option<&Arc<QueryPlan>> {
+        let version = self.get_shown_version(&self.by_id[&id]);
+        Some(&version.get_shown_binding().filter(|_| version.get_shown_composed().is_none())?.plan)
     }
 
-    pub(super) fn record_closed_result(&mut self, key: String, result: Arc<QueryResult>) {
-        self.closed_results.retain(|(own, _)| *own != key);
+    /// The key values of the targets whose rows in `result` may have given `mutation` a version.
+    /// `None` if any row may have.
+    fn list_version_keys(
+        &self,
+        mutation: &Mutation,
+        (query_key, result, plan): (&str, &QueryResult, Option<&Arc<QueryPlan>>),
+    ) -> Option<Vec<Value>> {
+        let statements = mutation.plan.statements.iter().filter(|own| own.action != Action::Insert);
+        statements.clone().next()?;
+        let is_claim = |value: &Value| {
+            (mutation.plan.parameters.iter().zip(&mutation.parameters))
+                .any(|(parameter, own)| parameter.is_claim && own == value)
+        };
+        let mut values = Vec::new();
+        for statement in statements {
+            let (table, key) =
+                statement.get_table().zip(statement.evaluate_key(&mutation.parameters))?;
+            // A guard can read another row's version, and a result can omit the key.
+            if statement.create_outline(&mutation.plan.parameters).relations.len() > 1 {
+                return None;
+            } else if self.overlay.is_inserted_after(result.watermark, table, &key) {
+                continue;
+            }
+            let omits_key = result.columns.iter().any(|own| is_version_name(&own.0))
+                && plan.is_none_or(|own| may_omit_key(own, result.columns.len(), table));
+            if omits_key || key.iter().any(|own| may_name_row(query_key, own) || is_claim(own)) {
+                return None;
+            }
+            values.extend(key);
+        }
+        Some(values)
+    }
+
+    pub(super) fn record_closed_result(&mut self, id: QueryId, result: Arc<QueryResult>) {
+        let (key, plan) = (self.by_id[&id].key.clone(), self.get_shown_plan(id).cloned());
+        self.closed_results.retain(|(own, ..)| *own != key);
         self.closed_results.truncate(CLOSED_RESULT_COUNT_MAX - 1);
-        self.closed_results.insert(0, (key, result));
+        self.closed_results.insert(0, (key, result, plan));
     }
 
     /// The newest position, unless an open or lately closed result of another epoch has an argument.
@@ -105,21 +116,27 @@ impl Queries {
                     && is_version_name(&parameter.name) == is_version
             })
         };
-        let open =
-            self.by_id.values().filter_map(|query| Some((&query.key, query.shown.as_ref()?)));
-        let closed = self.closed_results.iter().filter(|(key, _)| {
+        let open = self.by_id.iter().filter_map(|(&id, query)| {
+            Some((&query.key, query.shown.as_ref()?, self.get_shown_plan(id)))
+        });
+        let closed = self.closed_results.iter().filter(|(key, ..)| {
             self.ids_by_key.get(key).is_none_or(|id| self.by_id[id].shown.is_none())
         });
-        let older =
-            open.chain(closed.map(|(key, result)| (key, result))).filter_map(|(key, result)| {
+        let older = open
+            .chain(closed.map(|(key, result, plan)| (key, result, plan.as_ref())))
+            .filter_map(|(key, result, plan)| {
                 let position =
                     result.position.filter(|own| Some(own.epoch) != newest.map(|own| own.epoch))?;
+                let version_keys = self.list_version_keys(mutation, (key, result, plan));
                 let has_argument = |row: &[Value]| {
                     let has_match = |is_version| {
                         row.iter().any(|own| has_scalar(own, &|own| is_argument(own, is_version)))
                     };
                     has_match(false)
-                        || has_match(true) && self.may_show_version(mutation, (key, result), row)
+                        || version_keys
+                            .as_ref()
+                            .is_none_or(|keys| keys.iter().any(|own| row.contains(own)))
+                            && has_match(true)
                 };
                 // The application may have read the pages of a large set that `rows` omits.
                 (result.large_set.is_some() && result.row_count > result.rows.len() as u64

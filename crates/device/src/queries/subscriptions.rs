@@ -116,8 +116,7 @@ impl Queries {
         let query = self.get_query(id);
         query.subscriber_count -= 1;
         if let Some(result) = query.shown.take_if(|_| query.subscriber_count == 0) {
-            let key = query.key.clone();
-            self.record_closed_result(key, result);
+            self.record_closed_result(id, result);
         }
         self.remove_query_if_unused(id);
         Ok(())

@@ -176,7 +176,8 @@ BEGIN
     END LOOP;
     IF is_alone THEN
         -- A mutation that shares its transaction reads no claims but those of its parameters.
-        PERFORM set_config('search_path', state ->> 'search_path', true), muster.set_claims(claims[push_indexes[1]], false);
+        PERFORM set_config('search_path', state ->> 'search_path', true),
+                muster.set_claims(coalesce(checks[1]::jsonb ->> 'first_claims', claims[push_indexes[1]]), false);
         statuses := statuses || CASE WHEN leading_ids = '{}' THEN 'exclusive' ELSE 'leading' END;
     -- Most databases have none, and starting the aggregation costs more than the scan.
     ELSIF EXISTS (SELECT FROM pg_constraint WHERE condeferrable) THEN

@@ -3,6 +3,7 @@
 --   recorded_arguments  the arguments with the claims that the device recorded, which the token lacks
 --   recorded_claims     null, or the text of `request.jwt.claims` that goes with those
 --   latest_us           it is a replay, first decided at some time from earliest_us to this one
+--   first_claims        the text of `request.jwt.claims` for that replay, if it is not the token's
 --   cursor              its effect is recorded under this subject, stream_id and sequence
 --   device_id           the device of that cursor, for a mutation that has trials
 --   effect              it is a replay that must have this effect, or null if none was recorded

@@ -104,6 +104,11 @@ BEGIN
         SELECT inserted_id, name, replay.device_id, false, replay.decided_at_us FROM jsonb_object_keys(hashes) AS name
         ON CONFLICT (row_id, column_name, device_id, is_increment) DO UPDATE
         SET decided_at_us = greatest(old.decided_at_us, excluded.decided_at_us);
+    ELSIF replay.id IS NOT NULL THEN
+        -- Nobody has written the row since that replay, so a column that is new and not renamed has its default.
+        UPDATE muster.replayed_rows SET value_hashes = hashes || value_hashes
+        WHERE row_id = inserted_id AND hashes || value_hashes <> value_hashes AND value_hashes <> '{}'
+          AND hashes ?& ARRAY(SELECT jsonb_object_keys(value_hashes));
     END IF;
 END $$;
 
@@ -143,7 +148,10 @@ RETURNS TABLE (name text, is_increment boolean) LANGUAGE sql STABLE AS $$
     SELECT attname::text, NOT is_replaced AND coalesce(is_incremented, increments ? attname, false)
     FROM pg_attribute, LATERAL (
         SELECT old_row IS NULL OR new_row IS NULL OR bool_or(statement ->> 'action' = 'Delete') IS TRUE,
-               bool_and(statement -> 'incremented' ? attname) FILTER (WHERE statement -> 'updated' ? attname)
+               -- A removal from an array does not commute with an append.
+               bool_and(statement -> 'incremented' ? attname AND NOT (
+                   jsonb_typeof(new_row -> attname) IN ('array', 'null') AND statement ->> 'sql' ~* '\marray_remove\M'))
+               FILTER (WHERE statement -> 'updated' ? attname)
         FROM jsonb_array_elements(own_statements) AS statement) AS own (is_replaced, is_incremented)
     WHERE attrelid = table_id AND coalesce(old_row, new_row) ? attname AND CASE
         WHEN is_replaced OR is_incremented IS NOT NULL THEN true
@@ -200,13 +208,13 @@ BEGIN
                   'a later write to column % of %', superseded_column, target.table_name
             USING ERRCODE = 'MU003';
         END IF;
-        -- A value that another writer has changed stays unknown.
+        -- A value that another writer has changed stays unknown, and has the hash null.
         INSERT INTO muster.replayed_rows
-        SELECT target.row_id, coalesce(jsonb_object_agg(name, hash), '{}'),
+        SELECT target.row_id,
+               coalesce(jsonb_object_agg(name, CASE WHEN target.old IS NULL OR known.value_hashes -> name = target.old -> name THEN hash END), '{}'),
                CASE WHEN target.old IS NULL THEN 0 ELSE coalesce(known.written_by_us, 0) END,
                coalesce(known.recorded_at_us, muster.get_microseconds(clock_timestamp()))
         FROM jsonb_each(target.new) AS n (name, hash)
-        WHERE target.old IS NULL OR known.value_hashes -> name = target.old -> name
         ON CONFLICT (row_id) DO UPDATE
         SET value_hashes = excluded.value_hashes, written_by_us = excluded.written_by_us,
             recorded_at_us = excluded.recorded_at_us;

@@ -17,6 +17,8 @@ pub struct Conditions {
     pub recorded_parameters: Option<Vec<Value>>,
     /// What `request.jwt.claims` is for `recorded_parameters`, if it is not the token's payload.
     pub recorded_claims: Option<String>,
+    /// What `request.jwt.claims` is for a replay whose receipt proves other claims than the token's.
+    pub first_claims: Option<String>,
     /// The mutation is replayed, and must not overwrite a write that is later than this.
     pub first_decision: Option<DecisionTime>,
     /// Present if the arguments do not determine the rows that the mutation changes.
@@ -83,6 +85,9 @@ impl Conditions {
             });
             checks["recorded_arguments"] = texts.collect();
             checks["recorded_claims"] = self.recorded_claims.clone().into();
+        }
+        if let Some(claims) = &self.first_claims {
+            checks["first_claims"] = claims.as_str().into();
         }
         if let Some(DecisionTime { earliest_us, latest_us }) = self.first_decision {
             (checks["earliest_us"], checks["latest_us"]) = (earliest_us.into(), latest_us.into());
