@@ -7,7 +7,7 @@ Found by a review of [the fix for pushes](version-just-before-a-backup-was-in-do
 **Cause.** Plain SQL writes no mark, so its row is later than everything that dates the backup.
 
 **Fix.** With commit timestamps, a commit within a second of the last mark counts as the backup's, if it precedes the
-server's start and the next epoch. The promise check now runs with that setting, because it allows no such rejection.
+server's start and the next epoch.
 
 **Tried.** The checkpoint after the recovery has the backup's next xid, but a second recovery replaces it without a trace.
 Trusting it would turn this reported rejection into a silent overwrite. The WAL since the mark would show that recovery,
@@ -22,6 +22,7 @@ but only a superuser can read it, and a base backup ends with a switch, after wh
 The edit must be applied in the first and rejected in the second. The marks, the control file, the nodes and the push are
 equal. Only the row's content differs from what the device saw, and a push does not carry that.
 
-**Cost.** None.
+**Cost.** The promise check can meet the open case by chance. It counts such a rejection as `known_false_rejections`, and not as a
+violation, if the dispatcher changed that row between the backup's last push and the backup.
 
 **Tests.** `commit_timestamp_admits_version_before_backup.py`. `other_program_before_backup_rejects_edit.py` is expected to fail.

@@ -31,8 +31,6 @@ pub fn record_run(arguments: &Arguments) -> Result<Vec<String>> {
     let data_directory = temporary.get_path();
     let mut options = ClusterOptions::default();
     options.settings.push(("wal_keep_size".into(), "2GB".into()));
-    // Without it, the dispatcher's last edits before the backup are in doubt (`docs/restores.md`).
-    options.settings.push(("track_commit_timestamp".into(), "on".into()));
     if !arguments.quick {
         (options.standby_count, options.failover) = (2, Failover::Automatic);
     }

@@ -57,6 +57,10 @@ pub fn check_conflicts(
         };
         report.add_count("rejections_checked", usize::from(has_conflict.is_some()));
         if has_conflict == Some(false) {
+            if write.is_superseded && is_changed_after_last_push(write.get_key(), database) {
+                report.add_count("known_false_rejections", 1);
+                continue;
+            }
             let text = format!("write {}, {}, had no conflict", write.id, write.mutation);
             report.add_violation(Promise::Rejection, write.sent_index, text);
         }
@@ -72,6 +76,20 @@ fn is_revision_reissued(write: &Write, changes: &[&Change], database: &DatabaseR
             && database.restore.is_some_and(|restore| change.commit_index > restore.commit_index)
             && (change.new.as_ref().and_then(|row| row.get("revision")?.as_u64()))
                 .is_some_and(|revision| Some(revision) <= expected_revision)
+    })
+}
+
+/// Whether the backup has a change of row `key` whose xid follows those of all its pushes. That is the
+/// known issue of `other_program_before_backup_rejects_edit.py`.
+pub fn is_changed_after_last_push(key: &str, database: &DatabaseRecord) -> bool {
+    let restore_index = database.restore.map_or(0, |restore| restore.commit_index);
+    let mut changes =
+        database.changes.iter().filter(|own| !own.is_lost && own.commit_index < restore_index);
+    let push_xid =
+        changes.clone().filter(|own| !own.is_dispatcher).map(|own| own.transaction.xid).max();
+    changes.any(|own| {
+        Some(own.transaction.xid) > push_xid
+            && own.new.as_ref().is_some_and(|row| get_text(row, "id") == key)
     })
 }
 
