@@ -93,6 +93,13 @@ Each of these sweeps ran on a later build than the one above it.
 | 85,000,000 | 650,000 | 3 | 30,000 | 1 |
 | 86,000,000 | 150,000 | 1 | | |
 
+Two more causes are fixed, each with a script that failed before.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 85513515 | Each later rejection counted the update of a row whose insert had been rejected as recomputed | A row that an earlier rejection has taken away is skipped |
+| 86059851 | The log had a written witness under the link of its image, so the retention of its newer root did not find it | The written witnesses of the former entry are candidates too |
+
 **Open.** These seeds still fail. Simulation seed 84026084 passes on later builds, and was not traced.
 
 | Seeds | Finding |
@@ -101,7 +108,7 @@ Each of these sweeps ran on a later build than the one above it.
 | 48142582, simulation 83026890 | By reading, the conflict of a changed link. The judges find no twin |
 | 51100283 | By reading, the conflict of an outdated set. Its twin also differs in a column that no query selects |
 | 31590471, 44142119 | Several memberships together imply that the row matches. That is no conflict, but deducing it would need the judge's solver |
-| 85513515 | A written row that another writer has closed leaves at an unrelated rejection. No fix was tried |
-| 84074315, 86059851, simulation 85005689 | A row leaves early. Not traced |
+| Simulation 85005689 | By its trace, the conflict of a changed link. Another writer moves an edited task to another job. A list that is behind lacks the task from its verdict until the large set of tasks advances |
+| 84074315 | A row leaves early. Not traced |
 
 The scripts at the end of `crates/overlay/tests/display/scripts.rs` are expected to fail.

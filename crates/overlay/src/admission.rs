@@ -33,7 +33,7 @@ impl LoggedMutation {
             .all(|column| others.iter().any(|other| iter_columns(other).any(|own| own == column)))
     }
 
-    fn iter_assigned_columns(&self, row: &RowId) -> impl Iterator<Item = usize> {
+    pub fn iter_assigned_columns(&self, row: &RowId) -> impl Iterator<Item = usize> {
         self.writes.iter_row(row).flat_map(|write| &write.assignments).map(|own| own.0)
     }
 

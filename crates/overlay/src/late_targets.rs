@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use muster_plan::Action;
 
 use crate::compiled::CompiledQuery;
 use crate::entry::EntryPath;
@@ -36,6 +37,19 @@ pub(crate) fn list_arriving_rows(
 }
 
 impl Overlay {
+    /// The rows that decided mutations after `watermark` write, and that a later statement may target.
+    /// While no open query was behind those mutations, that statement could not find their rows.
+    pub(crate) fn list_decided_rows(&self, watermark: MutationId) -> Vec<RowId> {
+        let decided_id = self.get_decided_id();
+        let mutations = self.log.iter_after(watermark).take_while(|own| own.id <= decided_id);
+        let rows = mutations.flat_map(|mutation| {
+            mutation
+                .iter_written_rows()
+                .filter(|row| self.log.has_unpredicted_write(row.table, mutation.id))
+        });
+        rows.cloned().collect()
+    }
+
     /// Adds an image of each of `rows` to the mutations whose conditions it passes.
     pub(crate) fn add_late_targets(&mut self, mut rows: Vec<RowId>) {
         let memberships = self.list_memberships();
@@ -104,15 +118,31 @@ impl Overlay {
         let decided_id = self.get_decided_id();
         rows.sort_unstable();
         rows.dedup();
+        let rebase = self.log.get_range(0).rebase;
+        let oldest_watermark =
+            memberships.iter().map(|own| own.progress.watermark).fold(decided_id, MutationId::min);
         let create_target = |row: &RowId| {
-            find_newest_copy(&memberships, row.clone())
-                .unwrap_or_else(|| (row.clone(), Image::default(), decided_id))
+            find_newest_copy(&memberships, row.clone()).unwrap_or_else(|| {
+                // A membership that is behind an accepted insert has the row only from the log.
+                let is_accepted_insert = |id: &&MutationId| {
+                    let mut writes = self
+                        .log
+                        .get_mutation(**id)
+                        .into_iter()
+                        .flat_map(|own| own.writes.iter_row(row));
+                    **id <= decided_id
+                        && !rebase.rolled_back_ids.contains(id)
+                        && writes.any(|own| own.action == Action::Insert)
+                };
+                let insert_id =
+                    self.log.get_write_ids(row, oldest_watermark).iter().find(is_accepted_insert);
+                (row.clone(), Image::default(), insert_id.map_or(decided_id, |id| id - 1))
+            })
         };
         let mut targets = Vec::from_iter(rows.iter().map(create_target));
         let Some(first_id) = targets.iter().map(|(_, _, watermark)| *watermark).min() else {
             return revised;
         };
-        let rebase = self.log.get_range(0).rebase;
         for stored in
             self.log.iter_after(first_id).filter(|own| !rebase.rolled_back_ids.contains(&own.id))
         {

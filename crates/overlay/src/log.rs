@@ -20,6 +20,8 @@ use crate::tables::{Image, Key, Presence, RowId, TableId, encode_key, is_unknown
 const CACHED_HISTORY_LENGTH_MIN: usize = 6;
 /// Each query, and each group of queries at one position, replays a row on its own copy.
 const CACHED_REPLAY_COUNT_MAX: usize = 256;
+/// The search for a default follows this many assignments, so that a long backlog stays linear.
+const DEFAULT_SEARCH_LENGTH_MAX: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Log {
@@ -321,6 +323,28 @@ impl Log {
                 let writes = mutation.writes.iter_row(row);
                 writes.flat_map(|write| &write.assignments).any(|own| own.0 == column)
             })
+    }
+
+    /// Whether the mutations of `range` compute `column` of `row` from a default, through any rows.
+    pub fn has_copied_default(&self, row: &RowId, column: usize, range: &LogRange) -> bool {
+        let mut inputs = vec![(row.clone(), column, MutationId::MAX)];
+        for _ in 0..DEFAULT_SEARCH_LENGTH_MAX {
+            let Some((row, column, last_id)) = inputs.pop() else { break };
+            let Some(mutation) = self.find_last_assignment(&row, column, range, last_id) else {
+                continue;
+            };
+            for write in mutation.writes.iter_row(&row) {
+                if write.assigns_default(column) {
+                    return true;
+                }
+                // An earlier statement of the mutation may have written another row.
+                inputs.extend(write.list_inputs(column).into_iter().map(|(input, column)| {
+                    let last_id = mutation.id - u64::from(input == row);
+                    (input, column, last_id)
+                }));
+            }
+        }
+        false
     }
 
     /// The writes of the mutations after `watermark` that store an image of `row`, or write it.

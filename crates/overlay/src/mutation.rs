@@ -187,6 +187,18 @@ impl Write {
 matches!(own, Expr::Column(ColumnRef { source: 0, column }) if has_default(tables[0].columns[*column])) })
     }
 
+    pub fn assigns_default(&self, column: usize) -> bool {
+        let index = self.assignments.iter().position(|own| own.0 == column);
+        index.is_some_and(|index| self.rests_on_default(index, |_| false))
+    }
+
+    /// The rows and column numbers from which the write computes `column`, its target included.
+    pub fn list_inputs(&self, column: usize) -> Vec<(RowId, usize)> {
+        let Some(index) = self.find_certain_assignment(column) else { return Vec::new() };
+        let inputs = Reads::new([&self.statement.plan.assignments[index].1]).columns.into_iter();
+        inputs.filter_map(|own| self.find_input(own)).collect()
+    }
+
     /// Evaluates the assignment to `column` on the values that `get_datum` returns for a row and a
     /// column number.
     pub fn evaluate_from_rows(

@@ -96,8 +96,10 @@ impl Overlay {
             Some(members) => diff_entries(&registered.query, members, entries)?,
             None => decode_puts(&registered.query, &entries)?,
         };
-        let rows = list_arriving_rows(&registered.query, &self.log, &changes, progress.watermark);
+        let mut rows =
+            list_arriving_rows(&registered.query, &self.log, &changes, progress.watermark);
         registered.advance(&self.log, changes, is_exhaustive, progress);
+        rows.extend(self.list_decided_rows(progress.watermark));
         self.add_late_targets(rows);
         self.watermark = self.watermark.max(progress.watermark);
         self.evidence_version += 1;

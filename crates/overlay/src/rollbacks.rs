@@ -162,6 +162,10 @@ impl Rollbacks {
                     write.apply_to_image(&mut image);
                     image
                 });
+                // An earlier rejection has taken the row away.
+                if new.presence == Presence::Absent && !self.has_replacement(&write.row) {
+                    continue;
+                }
                 for &(column, _) in &write.assignments {
                     if new.get_value(column) != old.get_value(column) {
                         self.add_column(&write.row, column);

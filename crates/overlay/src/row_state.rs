@@ -22,6 +22,8 @@ struct Cell {
     /// `before` comes from a mutation's image and not from the confirmed copy.
     is_borrowed: bool,
     is_restored: bool,
+    /// The ordinal of the image for which a restored `before` was forgotten, or 0.
+    forgotten_ordinal: u64,
     written: Option<Datum>,
     /// `written` rests on the default that a column had at the deployment.
     has_default: bool,
@@ -37,6 +39,7 @@ impl Cell {
             before,
             is_borrowed: false,
             is_restored: false,
+            forgotten_ordinal: 0,
             written: None,
             has_default: false,
             write_id: 0,
@@ -131,8 +134,8 @@ impl RowState {
             .filter(|own| !image.restored_columns.contains(&own.0) && is_replaced(*own));
         let ordinal = data.map(|(_, datum)| datum.ordinal).filter(|&own| own != ANY_ORDINAL).max();
         for cell in self.cells.iter_mut().filter(|own| own.is_restored && own.written.is_some()) {
-            if Some(cell.before.ordinal) < ordinal {
-                cell.before = UNKNOWN_DATUM.clone();
+            if let Some(ordinal) = ordinal.filter(|&own| cell.before.ordinal < own) {
+                (cell.before, cell.forgotten_ordinal) = (UNKNOWN_DATUM.clone(), ordinal);
             }
         }
     }
@@ -251,6 +254,11 @@ impl RowState {
     /// Returns the last mutation that assigned `column`, or 0.
     pub fn get_write_id(&self, column: usize) -> MutationId {
         self.cells.get(column).map_or(0, |cell| cell.write_id)
+    }
+
+    /// The ordinal of the value that `column` had before the writes, also if that value is forgotten.
+    pub fn get_base_ordinal(&self, column: usize) -> u64 {
+        self.cells.get(column).map_or(0, |cell| cell.before.ordinal.max(cell.forgotten_ordinal))
     }
 
     pub fn has_default(&self, column: usize) -> bool {

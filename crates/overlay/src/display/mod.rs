@@ -326,11 +326,14 @@ impl Display {
                 .for_each(|key| self.update_root(&decider, key, members.get_row(key), &rollbacks));
         }
 
-        let mut result = self.compute_rows(
-            &rows,
-            &identities,
-            self.evidence_version.get() != environment.evidence_version,
-        );
+        // A write can load closed queries as evidence, but only the write has then moved a row.
+        let is_write_step = self.result.is_some()
+            && rows.log.get_last_id() > self.shown_id
+            && members.progress.ordinal == self.shown_ordinal
+            && rollbacks.mutations.is_empty();
+        let has_advanced =
+            self.evidence_version.get() != environment.evidence_version && !is_write_step;
+        let mut result = self.compute_rows(&rows, &identities, has_advanced);
         // A retained row that the LIMIT has cut must not return when there is room again.
         let removal_count = self.unplaced_writes.get_removal_count_max();
         let is_filled =

@@ -21,7 +21,7 @@ use crate::proof::{
 use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
 use crate::row_state::Phase;
-use crate::tables::{Key, Presence, RowId, is_unknown};
+use crate::tables::{Key, Presence, RowId, UNKNOWN_DATUM, is_unknown};
 use crate::target_search::identify_unstored_search;
 
 /// Why a shown row stays.
@@ -381,11 +381,35 @@ has_every_root && list.get_row(key).is_some() && candidates.all(is_implied_by)
                     mutation.test_admission(query, |row| rows.contains(row) && is_relevant(row));
                 truth == Truth::True || truth == Truth::Unknown && !retention.was_member
             };
-        mutations.iter().any(|mutation| may_have_admitted(mutation, &|_| true))
+        let is_cause = |mutation: &Arc<LoggedMutation>| {
+            may_have_admitted(mutation, &|row| {
+                !(has_other_cause && self.was_failing_partner(mutation, row))
+            })
+        };
+        mutations.iter().any(is_cause)
             || !has_other_cause
                 && earlier_mutations.iter().any(|earlier| {
                     may_have_admitted(earlier, &|row| earlier.is_repeated_by(mutations, query, row))
                 })
+    }
+
+    /// Whether the image that `mutation` has of the partner or witness `row` fails its filter in a column
+    /// that no write assigns. Such a row has brought no root in.
+    fn was_failing_partner(&self, mutation: &LoggedMutation, row: &RowId) -> bool {
+        let QueryRows { query, log, .. } = self.rows;
+        let query = query.unhashed.as_deref().unwrap_or(query);
+        let Some(mut image) = mutation.images.get(row).cloned() else { return false };
+        let writers =
+            log.get_stored_write_ids(row, 0).iter().filter_map(|&id| log.get_mutation(id));
+        for column in writers.flat_map(|own| own.iter_assigned_columns(row)) {
+            image.set_datum(column, UNKNOWN_DATUM.clone());
+        }
+        query.iter_sources(row.table).all(|source| {
+            let get_value = |column| image.get_datum(column).get_certain_value();
+            source > 0
+                && query.sources[source].is_monotone
+                && query.test_filter(source, get_value) == Truth::NotTrue
+        })
     }
 
     /// Whether a write to one of `rows` that is still applied may have brought a root in.

@@ -203,9 +203,9 @@ impl Decider<'_> {
             };
             let table = query.sources[column.source].table.id;
             key.is_some_and(|key| {
-                self.rows
-                    .get_state(&RowId { table, key })
-                    .has_default(query.get_column_number(column))
+                let (row, column) = (RowId { table, key }, query.get_column_number(column));
+                self.rows.get_state(&row).has_default(column)
+                    || self.rows.log.has_copied_default(&row, column, &self.rows.range)
             })
         };
         let fields = Vec::from_iter((0..query.field_reads.len()).filter(|&field| {

@@ -90,7 +90,7 @@ fn find_mixed_ordinal(query: &CompiledQuery, source: usize, state: &RowState) ->
     let iter_ordinals = |is_written: bool| {
         (query.iter_filter_columns(source).filter(|&column| state.is_borrowed(column)))
             .filter(move |&column| (state.get_write_id(column) > 0) == is_written)
-            .map(|column| state.get_datum(column, Phase::Before).ordinal)
+            .map(|column| state.get_base_ordinal(column))
     };
     let (replaced_ordinal, ordinal) = (iter_ordinals(true).max()?, iter_ordinals(false).min()?);
     let get_value = |column| state.get_value(column, Phase::After);

@@ -250,6 +250,13 @@ impl<'a> Prover<'a> {
             let mut keys =
                 Vec::from_iter(self.iter_rolled_back_rows(source).map(|own| own.key.clone()));
             rollback = self.find_parents_of_rollbacks(source, &mut keys);
+            // The log has a written witness under the link of its image, which can be the older one.
+            let former_rows = self.former_rows.iter().filter(|(row, (_, sources))| {
+                self.standard == Standard::Retention
+                    && sources.contains(&source)
+                    && log.is_written(row, &snapshot.range)
+            });
+            keys.extend(former_rows.map(|(row, _)| row.key.clone()));
             if !self.is_parent_new(source) {
                 log.find_unlinked_keys(table, lookup.0, &snapshot.range, &mut keys);
             }

@@ -173,3 +173,59 @@ fn claim_leaves_the_task_list_awaiting_confirmation_and_a_start_does_not() {
         assert!(!wicklow.get_result("my_open_jobs_by_priority").is_awaiting_confirmation);
     }
 }
+
+/// Task 1 is pending, with the default of `is_required`.
+fn create_task_with_default() -> Wicklow {
+    let insert = "INSERT INTO job_tasks (id, job_id, step_number, label";
+    let mut wicklow = Wicklow::with_definitions(
+        &[("tasks", "SELECT id, step_number, is_required FROM job_tasks ORDER BY id")],
+        &[
+            ("add_task", &format!("{insert}) VALUES (:id, :job_id, 1, '')")),
+            (
+                "copy_task",
+                &format!(
+                    "{insert}, is_required) SELECT :id, job_id, step_number, '', is_required FROM job_tasks WHERE id = :origin_id"
+                ),
+            ),
+            ("toggle_task", "UPDATE job_tasks SET is_required = NOT is_required WHERE id = :id"),
+            ("require_task", "UPDATE job_tasks SET is_required = true WHERE id = :id"),
+        ],
+    );
+    wicklow.synchronize();
+    wicklow.mutate("add_task", json!({"id": format_uuid(1), "job_id": format_uuid(9)}));
+    wicklow
+}
+
+fn copy_task(wicklow: &mut Wicklow, id: u32, origin_id: u32) {
+    wicklow
+        .mutate("copy_task", json!({"id": format_uuid(id), "origin_id": format_uuid(origin_id)}));
+}
+
+#[test]
+#[should_panic(expected = "a copy is not marked")]
+fn distant_copy_of_a_default_is_marked() {
+    let mut wicklow = create_task_with_default();
+    (1..=16).for_each(|id| copy_task(&mut wicklow, id + 1, id));
+    let result = wicklow.get_result("tasks");
+    assert!(
+        result.rows.iter().all(|row| row.iter_provisional_columns().eq([2])),
+        "a copy is not marked"
+    );
+}
+
+#[test]
+fn copy_of_a_default_is_marked_until_the_default_is_confirmed() {
+    let mut wicklow = create_task_with_default();
+    copy_task(&mut wicklow, 2, 1);
+    copy_task(&mut wicklow, 3, 2);
+    wicklow.mutate("toggle_task", json!({"id": format_uuid(3)}));
+    wicklow.mutate("require_task", json!({"id": format_uuid(1)}));
+    copy_task(&mut wicklow, 4, 1);
+    for expected in [[vec![], vec![2], vec![2], vec![]], Default::default()] {
+        let result = wicklow.get_result("tasks");
+        let columns = result.rows.iter().map(|row| Vec::from_iter(row.iter_provisional_columns()));
+        assert_eq!(Vec::from_iter(columns), expected);
+        wicklow.decide_mutation(false);
+        wicklow.synchronize();
+    }
+}

@@ -372,3 +372,43 @@ fn reopened_list_keeps_an_admitted_job_that_was_started_while_it_was_closed() {
         assert_eq!(wicklow.get_ids(QUERY), json!([]));
     }
 }
+
+#[test]
+fn edited_task_stays_when_a_start_that_saw_its_job_unassigned_is_rejected() {
+    let open_jobs = "SELECT id FROM jobs WHERE technician_id = :auth_technician_id AND status IN ('assigned', 'in_progress')";
+    let tasks =
+        format!("SELECT id, job_id, completed_at FROM job_tasks WHERE job_id IN ({open_jobs})");
+    let mut wicklow = create_wicklow(&[
+        ("tasks", &tasks),
+        ("jobs", "SELECT id, technician_id, status FROM jobs"),
+    ]);
+    wicklow.put_task(11, 1);
+    wicklow.synchronize();
+    wicklow.put_job(1, json!({"technician_id": null, "status": "unassigned"}));
+    wicklow.synchronize_except(&["tasks"]);
+    wicklow.mutate("start_job", create_job_arguments(1));
+    wicklow.mutate("complete_task", json!({"task_id": format_uuid(11)}));
+    for expected in [json!([11]), json!([])] {
+        wicklow.decide_mutation(true);
+        wicklow.synchronize();
+        assert_eq!(wicklow.get_ids("tasks"), expected);
+    }
+}
+
+#[test]
+fn second_hold_brings_no_unassigned_job_into_a_list() {
+    const QUERY: &str = "my_open_jobs_by_priority";
+    let mut wicklow = Wicklow::new();
+    (1..=51).for_each(|id| wicklow.put_job(id, json!({})));
+    wicklow.synchronize();
+    wicklow.mutate("start_job", create_job_arguments(51));
+    wicklow.mutate("hold_job", create_job_arguments(51));
+    for id in [1, 51] {
+        wicklow.put_job(id, json!({"technician_id": null, "status": "unassigned"}));
+    }
+    wicklow.decide_mutation(true);
+    wicklow.synchronize();
+    // Its image comes from the list of claimable jobs, which selects no technician.
+    wicklow.mutate("hold_job", create_job_arguments(51));
+    assert_eq!(wicklow.get_ids(QUERY), Json::from_iter(2..=50));
+}

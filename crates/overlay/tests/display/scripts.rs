@@ -95,6 +95,7 @@ test_scripts! {
     row_leaves_although_an_unlinked_partner_is_deleted,
     row_leaves_although_an_unread_column_of_a_partner_is_written,
     row_leaves_when_a_move_links_it_to_a_written_row_that_fails,
+    row_stays_for_a_written_witness_that_has_moved_since_its_image,
     row_stays_if_each_row_that_can_follow_the_window_has_its_partner,
     row_stays_if_no_other_can_follow_the_window,
     row_stays_when_a_copy_is_rejected_and_a_witness_remains,
@@ -129,6 +130,7 @@ test_scripts! {
     write_to_a_hashed_table_brings_a_removed_member_back,
     written_row_behind_a_rejection_stays_when_its_evidence_is_gone,
     written_row_stays_when_its_witness_is_confirmed_elsewhere,
+    written_row_that_another_writer_closed_outlasts_an_unrelated_rejection,
     written_witness_with_an_assumed_link_hides_no_pending_one,
 }
 
@@ -146,6 +148,4 @@ test_scripts! {
     twin_can_owe_a_row_to_an_earlier_rejection,
     #[should_panic(expected = "rule: Conflict")]
     twin_of_a_lagging_list_can_differ_in_a_later_link,
-    #[should_panic(expected = "rule: VanishedWrite")]
-    written_row_that_another_writer_closed_outlasts_an_unrelated_rejection,
 }

@@ -170,6 +170,17 @@ fn restart_keeps_the_rows_of_upserts_whose_conflicts_another_writer_changed() {
 }
 
 #[test]
+#[should_panic(expected = "the upsert does not show as an insert")]
+fn upsert_inserts_its_row_when_another_writer_deletes_the_conflicting_one() {
+    let mut wicklow = create_wicklow();
+    synchronize_parts(&mut wicklow, &Parts::from([(0, (0, 0))]));
+    wicklow.mutate("upsert_by_sku", json!({"id": 1, "sku": "0", "price": 3}));
+    synchronize_parts(&mut wicklow, &Parts::new());
+    let difference = find_difference(&mut wicklow, &Parts::from([(1, (0, 3))]), true);
+    assert_eq!(difference, None, "the upsert does not show as an insert");
+}
+
+#[test]
 fn upserts_and_statements_without_a_key_equal_the_model_in_random_histories() {
     let catalog = create_wicklow().catalog;
     let count =

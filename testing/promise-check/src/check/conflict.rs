@@ -68,15 +68,20 @@ pub fn check_conflicts(
 }
 
 /// Whether the revision that `write` expects includes an edit that the dispatcher has made since the
-/// restore. `changes` has all changes of its note.
+/// restore, which has lost another edit of that note. `changes` has those that are not lost.
 fn is_revision_reissued(write: &Write, changes: &[&Change], database: &DatabaseRecord) -> bool {
     let expected_revision = write.arguments["expected_revision"].as_u64();
-    changes.iter().any(|change| {
-        change.is_dispatcher
-            && database.restore.is_some_and(|restore| change.commit_index > restore.commit_index)
-            && (change.new.as_ref().and_then(|row| row.get("revision")?.as_u64()))
-                .is_some_and(|revision| Some(revision) <= expected_revision)
-    })
+    let mut lost_rows =
+        database.changes.iter().filter(|change| change.is_lost).flat_map(|change| &change.new);
+    lost_rows.any(|row| get_text(row, "id") == write.get_key())
+        && changes.iter().any(|change| {
+            change.is_dispatcher
+                && database
+                    .restore
+                    .is_some_and(|restore| change.commit_index > restore.commit_index)
+                && (change.new.as_ref().and_then(|row| row.get("revision")?.as_u64()))
+                    .is_some_and(|revision| Some(revision) <= expected_revision)
+        })
 }
 
 /// Whether the backup has a change of row `key` whose xid follows those of all its pushes. That is the

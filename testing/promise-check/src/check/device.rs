@@ -46,7 +46,8 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
         results: HashMap::new(),
         stored_queries: HashSet::new(),
         confirmed: HashMap::new(),
-        decided_id: 0,
+        confirmed_id: 0,
+        status_watermark: 0,
         new_rejection_id: 0,
         restored_notes_index: None,
         separated_queries: HashSet::new(),
@@ -76,8 +77,10 @@ struct DeviceChecker<'a> {
     stored_queries: HashSet<&'a str>,
     /// Per query, across restarts: the lowest commit index that its last confirmed result can have.
     confirmed: HashMap<&'a str, usize>,
-    /// The highest watermark of any result or status so far.
-    decided_id: usize,
+    /// The highest watermark of any result so far.
+    confirmed_id: usize,
+    /// The highest watermark of any status so far.
+    status_watermark: usize,
     /// The last rejection that was reported since the last reply, or 0.
     new_rejection_id: usize,
     /// The log index of the first result of `RECENT_NOTES` that only the restored database explains.
@@ -167,7 +170,7 @@ impl<'a> DeviceChecker<'a> {
     /// The workload acknowledges no rejection, so the device must keep every report.
     fn check_status(&mut self, status: &Value, index: usize) {
         // A kill can follow the commit of verdicts, and precede that of the results.
-        self.decided_id = self.decided_id.max(get_number(&status["watermark"]));
+        self.status_watermark = self.status_watermark.max(get_number(&status["watermark"]));
         let error = status["last_error"].as_str().unwrap_or_default();
         let is_throttled = error.ends_with("mutations per second");
         self.report.add_count("statuses_throttled", usize::from(is_throttled));
@@ -197,8 +200,10 @@ impl<'a> DeviceChecker<'a> {
         let end_index = index.max(shown.end_index);
         let rejected =
             sent.iter().rfind(|write| write.rejection_index.is_some_and(|own| own < end_index));
-        let decided_id = self.decided_id.max(rejected.map_or(0, |write| write.id));
-        Unreflected { writes, reflected, decided_id, end_index: index }
+        let confirmed_id = self.confirmed_id;
+        let decided_id =
+            confirmed_id.max(self.status_watermark).max(rejected.map_or(0, |write| write.id));
+        Unreflected { writes, reflected, decided_id, confirmed_id, end_index: index }
     }
 
     /// Checks the state at a reply, which no group of result lines straddles.
@@ -261,7 +266,7 @@ impl<'a> DeviceChecker<'a> {
         let mut is_in_group = true;
         let lines = self.entries[index..].iter().take_while(|entry| match entry {
             Entry::Received { line, .. } if line["event"] == "result" && is_in_group => {
-                self.decided_id = self.decided_id.max(get_number(&line["watermark"]));
+                self.confirmed_id = self.confirmed_id.max(get_number(&line["watermark"]));
                 is_in_group = line["is_last"] != true;
                 true
             }
@@ -309,14 +314,19 @@ impl<'a> DeviceChecker<'a> {
                     shown.former_spare_keys =
                         keys.filter(|key| shown.new_keys.contains(key)).collect();
                 }
-                let may_have_left =
-                    &|key: &str, write: &Write| self.may_have_left(query, &previous, key, write);
+                let may_have_left = &|key: &str, write: &Write| {
+                    self.lacks_row(query, key, previous.first_index, write.saved_index)
+                };
                 let step = visibility::Step {
                     query,
                     limit,
                     previous: &previous,
                     shown: &shown,
                     may_have_left,
+                    has_left_since: &|key, write| {
+                        let commit_index = write.original_commit_index.or(write.commit_index);
+                        commit_index.is_some_and(|start| self.lacks_row(query, key, start, index))
+                    },
                 };
                 let text =
                     step.find_vanished_row(&removed_rows, self.explainer.writes, unreflected);
@@ -346,14 +356,14 @@ impl<'a> DeviceChecker<'a> {
         }
     }
 
-    /// Whether `query` lacks the row `key` at a commit from that of `previous` until `write` was saved.
-    fn may_have_left(&self, query: &str, previous: &Shown, key: &str, write: &Write) -> bool {
-        let saved_time_ms = match self.entries.get(write.saved_index) {
+    /// Whether `query` lacks the row `key` at a commit from `start` until the entry at `log_index` was received.
+    fn lacks_row(&self, query: &str, key: &str, start: usize, log_index: usize) -> bool {
+        let end_time_ms = match self.entries.get(log_index) {
             Some(Entry::Received { time_ms, .. }) => Some(*time_ms),
             _ => None,
         };
-        let end = saved_time_ms.and_then(|own| find_later_commit(self.explainer.oracle, own));
-        let indexes = previous.first_index..end.unwrap_or(usize::MAX).max(previous.first_index + 1);
+        let end = end_time_ms.and_then(|own| find_later_commit(self.explainer.oracle, own));
+        let indexes = start..end.unwrap_or(usize::MAX).max(start + 1);
         let timeline = self.explainer.get_timeline(query);
         // The record has a large set only as edits.
         timeline.versions.is_empty()

@@ -83,7 +83,8 @@ impl<'a> Explainer<'a> {
             return Ok(index);
         }
         let rolled_back = unreflected.writes.iter().find(|write| unreflected.is_rolled_back(write));
-        let without_rollback = Unreflected { end_index: 0, decided_id: 0, ..unreflected };
+        let without_rollback =
+            Unreflected { end_index: 0, decided_id: 0, confirmed_id: 0, ..unreflected };
         Err(if let Some(text) = invisible_write {
             (Promise::Visible, text)
         } else if find_from(unreflected, monotonic_start).is_some() {

@@ -19,6 +19,8 @@ pub struct Unreflected<'a> {
     pub reflected: &'a [Write],
     /// The last write whose verdict is stored.
     pub decided_id: usize,
+    /// The highest watermark of any result so far. It is at most `decided_id`.
+    pub confirmed_id: usize,
     /// The rejections that are reported before this log index are stored.
     pub end_index: usize,
 }

@@ -68,7 +68,7 @@ pub fn find_invisible_write(
             | ("log_part", "my_recent_part_usage")
             | ("create_follow_up_job", "my_follow_up_jobs") => count_later() <= 20,
             ("claim_job" | "create_follow_up_job", JOB_DETAILS) => {
-                write.id > unreflected.decided_id && !shown.is_awaiting_confirmation
+                write.id > unreflected.confirmed_id && !shown.is_awaiting_confirmation
             }
             _ => false,
         };
@@ -94,6 +94,8 @@ pub struct Step<'a> {
     pub shown: &'a Shown,
     /// Whether a commit that may precede the write has taken the row with this key out of the result.
     pub may_have_left: &'a dyn Fn(&str, &Write) -> bool,
+    /// The same for the commits from that of the write until the result was received.
+    pub has_left_since: &'a dyn Fn(&str, &Write) -> bool,
 }
 
 impl Step<'_> {
@@ -109,9 +111,20 @@ impl Step<'_> {
         let is_full = limit.is_some_and(|limit| shown.rows.len() >= limit);
         removed_rows.iter().find_map(|row| {
             let key = get_row_key(row);
+            let is_related =
+                |other: &Write| [key.as_str(), get_text(row, "job_id")].contains(&other.get_key());
+            // A list that is behind a rejection may omit its row, if it says so.
+            let is_omitted = shown.is_awaiting_confirmation
+                && !shown.is_complete
+                && unreflected
+                    .writes
+                    .iter()
+                    .any(|other| is_related(other) && unreflected.is_rolled_back(other));
             let write = unreflected.list_pending().find(|write| {
                 write.get_key() == key
-                    && write.id > unreflected.decided_id
+                    && write.id > unreflected.confirmed_id
+                    && !(write.id <= unreflected.decided_id
+                        && (is_omitted || (self.has_left_since)(&key, write)))
                     && !(previous.hidden_index.is_some_and(|index| index < write.sent_index)
                         && (self.may_have_left)(&key, write))
                     && match is_full {
@@ -122,8 +135,6 @@ impl Step<'_> {
                         false => write.saved_index < shown.index,
                     }
             })?;
-            let is_related =
-                |other: &Write| [key.as_str(), get_text(row, "job_id")].contains(&other.get_key());
             let is_removed = unreflected.list_pending().any(|other| {
                 (is_related(other) || other.mutation == "complete_task") && can_remove(other, query)
             });

@@ -354,14 +354,6 @@ fn current_is_at_most_five_seconds_old_and_stale_has_the_true_time() {
     }
 }
 
-#[test]
-fn written_row_may_leave_once_the_status_has_its_verdict() {
-    for (watermark, expected) in [(1, vec![]), (0, vec![Promise::Visible])] {
-        let status = create_line(json!({"id": 9, "ok": true, "status": {"watermark": watermark}}));
-        assert_eq!(start_reassigned_job(&[status, create_result("stale", 0, ONLY_B)]), expected);
-    }
-}
-
 /// The device starts and holds job a, which is a member at watermark 0 and none at watermark 1.
 #[test]
 fn start_time_is_the_confirmed_one_or_the_argument_of_a_start() {
@@ -398,10 +390,11 @@ fn start_time_is_the_confirmed_one_or_the_argument_of_a_start() {
 /// expects it follows two accepted writes.
 #[test]
 fn edit_is_superseded_only_if_it_expects_a_revision_from_before_the_restore() {
-    for (shown_body, code, expected) in [
-        ("lost", "superseded", vec![]),
-        ("lost", "no_row", vec![Promise::Rejection]),
-        ("new", "superseded", vec![Promise::Rejection]),
+    for (shown_body, code, lost_id, expected) in [
+        ("lost", "superseded", "n", vec![]),
+        ("lost", "superseded", "other", vec![Promise::Rejection]),
+        ("lost", "no_row", "n", vec![Promise::Rejection]),
+        ("new", "superseded", "n", vec![Promise::Rejection]),
     ] {
         let create_notes = |body| json!([{"id": "n", "body": body}]);
         let members = json!({"query": RECENT_NOTES, "rows": create_notes(shown_body)});
@@ -416,7 +409,10 @@ fn edit_is_superseded_only_if_it_expects_a_revision_from_before_the_restore() {
             let new = json!({"id": "n", "author_id": 1, "revision": 2}).as_object().cloned();
             let edit =
                 Change { table: "notes".into(), is_dispatcher: true, new, ..create_change(3, "n") };
-            oracle.database.changes = vec![edit, create_change(200, "a"), create_change(201, "b")];
+            let lost_edit =
+                Change { is_lost: true, is_dispatcher: true, ..create_change(1, lost_id) };
+            oracle.database.changes =
+                vec![lost_edit, edit, create_change(200, "a"), create_change(201, "b")];
             oracle.database.acknowledgements.clear();
             oracle.database.restore = Some(Restore { commit_index: 2, time_ms: 50 });
             oracle.database.final_results.push(Vec::new());
@@ -433,13 +429,33 @@ fn edit_is_superseded_only_if_it_expects_a_revision_from_before_the_restore() {
     }
 }
 
+/// The claim of job c is commit 2. No result has its watermark when the job leaves the list.
 #[test]
-fn written_row_may_leave_once_a_later_write_is_rejected() {
+fn stored_verdict_lets_a_claimed_job_leave_only_if_it_was_reassigned() {
     let arguments = json!({"note_id": "n"});
-    let [request, reply] = create_write(2, "delete_note", arguments.clone());
-    let rejection = create_rejection(2, "delete_note", arguments);
-    let mut entries = vec![request, reply, rejection, create_result("stale", 0, ONLY_B)];
-    assert_eq!(start_reassigned_job(&entries), []);
-    entries.remove(2);
-    assert_eq!(start_reassigned_job(&entries), [Promise::Visible]);
+    let create_status = |id| create_line(json!({"id": 9, "ok": true, "status": {"watermark": id}}));
+    let rejection = create_rejection(2, "delete_note", arguments.clone());
+    for (entry, has_verdict) in
+        [(create_status(0), false), (create_status(1), true), (rejection, true)]
+    {
+        for last_version in [SEEDED, REASSIGNED] {
+            let [request, reply] = create_write(1, "claim_job", json!({"job_id": "c"}));
+            let mut entries = vec![
+                create_result("stale", 0, REASSIGNED),
+                request,
+                create_awaiting_result(SEEDED, 2),
+                reply,
+            ];
+            entries.extend(create_write(2, "delete_note", arguments.clone()));
+            entries.extend([entry.clone(), create_awaiting_result(REASSIGNED, 0)]);
+            let versions = [SEEDED, REASSIGNED, SEEDED, last_version];
+            let violations = list_early_violations(&versions, entries, |oracle| {
+                let mut claim = Change { is_dispatcher: false, ..create_change(2, "c") };
+                claim.new.as_mut().unwrap()["status"] = json!("assigned");
+                oracle.database.changes.push(claim);
+            });
+            let is_correct = has_verdict && last_version == REASSIGNED;
+            assert_eq!(violations, Vec::from_iter((!is_correct).then_some(Promise::Visible)));
+        }
+    }
 }
