@@ -74,6 +74,9 @@ impl Queries {
         let mut claim_error = None;
         match self.create_binding(&query) {
             Err(error) if self.has_hidden_rows(&query) => claim_error = Some(error.to_string()),
+            Err(error) if self.keeps_stored_rows(&query, &error) => {
+                query.error = Some(error.to_string())
+            }
             target => query.target = target?,
         }
         let id = match known_id {
@@ -81,6 +84,9 @@ impl Queries {
             // An earlier version reads it, and has not loaded its working pages.
             Some(id) => {
                 self.get_query(id).target = query.target;
+                if query.error.is_some() {
+                    self.get_query(id).error = query.error;
+                }
                 if self.store.load_set(&query.key).is_ok_and(|set| set.is_some()) {
                     self.reload_membership(log, id);
                 }
@@ -92,11 +98,29 @@ impl Queries {
             (query.is_hidden, query.error) = (true, claim_error);
         }
         self.keep_shown_version(id);
-        (self.attach_parent(log, id))
-            .and_then(|()| self.attach_parts(log, id))
-            .inspect_err(|_| self.remove_query_if_unused(id))?;
+        match self.attach_parent(log, id).and_then(|()| self.attach_parts(log, id)) {
+            Err(error) if self.keeps_stored_rows(&self.by_id[&id], &error) => {
+                let query = self.get_query(id);
+                (query.target, query.error) = (None, Some(error.to_string()));
+            }
+            result => result.inspect_err(|_| self.remove_query_if_unused(id))?,
+        }
         self.register_if_unconfirmed(id);
         Ok(id)
+    }
+
+    /// Whether `query` has rows from a catalog that accepted its arguments. It then opens with the status
+    /// `error`, which it would have if it had stayed open, and its rows follow the writes and verdicts.
+    fn keeps_stored_rows(&self, query: &Query, error: &Error) -> bool {
+        let has_shown_version = || {
+            let definition_id = self.definitions.get(&query.name).map(|own| own.0);
+            let versions =
+                self.store.load_earlier_definitions((&query.name, &query.key), definition_id);
+            versions.is_ok_and(|own| own.iter().any(|(_, was_shown)| *was_shown))
+        };
+        matches!(error, Error::InvalidArguments { .. } | Error::UnknownQuery(_))
+            && (self.store.load_query(&query.key, None).is_ok_and(|own| own.is_some())
+                || has_shown_version())
     }
 
     /// Loads the stored membership of `query`.

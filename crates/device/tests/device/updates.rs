@@ -378,6 +378,29 @@ fn a_narrowed_filter_removes_only_the_rows_that_a_pending_write_makes_fail_it() 
 }
 
 #[test]
+fn a_query_that_a_catalog_refuses_opens_with_its_stored_rows_and_follows_the_verdicts() {
+    let forms = [Form::Plain, Form::LargeSet, Form::Composed, Form::Derived("depot_jobs")];
+    for (form, name) in forms.into_iter().flat_map(|form| [(form, "my_jobs"), (form, "renamed")]) {
+        let mut backend = start_backend(Version::new(form, false), &["my_jobs"]);
+        backend.mutate("edit_job", 2);
+        let catalog = compile_catalog(Source::List, |_| {
+            format!(
+                "-- name: {name}\nSELECT id, title FROM jobs WHERE {FILTER} AND priority > :priority ORDER BY id;"
+            )
+        });
+        backend.install_catalog(catalog, &["my_jobs"]);
+        let status = backend.script.get_result("my_jobs").status.clone();
+        assert!(matches!(status, QueryStatus::Error { .. }), "{form:?} {name}: {status:?}");
+        assert!(backend.get_rows("my_jobs").contains("2*"), "{form:?} {name}");
+        backend.connect();
+        backend.run_mutation(false);
+        backend.send_checkpoint();
+        backend.script.advance_time(SECOND * 2);
+        assert_eq!(backend.get_rows("my_jobs"), "1 2 3 4 5 6", "{form:?} {name}");
+    }
+}
+
+#[test]
 fn every_form_inherits_the_row_of_a_blocked_write_and_no_ghost() {
     let forms = [
         Form::Plain,
