@@ -269,11 +269,13 @@ mod tests {
         let _derived = client.subscribe("nonzero_readings", json!({})).await.unwrap();
         let first = client.subscribe("all_readings", json!({})).await.unwrap();
         // `drop` unsubscribes before the receiver is closed, and its thread can be preempted in between.
-        let (first_result, _receiver) = (first.get_result(), first.results.clone());
+        let (first_result, receiver) = (first.get_result(), first.results.clone());
         drop(first);
         client.mutate("set_amount", json!({"id": 1, "amount": 9})).await.unwrap();
-        let second_result = client.subscribe("all_readings", json!({})).await.unwrap().get_result();
-        assert_eq!(second_result.query_id, first_result.query_id);
-        assert!(!second_result.is_same(&first_result), "the result lacks the write");
+        let second = client.subscribe("all_readings", json!({})).await.unwrap();
+        assert_eq!(second.get_query_id(), first_result.query_id);
+        // The old channel would have `first_result` until the notification that follows the response.
+        assert!(!second.results.same_channel(&receiver), "the subscription has the old channel");
+        assert!(!second.get_result().is_same(&first_result), "the result lacks the write");
     }
 }
