@@ -28,21 +28,27 @@ fn find_allowed_values(conjunct: &Expr, parameters: &[Value]) -> Option<(usize, 
     }
 }
 
-/// The link and the conditions of `source`, in which other sources appear as their indexes.
-fn describe_source(query: &CompiledQuery, source: usize) -> impl PartialEq + Debug + use<> {
-    let own = &query.sources[source];
+/// The conditions of `source`, in which sources appear as their indexes.
+fn describe_conditions(query: &CompiledQuery, source: usize) -> impl PartialEq + Debug + use<> {
     let residual = query.plan.sources[source].residual.iter().map(|expr| expr.to_sql(query));
-    let read_sources = own.residual_reads.iter().flat_map(|reads| &reads.columns);
+    let read_sources = query.sources[source].residual_reads.iter().flat_map(|reads| &reads.columns);
     (
-        (own.table.id, own.parent, own.kind),
-        [own.parent_link_columns.clone(), own.link_columns.clone()],
         query.get_filter_fingerprints(source).to_vec(),
-        (Vec::from_iter(residual), Vec::from_iter(read_sources.map(|column| column.source))),
+        Vec::from_iter(residual),
+        Vec::from_iter(read_sources.map(|column| column.source)),
     )
 }
 
 /// Whether the same root rows match both queries, whatever their LIMITs.
 pub(crate) fn have_equal_predicates(left: &CompiledQuery, right: &CompiledQuery) -> bool {
+    let describe_source = |query: &CompiledQuery, source: usize| {
+        let own = &query.sources[source];
+        (
+            (own.table.id, own.parent, own.kind),
+            [own.parent_link_columns.clone(), own.link_columns.clone()],
+            describe_conditions(query, source),
+        )
+    };
     left.sources.len() == right.sources.len()
         && (0..left.sources.len())
             .all(|own| describe_source(left, own) == describe_source(right, own))
@@ -54,11 +60,16 @@ struct CanonicalNames<'a>(&'a CompiledQuery);
 impl CanonicalNames<'_> {
     /// Describes which rows a root row reaches as `source`, by the links that lead to it.
     fn format_path(&self, source: usize) -> String {
+        self.format_path_as(source, self.0.sources[source].kind)
+    }
+
+    /// The same if `source` had the link `kind`.
+    fn format_path_as(&self, source: usize, kind: Option<LinkKind>) -> String {
         let own = &self.0.sources[source];
         let parent_path = if source > 0 { self.format_path(own.parent) } else { String::new() };
         // The ON of a left join decides whether its columns are NULL.
-        let on = (own.kind == Some(LinkKind::LeftJoin)).then(|| describe_source(self.0, source));
-        let link = (own.table.id, own.kind, &own.parent_link_columns, &own.link_columns);
+        let on = (kind == Some(LinkKind::LeftJoin)).then(|| describe_conditions(self.0, source));
+        let link = (own.table.id, kind, &own.parent_link_columns, &own.link_columns);
         format!("{parent_path}{link:?}{on:?}")
     }
 }
@@ -88,7 +99,12 @@ pub(crate) fn is_source_implied(
 ) -> bool {
     let ((query, source), (other, other_source)) = (premise, conclusion);
     let (known, required) = (&query.plan.sources[source], &other.plan.sources[other_source]);
-    CanonicalNames(query).format_path(source) == CanonicalNames(other).format_path(other_source)
+    // A required witness is the one partner that an inner join with the same link has.
+    let is_joined = other.sources[other_source].kind == Some(LinkKind::InnerJoin)
+        && query.plan.sources[0].residual.contains(&Expr::Exists(source));
+    let kind = if is_joined { Some(LinkKind::InnerJoin) } else { query.sources[source].kind };
+    CanonicalNames(query).format_path_as(source, kind)
+        == CanonicalNames(other).format_path(other_source)
         && (0..required.filter.len()).all(|index| {
             truths.get(index) == Some(&Truth::True) || is_implied(premise, conclusion, index)
         })
@@ -116,8 +132,26 @@ fn is_residual_implied(
         (_, Expr::Or(operands)) => {
             operands.iter().any(|own| is_residual_implied((query, known), (other, own)))
         }
-        _ => known.to_sql(&CanonicalNames(query)) == required.to_sql(&CanonicalNames(other)),
+        _ => {
+            let required_sql = required.to_sql(&CanonicalNames(other));
+            let is_required = |own: &Expr| own.to_sql(&CanonicalNames(query)) == required_sql;
+            is_required(known) || swap_operands(known).as_ref().is_some_and(is_required)
+        }
     }
+}
+
+/// Returns `b > a` for `a < b`, or `None` if `expr` is no comparison.
+fn swap_operands(expr: &Expr) -> Option<Expr> {
+    use CompareOperator::{Greater, GreaterOrEqual, Less, LessOrEqual};
+    let Expr::Compare { mut comparison, left, right } = expr.clone() else { return None };
+    comparison.operator = match comparison.operator {
+        Less => Greater,
+        Greater => Less,
+        LessOrEqual => GreaterOrEqual,
+        GreaterOrEqual => LessOrEqual,
+        symmetric => symmetric,
+    };
+    Some(Expr::Compare { comparison, left: right, right: left })
 }
 
 /// Whether every row that passes the filter of `premise` passes conjunct `index` of `conclusion`.
