@@ -125,9 +125,16 @@ fn is_shared_by_owners<'a>(
         true => |own| !(has_editor_name(own) || has_user_name(own) && own.get_schema().is_nullable),
         false => |own| !has_editor_name(own),
     };
+    let editors = restricting_columns.iter().filter(|&&own| has_editor_name(own));
+    let person_keys = Vec::from_iter(editors.flat_map(|&own| list_ancestors(schema, own)));
+    let names_person = |own| {
+        has_user_name(own)
+            || has_editor_name(own)
+            || list_ancestors(schema, own).iter().any(|key| person_keys.contains(key))
+    };
     // A row that has its own tenant does not take that of the key's editor.
     let has_own_tenant = reaches_owner(to.table, &|own| {
-        own != to && !(own.get_schema().is_nullable || has_user_name(own) || has_editor_name(own))
+        own != to && !own.get_schema().is_nullable && !names_person(own)
     });
     let is_restricting =
         |own| restricting_columns.contains(&own) && !(has_own_tenant && has_editor_name(own));
