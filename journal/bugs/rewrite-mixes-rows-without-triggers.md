@@ -15,6 +15,11 @@ stream that lags behind the poll. So a node without the triggers now releases a 
 of the published tables' columns in a snapshot that sees that transaction. If a version has changed, the transaction
 invalidates that table (`stream/rewrites.rs`). One such query covers every transaction that had committed before it.
 
+The independent test of this fix, by a model, found two things. An attached or detached partition and a renamed enum label were
+still missed, which could empty a list, so they are part of the version now. And one commit under `remote_apply` stopped the
+stream while a standby's replay was paused, so the node waits only for a commit that holds a lock of DDL. After half a
+second, such a commit invalidates the tables that it writes, and the stream continues.
+
 **Dropped.** Holding every transaction until the next poll would delay each update by up to a second.
 
 **Limits.** A node notices within a second that the triggers are gone. A superuser's single session that turns them off has
@@ -22,7 +27,8 @@ only the decoder's check.
 
 **Cost.** One query for each description of a table, and up to two more fetches after such DDL. With the triggers, one
 catalog query a second. Without them, up to one every 2 ms, whose round trip delays each update, and the stream waits
-until a commit is visible, which under `remote_apply` includes the standbys' replay. Not measured.
+up to half a second for a migration to become visible. Not measured.
 
-**Tests.** `rewrite_mixes_rows_without_triggers.py`, `join_mixes_rewritten_rows_without_triggers.py` and
+**Tests.** `rewrite_mixes_rows_without_triggers.py`, `join_mixes_rewritten_rows_without_triggers.py`,
+`partition_swap_empties_list_without_triggers.py`, `remote_apply_commit_stops_stream_without_triggers.py` and
 `lagging_stream_mixes_rewritten_rows.py`.

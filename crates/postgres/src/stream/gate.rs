@@ -10,7 +10,7 @@ use tokio_postgres::types::PgLsn;
 
 use super::barrier::{HEARTBEAT_INTERVAL, create_rate_limiter};
 use super::output::{DecodedTransaction, Output};
-use super::rewrites::RewriteMonitor;
+use super::rewrites::{RewriteMonitor, has_no_ddl};
 use crate::error::{Error, run_with_timeout};
 use crate::pool::{CONTROL_TIMEOUT, DatabaseSession};
 use crate::settings::{Topology, parse_quorum_size};
@@ -20,7 +20,11 @@ use crate::settings::{Topology, parse_quorum_size};
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(4500);
 /// The least mean interval between polls.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A standby's flush takes about as long as two polls, and a timer at least 1 ms.
+const IMMEDIATE_POLL_COUNT: usize = 4;
 const POLL_DELAY_MAX: Duration = Duration::from_millis(50);
+/// How long a durable migration that is not visible may delay later transactions.
+const VISIBILITY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// `pg_stat_replication` also reads `pg_stat_activity`, which costs more than this whole query.
 const FLUSH_SQL: &str = "
@@ -88,24 +92,35 @@ impl Gate {
         }
     }
 
-    /// A durable commit becomes visible a moment later, and its own DDL with it.
+    /// A durable commit usually becomes visible a moment later, and its own DDL with it. Under
+    /// `remote_apply` that can take any time, so the wait continues only if it may have DDL, and has a timeout.
     async fn check_rewrites(
         &mut self,
         transaction: &DecodedTransaction,
         rewrites: &mut RewriteMonitor,
     ) -> Result<(), Error> {
         let (start_time, mut poll_count) = (Instant::now(), 0);
-        while transaction.end_lsn > 0 && !rewrites.has_checked(transaction.commit.xid) {
+        let (xid, mut may_have_ddl) = (transaction.commit.xid, transaction.end_lsn > 0);
+        while may_have_ddl && !rewrites.has_checked(xid) {
             self.wait_for_poll(start_time, &mut poll_count).await;
-            let query = rewrites.read_versions(&mut self.session);
-            run_with_timeout("reading the tables' versions", CONTROL_TIMEOUT, query).await?;
+            let check = async {
+                may_have_ddl = poll_count <= IMMEDIATE_POLL_COUNT
+                    || !has_no_ddl(&mut self.session, xid).await?;
+                rewrites.read_versions(&mut self.session).await
+            };
+            run_with_timeout("reading the tables' versions", CONTROL_TIMEOUT, check).await?;
+            let is_overdue =
+                poll_count > IMMEDIATE_POLL_COUNT && start_time.elapsed() > VISIBILITY_TIMEOUT;
+            if is_overdue && may_have_ddl && !rewrites.has_checked(xid) {
+                rewrites.add_written_tables(transaction);
+                break;
+            }
         }
         Ok(())
     }
 
     async fn wait_for_poll(&self, start_time: Instant, poll_count: &mut usize) {
-        // A standby's flush takes about as long as two polls, and a timer at least 1 ms.
-        if *poll_count > 3 {
+        if *poll_count >= IMMEDIATE_POLL_COUNT {
             tokio::time::sleep((start_time.elapsed() / 4).min(POLL_DELAY_MAX)).await;
         }
         *poll_count += 1;

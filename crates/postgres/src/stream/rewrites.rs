@@ -1,6 +1,6 @@
-//! Notices altered columns in a database without the event triggers, before a later transaction is released.
+//! Notices altered tables in a database without the event triggers, before a later transaction is released.
 //!
-//! A rewrite sends no rows, and maintenance records it up to a second later. A result would meanwhile
+//! A rewrite, a change of partitions or of an enum sends no rows, and maintenance records it up to a second later. A result would meanwhile
 //! combine the table's old values with newer rows.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,10 +23,32 @@ const VERSIONS_SQL: &str = "
            AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
            AND NOT EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) AS setting WHERE setting ~* '^event_triggers=(of|f|n|0)'),
            coalesce(array_agg(nspname::text), '{}'), coalesce(array_agg(relname::text), '{}'),
-           coalesce(array_agg((SELECT concat(c.oid, ' ', sum(xmin::text::bigint)) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)), '{}')
-    FROM pg_publication AS p JOIN pg_publication_rel ON prpubid = p.oid
+           coalesce(array_agg(concat_ws(' ', entry.oid, (
+               SELECT concat(sum(xmin::text::bigint), ' ',
+                             CASE WHEN bool_or(atttypid >= 16384) THEN (SELECT sum(xmin::text::bigint) FROM pg_enum) END)
+               FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0), (
+               WITH RECURSIVE members (id, version) AS (
+                   SELECT c.oid, 0::bigint
+                   UNION ALL SELECT inhrelid, i.xmin::text::bigint FROM members JOIN pg_inherits AS i ON inhparent = id)
+               SELECT sum(version) FROM members))), '{}')
+    FROM pg_publication AS p JOIN pg_publication_rel AS entry ON prpubid = p.oid
     JOIN pg_class AS c ON c.oid = prrelid JOIN pg_namespace AS n ON n.oid = relnamespace
     WHERE pubname = 'muster' AND nspname <> 'muster'";
+
+/// Whether the open transaction `$1` holds no lock that DDL on a table or an enum takes.
+const HAS_NO_DDL_SQL: &str = "
+    WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+    SELECT bool_and(mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
+                    OR NOT (locktype = 'relation' OR locktype = 'object' AND classid = 'pg_type'::regclass)) IS TRUE
+    FROM locks WHERE virtualtransaction IN (
+        SELECT virtualtransaction FROM locks WHERE transactionid::text = $1 AND mode = 'ExclusiveLock')";
+
+/// Whether the locks of transaction `xid`, which is not visible yet, prove that it has altered no table. It
+/// may release them meanwhile, so the caller must read the versions afterwards.
+pub(super) async fn has_no_ddl(session: &mut DatabaseSession, xid: u32) -> Result<bool, Error> {
+    let statement = session.prepare(HAS_NO_DDL_SQL).await?;
+    Ok(session.get_client().query_one(&statement, &[&xid.to_string()]).await?.get(0))
+}
 
 /// It outlives replication sessions, because a resumed stream can begin before a rewrite.
 #[derive(Default)]
@@ -68,6 +90,13 @@ impl RewriteMonitor {
             }
         }
         Ok(())
+    }
+
+    /// Counts the application's tables that `transaction` writes as altered, because its DDL is unknown. Their
+    /// views then wait until it is visible.
+    pub fn add_written_tables(&mut self, transaction: &DecodedTransaction) {
+        let names = transaction.changes.iter().map(Change::get_table);
+        self.altered_tables.extend(names.filter(|own| self.versions.contains_key(*own)).cloned());
     }
 
     /// Makes `transaction` invalidate each altered table, in place of that table's rows.

@@ -72,7 +72,10 @@ async fn partition_that_a_fetch_has_read_cannot_be_detached_unnoticed() {
     assert_eq!(node.fetch_all("items").await.unwrap().slices[0].len(), 1);
     node.receive_transactions().await;
     fixture.run_sql(&format!("ALTER TABLE items DETACH PARTITION brief; {RECORD_SQL}"));
-    assert_eq!(node.receive_summaries().await, ["items !"]);
+    // A heartbeat just before the record can invalidate the table too.
+    let mut summaries = node.receive_summaries().await;
+    summaries.dedup();
+    assert_eq!(summaries, ["items !"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
