@@ -1,13 +1,13 @@
 //! Keeps the catalog of a connected device correct for the schema.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use muster_plan::{Catalog, DefinitionId, Name, Type};
+use muster_plan::{Catalog, DefinitionId};
 use muster_protocol::{CatalogRequest, ErrorCode, ServerMessage};
 
 use crate::ServerError;
+use crate::definitions::list_arguments;
 use crate::node::Node;
 use crate::session::{Session, lock};
 
@@ -49,11 +49,6 @@ pub(crate) fn reinstates_query(previous: &[Arc<Catalog>], catalogs: &[Arc<Catalo
             |own: &Arc<Catalog>| own.has_query(name) && list_arguments(own, name) == arguments;
         !has_query(old) && previous.iter().any(has_query)
     })
-}
-
-fn list_arguments<'a>(catalog: &'a Catalog, query: &str) -> BTreeMap<&'a Name, &'a Type> {
-    let parameters = catalog.iter_parts(query).flat_map(|plan| &plan.parameters);
-    parameters.filter(|own| !own.is_claim).map(|own| (&own.name, &own.value_type)).collect()
 }
 
 impl Node {
@@ -127,14 +122,19 @@ impl Node {
     }
 
     /// Follows a change of the schema or the catalogs, which may also have repaired failed queries.
-    /// A node cannot see a query that a device's catalog lacks, so `is_rollback` reaches every device.
+    /// A node cannot see a query that a device's catalog lacks, so `is_rollback` reaches every device
+    /// whose open queries keep their arguments.
     pub async fn deliver_catalogs(&self, is_rollback: bool) {
         for session in self.sessions.list_sessions() {
-            let is_repaired =
-                |id| self.definitions.load().repairs_claims(id, &session.token.load());
+            let plan_ids = Vec::from_iter(lock(&session.subscriptions).values().copied());
+            let needs_newest = |id| {
+                let definitions = self.definitions.load();
+                (is_rollback || definitions.repairs_claims(id, &session.token.load()))
+                    && !definitions.changes_arguments(id, &plan_ids)
+            };
             if let Some(state) = lock(&session.catalog_delivery.state).as_mut()
                 && !state.is_bundled
-                && (is_rollback || state.deployed_id.is_some_and(is_repaired))
+                && state.deployed_id.is_some_and(needs_newest)
             {
                 state.deployed_id = None;
             }

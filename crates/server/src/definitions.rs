@@ -60,6 +60,14 @@ pub fn format_definition_id(id: DefinitionId) -> String {
     format!("{:016x}", u64::from_be_bytes(id.0))
 }
 
+pub(crate) fn list_arguments<'a>(
+    catalog: &'a Catalog,
+    query: &str,
+) -> BTreeMap<&'a Name, &'a Type> {
+    let parameters = catalog.iter_parts(query).flat_map(|plan| &plan.parameters);
+    parameters.filter(|own| !own.is_claim).map(|own| (&own.name, &own.value_type)).collect()
+}
+
 impl Definitions {
     /// `catalogs` is oldest first.
     pub fn new(catalogs: &[Arc<Catalog>], retired_catalog_ids: &[DefinitionId]) -> Self {
@@ -158,9 +166,7 @@ impl Definitions {
 
     /// Whether `token` has the claims of a query in the newest catalog, and lacks them in catalog `id`.
     pub fn repairs_claims(&self, id: DefinitionId, token: &Token) -> bool {
-        let newest =
-            self.newest_catalog_id.filter(|own| *own != id).and_then(|own| self.catalogs.get(&own));
-        let Some(((old, _), (new, _))) = self.catalogs.get(&id).zip(newest) else { return false };
+        let Some((old, new)) = self.get_catalog_change(id) else { return false };
         let has_claims = |plan: &Arc<QueryPlan>| {
             let mut claims =
                 plan.parameters.iter().filter(|own| own.is_claim).map(std::slice::from_ref);
@@ -170,6 +176,23 @@ impl Definitions {
         failed
             .map(|plan| plan.get_definition_name())
             .any(|name| new.has_query(name) && new.iter_parts(name).all(has_claims))
+    }
+
+    /// Whether a query of `plan_ids` has other arguments in the newest catalog than in catalog `id`.
+    pub fn changes_arguments(&self, id: DefinitionId, plan_ids: &[DefinitionId]) -> bool {
+        let Some((old, new)) = self.get_catalog_change(id) else { return false };
+        let plans = plan_ids.iter().filter_map(|own| self.queries.get(own));
+        plans.map(|plan| plan.get_definition_name()).any(|name| {
+            old.has_query(name)
+                && new.has_query(name)
+                && list_arguments(old, name) != list_arguments(new, name)
+        })
+    }
+
+    /// Catalog `id` and the newest one, if they differ and `id` is not retired.
+    fn get_catalog_change(&self, id: DefinitionId) -> Option<(&Catalog, &Catalog)> {
+        let newest_id = self.newest_catalog_id.filter(|own| *own != id)?;
+        Some((&self.catalogs.get(&id)?.0, &self.catalogs.get(&newest_id)?.0))
     }
 
     /// The id and the JSON of what devices get for the deployed catalog `id`, unless that is retired.
