@@ -7,11 +7,7 @@ Control: the user opens no list.
 """
 
 from harness import run_reproducer, wait_until
-from stress_support import SLOW_QUERIES, SLOW_SCHEMA, count_current_results, require_moderate_statements_settle
-
-SLOW_STATEMENT_SQL = """
-SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query_start < now() - interval '2 s'
-"""
+from stress_support import SLOW_QUERIES, SLOW_SCHEMA, count_current_results, require_moderate_statements_settle, wait_for_slow_statement
 
 
 def check(cluster, has_trigger):
@@ -25,7 +21,7 @@ def check(cluster, has_trigger):
     wait_until(lambda: count_current_results(other, "costs") == len(empty_weeks), "the empty lists are current")
     cluster.run_sql("INSERT INTO documents SELECT n, 2, 10 + n % 10 FROM generate_series(20001, 35000) n")
     if has_trigger:
-        cluster.wait_for_value(SLOW_STATEMENT_SQL, "t")
+        wait_for_slow_statement(cluster)
     require_moderate_statements_settle(cluster)
 
 

@@ -9,7 +9,7 @@ use muster_plan::{
     Column, ColumnRef, Expr, Function, QueryPlan, SqlNames, Table, Type, Value, quote_identifier,
     quote_literal,
 };
-use muster_stream::{FetchError, FetchRequest, FetchResult, Owner, Snapshot};
+use muster_stream::{FetchError, FetchRequest, FetchResult, Lane, Owner, Snapshot};
 use tokio::sync::watch;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{self as postgres_types, FromSql, Kind};
@@ -47,13 +47,16 @@ impl Fetcher {
     ) -> Self {
         let size = options.fetch_connection_count;
         Self {
-            pool: FairPool::new(Pool::new(
-                connector.clone(),
-                primary.clone(),
-                size,
-                STATEMENT_TIMEOUT,
-                &format!("{SETTINGS}; {CONNECTION_CHECK_SQL}"),
-            )),
+            pool: FairPool::with_slow_count(
+                Lane::get_slow_fetch_count_max(size),
+                Pool::new(
+                    connector.clone(),
+                    primary.clone(),
+                    size,
+                    STATEMENT_TIMEOUT,
+                    &format!("{SETTINGS}; {CONNECTION_CHECK_SQL}"),
+                ),
+            ),
             adaptations,
         }
     }

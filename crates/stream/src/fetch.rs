@@ -114,6 +114,11 @@ impl Lane {
         (Self::get_retry_count_max(connection_count) - 1).max(1)
     }
 
+    /// At least two if that leaves a connection to quick fetches, so that no [`Owner`] has all.
+    pub fn get_slow_fetch_count_max(connection_count: usize) -> usize {
+        Self::get_slow_count_max(connection_count).max(connection_count.saturating_sub(1).min(2))
+    }
+
     /// The part of a share of `count` connections that one [`Owner`] or table may have.
     pub fn get_owner_count_max(count: usize) -> usize {
         count.saturating_sub(1).max(1)

@@ -163,9 +163,9 @@ impl Dispatcher {
                 count_lane(Lane::Shared) + count_lane(Lane::Single) < count_max
             }
             // The retries that have become slow leave one slot to the others.
-            Lane::Retry => count_lane(lane) <= Lane::get_slow_count_max(count_max),
+            Lane::Retry => count_lane(lane) <= Lane::get_slow_fetch_count_max(count_max),
             // One more waits in the pool, which then ends another's turn.
-            Lane::Slow => count_lane(lane) <= Lane::get_slow_count_max(count_max),
+            Lane::Slow => count_lane(lane) <= Lane::get_slow_fetch_count_max(count_max),
         }
     }
 
@@ -173,7 +173,9 @@ impl Dispatcher {
     fn has_slow_slot(&self, owner: &Owner) -> bool {
         let fetches = self.in_flight.values().flatten();
         fetches.filter(|own| own.batch.lane == Lane::Slow && own.owner == *owner).count()
-            < Lane::get_owner_count_max(Lane::get_slow_count_max(self.options.fetch_count_max))
+            < Lane::get_owner_count_max(Lane::get_slow_fetch_count_max(
+                self.options.fetch_count_max,
+            ))
     }
 
     fn find_due_retry_queue(&self) -> Option<(usize, Requester)> {

@@ -1,0 +1,14 @@
+"""With three connections for fetches, one user's slow fetch leaves room for another user's fetch of 0.4 s.
+
+Control: the pool has six connections.
+"""
+
+from harness import run_reproducer
+from stress_support import require_room_beside_slow_fetch
+
+
+def check(cluster, has_trigger):
+    require_room_beside_slow_fetch(cluster, 3 if has_trigger else 6)
+
+
+run_reproducer(check)
