@@ -7,11 +7,17 @@ changed the row through a trigger or without its key.
 
 **Cause.** Every row with the xid of an earlier pending write counted as known, whatever that write had found there.
 
-**Fix.** As in a replay, the change counters show such rows. The attempt is rolled back, their versions are read, and the
-write runs again. Its xid counts only if it accounts for every changed row and none was in doubt.
+**Fix.** As in a replay, the change counters show such rows. Their old versions are read in the snapshot from
+before the write. A row that was in doubt gets a record that overrides its new xid.
 
-**Cost.** Such a write runs twice. In a debug build, the check of a plain edit took 3.1 ms instead of 2.6 ms, in one run of 200
-edits on a busy machine. The search stops at 1,000 rows and scans no table above 128 MB, so that it cannot time out a
-push. Beyond that the versions stay in doubt.
+**Tried.** My first version searched up to 1,000 rows, and doubted every row of a write that it could not account for. An
+independent test, by a model, found a dozen valid writes that it rejected, such as an edit after a function that inserts a row
+and updates it. One large call timed out for ever. It also ran such a write twice, to lock the rows first, which left gaps in sequences.
 
-**Tests.** `earlier_pending_write_hides_reissued_version.py` and `trigger_versions_survive_restore.py`.
+**Open.** The search now stops at 100 rows, and scans no table above 8 MB. Beyond that the xid counts, as it did before. It also
+does for another writer's edit that commits while the write runs.
+
+**Cost.** In one run on a busy machine, 500 pending edits after a restore took 1.8 s instead of 1.4 s.
+
+**Tests.** `earlier_pending_write_hides_reissued_version.py`, `trigger_versions_survive_restore.py` and
+`uncontested_versions_survive_restore.py`. `large_pending_write_hides_reissued_version.py` is expected to fail.

@@ -20,8 +20,8 @@ MUTATIONS = {
 }
 
 
-def check(cluster, has_trigger):
-    cluster.start(SCHEMA, QUERIES, MUTATIONS)
+def check(cluster, has_trigger, order_count=2):
+    cluster.start(f"{SCHEMA}; INSERT INTO orders SELECT generate_series(3, {order_count}), 1, 1, 0, false", QUERIES, MUTATIONS)
     device = cluster.open_device("orders")
     backup_directory = create_base_backup(cluster)
     cluster.run_sql("UPDATE orders SET version = 2, body = 'lost'")
@@ -33,8 +33,9 @@ def check(cluster, has_trigger):
     for order_id in (1, 2):
         device.run_mutation("edit_order", id=order_id, seen=2)
     restore_with_other_writer(cluster, backup_directory, device, "UPDATE orders SET version = 2, body = 'other'")
-    bodies = cluster.run_sql("SELECT body FROM orders ORDER BY id").split()
+    bodies = cluster.run_sql("SELECT body FROM orders WHERE id <= 2 ORDER BY id").split()
     require_promise(bodies == ["other", "other"], f"the edits overwrote texts that their device never saw: {bodies}")
 
 
-run_reproducer(check)
+if __name__ == "__main__":
+    run_reproducer(check)

@@ -73,30 +73,33 @@ BEGIN
       AND target.old -> 'content' -> column_name <> target.new -> 'content' -> column_name AND NOT EXISTS (
         SELECT FROM muster.mutations, muster.list_guarded_relations(statements),
              jsonb_path_query(statements, '$[*].names.parameter_uses[*]') AS usage
-        WHERE id = mutation_id AND table_id = to_regclass(target.table) AND usage ->> 'column' = column_name
-          AND arguments[(usage -> 'number')::integer] IN (
-              CASE WHEN relation -> 'equated' ? column_name THEN target.old -> 'content' ->> column_name END,
-              CASE WHEN NOT is_increment AND relation -> 'updated' ? column_name THEN target.new -> 'content' ->> column_name END));
+        WHERE id = mutation_id AND (usage ->> 'column' = column_name) IS NOT FALSE AND CASE arguments[(usage -> 'number')::integer]
+            WHEN target.old -> 'content' ->> column_name THEN CASE relation ->> 'action'
+                WHEN 'Call' THEN muster.may_guard_version(jsonb_build_array(relation), NULL, column_name)
+                ELSE table_id = to_regclass(target.table) AND relation -> 'equated' ? column_name END
+            WHEN target.new -> 'content' ->> column_name THEN table_id = to_regclass(target.table)
+                AND (relation -> 'equated' ? column_name
+                     OR usage ->> 'column' = column_name AND NOT is_increment AND relation -> 'updated' ? column_name) END);
 END $$;
 
--- Reads the version columns `names` of a row before a pending write, and returns `target` for each, with its `name`,
--- the row's `old` state, and whether the value `is_known` to be the one that `device` means by that number.
-CREATE OR REPLACE FUNCTION muster.read_versions(target jsonb, names jsonb, needs_lock boolean, known_at_us bigint, device uuid)
+-- For each of the version columns `names`, returns `target` with that `name`, and with whether the value
+-- in its `old` state `is_known` to be the one that `device` means by that number.
+CREATE OR REPLACE FUNCTION muster.classify_versions(target jsonb, names jsonb, known_at_us bigint, device uuid)
 RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
 DECLARE
     backup_id CONSTANT uuid := '00000000-0000-0000-0000-000000000000';
     own record;
 BEGIN
     FOR own IN
-        SELECT name, row_id, row_xid, value_hashes -> name AS hash, to_jsonb(state) AS old,
-               muster.find_version_time(row_xid, table_id) AS written_by_us
-        FROM muster.read_target(target, needs_lock) AS state, jsonb_array_elements_text(names) AS name
+        SELECT name, row_id, row_xid, value_hashes -> name AS hash, muster.find_version_time(row_xid, table_id) AS written_by_us
+        FROM jsonb_to_record(target -> 'old') AS state (row_id bytea, row_xid xid, value_hashes jsonb, table_id oid),
+             jsonb_array_elements_text(names) AS name
     LOOP
         IF own.written_by_us <= known_at_us THEN
             INSERT INTO muster.backlog_versions VALUES (own.row_id, own.name, backup_id, own.hash, own.written_by_us)
             ON CONFLICT (row_id, column_name, device_id) DO UPDATE SET value_hash = own.hash, written_by_us = own.written_by_us;
         END IF;
-        RETURN NEXT target || jsonb_build_object('name', own.name, 'old', own.old, 'is_known', own.row_xid IS NULL OR EXISTS (
+        RETURN NEXT target || jsonb_build_object('name', own.name, 'is_known', own.row_xid IS NULL OR EXISTS (
             SELECT FROM muster.backlog_versions WHERE (row_id, column_name, value_hash) = (own.row_id, own.name, own.hash)
             AND device_id IN (device, backup_id) AND written_by_us <= known_at_us
             UNION ALL SELECT FROM muster.replayed_rows
@@ -106,7 +109,9 @@ BEGIN
             -- A replay's function or trigger has inserted the row.
             UNION ALL SELECT FROM muster.replayed_transactions WHERE id = (SELECT muster.extend_xid(own.row_xid)) AND xmin = own_xid
             AND NOT EXISTS (SELECT FROM muster.replayed_rows WHERE row_id = own.row_id)
-            UNION ALL SELECT FROM muster.backlog_transactions WHERE device_id = device AND id = own.row_xid::text::bigint AND xmin = own.row_xid));
+            UNION ALL SELECT FROM muster.backlog_transactions WHERE device_id = device AND id = own.row_xid::text::bigint AND xmin = own_xid
+            AND NOT EXISTS (SELECT FROM muster.backlog_versions
+                            WHERE (row_id, column_name, device_id) = (own.row_id, own.name, device) AND written_by_us > known_at_us)));
     END LOOP;
 END $$;
 
@@ -114,23 +119,25 @@ CREATE OR REPLACE FUNCTION muster.get_root_id(table_id oid) RETURNS oid LANGUAGE
 RETURN coalesce(pg_partition_root(table_id)::oid, table_id);
 
 -- Whether `statements` may compare the version `name` of the rows of `table_id` that they change. A function may
--- if it uses the column other than to increment it.
+-- if it uses the column other than to increment, insert or return it.
 CREATE OR REPLACE FUNCTION muster.may_guard_version(statements jsonb, table_id oid, name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN EXISTS (SELECT FROM jsonb_array_elements(statements) AS own WHERE CASE own ->> 'action'
         WHEN 'Call' THEN muster.has_word(
-            regexp_replace(muster.append_called_code(own ->> 'sql'), '\m(\w+)\s*=\s*(\w+\.)?\1\s*\+\s*1\M', '', 'g'), name)
+            regexp_replace(regexp_replace(muster.append_called_code(own ->> 'sql'), '\mreturning\M[^;)]*|\minsert\s+into\M[^;(]*\([^()]*\)', '', 'gi'),
+                           '\m(\w+)\s*=\s*(coalesce\s*\(\s*)?(\w+\.)?\1(\s*,\s*0\s*\))?\s*\+\s*1\M', '', 'gi'), name)
         ELSE to_regclass(own ->> 'table') = table_id AND muster.is_guarded_version(own, name, true) END);
 END $$;
 
 -- Runs a pending write, and returns its `no_row_reason` and the input of muster.find_other_changes for the tables of
--- `version_columns`. The search `is_partial` if a table has too many changed rows, or the role cannot read it.
+-- `version_columns`. The search omits a table with too many changed rows, and one that the role cannot read.
 CREATE OR REPLACE FUNCTION muster.attempt_pending_write(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid, targets jsonb, version_columns jsonb)
 RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-    row_count_max CONSTANT integer := 1000;
-    scan_size_max CONSTANT bigint := 128 << 20;
+    row_count_max CONSTANT integer := 100;
+    scan_size_max CONSTANT bigint := 8 << 20;
+    guard_scan_size_max CONSTANT bigint := 128 << 20;
     statements jsonb := (SELECT own.statements FROM muster.mutations AS own WHERE id = mutation_id);
     old_counters jsonb;
     no_row_reason text;
@@ -138,17 +145,17 @@ DECLARE
     needs_guarded_row boolean;
 BEGIN
     IF version_columns <> '{}' AND current_setting('track_counts')::boolean THEN
-        old_counters := (SELECT jsonb_object_agg(key, value) FROM jsonb_each(muster.read_change_counters())
-                         WHERE version_columns ? muster.get_root_id(key::oid)::text);
+        old_counters := muster.read_table_counters(ARRAY(
+            SELECT coalesce(relid::oid, id::oid) FROM jsonb_object_keys(version_columns) AS id LEFT JOIN pg_partition_tree(id::oid) ON true));
     END IF;
     no_row_reason := muster.run_new_mutation(mutation_id, arguments, argument_offset, checks, device);
     IF no_row_reason IS NOT NULL OR old_counters IS NULL THEN
-        RETURN jsonb_build_object('no_row_reason', no_row_reason, 'counts', '{}'::jsonb, 'is_partial', version_columns <> '{}');
+        RETURN jsonb_build_object('no_row_reason', no_row_reason, 'counts', '{}'::jsonb);
     END IF;
     targets := to_jsonb(ARRAY(
         SELECT target || jsonb_build_object('new', muster.read_target(target, false)) FROM jsonb_array_elements(targets) AS target));
     counts := muster.count_other_changes(old_counters, targets);
-    -- The limits do not apply to the search for the row that the write's own guard has matched.
+    -- No target is the row that the write's own guard has matched.
     needs_guarded_row := EXISTS (
         SELECT FROM jsonb_object_keys(counts) AS id, muster.get_root_id(id::oid) AS root, jsonb_array_elements_text(version_columns -> root::text) AS name
         WHERE muster.may_guard_version(statements, root, name) AND NOT EXISTS (
@@ -156,12 +163,12 @@ BEGIN
             WHERE is_guarded AND old ->> 'table_id' = id AND old -> 'version' <> new -> 'version'));
     RETURN (
         WITH tables AS (
-            SELECT key, value, root, (value::bigint <= row_count_max OR needs_guarded_row)
-                   AND has_table_privilege(root, 'SELECT') AND NOT row_security_active(root) AS is_searched
+            SELECT key, value, root, value::bigint <= row_count_max AND has_table_privilege(root, 'SELECT') AND NOT row_security_active(root) AS is_searched
             FROM jsonb_each(counts), muster.get_root_id(key::oid) AS root)
         SELECT jsonb_build_object(
             'targets', targets, 'counts', coalesce(jsonb_object_agg(key, value) FILTER (WHERE is_searched), '{}'),
-            'is_partial', bool_and(is_searched) IS FALSE, 'scan_size_max', CASE WHEN NOT needs_guarded_row THEN scan_size_max END,
+            'needs_guarded_row', needs_guarded_row, 'scan_size_max', CASE WHEN needs_guarded_row THEN guard_scan_size_max ELSE scan_size_max END,
+            'insert_counts', muster.count_other_inserts(old_counters, targets),
             'searches', ARRAY(
                 SELECT jsonb_build_object('table', key, 'columns', columns)
                 FROM tables JOIN jsonb_array_elements(statements) AS own (statement) ON to_regclass(statement ->> 'table') = root, LATERAL (
@@ -169,6 +176,25 @@ BEGIN
                     UNION ALL SELECT jsonb_strip_nulls(muster.list_unique_keys(statement, arguments[argument_offset + 1:]))) AS search (columns)
                 WHERE columns <> '{}'))
         FROM tables);
+END $$;
+
+-- Runs in the subtransaction of an applied pending write, and records its xid and those of its `insert_counts`.
+CREATE OR REPLACE FUNCTION muster.record_backlog_transactions(device uuid, insert_counts jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    first_xid xid;
+    last_xid xid;
+BEGIN
+    INSERT INTO muster.backlog_transactions VALUES (device, 0) RETURNING xmin INTO first_xid;
+    UPDATE muster.backlog_transactions SET id = first_xid::text::bigint, own_xid = first_xid WHERE (device_id, id) = (device, 0);
+    IF insert_counts IS NOT NULL THEN
+        BEGIN
+            INSERT INTO muster.backlog_transactions VALUES (device, 0) RETURNING xmin INTO last_xid;
+            RAISE USING ERRCODE = 'MU000';
+        EXCEPTION WHEN SQLSTATE 'MU000' THEN
+            INSERT INTO muster.backlog_transactions SELECT device, id::text::bigint, first_xid
+            FROM unnest(muster.list_own_xids(first_xid, last_xid, insert_counts)) AS id WHERE NOT id = first_xid;
+        END;
+    END IF;
 END $$;
 
 -- The last time that is known to precede the restore of a backup which has the history up to `marked_at_us`. It also has
@@ -187,7 +213,6 @@ BEGIN
 END $$;
 
 -- Has the result of muster.run_mutation, for a write whose device saw the database at `known_at_us`, before a restore.
--- As in a replay, an attempt that changes rows other than its targets is rolled back, and they are targets of the next one.
 CREATE OR REPLACE FUNCTION muster.run_with_known_versions(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
 RETURNS text LANGUAGE plpgsql AS $$
@@ -214,49 +239,46 @@ BEGIN
     INTO statements, own_arguments FROM muster.mutations AS own WHERE id = mutation_id;
     targets := ARRAY(
         SELECT target || jsonb_build_object('is_written', relation ? 'action', 'is_guarded', muster.is_guarded_version(relation, target ->> 'name', true))
+            -- muster.count_other_changes counts one change per statement.
+            || jsonb_build_object('statement', CASE target -> 'name' WHEN version_columns -> table_id::text -> 0 THEN
+                   jsonb_build_object('action', relation -> 'action', 'is_required', relation -> 'is_required') END)
         FROM muster.list_guarded_relations(statements),
              muster.list_primary_keys(relation, own_arguments, version_columns -> table_id::text) AS key,
-             muster.read_versions(jsonb_build_object('table', relation -> 'table', 'key', key), version_columns -> table_id::text,
-                                  (relation -> 'needs_lock' = 'true') IS TRUE, known_at_us, device) AS target);
-    FOR attempt_number IN 1 .. 2 LOOP
-        -- The block gives the write an xid of its own, which covers the inserted rows whose keys are unknown.
-        BEGIN
-            -- One statement, so that the search has the snapshot from before the attempt.
-            SELECT muster.find_other_changes(muster.attempt_pending_write(
-                mutation_id, arguments, argument_offset, checks, device, to_jsonb(targets), version_columns)) INTO attempt;
-            IF attempt ->> 'no_row_reason' IS NOT NULL THEN
-                RETURN attempt ->> 'no_row_reason';
-            ELSIF attempt -> 'found' <> '[]' AND attempt_number = 1 THEN
-                RAISE USING ERRCODE = 'MU100';
-            ELSIF (attempt -> 'found', attempt -> 'counts', attempt -> 'is_partial') = ('[]', '{}', 'false')
-                AND NOT to_jsonb(targets) @? '$[*] ? (@.is_known == false || @.is_unlocked == true)'
-            THEN
-                INSERT INTO muster.backlog_transactions VALUES (device, 0);
-                UPDATE muster.backlog_transactions SET id = xmin::text::bigint WHERE (device_id, id) = (device, 0);
-            END IF;
-            EXIT;
-        EXCEPTION WHEN SQLSTATE 'MU100' THEN
-            -- Another writer could change a row that is not locked, so only the backup's version is recorded for it.
-            targets := targets || ARRAY(
-                SELECT target || jsonb_build_object(CASE WHEN can_lock THEN 'is_written' ELSE 'is_unlocked' END, true, 'is_guarded',
-                    muster.may_guard_version(statements, table_id, target ->> 'name') AND (NOT statements @> '[{"action": "Call"}]' OR EXISTS (
-                        -- A function's guard needs the old or the next number in an argument.
-                        SELECT FROM unnest(own_arguments) AS argument, generate_series(0, 1) AS step
-                        WHERE muster.has_word(argument, ((target #>> ARRAY['old', 'content', target ->> 'name'])::numeric + step)::text))))
-                FROM jsonb_array_elements(attempt -> 'found') AS own, CAST((own ->> 'table')::regclass AS oid) AS table_id,
-                     has_table_privilege(table_id, 'UPDATE') AS can_lock,
-                     muster.read_versions(own, version_columns -> table_id::text, can_lock, known_at_us, device) AS target);
-        END;
-    END LOOP;
+             jsonb_build_object('table', relation -> 'table', 'key', key) AS own,
+             to_jsonb(muster.read_target(own, (relation -> 'needs_lock' = 'true') IS TRUE)) AS state,
+             muster.classify_versions(own || jsonb_build_object('old', state), version_columns -> table_id::text, known_at_us, device) AS target);
+    -- The block gives the write an xid of its own, which covers the rows whose keys are unknown.
+    BEGIN
+        -- One statement, so that the search has the snapshot from before the write.
+        SELECT muster.find_other_changes(muster.attempt_pending_write(
+            mutation_id, arguments, argument_offset, checks, device, to_jsonb(targets), version_columns)) INTO attempt;
+        IF attempt ->> 'no_row_reason' IS NOT NULL THEN
+            RETURN attempt ->> 'no_row_reason';
+        END IF;
+        PERFORM muster.record_backlog_transactions(device, nullif(attempt -> 'insert_counts', 'null'));
+    EXCEPTION WHEN SQLSTATE 'MU100' THEN
+        RAISE;
+    END;
+    targets := targets || ARRAY(
+        SELECT target || jsonb_build_object('is_guarded', attempt -> 'needs_guarded_row' = 'true'
+            AND muster.may_guard_version(statements, table_id, target ->> 'name') AND (NOT statements @> '[{"action": "Call"}]' OR EXISTS (
+                -- A function's guard needs the old or the next number in an argument.
+                SELECT FROM unnest(own_arguments) AS argument, generate_series(0, 1) AS step
+                WHERE muster.has_word(argument, ((target #>> ARRAY['old', 'content', target ->> 'name'])::numeric + step)::text))))
+        FROM jsonb_array_elements(attempt -> 'found') AS own, CAST((own ->> 'table')::regclass AS oid) AS table_id,
+             muster.classify_versions(own, version_columns -> table_id::text, known_at_us, device) AS target);
     SELECT target ->> 'table' INTO table_name FROM unnest(targets) AS target WHERE target @> '{"is_known": false, "is_guarded": true}'
     AND (target -> 'is_written' = 'false' OR (muster.read_target(target, false)).version IS DISTINCT FROM target #>> '{old,version}');
     IF FOUND AND NOT checks ? 'is_current' THEN
         RAISE 'this write is older than a restore of the database, after which another edit of % may have got its version', table_name
         USING ERRCODE = 'MU003';
     END IF;
+    -- The present time keeps a version in doubt, although its row now has this write's xid.
     INSERT INTO muster.backlog_versions
-    SELECT DISTINCT row_id, target ->> 'name', device, value_hashes -> (target ->> 'name'), 0
-    FROM unnest(targets) AS target, muster.read_target(target, false) WHERE target @> '{"is_known": true, "is_written": true}'
-    ON CONFLICT (row_id, column_name, device_id) DO UPDATE SET value_hash = excluded.value_hash;
+    SELECT DISTINCT ON (1, 2) row_id, target ->> 'name', device, value_hashes -> (target ->> 'name'),
+           CASE target -> 'is_known' WHEN 'true' THEN 0 ELSE greatest(muster.get_microseconds(now()), known_at_us + 1) END
+    FROM unnest(targets) AS target, muster.read_target(target, false) WHERE version IS DISTINCT FROM target #>> '{old,version}'
+    ORDER BY 1, 2, 5 DESC
+    ON CONFLICT (row_id, column_name, device_id) DO UPDATE SET value_hash = excluded.value_hash, written_by_us = excluded.written_by_us;
     RETURN NULL;
 END $$;

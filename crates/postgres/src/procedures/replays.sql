@@ -53,25 +53,13 @@ EXCEPTION WHEN insufficient_privilege OR lock_not_available THEN
     RETURN own_xids;
 END $$;
 
--- Runs in the subtransaction of an applied replay, and records the xids of the rows that it has inserted. While
--- there are other writers, only those rows tell its inner subtransactions from theirs.
-CREATE OR REPLACE FUNCTION muster.record_transactions(device uuid, latest_us bigint, insert_counts jsonb)
-RETURNS void LANGUAGE plpgsql AS $$
+-- This transaction's xids from `first_xid` to `last_xid`. While there are other writers, only the rows
+-- of `insert_counts` tell its inner subtransactions from theirs.
+CREATE OR REPLACE FUNCTION muster.list_own_xids(first_xid xid, last_xid xid, insert_counts jsonb) RETURNS xid[] LANGUAGE plpgsql AS $$
 DECLARE
-    top_id bigint := pg_current_xact_id()::text;
-    first_xid xid;
-    last_xid xid;
     has_other_writer boolean;
     xids xid[];
 BEGIN
-    INSERT INTO muster.replayed_transactions VALUES (top_id, device, latest_us)
-    ON CONFLICT (id) DO UPDATE SET own_xid = NULL RETURNING xmin INTO first_xid;
-    BEGIN
-        UPDATE muster.replayed_transactions SET own_xid = NULL WHERE id = top_id RETURNING xmin INTO last_xid;
-        RAISE USING ERRCODE = 'MU000';
-    EXCEPTION WHEN SQLSTATE 'MU000' THEN
-        NULL;
-    END;
     has_other_writer := EXISTS (
         SELECT FROM pg_locks JOIN pg_class ON oid = relation
         WHERE pid IS DISTINCT FROM pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock')
@@ -84,8 +72,28 @@ BEGIN
     IF has_other_writer AND cardinality(xids) > 1 THEN
         xids := first_xid || muster.filter_own_xids(xids, insert_counts);
     END IF;
+    RETURN xids;
+END $$;
+
+-- Runs in the subtransaction of an applied replay, and records the xids of the rows that it has inserted.
+CREATE OR REPLACE FUNCTION muster.record_transactions(device uuid, latest_us bigint, insert_counts jsonb)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    top_id bigint := pg_current_xact_id()::text;
+    first_xid xid;
+    last_xid xid;
+BEGIN
+    INSERT INTO muster.replayed_transactions VALUES (top_id, device, latest_us)
+    ON CONFLICT (id) DO UPDATE SET own_xid = NULL RETURNING xmin INTO first_xid;
+    BEGIN
+        UPDATE muster.replayed_transactions SET own_xid = NULL WHERE id = top_id RETURNING xmin INTO last_xid;
+        RAISE USING ERRCODE = 'MU000';
+    EXCEPTION WHEN SQLSTATE 'MU000' THEN
+        NULL;
+    END;
     INSERT INTO muster.replayed_transactions
-    SELECT id, device, latest_us, first_xid, top_id FROM (SELECT DISTINCT muster.extend_xid(unnest(xids))) AS own (id)
+    SELECT id, device, latest_us, first_xid, top_id FROM (
+        SELECT DISTINCT muster.extend_xid(unnest(muster.list_own_xids(first_xid, last_xid, insert_counts)))) AS own (id)
     ON CONFLICT (id) DO UPDATE SET device_id = device, decided_at_us = latest_us, own_xid = first_xid;
 END $$;
 

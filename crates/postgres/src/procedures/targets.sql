@@ -26,6 +26,11 @@ BEGIN
     INTO row_id;
 END $$;
 
+CREATE OR REPLACE FUNCTION muster.hash_values(content jsonb) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN (SELECT jsonb_object_agg(name, hashtextextended(value::text COLLATE "C", 0)) FROM jsonb_each(content) AS c (name, value));
+END $$;
+
 -- Everything but `row_id` is NULL if the row does not exist. `version` changes with each update.
 CREATE OR REPLACE FUNCTION muster.read_target(
     target jsonb, needs_lock boolean, OUT row_id bytea, OUT content jsonb, OUT value_hashes jsonb,
@@ -40,21 +45,24 @@ BEGIN
                    CASE WHEN needs_lock AND target -> 'statement' -> 'needs_lock' IS DISTINCT FROM 'false'
                         THEN 'FOR NO KEY UPDATE' END)
     INTO content, row_xid, table_id, version;
-    value_hashes := (SELECT jsonb_object_agg(name, hashtextextended(value::text COLLATE "C", 0))
-                     FROM jsonb_each(content) AS c (name, value));
+    value_hashes := muster.hash_values(content);
 END $$;
 
 -- Per table, its file, the number of rows that this session has updated or deleted in it, and that of its inserts.
+CREATE OR REPLACE FUNCTION muster.read_table_counters(table_ids oid[]) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT jsonb_object_agg(oid, ARRAY[
+                relfilenode::bigint, pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid),
+                pg_stat_get_xact_tuples_inserted(oid)]) FROM pg_class WHERE oid = ANY (table_ids));
+END $$;
+
 CREATE OR REPLACE FUNCTION muster.read_change_counters() RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
     IF NOT current_setting('track_counts')::boolean THEN
         RAISE configuration_limit_exceeded USING MESSAGE = 'a replay needs track_counts = on';
     END IF;
-    RETURN (SELECT jsonb_object_agg(oid, ARRAY[
-                relfilenode::bigint, pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid),
-                pg_stat_get_xact_tuples_inserted(oid)])
-            FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't'
-            AND relnamespace <> 'muster'::regnamespace);
+    RETURN muster.read_table_counters(ARRAY(
+        SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace));
 END $$;
 
 -- Per table, the updates and deletes since `old_counters` beyond those that `targets` are known to
@@ -62,7 +70,7 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.count_other_changes(old_counters jsonb, targets jsonb) RETURNS jsonb
 LANGUAGE plpgsql AS $$
 DECLARE
-    counters jsonb := muster.read_change_counters();
+    counters jsonb := muster.read_table_counters(ARRAY(SELECT jsonb_object_keys(old_counters))::oid[]);
 BEGIN
     IF EXISTS (SELECT FROM jsonb_each(old_counters) WHERE value -> 0 IS DISTINCT FROM counters -> key -> 0) THEN
         RAISE 'the database lost this write in a restore, and applying it again would empty or rewrite a table'
@@ -89,7 +97,8 @@ BEGIN
             SELECT key, (value -> 2)::bigint - (old_counters -> key -> 2)::bigint - (
                 SELECT count(DISTINCT new) FROM jsonb_to_recordset(targets) AS target (old jsonb, new jsonb)
                 WHERE old -> 'version' = 'null' AND new ->> 'table_id' = key) AS row_count
-            FROM jsonb_each(muster.read_change_counters()) WHERE value -> 2 <> old_counters -> key -> 2 OFFSET 0) AS own
+            FROM jsonb_each(muster.read_table_counters(ARRAY(SELECT jsonb_object_keys(old_counters))::oid[]))
+            WHERE value -> 2 <> old_counters -> key -> 2 OFFSET 0) AS own
         WHERE row_count > 0);
 END $$;
 
@@ -116,7 +125,7 @@ DECLARE
     table_id regclass := (search ->> 'table')::oid;
 BEGIN
     RETURN QUERY EXECUTE format(
-        'SELECT jsonb_build_object(''table'', %L, ''key'', jsonb_build_object(%s)), to_jsonb(t.*), concat(tableoid, ctid)
+        'SELECT jsonb_build_object(''table'', %L, ''key'', jsonb_build_object(%s), ''row_xid'', xmin), to_jsonb(t.*), concat(tableoid, ctid)
          FROM %s AS t WHERE tableoid = %s AND %s AND %s AND xmax <> 0 AND (age(xmax) <= $1 OR mxid_age(xmax) BETWEEN 1 AND 100000)',
         coalesce(pg_partition_root(table_id), table_id),
         coalesce((SELECT string_agg(format('%L, t.%1$I::text', attname), ', ')
@@ -134,7 +143,8 @@ CREATE OR REPLACE FUNCTION muster.is_own_version(row_xid xid) RETURNS boolean LA
 RETURN pg_xact_status((pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - age(row_xid))::text::xid8)
     = 'in progress';
 
--- Adds the rows that the `counts` of an attempt stand for as `found`, and subtracts them. It runs the attempt's `searches`,
+-- Adds the rows that the `counts` of an attempt stand for as `found`, with their `old` states, and subtracts them.
+-- It runs the attempt's `searches`,
 -- follows foreign keys from the changed rows, and then scans the tables whose counts remain, up to `scan_size_max` bytes each.
 -- Being STABLE, it reads the rows as they were before the attempt, while muster.read_target reads the present ones.
 CREATE OR REPLACE FUNCTION muster.find_other_changes(attempt jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -165,7 +175,9 @@ BEGIN
             present := muster.read_target(candidate.target, false);
             CONTINUE WHEN present.version = candidate.version;
             CONTINUE WHEN NOT muster.is_own_version(present.row_xid);
-            changed := changed || candidate.target;
+            changed := changed || (candidate.target - 'row_xid' || jsonb_build_object('old', jsonb_build_object(
+                'row_id', present.row_id, 'content', candidate.content, 'value_hashes', muster.hash_values(candidate.content),
+                'row_xid', candidate.target -> 'row_xid', 'table_id', searched_id, 'version', candidate.version)));
             versions := versions || candidate.version;
             counts := jsonb_strip_nulls(
                 counts || jsonb_build_object(searched_id, nullif((counts -> searched_id)::bigint - 1, 0)));

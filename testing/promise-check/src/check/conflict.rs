@@ -57,7 +57,11 @@ pub fn check_conflicts(
         };
         report.add_count("rejections_checked", usize::from(has_conflict.is_some()));
         if has_conflict == Some(false) {
-            if write.is_superseded && is_changed_after_last_push(write.get_key(), database) {
+            if write.is_superseded
+                && write.mutation == "edit_note"
+                && write.original_commit_index.is_none()
+                && is_changed_after_last_push(write.get_key(), database)
+            {
                 report.add_count("known_false_rejections", 1);
                 continue;
             }

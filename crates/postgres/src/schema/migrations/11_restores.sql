@@ -32,7 +32,7 @@ CREATE TABLE muster.replayed_transactions (
 CREATE INDEX ON muster.replayed_transactions (top_level_id);
 
 -- The version that a device's pending write has left in a row, on top of one that the device knew. The nil device
--- stands for the backup, which had that version by `written_by_us`.
+-- stands for the backup, which had that version by `written_by_us`. A later time than the restore's marks a doubtful one.
 CREATE TABLE muster.backlog_versions (
     row_id        bytea,
     column_name   text COLLATE "C",
@@ -42,10 +42,11 @@ CREATE TABLE muster.backlog_versions (
     PRIMARY KEY (row_id, column_name, device_id)
 );
 
--- The subtransactions of writes that were pending at a restore, and that found only versions which their devices knew.
+-- The subtransactions of writes that were pending at a restore. `own_xid` is the row's xmin until a dump is loaded.
 CREATE TABLE muster.backlog_transactions (
     device_id uuid NOT NULL,
-    id        bigint NOT NULL
+    id        bigint NOT NULL,
+    own_xid   xid
 );
 CREATE INDEX ON muster.backlog_transactions (device_id, id);
 ALTER TABLE muster.backlog_transactions REPLICA IDENTITY FULL;
