@@ -73,9 +73,8 @@ async fn partition_that_a_fetch_has_read_cannot_be_detached_unnoticed() {
     node.receive_transactions().await;
     fixture.run_sql(&format!("ALTER TABLE items DETACH PARTITION brief; {RECORD_SQL}"));
     // A heartbeat just before the record can invalidate the table too.
-    let mut summaries = node.receive_summaries().await;
-    summaries.dedup();
-    assert_eq!(summaries, ["items !"]);
+    let summaries = node.receive_summaries().await;
+    assert!(summaries == ["items !"] || summaries == ["items !"; 2], "{summaries:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
