@@ -8,6 +8,8 @@
 
 **Fix.** A write to a partner or witness that fails its filter in an unwritten column is no cause of a former member or of a pending insert.
 
-**Cost.** None expected. It is tested only at a rejection.
+Another such run lost an edited note when the closing of its job and a hold after it were both rejected. The hold's image had the status `closed`. A write that only reverses a rejected one is no cause either.
 
-**Test.** `edited_task_stays_when_a_start_that_saw_its_job_unassigned_is_rejected`.
+**Cost.** None expected. Both are tested only at a rejection.
+
+**Tests.** `edited_task_stays_when_a_start_that_saw_its_job_unassigned_is_rejected`, `edited_note_stays_when_the_closing_and_the_reopening_of_its_job_are_rejected`.

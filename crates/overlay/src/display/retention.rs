@@ -377,8 +377,11 @@ has_every_root && list.get_row(key).is_some() && candidates.all(is_implied_by)
         let query = self.rows.query;
         let may_have_admitted =
             |mutation: &LoggedMutation, is_relevant: &dyn Fn(&RowId) -> bool| {
-                let truth =
-                    mutation.test_admission(query, |row| rows.contains(row) && is_relevant(row));
+                let truth = mutation.test_admission(query, |row| {
+                    rows.contains(row)
+                        && is_relevant(row)
+                        && !self.reverses_rejected_write(mutation, row)
+                });
                 truth == Truth::True || truth == Truth::Unknown && !retention.was_member
             };
         let is_cause = |mutation: &Arc<LoggedMutation>| {
@@ -409,6 +412,23 @@ has_every_root && list.get_row(key).is_some() && candidates.all(is_implied_by)
             source > 0
                 && query.sources[source].is_monotone
                 && query.test_filter(source, get_value) == Truth::NotTrue
+        })
+    }
+
+    /// Whether the write to `row` before `mutation` is rejected too, and `mutation` admits nothing without it.
+    fn reverses_rejected_write(&self, mutation: &LoggedMutation, row: &RowId) -> bool {
+        let QueryRows { query, log, range, .. } = self.rows;
+        let ids = log.get_stored_write_ids(row, mutation.decided_id);
+        let earlier_id = ids
+            .iter()
+            .rfind(|&&id| id < mutation.id)
+            .filter(|id| range.rebase.rolled_back_ids.contains(id));
+        earlier_id.and_then(|&id| log.get_mutation(id)).is_some_and(|earlier| {
+            let mut images = mutation.images.clone();
+            images.insert(row.clone(), earlier.images.get(row).cloned().unwrap_or_default());
+            [&**earlier, &mutation.with_images(images)]
+                .iter()
+                .all(|own| own.test_admission(query, |other| other == row) == Truth::NotTrue)
         })
     }
 

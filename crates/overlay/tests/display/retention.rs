@@ -412,3 +412,20 @@ fn second_hold_brings_no_unassigned_job_into_a_list() {
     wicklow.mutate("hold_job", create_job_arguments(51));
     assert_eq!(wicklow.get_ids(QUERY), Json::from_iter(2..=50));
 }
+
+#[test]
+fn edited_note_stays_when_the_closing_and_the_reopening_of_its_job_are_rejected() {
+    let mut wicklow = Wicklow::new();
+    wicklow.put_job(1, json!({"status": "in_progress"}));
+    wicklow.synchronize();
+    let note = json!({"note_id": format_uuid(5), "job_id": format_uuid(1), "expected_revision": 1});
+    for name in ["create_note", "close_job", "hold_job", "edit_note"] {
+        wicklow.mutate(name, note.clone());
+    }
+    wicklow.decide_mutation(false);
+    wicklow.reassign_job(1, 2);
+    wicklow.synchronize();
+    (0..2).for_each(|_| wicklow.decide_mutation(true));
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_ids("my_open_job_notes"), json!([5]));
+}
