@@ -100,6 +100,8 @@ Two more causes are fixed, each with a script that failed before.
 | 85513515 | Each later rejection counted the update of a row whose insert had been rejected as recomputed | A row that an earlier rejection has taken away is skipped |
 | 86059851 | The log had a written witness under the link of its image, so the retention of its newer root did not find it | The written witnesses of the former entry are candidates too |
 
+After these fixes, 2 of 200,000 overlay histories from 91,000,000 failed, and none of 18,000 simulated ones.
+
 **Open.** These seeds still fail. Simulation seed 84026084 passes on later builds, and was not traced.
 
 | Seeds | Finding |
@@ -109,6 +111,7 @@ Two more causes are fixed, each with a script that failed before.
 | 51100283 | By reading, the conflict of an outdated set. Its twin also differs in a column that no query selects |
 | 31590471, 44142119 | Several memberships together imply that the row matches. That is no conflict, but deducing it would need the judge's solver |
 | Simulation 85005689 | By its trace, the conflict of a changed link. Another writer moves an edited task to another job. A list that is behind lacks the task from its verdict until the large set of tasks advances |
-| 84074315 | A row leaves early. Not traced |
+| 84074315 | By its trace, the same as 31590471. A task's completion is rejected because the task was deleted, so its job matches anyway. Only another list implies that |
+| 91113499, 91189578 | `Conflict`, and a row that leaves early. Not traced |
 
 The scripts at the end of `crates/overlay/tests/display/scripts.rs` are expected to fail.
