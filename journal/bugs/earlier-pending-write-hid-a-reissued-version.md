@@ -17,6 +17,16 @@ and updates it. One large call timed out for ever. It also ran such a write twic
 **Open.** The search now stops at 100 rows, and scans no table above 8 MB. Beyond that the xid counts, as it did before. It also
 does for another writer's edit that commits while the write runs.
 
+A later independent test, by a model, found three more cases. They are expected failures, and no fix was tried.
+
+| Case | Cause | Test |
+|---|---|---|
+| A child's trigger hides the version of a parent in a table above 8 MB. | A row without a version is no target, so its foreign key is not followed. | `child_trigger_hides_reissued_version.py` |
+| A valid edit is rejected after an update in a block with `EXCEPTION`, in such a table. | Inner xids are recorded only for inserts. | `restore_rejects_call_after_exception_block.py` |
+| A valid edit is rejected after a deferred trigger. | The trigger runs outside the recorded subtransaction. | `restore_rejects_call_after_deferred_trigger.py` |
+
+For a guard in a function, the last two are regressions: such a guard had not been checked at all.
+
 **Cost.** In one run on a busy machine, 500 pending edits after a restore took 1.8 s instead of 1.4 s.
 
 **Tests.** `earlier_pending_write_hides_reissued_version.py`, `trigger_versions_survive_restore.py` and
