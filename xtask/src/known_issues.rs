@@ -1,27 +1,25 @@
-//! Keeps the README's known issues and the tests that are expected to fail in step.
+//! Keeps the known issues and the tests that are expected to fail in step.
 
 use std::collections::BTreeSet;
 use std::fs;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 
 use crate::command::{create_command, get_repository_root};
 
-pub fn check_readme() -> anyhow::Result<()> {
-    let (listed, tests) = (list_names_in_readme()?, list_expected_failures()?);
+pub fn check_list() -> anyhow::Result<()> {
+    let (listed, tests) = (list_documented_names()?, list_expected_failures()?);
     let unlisted: Vec<_> = tests.difference(&listed).collect();
-    ensure!(unlisted.is_empty(), "the README's known issues lack the tests {unlisted:?}");
+    ensure!(unlisted.is_empty(), "docs/known-issues.md lacks the tests {unlisted:?}");
     let outdated: Vec<_> = listed.difference(&tests).collect();
     ensure!(outdated.is_empty(), "the known issues {outdated:?} are not expected to fail");
     Ok(())
 }
 
-/// Returns the code spans in the last column of the section's tables.
-fn list_names_in_readme() -> anyhow::Result<BTreeSet<String>> {
-    let readme = fs::read_to_string(get_repository_root().join("README.md"))?;
-    let section = readme.split("\n## ").find(|section| section.starts_with("Known issues"));
-    let rows = section.context("the README has no known issues")?.lines();
-    let cells = rows.filter_map(|row| row.rsplit('|').nth(1));
+/// Returns the code spans in the last column of the page's tables.
+fn list_documented_names() -> anyhow::Result<BTreeSet<String>> {
+    let page = fs::read_to_string(get_repository_root().join("docs/known-issues.md"))?;
+    let cells = page.lines().filter_map(|row| row.rsplit('|').nth(1));
     Ok(cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)).map(str::to_owned).collect())
 }
 

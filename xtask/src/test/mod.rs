@@ -32,7 +32,7 @@ const STAGES: [Stage; 3] = [
         &[Step { name: "build", run: rust::build_tests }],
         &[
             Step { name: "format", run: rust::check_format },
-            Step { name: "known-issues", run: known_issues::check_readme },
+            Step { name: "known-issues", run: known_issues::check_list },
             Step { name: "clippy", run: rust::run_clippy },
             Step { name: "features", run: rust::check_product_features },
         ],
