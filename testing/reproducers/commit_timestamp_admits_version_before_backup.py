@@ -1,4 +1,4 @@
-"""Regression test: with `track_commit_timestamp`, a pending edit is rejected if plain SQL wrote its row after the backup's last clock mark.
+"""Regression test: a pending edit is rejected if plain SQL wrote its row after the backup's last clock mark.
 
 Control: a clock mark follows that write.
 """
@@ -8,8 +8,8 @@ from operator_support import create_base_backup, list_rejection_codes, restore_w
 from version_support import MUTATIONS, QUERIES, SCHEMA
 
 
-def check(cluster, has_trigger, track_commit_timestamp="on"):
-    cluster.start(SCHEMA, QUERIES, MUTATIONS, track_commit_timestamp=track_commit_timestamp)
+def check(cluster, has_trigger):
+    cluster.start(SCHEMA, QUERIES, MUTATIONS)
     device, session = cluster.open_device("notes"), cluster.database.open_session()
 
     def write_after_last_mark():

@@ -7,8 +7,8 @@ from harness import TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, require_pro
 from operator_support import create_base_backup, list_rejection_codes, restore_base_backup, run_muster, wait_for_database
 
 
-def check(cluster, has_trigger, **settings):
-    cluster.start_database(TICKET_SCHEMA, **settings)
+def check(cluster, has_trigger):
+    cluster.start_database(TICKET_SCHEMA)
     early_backup = create_base_backup(cluster, "early_backup")
     cluster.deploy_application(TICKET_QUERIES, TICKET_MUTATIONS)
     node = cluster.start_node()
@@ -34,5 +34,4 @@ def check(cluster, has_trigger, **settings):
     require_promise(titles[0] == "confirmed", f"nobody else wrote the row, and the rejections are {list_rejection_codes(device)}")
 
 
-if __name__ == "__main__":
-    run_reproducer(check, known_failure="superseded")
+run_reproducer(check)

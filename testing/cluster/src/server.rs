@@ -58,6 +58,7 @@ pub(crate) fn read_password(data_directory: &Path) -> Result<String> {
 pub(crate) fn get_common_settings() -> Settings {
     create_settings(&[
         ("wal_level", "logical"),
+        ("track_commit_timestamp", "on"),
         ("max_connections", "200"),
         ("max_wal_senders", "64"),
         ("max_replication_slots", "64"),

@@ -25,7 +25,8 @@ async fn member_of_the_replication_role_of_rds_passes_the_check() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn server_without_fsync_is_accepted_if_it_commits_to_the_wal_service_of_neon() {
-    let server = TestDatabase::start_with_settings(&[("fsync", "off"), ("neon.timeline_id", "1")]);
+    let settings = [("fsync", "off"), ("track_commit_timestamp", "off"), ("neon.timeline_id", "1")];
+    let server = TestDatabase::start_with_settings(&settings);
     server.run_sql(SCHEMA);
     let url = server.get_url();
     let catalog = deploy(&url, QUERIES, MUTATIONS).await;

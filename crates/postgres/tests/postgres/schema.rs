@@ -101,6 +101,7 @@ async fn deployment_never_makes_a_table_of_another_publication_read_only() {
 async fn unsafe_setting_is_refused_with_its_fix() {
     for (setting, fix) in [
         (("wal_level", "replica"), "wal_level = logical"),
+        (("track_commit_timestamp", "off"), "track_commit_timestamp = on"),
         (("fsync", "off"), "fsync = on"),
         (("max_replication_slots", "1"), "max_replication_slots = 20"),
         (("max_wal_senders", "0"), "max_wal_senders = 20"),
