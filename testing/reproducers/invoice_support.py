@@ -1,8 +1,6 @@
 """Invoices whose keys a restore issues again."""
 
-import os
-
-from harness import Device, require_promise
+from harness import require_promise
 from operator_support import create_base_backup, list_rejection_codes, wait_for_database, wait_for_saved_history
 
 SCHEMA = """
@@ -14,11 +12,6 @@ MUTATIONS = {
     "charge_invoice": "UPDATE invoices SET total = total + :amount WHERE id = :id AND owner_id = :auth_owner_id",
 }
 OTHER_INVOICE_SQL = "INSERT INTO invoices (customer) VALUES ('other')"
-
-
-class ReleasedDevice(Device):
-    def get_command(self):
-        return [os.environ["MUSTER_RELEASE"], *super().get_command()[1:]]
 
 
 def show_lost_invoice(cluster, device_class, has_later_marks=True):

@@ -1,7 +1,7 @@
 """Definitions that the last release deployed get their own transactions and bindings from the upgrade alone.
 
-A device of that release has pending writes, and its claims change. The new version migrates the database while the old
-node keeps running, and nothing is deployed again. A migration then captures a name of one mutation.
+A device of that release has pending writes, and its claims change. A new node migrates the database,
+and nothing is deployed again. A migration then captures a name of one mutation.
 Control: there is no such migration.
 """
 
@@ -42,12 +42,12 @@ def check(cluster, has_trigger):
             device.run_mutation("add_reading", id=index * READING_COUNT + number)
     devices[1].run_mutation("set_drafts", body="edited")
     os.environ["PATH"] = new_path
-    cluster.start_node()
-    devices[0].set_online(True)
-    devices[0].wait_until_settled()
-
     node.stop()
     node.start()
+    devices[1].restart("--offline")
+    devices[0].restart()
+    devices[0].wait_until_settled()
+
     if has_trigger:
         cluster.run_sql("ALTER TABLE assignments ADD job_id int")
     devices[1].send_request("set_token", token=create_token("lead"))

@@ -17,8 +17,8 @@ from harness import (
     start_process,
     wait_until,
 )
-from invoice_support import ReleasedDevice
 from operator_support import create_base_backup, list_rejection_codes, restore_base_backup, run_muster, wait_for_database
+from release_support import ReleasedDevice
 
 MUTATIONS = {**TICKET_MUTATIONS, "delete_later": "DELETE FROM tickets WHERE id > :id AND owner_id = :auth_owner_id",
              "delete_if_present": "-- rows: any\n" + TICKET_MUTATIONS["delete_ticket"]}

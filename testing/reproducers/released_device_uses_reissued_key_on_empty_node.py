@@ -1,11 +1,11 @@
-"""`undeclared_restore_skips_check_of_reissued_key.py` with a device of the last release, which stores no position with its writes.
+"""`undeclared_restore_skips_check_of_reissued_key.py` with a store of 0.2.0, which stores no position with its writes.
 
 The node has an empty disk. Control: the restore is declared first.
 """
 
 import undeclared_restore_skips_check_of_reissued_key
 from harness import run_reproducer
-from invoice_support import ReleasedDevice
+from release_support import ReleasedDevice
 
 
 def check(cluster, has_trigger):

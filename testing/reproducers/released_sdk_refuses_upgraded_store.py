@@ -1,16 +1,18 @@
-"""After an application rollback, the SDK of the last release refuses an upgraded store for its version, and loses nothing.
+"""After an application rollback, the SDK of 0.2.0 refuses an upgraded store for its version, and loses nothing.
 
 Control: this version has never opened the store, so the release opens it.
 """
 
 import os
 import subprocess
+from unittest.mock import patch
 
 from harness import Device, require_promise, run_reproducer
 
 
 def check(cluster, has_trigger):
-    cluster.start()
+    with patch.dict(os.environ, PATH=f"{os.path.dirname(os.environ['MUSTER_RELEASE'])}:{os.environ['PATH']}"):
+        node = cluster.start()
     device = Device(cluster, 1, cluster.create_token(1))
     release_command = [os.environ["MUSTER_RELEASE"], *map(str, device.get_command()[1:])]
     device.get_command = lambda: release_command
@@ -29,6 +31,9 @@ def check(cluster, has_trigger):
     rollback = subprocess.run([*release_command, "--offline"], input="", capture_output=True, text=True, check=False)
     is_refused = rollback.returncode != 0 and "format version" in rollback.stderr
     require_promise(is_refused == has_trigger, f"the release exited with {rollback.returncode}: {rollback.stderr}")
+    node.stop()
+    node.start()
+    vars(device).pop("get_command", None)
     device.start("--offline")
     status = device.get_status()
     state = (device.get_ids("next_tickets"), status["pending_write_count"], status["rejection_count"])

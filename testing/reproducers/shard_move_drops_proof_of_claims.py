@@ -1,20 +1,14 @@
 """A pending write survives a change of claims that does not change its effect, also after its key has moved.
 
-The device is of the last release, and is offline while its role changes from `member` to `lead`.
+The SDK of 0.2.0 has saved it, and the device is offline while its role changes from `member` to `lead`.
 Control: the key does not move.
 """
 
-import os
-
-from harness import OWN_ROW, TICKET_QUERIES, TICKET_SCHEMA, Device, require_promise, run_reproducer
+from harness import OWN_ROW, TICKET_QUERIES, TICKET_SCHEMA, require_promise, run_reproducer
 from operator_support import ShardSet
+from release_support import open_released_device
 
 MUTATIONS = {"rename_ticket": f"UPDATE tickets SET title = :title {OWN_ROW} AND CAST(:auth_role AS text) IN ('member', 'lead')"}
-
-
-class ReleasedDevice(Device):
-    def get_command(self):
-        return [os.environ["MUSTER_RELEASE"], *super().get_command()[1:]]
 
 
 def check(cluster, has_trigger):
@@ -25,10 +19,7 @@ def check(cluster, has_trigger):
     source, target = shard_set.add_shard(), shard_set.add_shard()
     shard_set.run_command("assign", 1, 0)
     shard_set.restart_nodes()
-    device = ReleasedDevice(source, 1, create_token("member"))
-    device.start()
-    device.subscribe("all_tickets")
-    device.wait_until_settled()
+    device = open_released_device(source, "all_tickets", create_token("member"))
     device.set_online(False)
     device.run_mutation("rename_ticket", id=1, title="renamed")
     if has_trigger:
@@ -36,6 +27,7 @@ def check(cluster, has_trigger):
         shard_set.run_command("fence", 1)
         shard_set.run_command("assign", 1, 1)
         device.cluster = target
+    device.restart("--offline")
     device.send_request("set_token", token=create_token("lead"))
     device.set_online(True)
     device.wait_until_settled()

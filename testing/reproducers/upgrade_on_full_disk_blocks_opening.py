@@ -1,6 +1,6 @@
 """After an upgrade on a full disk, a store with 500 pending writes of 5 kB opens and pushes them.
 
-Control: the last release opens its own store again.
+Control: the disk is not full.
 """
 
 import os
@@ -24,8 +24,9 @@ def check(cluster, has_trigger):
     for _ in range(WRITE_COUNT):
         device.run_mutation("set_note", id=2, note="x" * 5000)
     device.stop()
-    disk.fill_disk()
-    device.get_command = lambda: [*disk.wrapper, "muster" if has_trigger else os.environ["MUSTER_RELEASE"], *arguments]
+    if has_trigger:
+        disk.fill_disk()
+    device.get_command = lambda: [*disk.wrapper, "muster", *arguments]
     device.subscriptions.clear()
     device.start()
     reply = device.try_request("get_status")

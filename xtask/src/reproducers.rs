@@ -34,6 +34,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let geckodriver = web::install_browsers()?;
     web::build_sdk()?;
     rust::build_tests()?;
+    let releases = upgrade::install_releases()?;
     let root = get_repository_root();
     let path = env::var_os("PATH").unwrap_or_default();
     let directories = [root.join("target/debug"), postgres.get_directory().to_owned()];
@@ -45,7 +46,8 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         .env("PATH", env::join_paths(directories.into_iter().chain(env::split_paths(&path)))?)
         .env(POSTGRES_DIRECTORY_VARIABLE, postgres.get_directory())
         .env("MUSTER_NEWEST_POSTGRES_BIN", rust::install_newest_postgres()?)
-        .env("MUSTER_RELEASE", upgrade::install_releases()?.pop().expect("there is a release"))
+        .env("MUSTER_RELEASE", &releases[1])
+        .env("MUSTER_LAST_RELEASE", &releases[2])
         .env("MUSTER_CHECKOUT", root)
         .env("MUSTER_GECKODRIVER", geckodriver)
         .env("MUSTER_KOTLIN_PREFIX", kotlin.prefix);

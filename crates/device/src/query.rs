@@ -335,7 +335,7 @@ impl Subscription {
             MembershipChange::Replace(entries) => {
                 entries.into_iter().try_for_each(|entry| editor.put_entry(entry))?
             }
-            MembershipChange::Delta { changes, .. } => {
+            MembershipChange::Delta { changes } => {
                 changes.into_iter().try_for_each(|change| editor.apply_change(change))?;
             }
             MembershipChange::Reconcile { removed_indexes, entries } => {

@@ -1,7 +1,7 @@
 //! The frames of each direction, in every protocol version that a node serves.
 
 use crate::frame::{BASE_VERSION, FrameError, PROTOCOL_VERSION, decode_frame, encode_frame};
-use crate::{ClientMessage, PushedMutation, ServerMessage, SetRequest, version_1};
+use crate::{ClientMessage, PushedMutation, ServerMessage, SetRequest};
 
 pub fn encode_client_frame(messages: &[ClientMessage]) -> Vec<u8> {
     let is_new = messages.iter().any(|own| match own {
@@ -33,10 +33,7 @@ pub fn decode_client_frame(
         ClientMessage::Set(SetRequest::Chunks { requests, .. }) => requests.len(),
         _ => 0,
     };
-    match version_1::is_frame(frame) {
-        true => decode_frame::<version_1::ClientMessage, _>(frame, size_max, count_items),
-        false => decode_frame::<ClientMessage, _>(frame, size_max, count_items),
-    }
+    decode_frame(frame, size_max, count_items)
 }
 
 /// `size_max` bounds the messages' bytes after decompression.
@@ -44,8 +41,5 @@ pub fn decode_server_frame(
     frame: &[u8],
     size_max: usize,
 ) -> Result<Vec<ServerMessage>, FrameError> {
-    if version_1::is_frame(frame) {
-        return Err(FrameError::UnsupportedVersion(version_1::VERSION));
-    }
-    decode_frame::<ServerMessage, _>(frame, size_max, |_| 0)
+    decode_frame(frame, size_max, |_| 0)
 }

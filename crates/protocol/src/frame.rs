@@ -16,7 +16,7 @@ pub const PROTOCOL_VERSION: u16 = 3;
 /// The version of each frame that has no message of a later one, so that older peers can read it.
 pub(crate) const BASE_VERSION: u16 = 2;
 /// The oldest version that a node serves.
-const PROTOCOL_VERSION_MIN: u16 = 1;
+const PROTOCOL_VERSION_MIN: u16 = BASE_VERSION;
 /// The most messages that a decoder accepts in one frame.
 pub const FRAME_MESSAGE_COUNT_MAX: usize = 65_536;
 /// The most mutations, subscriptions, streams and chunk requests in one frame from a device. Each
@@ -42,7 +42,9 @@ thread_local! {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {
-    #[error("the frame has protocol version {0}, expected {PROTOCOL_VERSION}")]
+    #[error(
+        "the frame has protocol version {0}, expected {PROTOCOL_VERSION_MIN} to {PROTOCOL_VERSION}"
+    )]
     UnsupportedVersion(u16),
     #[error("the frame's messages exceed {size_max} bytes")]
     TooLarge { size_max: usize },
@@ -151,7 +153,7 @@ fn read_payload(frame: &[u8], size_max: usize) -> Result<Cow<'_, [u8]>, FrameErr
     }
 }
 
-pub(crate) fn decode_frame<Wire: DeserializeOwned, Message: From<Wire>>(
+pub(crate) fn decode_frame<Message: DeserializeOwned>(
     frame: &[u8],
     size_max: usize,
     count_items: impl Fn(&Message) -> usize,
@@ -167,10 +169,9 @@ pub(crate) fn decode_frame<Wire: DeserializeOwned, Message: From<Wire>>(
                 "more than {FRAME_MESSAGE_COUNT_MAX} messages"
             )));
         }
-        let (message, rest) = postcard::take_from_bytes::<Wire>(payload).map_err(|error| {
+        let (message, rest) = postcard::take_from_bytes(payload).map_err(|error| {
             FrameError::Malformed(format!("message {}: {error}", messages.len()))
         })?;
-        let message = message.into();
         item_count += count_items(&message);
         if item_count > FRAME_ITEM_COUNT_MAX {
             return Err(FrameError::Malformed(format!("more than {FRAME_ITEM_COUNT_MAX} items")));

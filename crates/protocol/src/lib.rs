@@ -13,7 +13,6 @@ mod patch;
 mod sets;
 mod transfers;
 mod updates;
-pub mod version_1;
 mod writes;
 
 pub use chunk::*;

@@ -60,9 +60,6 @@ pub struct Hello {
     /// Stands for the stored lists of the device's previous connection to this node, which
     /// `subscriptions` omits. They get the lowest ids that it lacks.
     pub repeated_lists: Option<Digest>,
-    /// It was translated from [`crate::version_1`].
-    #[serde(skip)]
-    pub is_version_1: bool,
 }
 
 /// Why the device has dialled this node. With it, a database failover moves no device away from the
@@ -282,11 +279,8 @@ pub struct MembershipUpdate {
 pub enum MembershipChange {
     /// The whole membership. With no entries, the view is ready and empty.
     Replace(Vec<Bytes>),
-    Delta {
-        /// Only devices of [`crate::version_1`] read it, so a checkpoint's frame omits it.
-        base: Digest,
-        changes: Vec<EntryChange>,
-    },
+    /// It has no base, because the digest after it also proves that the base was right.
+    Delta { changes: Vec<EntryChange> },
     /// Relative to the device's summary: the indexes to remove from it, and the entries to add.
     Reconcile { removed_indexes: Vec<u32>, entries: Vec<Bytes> },
 }

@@ -13,7 +13,6 @@ use crate::{Digest, EntryChange, MembershipChange, MembershipUpdate, Subscriptio
 /// Fewer changes save less than the header costs. More become a transfer of their own, in rows.
 const COLUMNAR_CHANGE_COUNTS: RangeInclusive<usize> = 12..=4096;
 
-/// A delta has no base, because the digest after it also proves that the base was right.
 #[derive(Serialize, Deserialize)]
 enum Change<'a> {
     DeltaRows(Cow<'a, [EntryChange]>),
@@ -25,7 +24,7 @@ enum Change<'a> {
 impl<'a> From<&'a MembershipChange> for Change<'a> {
     fn from(change: &'a MembershipChange) -> Self {
         match change {
-            MembershipChange::Delta { changes, .. } => {
+            MembershipChange::Delta { changes } => {
                 let is_columnar = COLUMNAR_CHANGE_COUNTS.contains(&changes.len());
                 match is_columnar.then(|| split_changes(changes)).flatten() {
                     Some(columns) => Self::DeltaColumns(columns.concat().into()),
@@ -54,7 +53,7 @@ pub(crate) fn serialize<S: Serializer>(
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Vec<MembershipUpdate>, D::Error> {
-    let create_delta = |changes| MembershipChange::Delta { base: Digest::new(false), changes };
+    let create_delta = |changes| MembershipChange::Delta { changes };
     let convert_update =
         |(id, change, is_exhaustive, digest): (SubscriptionId, Change, bool, Digest)| {
             let change = match change {

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use muster_protocol::{
-    Attempt, CatalogRequest, ClientMessage, ErrorCode, Hello, NodeMultiplexer, QUERY_COUNT_MAX,
-    ServerMessage, SetRequest, Subscription, WireError, decode_client_frame, decode_hello_token,
-    version_1,
+    Attempt, ClientMessage, ErrorCode, Hello, NodeMultiplexer, QUERY_COUNT_MAX, ServerMessage,
+    SetRequest, Subscription, WireError, decode_client_frame, decode_hello_token,
 };
 use tokio::time::{Instant, timeout};
 
@@ -61,7 +60,6 @@ async fn run_connection(
         result = Box::pin(report_waiting(writer)) => return result,
     };
     let received_at = Instant::now();
-    writer.is_version_1 = version_1::is_frame(&frame);
     let token = node.verifier.verify_token(&decode_hello_token(&frame, TOKEN_SIZE_MAX)?).await?;
     let mut messages = decode_client_frame(&{ frame }, FRAME_SIZE_MAX)?.into_iter();
     reader.mark_authenticated();
@@ -127,10 +125,6 @@ impl Connection {
             let message = format!("Hello has more than {STREAM_COUNT_MAX} streams");
             return Err(create_error(ErrorCode::LimitExceeded, message).into());
         }
-        if hello.is_version_1 && catalog == CatalogRequest::Newest(None) {
-            let message = "a device of version 0.1.0 cannot read this node's catalog; upgrade it";
-            return Err(create_error(ErrorCode::UnsupportedVersion, message).into());
-        }
         let cost = 1 + streams.len() / 8 + subscriptions.len();
         let liveness = node.partitions.get_liveness();
         if hello.attempt == Attempt::Waiting && !liveness.is_live() {
@@ -161,7 +155,6 @@ impl Connection {
             hello_received_at.into_std(),
         );
         let mut multiplexer = NodeMultiplexer::new(node.take_transfers(&token, device_id).await);
-        multiplexer.is_version_1 = hello.is_version_1;
         let repeated_count =
             multiplexer.add_repeated_lists(hello.repeated_lists, &mut subscriptions);
         node.admission.subscription_rate.consume(&token.subject, repeated_count)?;

@@ -82,8 +82,7 @@ impl FrameStore {
         permit.expect("the semaphore is never closed")
     }
 
-    /// Charges a frame of `size` bytes that must stay in its multiplexer.
-    pub fn reserve_memory(&self, size: usize) -> Result<OwnedSemaphorePermit, WireError> {
+    fn reserve_memory(&self, size: usize) -> Result<OwnedSemaphorePermit, WireError> {
         let index = get_budget_index(size);
         try_acquire(&self.memory_permits[index], size.min(MEMORY_BYTES_MAX[index]))
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use muster_protocol::{ServerMessage, WireError};
 use muster_views::PendingMessage;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -43,8 +43,6 @@ pub(crate) async fn write_frames(
     mut outbox: mpsc::Receiver<Box<PendingMessage>>,
 ) -> Result<Infallible, Disconnect> {
     let mut heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
-    // For the frames of version 1, which are sent whole.
-    let mut memory_permits = Vec::new();
     loop {
         let mut queued = Vec::new();
         tokio::select! {
@@ -61,16 +59,15 @@ pub(crate) async fn write_frames(
         }
         load_effects(node, session, &queued).await?;
         load_decision_claims(node, session, &queued).await;
-        queue_messages(node, session, writer, queued, &mut memory_permits).await?;
+        queue_messages(node, session, writer, queued).await?;
         // New messages come first, but the socket must take a frame for each batch of them.
         while let Some(frames) = poll_frames(node, session).await? {
             writer.write_frames(frames).await?;
             heartbeat_at = Instant::now() + HEARTBEAT_INTERVAL;
-            if !outbox.is_empty() && memory_permits.is_empty() {
+            if !outbox.is_empty() {
                 break;
             }
         }
-        memory_permits.clear();
     }
 }
 
@@ -105,7 +102,6 @@ async fn queue_messages(
     session: &Arc<Session>,
     writer: &mut Writer,
     messages: Vec<Box<PendingMessage>>,
-    memory_permits: &mut Vec<OwnedSemaphorePermit>,
 ) -> Result<(), Disconnect> {
     let mut batch = Vec::new();
     for message in messages {
@@ -113,9 +109,6 @@ async fn queue_messages(
         if size <= INLINE_BYTE_COUNT_MAX && message.count_entries() <= INLINE_ENTRY_COUNT_MAX {
             batch.push(*message);
             continue;
-        }
-        if writer.is_version_1 {
-            memory_permits.push(node.frames.reserve_memory(size)?);
         }
         encode_messages(node, session, std::mem::take(&mut batch)).await?;
         Box::pin(encode_large_message(node, session, writer, *message)).await?;

@@ -127,6 +127,12 @@ impl PushQueue {
 }
 
 fn check_push(push: &Push) -> Result<(), WireError> {
+    // The frames of release 0.2.0 have the version of later ones, and only its pushes differ.
+    if !push.dependencies.iter().any(|dependency| dependency.get_position().is_some()) {
+        let message = "this node needs the SDK of Muster 0.3.0 or later; update the application, \
+                       which keeps its pending writes";
+        return Err(create_error(ErrorCode::UnsupportedVersion, message));
+    }
     let count = push.mutations.len();
     if count > PUSH_MUTATION_COUNT_MAX {
         let message = format!("a push has {count} mutations, more than {PUSH_MUTATION_COUNT_MAX}");

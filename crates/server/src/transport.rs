@@ -57,8 +57,6 @@ pub(crate) struct Reader {
 }
 
 pub(crate) struct Writer {
-    /// Known once the first frame has arrived.
-    pub is_version_1: bool,
     sink: Sink,
     byte_count: Counter,
     /// The rest of the current write. It is kept here so that a cancelled write can be finished.
@@ -115,12 +113,7 @@ fn create_halves(
 ) -> (Reader, Writer) {
     (
         Reader { source, meter, byte_count: metrics.received_bytes.clone() },
-        Writer {
-            is_version_1: false,
-            sink,
-            byte_count: metrics.sent_bytes.clone(),
-            unsent: Bytes::new(),
-        },
+        Writer { sink, byte_count: metrics.sent_bytes.clone(), unsent: Bytes::new() },
     )
 }
 
@@ -190,11 +183,7 @@ impl Source {
 impl Writer {
     /// Sends a small message at once, before those that the session's multiplexer holds.
     pub async fn write_message(&mut self, message: ServerMessage) -> Result<(), Disconnect> {
-        let frame = match self.is_version_1 {
-            true => muster_protocol::version_1::encode_server_frame([message]),
-            false => encode_server_frame(&[message]),
-        };
-        self.write_frames(vec![frame]).await
+        self.write_frames(vec![encode_server_frame(&[message])]).await
     }
 
     /// Fails if the device accepts no fragment for `IDLE_TIMEOUT`.

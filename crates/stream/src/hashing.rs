@@ -48,7 +48,7 @@ pub fn sort_by_content(change: &mut MembershipChange) {
         MembershipChange::Replace(entries) | MembershipChange::Reconcile { entries, .. } => {
             entries.sort_unstable();
         }
-        MembershipChange::Delta { changes, .. } => {
+        MembershipChange::Delta { changes } => {
             changes.sort_unstable_by(|left, right| get_content(left).cmp(get_content(right)));
         }
     }

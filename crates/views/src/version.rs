@@ -143,10 +143,7 @@ impl Version {
         plan: &QueryPlan,
         base: &Self,
     ) -> Result<MembershipChange, DecodeError> {
-        Ok(MembershipChange::Delta {
-            base: base.digest,
-            changes: create_changes(plan, base, self)?,
-        })
+        Ok(MembershipChange::Delta { changes: create_changes(plan, base, self)? })
     }
 
     /// Whether sending every entry costs less than a round trip for the device's summary.

@@ -225,7 +225,7 @@ fn one_changed_name_of_a_long_list_sends_one_entry() {
         });
         let changes: Vec<_> = updates.map(|update| update.change).collect();
         let is_one_entry =
-            matches!(&changes[..], [MembershipChange::Delta { changes, .. }] if changes.len() == 1);
+            matches!(&changes[..], [MembershipChange::Delta { changes }] if changes.len() == 1);
         assert!(is_one_entry, "{name}: {changes:?}");
     }
 }

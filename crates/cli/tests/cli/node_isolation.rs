@@ -81,7 +81,7 @@ fn unselected_column_never_reaches_the_device() {
         let ServerMessage::Checkpoint(checkpoint) = message else { continue };
         for update in checkpoint.updates {
             match &update.change {
-                MembershipChange::Delta { changes, .. } => received.push(format!("{changes:?}")),
+                MembershipChange::Delta { changes } => received.push(format!("{changes:?}")),
                 _ => received.push(format!("{:?}", decode_entries(&update))),
             }
         }

@@ -2,7 +2,8 @@
 //! application bundles its catalog.
 //!
 //! The tests run each release's own binary, and upgrade the very database that it used.
-//! `tests/releases` has a dump of such a database.
+//! `tests/releases` has a dump of such a database for each release, with its device's files. To add
+//! those of a release, copy its directory from `target/tmp/releases` after the tests have run.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -18,7 +19,8 @@ use muster_cluster::{
 use crate::harness::*;
 use crate::tickets::*;
 
-pub const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
+pub const LAST_RELEASE_COMMIT: &str = RELEASE_COMMITS[RELEASE_COMMITS.len() - 1];
+const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
 const DEVICE_FILES: [&str; 3] =
     ["technician-1.store", "technician-1.store-confirmed", "catalog.json"];
 
@@ -158,7 +160,7 @@ fn check_upgrade(cluster: &mut Cluster) {
 #[test]
 fn released_database_migrates_with_its_catalog_and_applies_queued_writes_once() {
     let directories = Vec::from_iter(fs::read_dir(RELEASES_DIRECTORY).unwrap());
-    assert!(!directories.is_empty());
+    assert_eq!(directories.len(), RELEASE_COMMITS.len());
     for directory in directories.into_iter().map(|entry| entry.unwrap().path()) {
         let mut cluster = start_empty_cluster();
         cluster.run_sql(&fs::read_to_string(directory.join("database.sql")).unwrap());
@@ -169,9 +171,13 @@ fn released_database_migrates_with_its_catalog_and_applies_queued_writes_once() 
 
 #[test]
 fn database_of_a_released_binary_migrates_in_place() {
-    for program in RELEASE_COMMITS.map(install_released_program) {
+    for commit in RELEASE_COMMITS {
         let mut cluster = start_empty_cluster();
-        run_release(&cluster, &program);
+        run_release(&cluster, &install_released_program(commit));
+        save_fixture(
+            &cluster,
+            &Path::new(env!("CARGO_TARGET_TMPDIR")).join("releases").join(commit),
+        );
         check_upgrade(&mut cluster);
     }
 }
@@ -187,8 +193,8 @@ pub fn add_node_without_proxy(cluster: &mut Cluster, set_row_count: usize) -> St
 
 #[test]
 fn released_device_keeps_syncing_with_a_new_node_until_it_is_upgraded() {
-    let programs = RELEASE_COMMITS.map(install_released_program);
-    for (program, set_row_count) in programs.iter().flat_map(|own| [(own, 0), (own, 1)]) {
+    let program = &install_released_program(LAST_RELEASE_COMMIT);
+    for set_row_count in [0, 1] {
         let mut cluster = start_empty_cluster();
         run_release(&cluster, program);
         let urls = vec![add_node_without_proxy(&mut cluster, set_row_count)];
@@ -217,57 +223,36 @@ fn released_device_keeps_syncing_with_a_new_node_until_it_is_upgraded() {
 }
 
 #[test]
-fn node_answers_protocol_1_with_the_verdict_and_the_list_in_that_protocol() {
-    use muster_protocol::version_1::{self, CatalogRequest, ClientMessage, ServerMessage};
-    use muster_protocol::{MembershipChange, PushedMutation, StreamId, StreamState, Subscription};
-    use tokio_tungstenite::tungstenite::{Message, connect};
+fn device_of_an_unsupported_release_is_told_so_and_keeps_its_writes_for_the_update() {
+    let messages = ["the frame has protocol version", "needs the SDK of Muster 0.3.0 or later"];
+    for (commit, expected_message) in RELEASE_COMMITS.into_iter().zip(messages) {
+        let program = &install_released_program(commit);
+        let mut cluster = start_empty_cluster();
+        run_release(&cluster, program);
+        let urls = vec![add_node_without_proxy(&mut cluster, 0)];
+        let options = DeviceOptions { urls, ..get_released_device_options(&cluster, program) };
+        let mut device = start_ticket_device(options, Some(&cluster.get_path("catalog.json")));
+        wait_until("the device reports the refusal", || {
+            device.get_status()["last_error"].to_string().contains(expected_message)
+        });
+        assert!(device.get_status()["pending_write_count"].as_u64().unwrap() >= 3);
+        assert_eq!(cluster.run_sql("SELECT stock FROM tickets WHERE id = 1"), "7");
 
-    let mut cluster = Cluster::start(0);
-    let (mut socket, _) = connect(add_node_without_proxy(&mut cluster, 0)).unwrap();
-    let json = cluster.run_sql("SELECT content FROM muster.catalogs");
-    let catalog = muster_plan::Catalog::from_json(json.as_bytes()).unwrap();
-    let (stream_id, definition) = (StreamId([1; 16]), catalog.find_query(OPEN_JOBS).unwrap().id);
-    let hello = ClientMessage::Hello {
-        token: cluster.create_token(1, json!({})),
-        device_id: Default::default(),
-        catalog: CatalogRequest::Bundled,
-        streams: vec![StreamState { stream_id, decided_sequence: 0, last_sequence: 1 }],
-        subscriptions: vec![Subscription {
-            id: 0,
-            definition,
-            arguments: Default::default(),
-            digest: None,
-            is_large_set: false,
-        }],
-        known_epoch: None,
-        database_id: None,
-        attempt: Default::default(),
-    };
-    let (epoch, mutations) = (cluster.nodes[0].get_epoch(), vec![PushedMutation::Tombstone]);
-    let push =
-        ClientMessage::Push { epoch, stream_id, previous: None, first_sequence: 1, mutations };
-    let mut messages = vec![hello, push];
-    let (mut is_decided, mut has_rows) = (false, false);
-    wait_until("the verdict and the list arrive", || {
-        messages.push(ClientMessage::Heartbeat);
-        let frame = version_1::encode_client_frame(&std::mem::take(&mut messages));
-        socket.send(Message::binary(frame)).unwrap();
-        for message in version_1::decode_server_frame(&socket.read().unwrap().into_data()).unwrap()
-        {
-            if let ServerMessage::Checkpoint { sequences, updates, .. } = message {
-                messages.push(ClientMessage::AcknowledgeCheckpoint);
-                is_decided |= sequences == [1];
-                has_rows |= updates.iter().any(|update| {
-                    matches!(&update.change, MembershipChange::Replace(entries) if entries.len() == 3)
-                });
-            }
-        }
-        is_decided && has_rows
-    });
+        device.options.wrapper.clear();
+        device.restart(true);
+        wait_until_equal(&cluster, &mut device, &[]);
+        assert_eq!(cluster.run_sql("SELECT stock FROM tickets WHERE id = 1"), "3");
+        assert_eq!(device.get_rejections().len(), 1);
+    }
+}
+
+fn save_fixture(cluster: &Cluster, directory: &Path) {
+    copy_files(&DEVICE_FILES, &cluster.get_path(""), directory);
+    fs::write(directory.join("database.sql"), dump_database(cluster)).unwrap();
 }
 
 /// Without comments, and without the commands of psql that older versions lack.
-pub fn dump_database(cluster: &Cluster) -> String {
+fn dump_database(cluster: &Cluster) -> String {
     let mut dump = Installation::find().unwrap().create_command("pg_dump");
     let dump = expect_success(dump.args(["--no-owner", &cluster.database_url]).output().unwrap());
     let is_kept =

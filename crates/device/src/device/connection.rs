@@ -231,7 +231,6 @@ impl Device {
                 attempt,
                 partial_transfers: Vec::new(),
                 repeated_lists: None,
-                is_version_1: false,
             }));
         } else if !subscriptions.is_empty() {
             messages.push(ClientMessage::Subscribe(subscriptions));

@@ -54,7 +54,7 @@ fn may_delete_entry(change: &MembershipChange) -> bool {
     match change {
         MembershipChange::Replace(_) => true,
         MembershipChange::Reconcile { removed_indexes, .. } => !removed_indexes.is_empty(),
-        MembershipChange::Delta { changes, .. } => {
+        MembershipChange::Delta { changes } => {
             changes.iter().any(|change| matches!(change, EntryChange::Delete(_)))
         }
     }

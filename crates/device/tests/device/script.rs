@@ -365,11 +365,7 @@ impl Script {
                 None => EntryChange::Put(encode_entry(new)),
             });
         }
-        self.create_update(
-            name,
-            MembershipChange::Delta { base: compute_digest(from), changes },
-            to,
-        )
+        self.create_update(name, MembershipChange::Delta { changes }, to)
     }
 
     pub fn get_changes(&self, name: &str) -> Vec<&ResultChange> {

@@ -44,7 +44,7 @@ fn receive_pages(script: &mut Script, rows: &[Stock]) {
 }
 
 fn receive_delta(script: &mut Script, from: &[Stock], to: &[Stock], digest: Digest) {
-    let MembershipUpdate { id, change: MembershipChange::Delta { base, changes }, .. } =
+    let MembershipUpdate { id, change: MembershipChange::Delta { changes }, .. } =
         script.create_delta("low_stock", from, to)
     else {
         panic!("no delta")
@@ -53,7 +53,12 @@ fn receive_delta(script: &mut Script, from: &[Stock], to: &[Stock], digest: Dige
     changes.iter().for_each(|change| append_item(change, &mut items));
     receive_set_message(
         script,
-        SetMessage::Delta { id, base, digest, changes: compress_items(&items) },
+        SetMessage::Delta {
+            id,
+            base: compute_digest(from),
+            digest,
+            changes: compress_items(&items),
+        },
     );
 }
 

@@ -44,10 +44,6 @@ pub async fn deploy_with_decisions(
     let sql = create_row_count_sql(client, catalog).await?
         + &create_catalog_sql(catalog, &states, decisions);
     change_schema(client, |_| sql.clone()).await?;
-    let sql = "SELECT WHERE to_regproc('muster.handle_truncation') IS NOT NULL";
-    if client.query_opt(sql, &[]).await?.is_some() {
-        tracing::warn!("nodes of version 0.1.0 are running; replace them, and then deploy again");
-    }
     let sql = "SELECT FROM pg_event_trigger WHERE evtname = 'muster_repair'";
     if client.query_opt(sql, &[]).await?.is_none() {
         tracing::info!(

@@ -41,6 +41,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/10_bindings.sql"),
     include_str!("migrations/11_restores.sql"),
     include_str!("migrations/12_results.sql"),
+    include_str!("migrations/13_first_release_objects.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the
@@ -59,10 +60,7 @@ SET LOCAL lock_timeout = '800ms';
 /// `deadlock_timeout`, so that the application's transaction survives a deadlock.
 const LOCK_TIMEOUTS_MS: [u32; 12] = [100, 100, 200, 200, 400, 400, 800, 800, 800, 800, 800, 800];
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The schema's version in release 0.1.0.
-const FIRST_RELEASE_VERSION: usize = 2;
-const PUBLICATION_SQL: &str =
-    concat!(include_str!("rolling_upgrade/finish.sql"), include_str!("publication.sql"));
+const PUBLICATION_SQL: &str = include_str!("publication.sql");
 const OWNERSHIP_SQL: &str = include_str!("ownership.sql");
 pub(crate) const RECORD_SQL: &str = "SELECT muster.record_table_states();";
 pub(crate) const PUBLICATION: &str = "muster";
@@ -127,16 +125,11 @@ pub(crate) fn create_migration_sql(version: usize, push_sql: &str) -> String {
         }
         sql += &format!("{migration}\nINSERT INTO muster.migrations VALUES ({number});\n\n");
     }
-    let [start_sql, versions_sql] =
-        [include_str!("rolling_upgrade/start.sql"), include_str!("rolling_upgrade/versions.sql")]
-            .map(|sql| if version <= FIRST_RELEASE_VERSION { sql } else { "" });
     // A node streams from the publication even before the first deployment.
     if sql.is_empty() {
         sql
     } else {
-        format!(
-            "{sql}{push_sql}{start_sql}{PUBLICATION_SQL}{OWNERSHIP_SQL}{versions_sql}{RECORD_SQL}"
-        )
+        format!("{sql}{push_sql}{PUBLICATION_SQL}{OWNERSHIP_SQL}{RECORD_SQL}")
     }
 }
 

@@ -2,8 +2,7 @@
 -- its old rows are whole. A publication that is correct stays untouched, as do the nodes' views.
 DO $$
 DECLARE
-    is_upgrading boolean := to_regproc('muster.handle_truncation') IS NOT NULL;
-    options text := 'publish = ''insert, update, delete, truncate'', publish_via_partition_root = ' || is_upgrading;
+    options text := 'publish = ''insert, update, delete, truncate'', publish_via_partition_root = false';
 BEGIN
     IF current_setting('server_version_num')::integer >= 180000 THEN
         options := options || ', publish_generated_columns = stored';
@@ -13,7 +12,7 @@ BEGIN
     ELSIF NOT EXISTS (
         SELECT FROM pg_publication AS p
         WHERE pubname = 'muster' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
-          AND pubviaroot = is_upgrading AND to_jsonb(p) ->> 'pubgencols' IS DISTINCT FROM 'n') THEN
+          AND NOT pubviaroot AND to_jsonb(p) ->> 'pubgencols' IS DISTINCT FROM 'n') THEN
         EXECUTE format('ALTER PUBLICATION muster SET (%s)', options);
     END IF;
 END $$;

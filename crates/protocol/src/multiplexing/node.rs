@@ -60,10 +60,6 @@ pub struct NodeMultiplexer {
     set_messages: VecDeque<ServerMessage>,
     set_transfer: Option<Transfer>,
     is_superseded: bool,
-    /// The device knows no pieces, so every message is sent whole and in order.
-    pub is_version_1: bool,
-    /// The size of each unacknowledged `SetData` before its translation to version 1.
-    untranslated_sizes: VecDeque<u32>,
 }
 
 impl NodeMultiplexer {
@@ -79,8 +75,6 @@ impl NodeMultiplexer {
             set_messages: VecDeque::new(),
             set_transfer: None,
             is_superseded: false,
-            is_version_1: false,
-            untranslated_sizes: VecDeque::new(),
         }
     }
 
@@ -157,9 +151,6 @@ impl NodeMultiplexer {
                 }
                 ClientMessage::Push(push) => self.dictionary.record_push(push),
                 ClientMessage::AcknowledgeCheckpoint => _ = self.lists.replaced_digests.pop_front(),
-                ClientMessage::Set(crate::SetRequest::Acknowledge(size)) => {
-                    *size = self.untranslated_sizes.pop_front().unwrap_or(*size)
-                }
                 ClientMessage::Unsubscribe(ids) => {
                     ids.iter().for_each(|&id| self.lists.remove_subscription(id))
                 }
@@ -174,17 +165,6 @@ impl NodeMultiplexer {
         messages: impl IntoIterator<Item = ServerMessage>,
         now: Duration,
     ) {
-        if self.is_version_1 {
-            let messages = Vec::from_iter(messages);
-            self.untranslated_sizes.extend(messages.iter().filter_map(|message| match message {
-                ServerMessage::SetData(data) => Some(data.len() as u32),
-                _ => None,
-            }));
-            if !messages.is_empty() {
-                self.channel.send_whole_frame(crate::version_1::encode_server_frame(messages));
-            }
-            return;
-        }
         self.channel.window.restart_if_idle(now);
         let mut batch = Vec::new();
         for mut message in messages {

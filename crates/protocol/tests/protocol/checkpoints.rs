@@ -59,7 +59,7 @@ impl Connection {
         let mut changes = Vec::from_iter(rows.iter().cloned().map(EntryChange::Put));
         changes.insert(1, EntryChange::Patch { key: key.clone(), patch: rows[0].clone() });
         changes.insert(3, EntryChange::Delete(key));
-        let change = MembershipChange::Delta { base: Digest::new(false), changes };
+        let change = MembershipChange::Delta { changes };
         let checkpoint = Checkpoint {
             position: Position { epoch: 1, lsn: 1 },
             time_ms: 0,
@@ -140,17 +140,21 @@ fn window_that_a_silent_outage_has_reduced_lasts_only_a_minute() {
         connection.device.receive_frame(&welcome, usize::MAX, NOW).unwrap();
         connection.send_push(&create_rows(1, 100));
         connection.device.end_connection(Duration::from_secs(5));
-        let hello = version_1::ClientMessage::Hello {
+        let hello = Hello {
             token: String::new(),
             device_id: Default::default(),
-            catalog: version_1::CatalogRequest::Bundled,
+            catalog: CatalogRequest::Newest(None),
             streams: Vec::new(),
             subscriptions: Vec::new(),
             known_epoch: None,
             database_id: None,
             attempt: Attempt::Ordinary,
+            partial_transfers: Vec::new(),
+            repeated_lists: None,
         };
-        connection.device.send_messages(vec![hello.into()], Duration::from_secs(outage_s));
+        connection
+            .device
+            .send_messages(vec![ClientMessage::Hello(hello)], Duration::from_secs(outage_s));
         connection.device.receive_frame(&welcome, usize::MAX, NOW).unwrap();
         connection.queue_push(&create_rows(1, 100));
         let frames = std::iter::from_fn(|| connection.device.poll_frame(NOW));

@@ -52,7 +52,7 @@ fn push_survives_encoding_and_no_damaged_byte_panics() {
 }
 
 #[test]
-fn delta_keeps_its_changes_in_order_in_both_protocol_versions() {
+fn delta_keeps_its_changes_in_order() {
     let (mut random, mut columnar_count) = (StdRng::seed_from_u64(2), 0);
     for count in (0..700).step_by(7) {
         let expected = Vec::from_iter((0..count).map(|_| match random.random_range(0..3) {
@@ -63,19 +63,11 @@ fn delta_keeps_its_changes_in_order_in_both_protocol_versions() {
                 patch: generate_row(&mut random),
             },
         }));
-        let (mut items, mut data) = (Vec::new(), Vec::new());
+        let mut items = Vec::new();
         expected.iter().for_each(|change| append_item(change, &mut items));
         let changes = compress_changes(&items);
         assert_eq!(decode_changes(&changes).unwrap(), expected);
         columnar_count += usize::from(changes != compress_items(&items));
-
-        let digest = Digest::default();
-        encode_set_message(&SetMessage::Delta { id: 0, base: digest, digest, changes }, &mut data);
-        let version_1::ServerMessage::SetData(data) = ServerMessage::SetData(data.into()).into()
-        else {
-            panic!("expected set data")
-        };
-        assert!(data.ends_with(&compress_items(&items)));
     }
     assert!(columnar_count > 30, "{columnar_count}");
 }

@@ -129,7 +129,7 @@ fn bulk_change_of_a_view_is_applied_below_a_limit_and_fetched_above_it() {
         script.move_sites(ids.clone(), region);
         script.run_for(SECOND);
         let checkpoints = script.take_checkpoints();
-        let MembershipChange::Delta { changes, .. } = &checkpoints[0].1.updates[0].change else {
+        let MembershipChange::Delta { changes } = &checkpoints[0].1.updates[0].change else {
             panic!("expected a delta");
         };
         assert!(

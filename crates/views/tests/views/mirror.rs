@@ -42,8 +42,7 @@ impl Mirror {
                 added = entries;
                 "reconcile"
             }
-            MembershipChange::Delta { base, changes } => {
-                assert_eq!(Some(base), self.digest);
+            MembershipChange::Delta { changes } => {
                 for change in changes {
                     match change {
                         EntryChange::Put(entry) => added.push(entry),

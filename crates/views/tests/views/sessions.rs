@@ -59,7 +59,7 @@ fn a_device_that_does_not_acknowledge_gets_merged_checkpoints() {
     script.engine.handle_acknowledgement(1);
     script.run_for(SECOND);
     let checkpoints = script.take_checkpoints();
-    let MembershipChange::Delta { changes, .. } = &checkpoints[0].1.updates[0].change else {
+    let MembershipChange::Delta { changes } = &checkpoints[0].1.updates[0].change else {
         panic!("expected a delta: {checkpoints:?}");
     };
     assert_eq!((checkpoints.len(), changes.len()), (1, 47));

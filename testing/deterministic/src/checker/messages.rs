@@ -105,7 +105,7 @@ impl World {
                 matches!(update.change, MembershipChange::Reconcile { .. }),
                 Branch::Reconciliation,
             );
-            if let MembershipChange::Delta { changes, .. } = &update.change {
+            if let MembershipChange::Delta { changes } = &update.change {
                 self.coverage.record(Branch::Delta);
                 self.coverage.record_if(
                     changes.iter().any(|change| matches!(change, EntryChange::Patch { .. })),

@@ -134,7 +134,6 @@ pub fn create_hello(token: &str, subscriptions: Vec<Subscription>) -> Hello {
         attempt: Default::default(),
         partial_transfers: Vec::new(),
         repeated_lists: None,
-        is_version_1: false,
         token: token.to_owned(),
         device_id: RAW_DEVICE_ID,
         catalog: CatalogRequest::Bundled { id: WICKLOW.id, known_id: WICKLOW.id },
@@ -168,7 +167,7 @@ pub fn create_push(
         previous: None,
         first_sequence,
         mutations,
-        dependencies: Vec::new(),
+        dependencies: vec![Dependency::from_position(0, Position::default())],
         replay: None,
     })
 }

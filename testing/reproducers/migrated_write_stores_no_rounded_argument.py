@@ -1,4 +1,4 @@
-"""Regression test: the SDK of 5416902 rounds an argument to the `real` of its first use, and a later statement stores it in a `numeric`.
+"""The SDK of 0.2.0 has rounded a pending write's argument to the `real` of its first use, and a later statement stores it in a `numeric`.
 
 The write is rejected with a reason if that `real` stands for several amounts. Control: the device has the current SDK.
 """

@@ -1,14 +1,16 @@
-"""Regression test: a default stores the newer claim for a pending write of a device that has the SDK of 5416902, with no rejection.
+"""A default does not store the newer claim for a pending write that the SDK of 0.2.0 has saved.
 
-Such a device does not send the claims under which it made the write. Control: the claim does not change.
+Its store does not have the claims under which it made the write. Control: the claim does not change.
 """
 
-from depot_support import create_depot_token, open_depot_device
+from depot_support import MUTATIONS, QUERIES, SCHEMA, create_depot_token
 from harness import require_promise, run_reproducer
+from release_support import open_released_device
 
 
 def check(cluster, has_trigger):
-    device = open_depot_device(cluster, is_released=True)
+    cluster.start(SCHEMA, QUERIES, MUTATIONS)
+    device = open_released_device(cluster, "usages", create_depot_token(cluster, 3))
     device.set_online(False)
     device.run_mutation("log_part", id=1)
     device.token = create_depot_token(cluster, 4 if has_trigger else 3)
