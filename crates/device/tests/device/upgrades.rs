@@ -17,7 +17,12 @@ fn format_rows(result: &QueryResult) -> Vec<String> {
 
 #[test]
 fn a_released_store_opens_whole_and_shows_no_stored_rejection() {
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/0.1.0");
+    ["0.1.0", "0.2.0", "0.3.0"].into_iter().for_each(check_released_store);
+}
+
+fn check_released_store(version: &str) {
+    eprintln!("the store of {version}");
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(version);
     let mut script = Script::open_with(|config| {
         for name in ["store", "store-confirmed"] {
             std::fs::copy(fixture.join(name), config.store_path.with_file_name(name)).unwrap();
