@@ -5,8 +5,8 @@ subquery's table.
 Control: the new column has another name.
 """
 
-import time
 
+from database_support import wait_for_verdict_or_wait
 from harness import require_promise, run_reproducer
 
 SCHEMA = """
@@ -32,9 +32,9 @@ def check(cluster, has_trigger):
     device.set_online(False)
     device.run_mutation("set_drafts", body="edited")
     cluster.run_sql(f"ALTER TABLE assignments ADD {'job_id' if has_trigger else 'other_id'} int")
-    time.sleep(3)
+    cluster.wait_for_nodes()
     device.set_online(True)
-    time.sleep(4)
+    wait_for_verdict_or_wait(device)
     status, body = device.get_status(), cluster.run_sql("SELECT body FROM drafts WHERE id = 1")
     require_promise(body == "edited" or status["pending_write_count"] or status["rejection_count"],
                     f"the write is confirmed without a rejection, and the body is {body!r}; expected 'edited'")

@@ -5,9 +5,8 @@ Control: the guard finds its row by the primary key.
 """
 
 import os
-import time
 
-from harness import BrokenPromise, require_promise, run_reproducer
+from harness import BrokenPromise, require_promise, run_reproducer, wait_until
 
 WRITE_COUNT, JOB_COUNT = int(os.environ.get("WRITE_COUNT", "1500")), 40
 SCHEMA = f"""
@@ -28,7 +27,7 @@ def check(cluster, has_trigger):
     for index in range(WRITE_COUNT):
         device.run_mutation("edit_job", job=1 + index % JOB_COUNT, title=f"edit {index}", revision=index // JOB_COUNT)
     device.set_online(True)
-    time.sleep(5)
+    wait_until(lambda: device.get_status()["pending_write_count"] < WRITE_COUNT or device.get_status()["last_error"], "the first verdicts")
     device.restart()
     try:
         device.wait_until_settled()

@@ -5,7 +5,6 @@ The two zones are 25 hours apart, so their dates always differ.
 Control: the time zone changes before the node starts.
 """
 
-import time
 
 from database_support import require_settled
 from harness import run_reproducer
@@ -28,7 +27,7 @@ def check(cluster, has_trigger):
     cluster.start_node()
     cluster.run_sql(CHANGE_SQL)
     cluster.deploy_application()
-    time.sleep(3)
+    cluster.wait_for_nodes()
     # The harness runs its oracle in UTC, so the oracle's SQL names the database's time zone.
     cluster.queries = {"jobs_today": QUERIES["jobs_today"].replace("current_date", f"date(now() AT TIME ZONE '{NEW_TIME_ZONE}')")}
     device = cluster.open_device()

@@ -5,7 +5,6 @@ A row lock keeps the edit pending.
 Control: the same list with `LIMIT 5` keeps the row.
 """
 
-import time
 
 from harness import require_promise, run_reproducer
 
@@ -23,7 +22,7 @@ def check(cluster, has_trigger):
     device.run_mutation("rename_ticket", id=5, title="edited")
     for operator in "-+":
         cluster.run_sql(f"UPDATE tickets SET due_at = due_at {operator} interval '1 year' WHERE id = 40")
-        time.sleep(2)
+        device.wait_for_commits()
     assert device.get_status()["pending_write_count"] == 1
     session.run_sql("COMMIT")
     device.wait_until_settled()

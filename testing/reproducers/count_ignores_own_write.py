@@ -3,7 +3,6 @@
 Control: the device is online, so the server confirms the deletion.
 """
 
-import time
 
 from harness import TICKET_QUERIES, require_promise, run_reproducer
 
@@ -15,7 +14,9 @@ def check(cluster, has_trigger):
     device = cluster.open_device("all_tickets", "ticket_count")
     device.set_online(not has_trigger)
     device.run_mutation("delete_ticket", id=7)
-    time.sleep(3)
+    if not has_trigger:
+        device.wait_until_settled()
+    device.wait_until_idle()
     row_count, total = len(device.get_rows("all_tickets")), device.get_rows("ticket_count")[0]["total"]
     require_promise(total == row_count, f"the list has {row_count} rows and the count is {total}")
 

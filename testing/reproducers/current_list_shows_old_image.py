@@ -6,7 +6,6 @@ and bin. A row lock keeps the write pending after the reconnect.
 Control: the part is below its reorder level before the write too, so both memberships have it.
 """
 
-import time
 
 from harness import require_promise, run_reproducer
 from offline_support import format_result
@@ -32,7 +31,8 @@ def check(cluster, has_trigger):
     device.set_online(True)
     for query in QUERIES:
         device.wait_for_status(query, "current")
-    time.sleep(6)
+    device.wait_until_blocked()
+    device.wait_for_commits()
     assert device.get_status()["pending_write_count"] == 1
     all_stock, low_stock = (device.last_results[query] for query in QUERIES)
     assert [(row["bin"], row["quantity"]) for row in all_stock["rows"]] == [("B7", 5)]

@@ -25,7 +25,8 @@ def check(cluster, has_trigger):
     for _ in range(3):
         run_command("muster", "deploy", cluster.directory / "app",
                     "--database-url", cluster.database.url.replace("postgres@", "administrator@"))
-        time.sleep(2)
+        cluster.wait_for_nodes()
+        device.wait_for_commits()
     results = [(result["status"], result["row_count"]) for result in device.list_results("todays_jobs", start_index)]
     require_promise(all(row_count == 1 for _, row_count in results), f"the statuses and row counts were {results}; expected 1 row throughout")
 

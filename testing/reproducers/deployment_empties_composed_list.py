@@ -29,7 +29,7 @@ def check(cluster, has_trigger):
     else:
         directory = cluster.write_application({"job_ranks": QUERY.replace(" ORDER BY id", " AND priority >= 0 ORDER BY id")}, {})
         run_command("muster", "deploy", directory, "--keep-old", "--database-url", cluster.database.url)
-    time.sleep(4)
+    cluster.wait_for_nodes()
     session = cluster.database.open_session()
     session.run_sql("BEGIN; LOCK jobs")
     device.set_online(True)

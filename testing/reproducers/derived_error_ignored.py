@@ -6,7 +6,6 @@ report an error. The derived query must not omit that row, or show NULL for it, 
 Control: the product of that row fits into an integer.
 """
 
-import time
 
 from harness import require_promise, run_reproducer, wait_until
 
@@ -28,7 +27,7 @@ def check(cluster, has_trigger):
     for query, expected_rows in (("valuable_parts", [{"id": 7}]), ("part_value", [{"id": 7, "value": 1000 * price}])):
         device.subscribe(query)
         wait_until(lambda: device.last_results[query]["status"] in ("current", "error"), f"a result of {query}")
-        time.sleep(1)
+        device.wait_until_idle()
         result = device.last_results[query]
         if result["status"] == "current" and result["is_complete"] and result["rows"] != expected_rows:
             problems.append(f"{query} is current and complete with rows {result['rows']} and pending_rows {result['pending_rows']}")

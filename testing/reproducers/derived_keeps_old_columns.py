@@ -4,7 +4,6 @@ other columns, the result has the new values under the new column names.
 Control: the new version has the same new columns, and still reads the table.
 """
 
-import time
 
 from harness import BrokenPromise, run_reproducer, wait_until
 from offline_support import MUTATIONS, SCHEMA, deploy_queries, format_result
@@ -22,7 +21,7 @@ def check(cluster, has_trigger):
     device.wait_until_settled()
     device.set_online(False)
     deploy_queries(cluster, {**PARENT, "job_detail": TRIGGER_SQL if has_trigger else CONTROL_SQL})
-    time.sleep(3)
+    cluster.wait_for_nodes()
     device.set_online(True)
     expected_rows = [{"id": 2, "priority": 2, "minutes": 20}]
     try:

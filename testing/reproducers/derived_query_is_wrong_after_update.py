@@ -5,7 +5,6 @@ The old result, the new result, and a status of `loading` or `error` hold. Contr
 """
 
 import signal
-import time
 
 from harness import TICKET_MUTATIONS, TICKET_SCHEMA, require_promise, run_command, run_reproducer
 
@@ -47,7 +46,7 @@ def check(cluster, has_trigger):
         device.stop(signal.SIGTERM)
     node.stop()
     device.start()
-    time.sleep(2)
+    device.wait_until_idle()
     offline_results = dict(device.last_results)
     node.start()
     new_rows = read_current_rows()

@@ -6,7 +6,6 @@ with the old label. The background audit is off, because it can reach one of onl
 Control: the writer commits before the rename.
 """
 
-import time
 
 from database_support import require_settled
 from harness import run_reproducer
@@ -32,7 +31,7 @@ def check(cluster, has_trigger):
     if not has_trigger:
         writer.run_sql("COMMIT; BEGIN")
     cluster.run_sql("ALTER TYPE job_status RENAME VALUE 'open' TO 'assigned'")
-    time.sleep(2)
+    cluster.wait_for_nodes()
     device.subscribe("jobs_by_status", status="assigned")
     device.wait_until_settled()
     writer.run_sql("COMMIT")

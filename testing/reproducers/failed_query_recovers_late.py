@@ -3,7 +3,6 @@
 Control: the rows never exceed the limit.
 """
 
-import time
 
 from harness import TICKET_MUTATIONS, TICKET_SCHEMA, BrokenPromise, run_reproducer
 
@@ -17,7 +16,7 @@ def check(cluster, has_trigger):
     cluster.run_sql(f"INSERT INTO tickets SELECT n, 1, now(), 'bulk' FROM generate_series(100, {3000 if has_trigger else 300}) n")
     device = cluster.open_device()
     device.subscribe("ticket_count")
-    time.sleep(3)
+    device.wait_for_status("ticket_count", "error" if has_trigger else "current")
     cluster.run_sql("DELETE FROM tickets WHERE id >= 50")
     try:
         device.wait_until_settled()

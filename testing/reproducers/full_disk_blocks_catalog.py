@@ -4,7 +4,6 @@ Control: no catalog is deployed while the device is stopped.
 """
 
 import signal
-import time
 
 from harness import TICKET_QUERIES, BrokenPromise, run_reproducer
 from offline_support import SmallDisk
@@ -19,7 +18,7 @@ def check(cluster, has_trigger):
     if has_trigger:
         cluster.deploy_application({**TICKET_QUERIES, "ticket_ids": "SELECT id FROM tickets WHERE owner_id = :auth_owner_id"})
     cluster.run_sql("UPDATE tickets SET owner_id = 2 WHERE id = 1")
-    time.sleep(3)
+    cluster.wait_for_nodes()
     device.start()
     try:
         device.wait_until_settled()

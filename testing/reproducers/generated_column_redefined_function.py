@@ -3,7 +3,6 @@
 Control: the function is not redefined.
 """
 
-import time
 
 from database_support import require_settled, try_deploy
 from harness import run_reproducer
@@ -26,7 +25,8 @@ def check(cluster, has_trigger):
     device = cluster.open_device("invoices")
     if has_trigger:
         cluster.run_sql(FUNCTION_SQL.format(percent=123))
-    time.sleep(4)
+    cluster.wait_for_nodes()
+    device.wait_for_commits()
     require_settled(device, is_error_allowed=has_trigger)
 
 

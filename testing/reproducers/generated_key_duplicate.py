@@ -4,8 +4,8 @@ also while only the insert is confirmed. A row lock makes a write between the tw
 Control: no write waits, so one checkpoint confirms both.
 """
 
-import time
 
+from database_support import wait_for_verdict_or_wait
 from harness import require_promise, run_reproducer, wait_until
 from offline_support import MUTATIONS, SCHEMA, format_result
 
@@ -34,7 +34,8 @@ def check(cluster, has_trigger):
     session.run_sql(f"BEGIN; SELECT FROM jobs WHERE id = {1 if has_trigger else 2} FOR UPDATE")
     device.set_online(True)
     wait_until(lambda: cluster.run_sql("SELECT count(*) FROM timesheets") == "1", "the insert is applied")
-    time.sleep(3)
+    wait_for_verdict_or_wait(device)
+    device.wait_for_commits()
     session.run_sql("COMMIT")
     device.wait_until_settled()
     totals = [result["rows"][0]["hours"] for result in device.list_results("my_total", start_index)]

@@ -3,7 +3,6 @@
 Control: the refreshed token has the same order.
 """
 
-import time
 
 from harness import TICKET_MUTATIONS, TICKET_SCHEMA, require_promise, run_reproducer
 
@@ -26,7 +25,7 @@ def check(cluster, has_trigger):
     device.wait_for_status("worn_assets", "current")
     start_index = len(device.events)
     device.send_request("set_token", token=create_token([2, 1] if has_trigger else [1, 2]))
-    time.sleep(2)
+    device.wait_for_commits()
     device.wait_for_status("worn_assets", "current")
     shown = [(result["status"], len(result["rows"])) for result in device.list_results("worn_assets", start_index)]
     require_promise(all(row_count == 20 for _, row_count in shown), f"the status and row count of each result: {shown}")

@@ -3,7 +3,6 @@
 Control: the deployment that drops the column is omitted.
 """
 
-import time
 
 from access_support import fetch_result, is_true_within, start_device, try_deployment
 from harness import require_promise, run_reproducer
@@ -38,7 +37,7 @@ def check(cluster, has_trigger):
     device.wait_for_status("my_documents", "error")
     if try_deployment(cluster, queries, {}, "--retire-old"):
         return "(the deployment asks for a decision)"
-    time.sleep(3)
+    cluster.wait_for_nodes()
     cluster.run_sql("INSERT INTO documents VALUES (2, 1, 'confidential plan', NULL, true)")
     has_forbidden_row = is_true_within(lambda: 2 in device.get_ids("my_documents"), 20)
     result = device.last_results["my_documents"]

@@ -4,7 +4,6 @@ Control: there is no second write.
 """
 
 import signal
-import time
 
 from harness import require_promise, run_reproducer, wait_until
 
@@ -33,7 +32,8 @@ def check(cluster, has_trigger):
         device.run_mutation("count_visit", id=1)
     cluster.run_sql("ALTER TABLE sites DISABLE TRIGGER delay_write")
     wait_until(lambda: not device.get_status()["pending_write_count"], "every write is decided")
-    time.sleep(3)
+    device.wait_for_commits()
+    device.wait_until_idle()
     device.stop(signal.SIGTERM)
     names = [path.name for path in cluster.directory.glob(f"{device.store_path.name}*") if SECRET.encode() in path.read_bytes()]
     require_promise(not names, f"{names} still contain {SECRET!r}")

@@ -5,7 +5,6 @@ One transaction detaches a partition from `jobs` and attaches it to `archived_jo
 Control: 3 s pass between the move and the first update.
 """
 
-import time
 
 from database_support import require_no_wrong_current_result
 from harness import require_promise, run_reproducer
@@ -35,16 +34,16 @@ def check(cluster, has_trigger):
         COMMIT;
         {"" if has_trigger else "SELECT pg_sleep(3);"}
         UPDATE archived_jobs SET title = 'archived' WHERE year = 2025;""")
-    time.sleep(3)
+    device.wait_for_commits()
     start_index = len(device.events)
     cluster.run_sql("""UPDATE archived_jobs SET title = 'edited in the archive' WHERE id = 2;
                        UPDATE archived_jobs SET owner_id = 2 WHERE id = 3""")
-    time.sleep(6)
+    device.wait_for_commits()
     for result in device.list_results("jobs", start_index):
         shown_ids = [row["id"] for row in result["rows"]]
         require_promise(result["status"] != "current" or shown_ids == [4],
                         f"jobs is current with ids {shown_ids}; expected [4]. Also: {device.find_difference('archived_jobs')}")
-    require_no_wrong_current_result(device, delay_s=0)
+    require_no_wrong_current_result(device)
 
 
 run_reproducer(check)

@@ -5,7 +5,6 @@ A row lock keeps the write pending for some seconds after the reconnect.
 Control: the column is numeric from the start.
 """
 
-import time
 
 from harness import require_promise, run_reproducer
 from offline_support import MUTATIONS, SCHEMA, format_result, wait_until_current
@@ -26,11 +25,12 @@ def check(cluster, has_trigger):
     if has_trigger:
         cluster.run_sql(WIDEN_COLUMN)
         cluster.deploy_application()
-    time.sleep(3)
+    cluster.wait_for_nodes()
     session = cluster.database.open_session()
     session.run_sql("BEGIN; SELECT FROM jobs WHERE id = 5 FOR UPDATE")
     device.set_online(True)
-    time.sleep(4)
+    device.wait_until_blocked()
+    device.wait_for_commits()
     session.run_sql("COMMIT")
     wait_until_current(device)
     for result in device.list_results("shortest_jobs", start_index):

@@ -3,7 +3,6 @@
 Control: in each case the role's membership is revoked instead.
 """
 
-import time
 
 from access_support import fetch_result, is_true_within, start_device, try_deployment
 from harness import require_promise, run_reproducer
@@ -46,7 +45,8 @@ def check(cluster, has_trigger):
         assert fetch_result(device, name)["rows"] == [{"id": 1}]
     for name, sql in CHANGES.items():
         cluster.run_sql((sql if has_trigger else "REVOKE {name}_group FROM {name}_role").format(name=name))
-    time.sleep(4)
+    cluster.wait_for_nodes()
+    device.wait_for_commits()
     cluster.run_sql("".join(f"INSERT INTO {name}.documents VALUES (3, 1);" for name in CHANGES))
     expected_ids = {name: fetch_expected_ids(cluster, name) for name in CHANGES}
 

@@ -19,11 +19,11 @@ def check(cluster, has_trigger):
     reconnected.set_online(False)
     reconnected.set_online(True)
     wait_until(lambda: reconnected.get_status()["connection"] == "connected", "the device has reconnected")
-    time.sleep(2)
+    reconnected.wait_for_commits()
     cluster.deploy_application(TICKET_QUERIES, TICKET_MUTATIONS)
     cluster.run_sql("DELETE FROM tickets WHERE id = 1")
     if not has_trigger:
-        time.sleep(3)
+        cluster.wait_for_nodes()
         for own in devices:
             own.set_online(False)
             own.set_online(True)

@@ -21,7 +21,7 @@ def check(cluster, has_trigger):
     cluster.start_node()
     device = cluster.open_device()
     assert fetch_result(device, "squares")["status"] == "current" or has_trigger
-    require_no_wrong_current_result(device, delay_s=0)
+    require_no_wrong_current_result(device)
 
 
 run_reproducer(check)

@@ -4,8 +4,8 @@ PostgreSQL would resolve the name to the outer `drafts.job_id`, which makes the 
 Control: no migration.
 """
 
-import time
 
+from database_support import wait_for_verdict_or_wait
 from harness import require_promise, run_reproducer
 
 SCHEMA = """
@@ -32,9 +32,9 @@ def check(cluster, has_trigger):
     device.run_mutation("clear_drafts")
     if has_trigger:
         cluster.run_sql("ALTER TABLE assignments RENAME job_id TO id_of_job")
-    time.sleep(3)
+    cluster.wait_for_nodes()
     device.set_online(True)
-    time.sleep(4)
+    wait_for_verdict_or_wait(device)
     row_count = int(cluster.run_sql("SELECT count(*) FROM drafts WHERE job_id <> 1"))
     status = device.get_status()
     require_promise(row_count == 49, f"the write of user 1 deleted {49 - row_count} of the other users' 49 drafts; "

@@ -6,7 +6,6 @@ quantity. The device receives that through another list, increments the quantity
 Control: the list stays open.
 """
 
-import time
 
 from harness import TICKET_QUERIES, require_promise, run_reproducer, wait_until
 
@@ -31,7 +30,8 @@ def check(cluster, has_trigger):
     start_index = len(device.events)
     device.set_online(True)
     wait_until(lambda: device.get_status()["connection"] == "connected", "the device connects")
-    time.sleep(4)
+    device.wait_until_blocked()
+    device.wait_for_commits()
     full_list_row = device.get_rows("all_tickets")[0]
     session.run_sql("COMMIT")
     device.wait_until_settled()

@@ -8,7 +8,7 @@ Control: the connections are ended without the read-only setting.
 import time
 
 from database_support import require_settled
-from harness import require_promise, run_command, run_reproducer
+from harness import poll_until, require_promise, run_command, run_reproducer
 
 
 def check(cluster, has_trigger):
@@ -23,7 +23,7 @@ def check(cluster, has_trigger):
     cluster.run_sql("UPDATE tickets SET quantity = 1")
     require_settled(device)
     run_command("muster", "revoke", "--subject", "user1", "--database-url", cluster.database.url)
-    time.sleep(20)
+    poll_until(lambda: device.get_status()["connection"] == "signed_out", 20)
     cluster.run_sql("UPDATE tickets SET title = 'after the revocation' WHERE id = 2")
     device.try_request("mutate", mutation="delete_ticket", args={"id": 1})
     time.sleep(3)

@@ -5,10 +5,13 @@ import os
 import queue
 import subprocess
 import sys
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+
+from harness import create_templates
 
 DIRECTORY = Path(__file__).resolve().parent
 
@@ -29,25 +32,45 @@ class Run:
         return f"exit code {self.exit_code}\n{self.output[-3000:]}"
 
 
-def run_script(path, arguments, port_ranges):
-    port_range = port_ranges.get()
-    environment = {**os.environ, "REPRODUCER_PORTS": port_range, "PYTHONPATH": str(DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
-    result = subprocess.run(["timeout", "-k", "60", "900", sys.executable, "-u", path, *arguments], env=environment,
+@dataclass
+class Slot:
+    """The ports and cores that one script has to itself."""
+
+    port_range: str
+    cores: list[int]
+
+
+def create_slots(slot_count):
+    first_port, last_port = map(int, os.environ.get("REPRODUCER_PORTS", "20000-32000").split("-"))
+    port_count, cores = (last_port - first_port + 1) // slot_count, sorted(os.sched_getaffinity(0))
+    slots = queue.Queue()
+    for index in range(slot_count):
+        start_index = index * len(cores) // slot_count
+        end_index = max((index + 1) * len(cores) // slot_count, start_index + 1)
+        slots.put(Slot(f"{first_port + index * port_count}-{first_port + (index + 1) * port_count - 1}", cores[start_index:end_index]))
+    return slots
+
+
+def run_script(path, arguments, slots):
+    slot = slots.get()
+    environment = {**os.environ, "REPRODUCER_PORTS": slot.port_range, "PYTHONPATH": str(DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
+    wrapper = ["taskset", "--cpu-list", ",".join(map(str, slot.cores)), "timeout", "-k", "60", "900"]
+    result = subprocess.run([*wrapper, sys.executable, "-u", path, *arguments], env=environment,
                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace", check=False)
-    port_ranges.put(port_range)
+    slots.put(slot)
     return Run(result.returncode, result.stdout)
 
 
-def check_script(path, has_control, port_ranges):
+def check_script(path, has_control, slots):
     """Returns "ok", "known" or "FAILED", and a description. A known failure always runs its control."""
-    run = run_script(path, [], port_ranges)
+    run = run_script(path, [], slots)
     known_failure, message = run.find_line("known failure: "), run.find_line("BROKEN: ")
     if known_failure is None and not run.is_promise_kept():
         return "FAILED", run.describe()
     if known_failure is not None and not (run.exit_code == 1 and known_failure in (message or "")):
         return "FAILED", f"expected the known failure; remove known_failure if the bug is fixed: {run.describe()}"
     if has_control or known_failure:
-        control = run_script(path, ["--control"], port_ranges)
+        control = run_script(path, ["--control"], slots)
         if not control.is_promise_kept():
             return "FAILED", f"the control failed with {control.describe()}"
     return ("known", message[:400]) if known_failure else ("ok", "")
@@ -65,19 +88,18 @@ def main():
     parser.add_argument("--controls", action="store_true", help="also run the controls of fixed bugs")
     options = parser.parse_args()
     paths = [Path(name) if name.endswith(".py") else DIRECTORY / f"{name}.py" for name in options.scripts] or list_scripts()
-    first_port, last_port = map(int, os.environ.get("REPRODUCER_PORTS", "20000-32000").split("-"))
-    port_count = (last_port - first_port + 1) // options.jobs
-    port_ranges = queue.Queue()
-    for index in range(options.jobs):
-        port_ranges.put(f"{first_port + index * port_count}-{first_port + (index + 1) * port_count - 1}")
+    slots = create_slots(options.jobs)
 
     def report_script(path):
         start_time = time.monotonic()
-        outcome, detail = check_script(path, options.controls, port_ranges)
+        outcome, detail = check_script(path, options.controls, slots)
         print(f"{outcome:6} {time.monotonic() - start_time:4.0f} s  {path.stem}  {detail}", flush=True)
         return outcome
 
-    with ThreadPoolExecutor(options.jobs) as executor:
+    with tempfile.TemporaryDirectory(prefix="reproducer_") as directory, ThreadPoolExecutor(options.jobs) as executor:
+        Path(directory).chmod(0o755)
+        create_templates(Path(directory) / "templates")
+        os.environ["REPRODUCER_TEMPLATES"] = f"{directory}/templates"
         outcomes = list(executor.map(report_script, paths))
     failed_names = [path.stem for path, outcome in zip(paths, outcomes) if outcome == "FAILED"]
     print(f"{outcomes.count('ok')} hold, {outcomes.count('known')} fail as expected, {len(failed_names)} failed", *failed_names)

@@ -32,7 +32,7 @@ def check(cluster, has_trigger):
             if "revo" in str(error):
                 return f"(the move is refused: {error})"
             raise
-    time.sleep(2)
+    new_shard.wait_for_nodes()
     # A device may connect to any node. This one is a new store of the revoked subject, with the new shard's URL.
     device = Device(new_shard, 1, token)
     device.start()

@@ -6,10 +6,9 @@ opens a search and a list that take about 0.4 s, and therefore count as slow too
 Control: the first user opens nothing.
 """
 
-import time
 
 from harness import run_reproducer
-from stress_support import SLOW_QUERIES, SLOW_SCHEMA, require_moderate_statements_settle
+from stress_support import SLOW_QUERIES, SLOW_SCHEMA, require_moderate_statements_settle, wait_for_slow_statement
 
 
 def check(cluster, has_trigger):
@@ -20,7 +19,8 @@ def check(cluster, has_trigger):
     for query in SLOW_QUERIES if has_trigger else []:
         for week in range(10):
             other.send_request("subscribe", query=query, args={"week": week})
-    time.sleep(5)
+    if has_trigger:
+        wait_for_slow_statement(cluster)
     require_moderate_statements_settle(cluster)
 
 

@@ -25,7 +25,7 @@ def check(cluster, has_trigger):
     device.start()
     device.subscribe("ticket_search")
     device.wait_for_status("ticket_search", "current")
-    time.sleep(3)
+    device.wait_until_idle()
     start_index = len(device.events)
     if has_trigger:
         resource.prlimit(device.process.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))

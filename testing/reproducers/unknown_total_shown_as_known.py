@@ -4,7 +4,6 @@ have its children.
 Control: the device is online, so the server confirms the write.
 """
 
-import time
 
 from harness import require_promise, run_reproducer
 
@@ -27,7 +26,9 @@ def check(cluster, has_trigger):
     device = cluster.open_device("all_jobs", "open_totals")
     device.set_online(not has_trigger)
     device.run_mutation("reopen_job", id=2)
-    time.sleep(2)
+    if not has_trigger:
+        device.wait_until_settled()
+    device.wait_until_idle()
     result = device.last_results["open_totals"]
     uncertain_columns = {mark["index"]: mark["unknown_columns"] + mark["predicted_columns"] for mark in result["pending_rows"]}
     for index, row in enumerate(result["rows"]):

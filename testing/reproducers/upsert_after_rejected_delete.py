@@ -5,7 +5,6 @@ The upsert creates the row in every state of the database, so the device can sho
 Control: the deletion is accepted.
 """
 
-import time
 
 from harness import require_promise, run_reproducer, wait_until
 
@@ -32,7 +31,7 @@ def check(cluster, has_trigger):
     device.set_online(False)
     device.subscribe("my_preferences")
     device.run_mutation("set_preference", name="theme", content="dark")
-    time.sleep(2)
+    device.wait_until_idle()
     rows = device.get_rows("my_preferences")
     require_promise({"name": "theme", "content": "dark"} in rows, f"after the upsert of theme = dark, the list shows {rows}")
 

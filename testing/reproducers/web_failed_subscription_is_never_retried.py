@@ -3,7 +3,6 @@
 A later subscription in the same tab joins the failed one. Control: the query is subscribed after `setToken`.
 """
 
-import time
 
 from clients_support import Browser, poll_until
 from harness import TICKET_QUERIES, TICKET_SCHEMA, require_promise, run_reproducer
@@ -21,7 +20,7 @@ def check(cluster, has_trigger):
     tab = Browser(cluster).open_client("all_tickets", catalog=cluster.export_catalog().read_text())
     if has_trigger:
         tab.subscribe("depot_parts")
-        time.sleep(1)
+        tab.wait_for_status("depot_parts", "error")
     tab.call_function("client.setToken", cluster.create_token(1, extra_claims=["--claim", "depot_id=7"]))
     tab.subscribe("depot_parts")
     poll_until(lambda: tab.get_result("depot_parts")["status"] == "current", 35)

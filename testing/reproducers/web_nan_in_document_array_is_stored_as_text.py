@@ -3,10 +3,9 @@
 Control: the same array inside an object.
 """
 
-import time
 
 from clients_support import Browser
-from harness import OWN_ROW, TICKET_SCHEMA, require_promise, run_reproducer
+from harness import OWN_ROW, TICKET_SCHEMA, require_promise, run_reproducer, wait_until
 
 
 def check(cluster, has_trigger):
@@ -15,7 +14,7 @@ def check(cluster, has_trigger):
     tab = Browser(cluster).open_client("all_tickets")
     document = "[1.5, NaN, Infinity]" if has_trigger else "{ values: [1.5, NaN, Infinity] }"
     reply = tab.evaluate_expression(f"runMutation('set_readings', {{ id: 1, readings: {document} }})")
-    time.sleep(2)
+    wait_until(lambda: not tab.get_status()["pendingWriteCount"], "no write is pending")
     require_promise(reply.get("code") == "invalid_arguments",
                     f"{document} was accepted, and PostgreSQL has {cluster.run_sql('SELECT readings FROM tickets WHERE id = 1')}")
 

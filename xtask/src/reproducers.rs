@@ -38,12 +38,13 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let root = get_repository_root();
     let path = env::var_os("PATH").unwrap_or_default();
     let directories = [root.join("target/debug"), postgres.get_directory().to_owned()];
-    let job_count = std::thread::available_parallelism()?.get().div_ceil(3);
+    let job_count = std::thread::available_parallelism()?.get().div_ceil(2);
     let mut command = create_command("python3", &format!("{DIRECTORY}/run_all.py"));
     command
         .arg(format!("--jobs={job_count}"))
         .args(&arguments.options)
         .env("PATH", env::join_paths(directories.into_iter().chain(env::split_paths(&path)))?)
+        .env("PYTHONDONTWRITEBYTECODE", "1")
         .env(POSTGRES_DIRECTORY_VARIABLE, postgres.get_directory())
         .env("MUSTER_NEWEST_POSTGRES_BIN", rust::install_newest_postgres()?)
         .env("MUSTER_RELEASE", &releases[1])

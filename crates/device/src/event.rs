@@ -269,6 +269,9 @@ pub struct SyncStatus {
     pub last_mutation_id: MutationId,
     /// Every mutation up to this one has its verdict.
     pub watermark: MutationId,
+    /// Every result that is `current` has all commits made before this time, in Unix milliseconds on
+    /// the device's clock. It is `None` if no result is `current`.
+    pub confirmed_at_ms: Option<u64>,
     /// A large set is being stored, indexed or searched, or its space is being freed.
     pub has_background_work: bool,
     /// The bytes of the frames sent since the store was opened.

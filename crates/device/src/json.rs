@@ -336,6 +336,7 @@ pub fn format_status(status: &SyncStatus) -> Json {
         "rejection_count": status.rejection_count,
         "last_mutation_id": status.last_mutation_id,
         "watermark": status.watermark,
+        "confirmed_at_ms": status.confirmed_at_ms,
         "has_background_work": status.has_background_work,
         "sent_byte_count": status.sent_byte_count,
         "received_byte_count": status.received_byte_count,

@@ -146,6 +146,7 @@ impl Device {
             rejection_count: self.writes.queue.count_rejections()?,
             last_mutation_id,
             watermark: self.writes.get_verdicts().verified_id,
+            confirmed_at_ms: self.queries.find_oldest_confirmation_time(),
             has_background_work: self.queries.has_set_work,
             sent_byte_count: self.link.sent_byte_count,
             received_byte_count: self.link.received_byte_count,

@@ -49,6 +49,14 @@ impl Queries {
         times
     }
 
+    /// Among the memberships that are current, in Unix milliseconds.
+    pub fn find_oldest_confirmation_time(&self) -> Option<u64> {
+        (self.by_id.values())
+            .filter(|query| self.get_query_status(query) == QueryStatus::Current)
+            .filter_map(|query| Some(query.confirmed.as_ref()?.checkpoint.confirmed_at_ms))
+            .min()
+    }
+
     /// One task of a confirmation. It is stored with the checkpoints that precede it, or after them.
     pub(super) fn confirm_set(
         &mut self,
