@@ -14,7 +14,7 @@ CREATE UNIQUE INDEX ON members (lower(email));
 INSERT INTO members VALUES (1, 2, 'reassigned@example.com')"""
 QUERIES = {"my_members": "SELECT id, note FROM members WHERE owner_id = :auth_owner_id ORDER BY id"}
 VERSIONS = [{"set_note": f"UPDATE members SET note = :note WHERE {condition} AND owner_id = :auth_owner_id"}
-            for condition in ("lower(email) = lower(:email)", "id = ANY(:ids)")]
+            for condition in ("lower(email) = lower(:email)", "note = ANY(:notes)")]
 
 
 def check(cluster, has_trigger):

@@ -14,7 +14,7 @@ CREATE TRIGGER add_default_tags AFTER INSERT ON jobs FOR EACH ROW EXECUTE FUNCTI
 """
 QUERIES = {"tags": "-- access: public\nSELECT job_id, name FROM tags ORDER BY job_id, name"}
 MUTATIONS = {
-    "create_job": "-- access: public\nINSERT INTO jobs (id) VALUES (:id);\nDELETE FROM tags WHERE job_id = :id AND name = ANY (:omitted)",
+    "create_job": "-- access: public\nINSERT INTO jobs (id) VALUES (:id);\n-- rows: any\nDELETE FROM tags WHERE job_id = :id AND name = ANY (:omitted)",
     "add_tag": "-- access: public\nINSERT INTO tags (job_id, name) VALUES (:id, :name)",
 }
 

@@ -12,8 +12,12 @@ use crate::source::{DefinitionSource, fold_identifier, tokenize};
 const NAME: &str = "name";
 const ACCESS: &str = "access";
 pub(crate) const ROWS: &str = "rows";
-const ROW_COUNTS: [(&str, Option<RowCount>); 3] =
-    [("one", None), ("at least one", Some(RowCount::AtLeastOne)), ("any", Some(RowCount::Any))];
+const ROW_COUNTS: [(&str, DeclaredRows); 4] = [
+    ("one", DeclaredRows::Count(None)),
+    ("at least one", DeclaredRows::Count(Some(RowCount::AtLeastOne))),
+    ("any", DeclaredRows::Count(Some(RowCount::Any))),
+    ("all", DeclaredRows::All),
+];
 pub(crate) const ROLE: &str = "policies of";
 pub(crate) const KEYS: &str = "keys";
 pub(crate) const INPUTS: &str = "inputs";
@@ -41,7 +45,16 @@ pub(crate) struct Annotations {
     /// How many rows after the query's LIMIT a device may have.
     pub spare_count: Option<u32>,
     /// The line of each `-- rows:`, and how many rows the statement after it may affect.
-    pub row_counts: Vec<(usize, Option<RowCount>)>,
+    pub row_counts: Vec<(usize, DeclaredRows)>,
+}
+
+/// The value of `-- rows:`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DeclaredRows {
+    /// `None` for exactly one.
+    Count(Option<RowCount>),
+    /// One for each key of a list.
+    All,
 }
 
 /// Dotted names with their lines. The keyword `all` is an empty name, which matches every table.
@@ -144,7 +157,7 @@ impl Annotations {
                             Problem::new(
                                 line,
                                 message,
-                                "write one, at least one or any, or reword the comment",
+                                "write one, all, at least one or any, or reword the comment",
                             )
                         })?;
                     annotations.row_counts.push((line, *count));
@@ -326,7 +339,10 @@ fn parse_names(text: &str) -> Option<Vec<Vec<String>>> {
 
 /// A table's name as an annotation accepts it.
 pub(crate) fn format_row_count(count: Option<RowCount>) -> String {
-    let (name, _) = ROW_COUNTS.iter().find(|(_, own)| *own == count).expect("each has a name");
+    let (name, _) = ROW_COUNTS
+        .iter()
+        .find(|(_, own)| *own == DeclaredRows::Count(count))
+        .expect("each has a name");
     format!("-- {ROWS}: {name}")
 }
 

@@ -20,7 +20,7 @@ pub(crate) use self::parameter_types::check_parameter_types;
 pub(crate) use self::subject::parse_mutation;
 use self::target_rows::{TargetRows, classify_target_rows, has_version_guard};
 use crate::access::{self, FreeValue, References, Write, check_guard_order, check_mutation_access};
-use crate::annotations::format_identifier;
+use crate::annotations::{DeclaredRows, format_identifier};
 use crate::binder::{
     Binder, Block, Mode, Typed, check_table_is_streamed, create_missing_column_problem,
 };
@@ -91,11 +91,15 @@ pub(crate) fn compile_mutation<'a>(
         let mut counts = definition.annotations.row_counts.iter();
         let declared =
             counts.rfind(|(line, _)| definition.find_statement_after(*line) == Some(index));
-        let row_count = match declared {
-            Some((_, row_count)) => *row_count,
-            None => bound.infer_row_count(definition, index)?,
+        let (row_count, listed_keys) = match declared {
+            Some(&(_, DeclaredRows::Count(row_count))) => (row_count, Vec::new()),
+            Some(&(line, DeclaredRows::All)) => {
+                (Some(RowCount::Any), bound.list_key_parameters(definition, index, line)?)
+            }
+            None => (bound.infer_row_count(definition, index)?, Vec::new()),
         };
         let mut plan = bound.plan(&text.sql, row_count);
+        plan.listed_keys = listed_keys;
         plan.is_row_count_declared = declared.is_some();
         plan.generated_columns = bound.list_generated_columns(statement);
         if let syntax::Statement::Insert { target, conflict: Some(clause), .. } = statement {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use muster_plan::{
-    Action, BlockInput, Catalog, Collation, ColumnRef, CompareOperator, Comparison, DefinitionId,
-    Expr, LinkKind, MutationPlan, Name, QueryPlan, RowCount,
+    BlockInput, Catalog, Collation, ColumnRef, CompareOperator, Comparison, DefinitionId, Expr,
+    LinkKind, MutationPlan, Name, QueryPlan, RowCount,
 };
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
@@ -290,7 +290,7 @@ fn restore_sql(plan: &MutationPlan) -> String {
         plan.policy_role.iter().map(|own| format!("-- {ROLE}: {}\n", format_identifier(&own.name))),
     );
     for statement in &plan.statements {
-        if statement.action != Action::Call {
+        if !statement.sql.starts_with("call ") {
             sql += &format_row_count(statement.row_count);
         }
         sql += &format!("\n{};\n", restore_parameter_names(plan, &statement.sql));

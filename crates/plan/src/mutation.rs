@@ -52,6 +52,10 @@ pub struct Statement {
     /// `None` for exactly one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub row_count: Option<RowCount>,
+    /// With `-- rows: all`, the parameters that list the keys: one array, or any number of scalars. The
+    /// statement must affect a row for each distinct value. A list can be empty, so `row_count` is `Any`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub listed_keys: Vec<usize>,
     /// `row_count` comes from an annotation. Only the deployment that has compiled the plan knows this.
     #[serde(skip)]
     pub is_row_count_declared: bool,

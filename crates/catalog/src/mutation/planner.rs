@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use muster_plan::{Action, ColumnRef, Expr, Name, RowCount, RowLookup, Statement, Table, Type};
+use muster_plan::{
+    Action, ColumnRef, Expr, Name, Parameter, RowCount, RowLookup, Statement, StatementOutline,
+    Table, Type,
+};
 
-use super::target_rows::{TargetRows, classify_target_rows};
+use super::target_rows::{KeyList, TargetRows, classify_target_rows, find_key_list};
 use super::{BoundStatement, TARGET, create_unknown};
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Problem, Result};
@@ -22,17 +25,24 @@ impl BoundStatement<'_> {
         index: usize,
     ) -> Result<Option<RowCount>> {
         let row_count = self.choose_row_count();
-        if row_count != Some(RowCount::Any) {
-            return Ok(row_count);
+        if row_count.is_none() {
+            return Ok(None);
         }
         let (text, statement) = &definition.statements[index];
-        // A later statement can determine a type.
-        let types =
-            self.binder.parameter_types.iter().map(|own| own.clone().or(Some(Type::Text(None))));
-        let types = Vec::from_iter(types);
-        let outline =
-            self.plan(&text.sql, row_count).create_outline(&definition.create_parameters(&types)?);
-        match classify_target_rows(self.binder.get_schema(), statement, &outline) {
+        let (outline, parameters) = self.create_outline(definition, index)?;
+        let schema = self.binder.get_schema();
+        let target_rows = classify_target_rows(schema, statement, &outline);
+        if target_rows != TargetRows::One
+            && find_key_list(schema, statement, (&outline, &parameters)).is_some()
+        {
+            return Err(Problem::new(
+                text.get_line(0),
+                "the statement names its rows by a list of keys, and it is unclear whether each must have a row",
+                "put \"-- rows: all\" before it to reject a write unless each key has a row, or \
+                 \"-- rows: at least one\" or \"-- rows: any\" to skip the other keys without a report",
+            ));
+        }
+        match target_rows {
             TargetRows::One => Ok(None),
             TargetRows::Any => Ok(row_count),
             TargetRows::Unclear(reason) => Err(Problem::new(
@@ -42,6 +52,41 @@ impl BoundStatement<'_> {
                  matches no row, or \"-- rows: any\" to accept that write",
             )),
         }
+    }
+
+    /// The value of [`Statement::listed_keys`] for statement `index` of `definition`, which has
+    /// `-- rows: all` at `line`.
+    pub fn list_key_parameters(
+        &self,
+        definition: &ParsedDefinition,
+        index: usize,
+        line: usize,
+    ) -> Result<Vec<usize>> {
+        let (outline, parameters) = self.create_outline(definition, index)?;
+        let statement = &definition.statements[index].1;
+        match find_key_list(self.binder.get_schema(), statement, (&outline, &parameters)) {
+            Some(KeyList::Countable(indexes)) => Ok(indexes),
+            _ => Err(Problem::new(
+                line,
+                "\"-- rows: all\" needs one list of parameters whose values each name one row of the statement",
+                "compare a column of a unique key as in \"id = ANY (:ids)\" or \"id IN (:first, :second)\", \
+                 and equate the key's other columns",
+            )),
+        }
+    }
+
+    /// The outline of statement `index` of `definition`, and the parameters that it refers to.
+    fn create_outline(
+        &self,
+        definition: &ParsedDefinition,
+        index: usize,
+    ) -> Result<(StatementOutline, Vec<Parameter>)> {
+        // A later statement can determine a type.
+        let types =
+            self.binder.parameter_types.iter().map(|own| own.clone().or(Some(Type::Text(None))));
+        let parameters = definition.create_parameters(&Vec::from_iter(types))?;
+        let plan = self.plan(&definition.statements[index].0.sql, Some(RowCount::Any));
+        Ok((plan.create_outline(&parameters), parameters))
     }
 
     /// A statement that names one row by conditions that a device can evaluate must find it, and an
@@ -83,6 +128,7 @@ impl BoundStatement<'_> {
             generated_columns: Vec::new(),
             indirect_relations: None,
             row_count,
+            listed_keys: Vec::new(),
             is_row_count_declared: false,
             filter: None,
             conflict: None,

@@ -2,10 +2,13 @@
 //!
 //! It reads the syntax tree, because a bound condition has only what a device can evaluate.
 
+mod key_lists;
+
 use std::collections::BTreeSet;
 
 use muster_plan::{CompareOperator, Operand, StatementOutline};
 
+pub(crate) use self::key_lists::{KeyList, find_key_list};
 use super::TARGET;
 use crate::schema::{IndexSchema, Schema, TableSchema};
 use crate::syntax::{FromItem, JoinConstraint, Node, NodeKind, Statement, parse_expression};
@@ -35,11 +38,9 @@ pub(crate) fn classify_target_rows(
             Guard { schema, outline, is_strict, relations: Vec::new(), conjuncts: Vec::new() };
         guard.add_block(from, condition.as_ref(), &[], true);
         // The tree does not show the elements of a row comparison.
-        for (column, parameter) in &outline.relations[TARGET].equalities {
-            let value = Node { kind: NodeKind::Parameter(*parameter), line: 1 };
+        for (column, _) in &outline.relations[TARGET].equalities {
             let column = Node::from_column(&TARGET.to_string(), column, 1);
-            let kind = NodeKind::Compare(CompareOperator::Equal, column.into(), value.into());
-            guard.conjuncts.push(Node { kind, line: 1 });
+            guard.conjuncts.push(equate_with_parameter(column));
         }
         guard.has_unique_target()
     };
@@ -322,6 +323,12 @@ impl Guard<'_> {
         };
         table.find_column(&name[1]).is_none_or(|own| table.columns[own].is_nullable)
     }
+}
+
+/// The condition that `operand` has one value. Which parameter gives it does not matter.
+fn equate_with_parameter(operand: Node) -> Node {
+    let (line, value) = (operand.line, Node { kind: NodeKind::Parameter(0), line: operand.line });
+    Node { kind: NodeKind::Compare(CompareOperator::Equal, operand.into(), value.into()), line }
 }
 
 fn list_conjuncts(condition: &Node) -> Vec<Node> {

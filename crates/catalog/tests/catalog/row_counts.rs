@@ -45,10 +45,34 @@ const UNCLEAR: &[&str] = &[
     "WHERE EXISTS (SELECT FROM labels WHERE asset_id = assets.id AND labels.id = :id)",
     "WHERE site_id = :site_id AND revision = :revision",
 ];
+/// With the number of parameters that list the keys.
+const KEY_LISTS: &[(&str, usize)] = &[
+    ("WHERE id = ANY (:ids)", 1),
+    ("WHERE id = ANY (CAST(:ids AS integer[])) AND state = ANY (:states)", 1),
+    ("WHERE code = ANY (:codes) AND site_id = :site_id", 1),
+    ("WHERE id IN (SELECT unnest(:ids::integer[]))", 1),
+    ("WHERE id = ANY (SELECT unnest(:ids::integer[]))", 1),
+    ("WHERE id IN (:first, :second)", 2),
+    ("WHERE id = ANY (ARRAY[:first::integer, :second::integer])", 2),
+    ("WHERE id = :first OR :second = id OR id = :third", 3),
+];
+/// Their row counts do not show whether each key had a row.
+const UNCOUNTABLE_KEY_LISTS: &[&str] = &[
+    "WHERE id IN (1, :id)",
+    "WHERE id = ANY (string_to_array(:text, ',')::integer[])",
+    "WHERE id = ANY (:ids) AND code = ANY (:codes)",
+    "WHERE id IN (SELECT value FROM unnest(:ids::integer[]) AS value)",
+    "WHERE EXISTS (SELECT FROM unnest(:ids::integer[]) AS list (value) WHERE value = assets.id)",
+    "WHERE (id, code) IN (SELECT * FROM unnest(:ids::integer[], :codes::text[]))",
+    "WHERE (id, code) IN ((:first::integer, 'a'), (:second::integer, 'b'))",
+    "WHERE id IN (SELECT asset_id FROM labels WHERE labels.id = ANY (:ids))",
+    "FROM labels WHERE assets.id = asset_id AND labels.id = ANY (:ids)",
+];
 const ANY_ROWS: &[&str] = &[
     "WHERE site_id = :site_id",
-    "WHERE id = ANY (:ids)",
-    "WHERE id IN (:first, :second)",
+    "WHERE site_id = ANY (:site_ids)",
+    "WHERE id <> ALL (:ids)",
+    "WHERE id IN (1, 2)",
     "WHERE id < :id",
     "WHERE id <> :id",
     "WHERE code LIKE :pattern",
@@ -80,5 +104,48 @@ async fn update_by_any_unique_key_needs_a_row_and_an_unclear_one_needs_an_annota
         let message = format!("{:?}", compile_public(&schema, &sql).diagnostics);
         assert!(message.contains("it is unclear whether"), "{sql}: {message}");
         assert_eq!(get_row_count(&format!("-- rows: one\n{sql}")), None);
+    }
+}
+
+#[tokio::test]
+async fn statement_over_a_list_of_keys_needs_an_annotation_and_all_needs_a_countable_list() {
+    let client = create_database(SCHEMA).await;
+    let schema = load_schema(&client).await.unwrap();
+    let format_update = |rest: &str| format!("UPDATE assets SET note = 'seen' {rest};");
+    let mut cases =
+        Vec::from_iter(KEY_LISTS.iter().map(|(rest, count)| (format_update(rest), *count)));
+    cases.extend(UNCOUNTABLE_KEY_LISTS.iter().map(|rest| (format_update(rest), 0)));
+    cases.push(("DELETE FROM assets WHERE id = ANY (:ids);".into(), 1));
+    cases.push((
+        "INSERT INTO labels (id, asset_id) SELECT id, id FROM assets WHERE id = ANY (:ids);".into(),
+        1,
+    ));
+    for (sql, _) in &cases {
+        compile_public(&schema, &format!("-- rows: any\n{sql}"));
+    }
+    schema.probes.answer_questions(&client).await.unwrap();
+    let compile_error = |sql: &str| format!("{:?}", compile_public(&schema, sql).diagnostics);
+    for (sql, parameter_count) in cases {
+        assert!(
+            compile_error(&sql).contains("it is unclear whether"),
+            "{sql}: {}",
+            compile_error(&sql)
+        );
+        expect_catalog(compile_public(&schema, &format!("-- rows: any\n{sql}")), &sql);
+        let sql = format!("-- rows: all\n{sql}");
+        if parameter_count == 0 {
+            assert!(compile_error(&sql).contains("needs one list of parameters"), "{sql}");
+        } else {
+            let catalog = expect_catalog(compile_public(&schema, &sql), &sql);
+            assert_eq!(
+                catalog.mutations[0].statements[0].listed_keys.len(),
+                parameter_count,
+                "{sql}"
+            );
+        }
+    }
+    for rest in ["WHERE id = :id", "WHERE site_id = ANY (:site_ids)"] {
+        let sql = format!("-- rows: all\n{}", format_update(rest));
+        assert!(compile_error(&sql).contains("needs one list of parameters"), "{sql}");
     }
 }

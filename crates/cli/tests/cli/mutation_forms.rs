@@ -137,7 +137,7 @@ fn generated_histories_show_and_store_what_postgresql_does() {
 fn a_later_write_finds_a_pending_row_whose_key_the_server_generates() {
     let mut cluster = Cluster::start(0);
     cluster.run_sql(SCHEMA);
-    let deletion = "-- name: delete_tally\nDELETE FROM tallies WHERE depot_id = :auth_depot_id AND board = ANY (:boards)";
+    let deletion = "-- name: delete_tally\n-- rows: any\nDELETE FROM tallies WHERE depot_id = :auth_depot_id AND board = ANY (:boards)";
     expect_success(cluster.try_deployment(
         QUERIES,
         &[MUTATIONS, deletion].concat(),

@@ -21,7 +21,7 @@ const MUTATION_FORMS: [(&str, &str); 8] = [
     ("generated_key", "INSERT INTO items VALUES (DEFAULT, :list_id, :auth_technician_id, :number, 'pump', '2001-01-01Z')"),
     ("one_row_without_key", "UPDATE items t SET price = :number WHERE id BETWEEN :item_id AND :item_id AND OWN"),
     ("a_hundredth_of_the_rows", "UPDATE items t SET price = price + 1 WHERE OWN AND list_id = :list_id + 1"),
-    ("list_of_keys", "UPDATE items t SET price = :number WHERE OWN AND id IN (:item_id, :number)"),
+    ("list_of_keys", "-- rows: any\nUPDATE items t SET price = :number WHERE OWN AND id IN (:item_id, :number)"),
     ("call", "SELECT set_price(:auth_technician_id, :item_id, :number)"),
 ];
 /// The query that is shown while the mutations are timed. Its rows have every column that they read.

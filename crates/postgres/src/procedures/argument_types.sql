@@ -95,6 +95,7 @@ DECLARE
     muster_role text := current_setting('role');
     statement jsonb;
     row_count bigint;
+    key_count bigint;
     written_rows jsonb;
     effects jsonb := '{}';
     failed_number integer;
@@ -105,7 +106,8 @@ DECLARE
 BEGIN
     SELECT name, statements,
            array_agg(muster.format_statement(part, arguments, assumptions, column_lists[number]) ORDER BY number) AS texts,
-           array_agg(muster.format_statement(part -> 'source', arguments, assumptions, NULL) ORDER BY number) AS sources
+           array_agg(muster.format_statement(part -> 'source', arguments, assumptions, NULL) ORDER BY number) AS sources,
+           array_agg(muster.format_statement(part -> 'key_count', arguments, NULL, NULL) ORDER BY number) AS key_counts
     INTO mutation FROM muster.mutations, jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number),
         LATERAL (SELECT CASE WHEN assumptions IS NULL THEN own ELSE own -> 'trial' END) AS p (part)
     WHERE id = mutation_id GROUP BY id;
@@ -157,7 +159,11 @@ BEGIN
         IF row_count = 0 AND statement ? 'undecided_message' THEN
             RAISE object_in_use USING MESSAGE = statement ->> 'undecided_message', CONSTRAINT = 'muster_wait';
         END IF;
-        IF row_count <> 1 AND statement -> 'row_count' = 'null' OR row_count = 0 AND statement ->> 'row_count' <> 'Any' THEN
+        key_count := NULL;
+        IF mutation.key_counts[position] IS NOT NULL THEN
+            EXECUTE mutation.key_counts[position] INTO key_count;
+        END IF;
+        IF row_count <> key_count OR row_count <> 1 AND statement -> 'row_count' = 'null' OR row_count = 0 AND statement ->> 'row_count' <> 'Any' THEN
             failed_number := position;
             EXIT;
         END IF;
@@ -169,6 +175,8 @@ BEGIN
         PERFORM set_config('role', muster_role, true), set_config('row_security', 'off', true);
     END IF;
     PERFORM set_config('muster.effects', effects::text, true);
-    RETURN CASE WHEN failed_number > 0 THEN muster.report_row_count(mutation.name, failed_number, row_count) END;
+    RETURN CASE WHEN failed_number IS NULL THEN NULL
+                WHEN key_count IS NULL THEN muster.report_row_count(mutation.name, failed_number, row_count)
+                ELSE muster.report_key_count(mutation.name, failed_number, row_count, key_count) END;
 END $$;
 

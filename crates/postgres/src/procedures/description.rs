@@ -14,6 +14,7 @@ use muster_plan::{
 use serde_json::{Value as Json, json};
 
 use super::returned_keys::list_returned_columns;
+use crate::sql::join;
 
 pub(super) fn describe_role(role: &PolicyRole) -> Json {
     json!({"name": role.name, "tables": Vec::from_iter(role.tables.iter().map(|own| own.to_sql()))})
@@ -30,6 +31,22 @@ pub(super) fn find_counted_source(
 /// What takes the place of the counted SELECT in its insert, so that it runs only once.
 pub(super) fn create_counted_select(source_sql: &str) -> String {
     create_forwarding_select(source_sql, "muster_source")
+}
+
+/// With `-- rows: all`, a query for the number of rows that `statement` must affect. NULL counts as a key,
+/// which no row has. `format_parameter` gives the SQL of the parameter with an index.
+pub(super) fn create_key_count_sql(
+    plan: &MutationPlan,
+    statement: &Statement,
+    format_parameter: impl Fn(usize) -> String,
+) -> Option<String> {
+    let first_type = &plan.parameters[*statement.listed_keys.first()?].value_type;
+    let values = join(&statement.listed_keys, |&index| format_parameter(index));
+    let array = match first_type {
+        Type::Array(_) => format!("coalesce ( {values} , '{{NULL}}' )"),
+        _ => format!("array [ {values} ]"),
+    };
+    Some(format!("select count ( * ) from ( select distinct unnest ( {array} ) ) as muster_list"))
 }
 
 /// One element of `muster.mutations.statements`. For an insert, `columns` are those that the table
@@ -102,7 +119,7 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     description["inputs"] = describe_inputs(plan, statement, &outline);
     description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);
-    for key in ["uses", "suffix", "source"] {
+    for key in ["uses", "suffix", "source", "key_count"] {
         description[key] = texts[key].take();
     }
     description
@@ -255,17 +272,30 @@ impl<'a> Template<'a> {
         let has_role = plan.policy_role.is_some();
         let mut template =
             Self { sql, outline, comparisons, statement_index, has_role, uses, parameters };
-        let Some(source) = find_counted_source(statement, outline) else {
-            let text = template.format_range(0..sql.len(), comparisons.len());
-            let mut description = template.describe_text(&text);
-            description["source"] = Json::Null;
-            return description;
+        let key_count_sql = create_key_count_sql(plan, statement, |index| {
+            let position = outline.parameter_uses.iter().position(|own| own.parameter == index);
+            format!("${}", position.expect("the statement has its list") + 1)
+        });
+        let mut description = match find_counted_source(statement, outline) {
+            None => {
+                let text = template.format_range(0..sql.len(), comparisons.len());
+                let mut description = template.describe_text(&text);
+                description["source"] = Json::Null;
+                description
+            }
+            Some(source) => {
+                let [start, source_text, end] =
+                    [0..source.start, source.clone(), source.end..sql.len()]
+                        .map(|range| template.format_range(range, comparisons.len()));
+                let mut description = template.describe_text(&format!(
+                    "{start} {} {end}",
+                    create_counted_select(&sql[source])
+                ));
+                description["source"] = template.describe_text(&source_text);
+                description
+            }
         };
-        let [start, source_text, end] = [0..source.start, source.clone(), source.end..sql.len()]
-            .map(|range| template.format_range(range, comparisons.len()));
-        let mut description = template
-            .describe_text(&format!("{start} {} {end}", create_counted_select(&sql[source])));
-        description["source"] = template.describe_text(&source_text);
+        description["key_count"] = key_count_sql.map(|own| template.describe_text(&own)).into();
         description
     }
 

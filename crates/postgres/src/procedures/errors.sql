@@ -11,6 +11,9 @@ BEGIN
     RAISE 'statement % of % affected more than 1 row', statement, mutation USING ERRCODE = 'MU001';
 END $$;
 
+CREATE OR REPLACE FUNCTION muster.report_key_count(mutation text, statement integer, row_count bigint, key_count bigint)
+RETURNS text LANGUAGE sql RETURN format('statement %s of %s affected %s rows for a list of %s keys', statement, mutation, row_count, key_count);
+
 -- For a write that has outlasted `lock_timeout`. If its code can catch that error, its outcome may be
 -- the handler's, so the node repeats it without the timeout.
 CREATE OR REPLACE FUNCTION muster.refuse_timeout_handlers(mutation_id bigint) RETURNS void LANGUAGE plpgsql AS $$

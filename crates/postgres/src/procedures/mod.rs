@@ -12,7 +12,8 @@ use muster_plan::{
 };
 
 use self::description::{
-    create_counted_select, describe_role, describe_statement, find_counted_source,
+    create_counted_select, create_key_count_sql, describe_role, describe_statement,
+    find_counted_source,
 };
 use self::returned_keys::{create_hashing_sql, create_key_preparation};
 pub(crate) use self::upgrade::{create_push_upgrade_sql, create_row_count_sql};
@@ -67,6 +68,15 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
         description
     });
     let statements = quote_literal(&serde_json::Value::from_iter(statements).to_string());
+    let key_counts = Vec::from_iter(plan.statements.iter().map(|own| {
+        create_key_count_sql(plan, own, |index| {
+            format!(
+                "(${} :: {})",
+                index + 1,
+                plan.parameters[index].value_type.strip_modifier().to_sql()
+            )
+        })
+    }));
     let plan = &move_enum_casts(plan);
     let function_name = format!("muster.mutation_{id:016x}");
     let arguments = join(plan.parameters.iter().zip(1..), |(parameter, number)| {
@@ -74,7 +84,8 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
         format!("arguments[argument_offset + {number}]::{value_type}")
     });
     let names = join(&plan.parameters, |parameter| quote_literal(&parameter.get_sql_name()));
-    let mut sql = create_mutation_function(plan, &function_name, undecided_numbers) + ";\n";
+    let mut sql =
+        create_mutation_function(plan, &function_name, undecided_numbers, &key_counts) + ";\n";
     sql.extend(create_set_function(plan, &format!("muster.mutation_set_{id:016x}")));
     if let PlanOrigin::Stored { .. } = origin {
         // If the type of a parameter has been moved or dropped, the mutation's writes wait.
@@ -154,9 +165,10 @@ fn create_mutation_function(
     plan: &MutationPlan,
     function_name: &str,
     undecided_numbers: &[usize],
+    key_counts: &[Option<String>],
 ) -> String {
     let mut body =
-        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_hash bigint; muster_keys jsonb; muster_role text := current_setting('role');\nBEGIN\n".to_owned();
+        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_key_count bigint; muster_hash bigint; muster_keys jsonb; muster_role text := current_setting('role');\nBEGIN\n".to_owned();
     if let Some(role) = &plan.policy_role {
         body += &create_key_preparation(plan, &role.name);
         body += &format!(
@@ -176,6 +188,14 @@ fn create_mutation_function(
                 "IF muster_row_count = 0 THEN \
                      RAISE object_in_use USING MESSAGE = {message}, CONSTRAINT = 'muster_wait'; \
                  END IF;\n"
+            );
+        }
+        if let Some(count_sql) = &key_counts[number - 1] {
+            body += &format!(
+                "muster_key_count := ({count_sql});\nIF muster_row_count <> muster_key_count THEN \
+                     {LEAVE_ROLE_SQL}RETURN muster.report_key_count({}, {number}, muster_row_count, muster_key_count); \
+                 END IF;\n",
+                quote_literal(&plan.name),
             );
         }
         let refused_count = match statement.row_count {

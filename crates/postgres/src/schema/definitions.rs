@@ -243,6 +243,7 @@ fn has_same_sql(old: &MutationPlan, new: &MutationPlan) -> bool {
         && old.statements.len() == new.statements.len()
         && old.statements.iter().zip(&new.statements).all(|(old, new)| {
             (&old.sql, get_table_name(old)) == (&new.sql, get_table_name(new))
+                && old.listed_keys == new.listed_keys
                 && (old.row_count == new.row_count || !new.is_row_count_declared)
         })
 }

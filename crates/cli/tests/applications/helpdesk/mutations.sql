@@ -25,6 +25,7 @@ WHERE (("public"."Contact"."orgId" = :auth_org_id AND "public"."Contact"."email"
 UPDATE "Agent" SET preferences = preferences || :patch WHERE id = :auth_agent_id;
 -- name: set_tags
 DELETE FROM "_TagToTicket" WHERE "B" = :ticket_id AND "B" IN (SELECT id FROM "Ticket" WHERE "orgId" = :auth_org_id);
+-- rows: at least one
 INSERT INTO "_TagToTicket" ("A", "B") SELECT g.id, t.id FROM "Tag" g, "Ticket" t
 WHERE g.id = ANY (:tag_ids) AND g."orgId" = :auth_org_id AND t.id = :ticket_id AND t."orgId" = :auth_org_id;
 -- name: watch_two

@@ -25,6 +25,7 @@ UPDATE "products" SET "stock" = COALESCE("stock", 0) + :quantity WHERE "products
 INSERT INTO products (account_id, sku, name, price_cents) VALUES (:auth_account_id, :sku, :search, :price_cents)
 ON CONFLICT (account_id, sku) DO UPDATE SET name = excluded.name, price_cents = excluded.price_cents RETURNING id;
 -- name: cancel_orders
+-- rows: any
 UPDATE orders SET state = 'cancelled', updated_at = now() WHERE account_id = :auth_account_id AND id = ANY (:order_ids);
 -- name: discard_customer
 UPDATE "customers" SET "discarded_at" = now() WHERE "customers"."id" = :new_id AND account_id = :auth_account_id;
