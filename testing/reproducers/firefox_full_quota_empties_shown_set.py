@@ -1,5 +1,0 @@
-"""`web_full_quota_empties_shown_set.py` and its control, in Firefox."""
-
-from firefox_support import run_in_firefox
-
-run_in_firefox("web_full_quota_empties_shown_set")
