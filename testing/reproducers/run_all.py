@@ -61,16 +61,16 @@ def run_script(path, arguments, slots):
     return Run(result.returncode, result.stdout)
 
 
-def check_script(path, has_control, slots):
+def check_script(path, arguments, has_control, slots):
     """Returns "ok", "known" or "FAILED", and a description. A known failure always runs its control."""
-    run = run_script(path, [], slots)
+    run = run_script(path, arguments, slots)
     known_failure, message = run.find_line("known failure: "), run.find_line("BROKEN: ")
     if known_failure is None and not run.is_promise_kept():
         return "FAILED", run.describe()
     if known_failure is not None and not (run.exit_code == 1 and known_failure in (message or "")):
         return "FAILED", f"expected the known failure; remove known_failure if the bug is fixed: {run.describe()}"
     if has_control or known_failure:
-        control = run_script(path, ["--control"], slots)
+        control = run_script(path, [*arguments, "--control"], slots)
         if not control.is_promise_kept():
             return "FAILED", f"the control failed with {control.describe()}"
     return ("known", message[:400]) if known_failure else ("ok", "")
@@ -81,6 +81,14 @@ def list_scripts():
             if path.stem not in ("harness", "run_all") and not path.stem.endswith("_support")]
 
 
+def list_cases(path):
+    """Returns the name, the path and the arguments of each case of a script."""
+    if not path.stem.endswith("_cases"):
+        return [(path.stem, path, [])]
+    names = subprocess.check_output([sys.executable, "-B", path, "--list"], text=True).split()
+    return [(f"{path.stem}:{name}", path, ["--case", name]) for name in names]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scripts", nargs="*", help="names or paths; by default every reproducer in this directory")
@@ -88,20 +96,21 @@ def main():
     parser.add_argument("--controls", action="store_true", help="also run the controls of fixed bugs")
     options = parser.parse_args()
     paths = [Path(name) if name.endswith(".py") else DIRECTORY / f"{name}.py" for name in options.scripts] or list_scripts()
-    slots = create_slots(options.jobs)
+    cases, slots = [case for path in paths for case in list_cases(path)], create_slots(options.jobs)
 
-    def report_script(path):
+    def report_case(case):
+        name, path, arguments = case
         start_time = time.monotonic()
-        outcome, detail = check_script(path, options.controls, slots)
-        print(f"{outcome:6} {time.monotonic() - start_time:4.0f} s  {path.stem}  {detail}", flush=True)
+        outcome, detail = check_script(path, arguments, options.controls, slots)
+        print(f"{outcome:6} {time.monotonic() - start_time:4.0f} s  {name}  {detail}", flush=True)
         return outcome
 
     with tempfile.TemporaryDirectory(prefix="reproducer_") as directory, ThreadPoolExecutor(options.jobs) as executor:
         Path(directory).chmod(0o755)
         create_templates(Path(directory) / "templates")
         os.environ["REPRODUCER_TEMPLATES"] = f"{directory}/templates"
-        outcomes = list(executor.map(report_script, paths))
-    failed_names = [path.stem for path, outcome in zip(paths, outcomes) if outcome == "FAILED"]
+        outcomes = list(executor.map(report_case, cases))
+    failed_names = [case[0] for case, outcome in zip(cases, outcomes) if outcome == "FAILED"]
     print(f"{outcomes.count('ok')} hold, {outcomes.count('known')} fail as expected, {len(failed_names)} failed", *failed_names)
     sys.exit(bool(failed_names))
 
