@@ -52,6 +52,7 @@ impl ResultChange {
 
 fn is_equal(left: &Row, right: &Row) -> bool {
     left.has_pending_writes() == right.has_pending_writes()
+        && left.has_unknown_rank() == right.has_unknown_rank()
         && left.read_values() == right.read_values()
         && left.iter_provisional_columns().eq(right.iter_provisional_columns())
 }

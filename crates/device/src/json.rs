@@ -293,7 +293,7 @@ fn add_rows(line: &mut Json, result: &QueryResult, rows: &[Arc<Row>]) {
                 .filter(|&own| row.get_predicted_columns().all(|other| other != own));
             let defaults = Vec::from_iter(defaults.map(|own| &result.columns[own].0));
             json!({"index": index, "unknown_columns": unknown, "predicted_columns": predicted,
-                "default_columns": defaults})
+                "default_columns": defaults, "has_unknown_rank": row.has_unknown_rank()})
         })
         .collect();
     line["watermark"] = json!(result.watermark);

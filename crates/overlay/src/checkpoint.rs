@@ -54,7 +54,7 @@ pub(crate) fn diff_entries(
     mut entries: Vec<Bytes>,
 ) -> Result<MemberChanges, OverlayError> {
     let mut removed: HashMap<_, &Arc<Row>> =
-        members.iter_rows().map(|row| (row.get_entry(), row)).collect();
+        members.iter_received_rows().map(|row| (row.get_entry(), row)).collect();
     entries.retain(|entry| removed.remove(&entry[..]).is_none());
     let mut changes: MemberChanges =
         removed.into_values().map(|row| (get_root_key(query, row), None)).collect();
@@ -91,7 +91,9 @@ impl Overlay {
                 (decode_puts(query, &entries)?, is_exhaustive)
             }
             (_, None) => return Err(OverlayError::NoMembership(id)),
-            (EntriesChange::Unchanged, Some(members)) => (Vec::new(), members.is_exhaustive),
+            (EntriesChange::Unchanged, Some(members)) => {
+                (Vec::new(), members.has_received_all_rows())
+            }
             (EntriesChange::Replace { entries, is_exhaustive }, Some(members)) => {
                 (diff_entries(query, members, entries)?, is_exhaustive)
             }
@@ -128,7 +130,8 @@ impl Overlay {
         self.add_late_targets(rows);
         if self.faults.skip_query_watermark {
             for query in self.queries.values_mut() {
-                if let Some(&Members { is_exhaustive, progress, .. }) = query.members.as_ref() {
+                if let Some(members @ &Members { progress, .. }) = query.members.as_ref() {
+                    let is_exhaustive = members.has_received_all_rows();
                     let progress = Progress { watermark: self.watermark, ..progress };
                     query.advance(&self.log, Vec::new(), is_exhaustive, progress);
                 }

@@ -2,7 +2,9 @@
 
 use std::fmt::Debug;
 
-use muster_plan::{ColumnRef, CompareOperator, Expr, LinkKind, RowScope, SqlNames, Truth, Value};
+use muster_plan::{
+    ColumnRef, CompareOperator, Expr, LinkKind, RowScope, SortKey, SqlNames, Truth, Value,
+};
 
 use crate::compiled::{CompiledQuery, find_column, find_implied_value};
 use crate::mutation::evaluate_or_unknown;
@@ -52,6 +54,66 @@ pub(crate) fn have_equal_predicates(left: &CompiledQuery, right: &CompiledQuery)
     left.sources.len() == right.sources.len()
         && (0..left.sources.len())
             .all(|own| describe_source(left, own) == describe_source(right, own))
+}
+
+/// Whether source `index` of `query` is a join that removes no root. `has_value` tells whether a
+/// column of the root, by its number, is known not to be NULL.
+pub(crate) fn keeps_every_root(
+    query: &CompiledQuery,
+    index: usize,
+    has_value: impl Fn(usize) -> bool,
+) -> bool {
+    let source = &query.plan.sources[index];
+    source.link.as_ref().is_some_and(|link| {
+        let is_not_null = |&(column, _): &(usize, usize)| {
+            !query.plan.sources[link.parent].table.columns[column].is_nullable
+                || link.parent == 0 && has_value(query.sources[0].table.columns[column])
+        };
+        match link.kind {
+            LinkKind::LeftJoin => true,
+            LinkKind::InnerJoin => {
+                link.has_foreign_key
+                    && query.sources[link.parent].is_monotone
+                    && source.filter.is_empty()
+                    && link.columns.iter().all(is_not_null)
+            }
+            LinkKind::Subquery => false,
+        }
+    })
+}
+
+/// Whether every root that matches `premise` passes source `index` of `conclusion`. `truths` are those
+/// that one row is known to have for the first conjuncts of that source's filter.
+pub(crate) fn implies_source(
+    premise: &CompiledQuery,
+    conclusion: &CompiledQuery,
+    index: usize,
+    truths: &[Truth],
+) -> bool {
+    let is_join_harmless = keeps_every_root(conclusion, index, |_| false);
+    let [premise, conclusion] =
+        [premise, conclusion].map(|query| query.unhashed.as_deref().unwrap_or(query));
+    // A subquery counts through the residual that tests it.
+    conclusion.sources[index].kind == Some(LinkKind::Subquery)
+        || is_join_harmless
+        || (0..premise.sources.len())
+            .any(|source| is_source_implied((premise, source), (conclusion, index), truths))
+}
+
+/// Whether every root that matches `premise` matches `conclusion`, whatever their LIMITs.
+pub(crate) fn is_condition_implied(premise: &CompiledQuery, conclusion: &CompiledQuery) -> bool {
+    (0..conclusion.sources.len()).all(|index| implies_source(premise, conclusion, index, &[]))
+}
+
+/// Whether two queries with the same root table put any two roots in the same order.
+pub(crate) fn have_equal_orders(left: &CompiledQuery, right: &CompiledQuery) -> bool {
+    let describe_order = |query: &CompiledQuery| {
+        Vec::from_iter(query.plan.order.iter().map(|key| {
+            let sql = query.plan.fields[key.index].expr.to_sql(&CanonicalNames(query));
+            (sql, SortKey { index: 0, ..key.clone() })
+        }))
+    };
+    describe_order(left) == describe_order(right)
 }
 
 /// Prints conditions without source indexes, so that equal texts of two queries have one meaning.

@@ -4,12 +4,14 @@
 
 use std::sync::Arc;
 
-use muster_plan::{LinkKind, Truth, Value};
+use muster_plan::Value;
 
 use crate::compiled::CompiledQuery;
 use crate::display::RetainedRows;
 use crate::entry::EntryPath;
-use crate::implication::{have_equal_predicates, is_implied, is_source_implied};
+use crate::implication::{
+    have_equal_predicates, implies_source, is_condition_implied, is_implied, keeps_every_root,
+};
 use crate::tables::Key;
 use crate::{DerivedResult, Overlay, QueryId};
 
@@ -26,63 +28,23 @@ pub struct InheritedRows {
 impl InheritedRows {
     fn is_related(&self, condition: &CompiledQuery) -> bool {
         condition.sources[0].table.id == self.query.sources[0].table.id
-            && (!self.needs_implication || self.implies_condition(condition))
+            && (!self.needs_implication || is_condition_implied(&self.condition, condition))
     }
 
     /// `condition` must have the same root table.
-    fn implies_condition(&self, condition: &CompiledQuery) -> bool {
-        (0..condition.sources.len()).all(|index| self.implies_source(condition, index, &[]))
-    }
-
-    /// `truths` are those that one row is known to have for the first conjuncts of the source's filter.
-    fn implies_source(&self, condition: &CompiledQuery, index: usize, truths: &[Truth]) -> bool {
-        let [premise, conclusion] =
-            [&*self.condition, condition].map(|own| own.unhashed.as_deref().unwrap_or(own));
-        // A subquery counts through the residual that tests it.
-        conclusion.sources[index].kind == Some(LinkKind::Subquery)
-            || keeps_every_root(condition, index, |_| false)
-            || (0..premise.sources.len())
-                .any(|own| is_source_implied((premise, own), (conclusion, index), truths))
-    }
-
-    /// The same for one row, with the values of its `entry`.
+    /// Whether the row with `entry` is proven to have matched `condition`.
     fn has_matched(&self, condition: &CompiledQuery, entry: &[Value]) -> bool {
         let image = EntryPath::new(&self.query, entry).get_image(0, 0);
         let get_value = |column| &image.get_datum(column).value;
         let test_conjunct = |index| condition.test_filter_conjuncts(0, index..index + 1, get_value);
         let truths = Vec::from_iter((0..condition.plan.sources[0].filter.len()).map(test_conjunct));
         let has_value = |column| !matches!(get_value(column), Value::Null | Value::Unknown);
-        self.implies_source(condition, 0, &truths)
+        implies_source(&self.condition, condition, 0, &truths)
             && (1..condition.sources.len()).all(|index| {
                 keeps_every_root(condition, index, has_value)
-                    || self.implies_source(condition, index, &[])
+                    || implies_source(&self.condition, condition, index, &[])
             })
     }
-}
-
-/// Whether source `index` of `query` is a join that removes no root. `has_value` tells whether a
-/// column of the root, by its number, is known not to be NULL.
-fn keeps_every_root(
-    query: &CompiledQuery,
-    index: usize,
-    has_value: impl Fn(usize) -> bool,
-) -> bool {
-    let source = &query.plan.sources[index];
-    source.link.as_ref().is_some_and(|link| {
-        let is_not_null = |&(column, _): &(usize, usize)| {
-            !query.plan.sources[link.parent].table.columns[column].is_nullable
-                || link.parent == 0 && has_value(query.sources[0].table.columns[column])
-        };
-        match link.kind {
-            LinkKind::LeftJoin => true,
-            LinkKind::InnerJoin => {
-                link.has_foreign_key
-                    && source.filter.is_empty()
-                    && link.columns.iter().all(is_not_null)
-            }
-            LinkKind::Subquery => false,
-        }
-    })
 }
 
 impl Overlay {

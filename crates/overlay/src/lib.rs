@@ -33,6 +33,7 @@ mod prediction;
 mod proof;
 mod query_rows;
 mod rebase;
+mod refill;
 mod registered_query;
 mod result;
 mod resume;

@@ -24,6 +24,8 @@ pub(crate) struct Members {
     /// Built on first use, so a query that no mutation reads has none.
     indexes: RefCell<Vec<Index>>,
     pub is_exhaustive: bool,
+    /// How many of the last entries are a [`crate::refill::Refill`], and not from the node.
+    pub refill_count: usize,
     /// The last entry of the window, if this membership stands in for another and has no entries.
     pub window_end: Option<Arc<Row>>,
     /// Only the entries of the root rows that the log writes are loaded.
@@ -88,6 +90,7 @@ impl Members {
             free_slots: Vec::new(),
             indexes: RefCell::default(),
             is_exhaustive,
+            refill_count: 0,
             window_end: None,
             is_partial: false,
             loaded_roots: Default::default(),
@@ -104,6 +107,21 @@ impl Members {
 
     pub fn iter_rows(&self) -> impl DoubleEndedIterator<Item = &Arc<Row>> + ExactSizeIterator {
         self.order.iter().map(|&slot| self.get_slot(slot))
+    }
+
+    /// The entries that the node has sent.
+    pub fn iter_received_rows(&self) -> impl Iterator<Item = &Arc<Row>> {
+        self.iter_rows().take(self.order.len() - self.refill_count)
+    }
+
+    /// The other entries.
+    pub fn iter_refill_rows(&self) -> impl Iterator<Item = &Arc<Row>> {
+        self.iter_rows().skip(self.order.len() - self.refill_count)
+    }
+
+    /// Whether the node has sent every matching row.
+    pub fn has_received_all_rows(&self) -> bool {
+        self.is_exhaustive && self.refill_count == 0
     }
 
     /// Whether the membership accounts for every matching row up to `sort_key`.

@@ -140,7 +140,7 @@ impl Overlay {
     /// Loads what `take_changed_retained_rows` last returned for `id`. Call it after `set_membership`.
     pub fn set_retained_rows(&mut self, id: QueryId, bytes: &[u8]) -> Result<(), OverlayError> {
         let registered = self.queries.get_mut(&id).ok_or(OverlayError::UnknownQuery(id))?;
-        registered.load_retained_rows(bytes)
+        registered.load_retained_rows(&self.log, bytes)
     }
 
     /// Returns the encoded retained rows of each open result in which they changed. The encoding is
@@ -358,7 +358,8 @@ impl Overlay {
         {
             return Some(result.clone());
         }
-        let mut display = registered.take_display(&self.log)?;
+        self.refill_window(id);
+        let mut display = self.queries.get_mut(&id)?.take_display(&self.log)?;
         let memberships = self.list_memberships();
         let result = display.refresh(self.get_members(id)?, &self.create_environment(&memberships));
         self.queries.get_mut(&id)?.display = Some(display);

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use crate::compiled::CompiledQuery;
 use crate::display::{Display, RetainedRows};
 use crate::log::Log;
-use crate::members::{MemberChanges, Members};
+use crate::members::{MemberChanges, Members, get_root_key};
+use crate::refill::Refill;
 use crate::{OverlayError, Progress};
 
 pub(crate) struct RegisteredQuery {
@@ -18,6 +19,10 @@ pub(crate) struct RegisteredQuery {
     /// The encoding of the retained rows that the caller has.
     stored_bytes: Vec<u8>,
     is_partial: bool,
+    /// `stored_bytes` may have another refill than `members`.
+    is_refill_changed: bool,
+    /// The evidence version at which no membership had a further row for a refill.
+    pub exhausted_version: Option<u64>,
 }
 
 impl RegisteredQuery {
@@ -29,6 +34,8 @@ impl RegisteredQuery {
             retained,
             stored_bytes: Vec::new(),
             is_partial: false,
+            is_refill_changed: false,
+            exhausted_version: None,
         }
     }
 
@@ -41,8 +48,48 @@ impl RegisteredQuery {
         self.members.as_ref().zip(self.display.as_mut())
     }
 
-    /// Moves to another membership and progress.
+    /// Moves to another membership and progress. `changes` are relative to the received entries.
     pub fn advance(
+        &mut self,
+        log: &Log,
+        mut changes: MemberChanges,
+        is_exhaustive: bool,
+        progress: Progress,
+    ) {
+        if let Some(members) = self.members.as_mut().filter(|members| members.refill_count > 0) {
+            let keys = members.iter_refill_rows().map(|row| get_root_key(&self.query, row));
+            changes.splice(..0, keys.map(|key| (key, None)));
+            (members.refill_count, self.is_refill_changed) = (0, true);
+        }
+        self.change_members(log, changes, is_exhaustive, progress);
+    }
+
+    /// Appends `refill` to the membership, unless that has left the position of `refill`.
+    pub fn add_refill(&mut self, log: &Log, refill: &Refill) -> Result<(), OverlayError> {
+        let is_continued = |members: &&mut Members| members.progress.ordinal == refill.ordinal;
+        let Some(members) = self.members.as_mut().filter(is_continued) else { return Ok(()) };
+        let (mut changes, progress) = (refill.decode_entries(&self.query)?, members.progress);
+        changes
+            .retain(|(_, row)| row.iter().all(|row| !members.is_inside_window(row.get_sort_key())));
+        if !changes.is_empty() {
+            members.refill_count += changes.len();
+            self.is_refill_changed = true;
+            self.display.iter_mut().for_each(Display::invalidate);
+            self.change_members(log, changes, refill.is_exhaustive, progress);
+        }
+        Ok(())
+    }
+
+    fn export_refill(&self) -> Option<Refill> {
+        let members = self.members.as_ref().filter(|members| members.refill_count > 0)?;
+        Some(Refill {
+            ordinal: members.progress.ordinal,
+            entries: members.iter_refill_rows().map(|row| row.get_entry().into_owned()).collect(),
+            is_exhaustive: members.is_exhaustive,
+        })
+    }
+
+    fn change_members(
         &mut self,
         log: &Log,
         changes: MemberChanges,
@@ -83,17 +130,19 @@ impl RegisteredQuery {
         }
     }
 
-    pub fn load_retained_rows(&mut self, bytes: &[u8]) -> Result<(), OverlayError> {
+    pub fn load_retained_rows(&mut self, log: &Log, bytes: &[u8]) -> Result<(), OverlayError> {
         self.retained = RetainedRows::from_bytes(&self.query.plan, bytes)?;
         (self.display, self.stored_bytes) = (None, bytes.to_vec());
-        Ok(())
+        self.retained.refill.take().map_or(Ok(()), |refill| self.add_refill(log, &refill))
     }
 
     pub fn take_changed_retained_rows(&mut self, log: &Log) -> Option<Vec<u8>> {
         let display = self.display.as_mut()?;
-        let bytes = display
-            .take_history_change()
-            .then(|| display.export_rows(log, false).to_bytes(&self.query.plan))?;
+        let is_changed =
+            display.take_history_change() | std::mem::take(&mut self.is_refill_changed);
+        let mut rows = is_changed.then(|| display.export_rows(log, false))?;
+        rows.refill = self.export_refill();
+        let bytes = rows.to_bytes(&self.query.plan);
         (bytes != self.stored_bytes).then(|| {
             self.stored_bytes = bytes.clone();
             bytes

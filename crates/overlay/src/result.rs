@@ -25,6 +25,7 @@ pub struct Row {
     key_length: u32,
     column_count: u16,
     has_pending_writes: bool,
+    has_unknown_rank: bool,
     /// The entry key is known to equal the equality encoding of its values.
     has_canonical_key: bool,
 }
@@ -116,8 +117,17 @@ impl Row {
             key_length: key_length as u32,
             column_count: column_count as u16,
             has_pending_writes: false,
+            has_unknown_rank: false,
             has_canonical_key: false,
         }
+    }
+
+    pub(crate) fn with_pending_writes(self, has_pending_writes: bool) -> Row {
+        Row { has_pending_writes, ..self }
+    }
+
+    pub(crate) fn with_unknown_rank(self, has_unknown_rank: bool) -> Row {
+        Row { has_unknown_rank, ..self }
     }
 
     pub(crate) fn with_predicted_fields(mut self, predicted_fields: Vec<usize>) -> Row {
@@ -202,6 +212,7 @@ impl Row {
         self.get_sort_key() == other.get_sort_key()
             && (self.key_length, self.column_count) == (other.key_length, other.column_count)
             && self.has_pending_writes == other.has_pending_writes
+            && self.has_unknown_rank == other.has_unknown_rank
             && self.get_predicted_fields() == other.get_predicted_fields()
             && self.get_default_fields() == other.get_default_fields()
     }
@@ -231,6 +242,13 @@ impl Row {
     pub fn has_pending_writes(&self) -> bool {
         self.has_pending_writes
     }
+
+    /// The row of a query with a LIMIT may belong at another index, or beyond the limit: its sort
+    /// values are unknown or predicted, or rows that the device lacks may precede it. Only a row
+    /// with pending writes has this flag.
+    pub fn has_unknown_rank(&self) -> bool {
+        self.has_unknown_rank
+    }
 }
 
 impl PartialEq for Row {
@@ -245,6 +263,7 @@ impl std::fmt::Debug for Row {
             .field("values", &self.read_fields())
             .field("predicted_fields", &self.get_predicted_fields())
             .field("has_pending_writes", &self.has_pending_writes)
+            .field("has_unknown_rank", &self.has_unknown_rank)
             .finish()
     }
 }

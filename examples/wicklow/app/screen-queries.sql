@@ -5,6 +5,12 @@
 -- name: my_held_jobs
 SELECT id, hold_reason FROM jobs WHERE technician_id = :auth_technician_id AND status = 'on_hold';
 
+-- name: my_open_job_progress
+-- The columns of the top 50 that my_open_job_details lacks. Both refill that list offline.
+SELECT id, started_at, hold_reason, updated_at
+FROM jobs
+WHERE technician_id = :auth_technician_id AND status IN ('assigned', 'in_progress', 'on_hold');
+
 -- name: my_job_tasks
 -- Closed jobs count too, so that their checklists open offline.
 SELECT id, job_id, step_number, label, is_required, reading, completed_at

@@ -37,6 +37,7 @@ pub enum QueryStatus {
 pub struct CoreRow {
     key: Vec<u8>,
     is_pending: bool,
+    has_unknown_rank: bool,
     predicted_columns: Vec<String>,
     values: Vec<CoreValue>,
 }
@@ -59,6 +60,7 @@ impl CoreResult {
         let convert_row = |row: &Arc<client::Row>| CoreRow {
             key: row.get_key().to_vec(),
             is_pending: row.has_pending_writes(),
+            has_unknown_rank: row.has_unknown_rank(),
             predicted_columns: result
                 .iter_predicted_columns(row)
                 .map(ToString::to_string)

@@ -84,10 +84,12 @@ export function defineCatalog(json: string): Catalog {
  * `$key` identifies the row in its result. A column of a row with pending writes is `undefined`
  * while the device cannot know its value, as with a number that the server assigns.
  * `$predictedColumns` is present if the device has predicted a value, as it does for `now()`.
+ * `$hasUnknownRank` is present if a pending row may belong at another index, or beyond the LIMIT.
  */
 export type Row<Columns extends object> = {
   readonly $key: string;
   readonly $predictedColumns?: readonly string[];
+  readonly $hasUnknownRank?: true;
 } & (
   | ({ readonly $isPending: false } & Readonly<Columns>)
   | ({ readonly $isPending: true } & Readonly<Partial<Columns>>)

@@ -15,6 +15,7 @@ export type EncodedRow = readonly [
   values: Json[],
   unknownIndexes?: number[],
   predictedIndexes?: number[],
+  hasUnknownRank?: true,
 ];
 
 /** Delete the `removed` indexes of the previous rows, then insert at the ascending new indexes. */

@@ -79,7 +79,7 @@ function getRawText(value: Json): string | undefined {
 }
 
 export function decodeRow(columns: readonly EncodedColumn[], encoded: EncodedRow): Row<object> {
-  const [key, values, unknownIndexes, predictedIndexes] = encoded;
+  const [key, values, unknownIndexes, predictedIndexes, hasUnknownRank] = encoded;
   const row: Record<string, unknown> = { $key: key, $isPending: predictedIndexes !== undefined };
   columns.forEach(([name, conversion], index) => {
     const isUnknown = unknownIndexes?.includes(index);
@@ -88,6 +88,7 @@ export function decodeRow(columns: readonly EncodedColumn[], encoded: EncodedRow
   if (predictedIndexes?.length) {
     row.$predictedColumns = predictedIndexes.map((index) => columns[index]?.[0]);
   }
+  if (hasUnknownRank) row.$hasUnknownRank = true;
   return row as Row<object>;
 }
 

@@ -33,7 +33,7 @@ function readResult(page: Page, query: string) {
       const values = columns.map(([name, value]) =>
         row.$predictedColumns?.includes(name) ? '~' : String(value),
       );
-      return values.join('|') + (row.$isPending ? '*' : '');
+      return values.join('|') + (row.$isPending ? '*' : '') + (row.$hasUnknownRank ? '?' : '');
     };
     const flags = Object.entries({
       incomplete: !result.isComplete,

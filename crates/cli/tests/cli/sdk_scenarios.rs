@@ -121,5 +121,6 @@ fn format_row(result: &QueryResult, row: &Row) -> String {
     let mut columns = result.format_row(row);
     result.iter_predicted_columns(row).for_each(|name| columns[&**name] = "~".into());
     let values = Vec::from_iter(columns.values().map(format_value));
-    values.join("|") + if row.has_pending_writes() { "*" } else { "" }
+    let rank_mark = if row.has_unknown_rank() { "?" } else { "" };
+    values.join("|") + if row.has_pending_writes() { "*" } else { "" } + rank_mark
 }

@@ -35,7 +35,8 @@ impl Queries {
     /// of the spare rows of its staged membership. Returns whether it has.
     pub(super) fn extend_window(&mut self, id: QueryId, watermark: MutationId) -> bool {
         let Some(query) = self.by_id.get(&id) else { return false };
-        let is_cut = query.get_staged().is_some_and(|staged| !staged.is_exhaustive);
+        let is_cut =
+            query.get_staged().map_or(self.overlay.has_refill(id), |staged| !staged.is_exhaustive);
         let Some(target) =
             query.target.as_ref().filter(|_| is_cut && query.window_size != WindowSize::Refused)
         else {

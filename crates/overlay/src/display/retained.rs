@@ -15,6 +15,7 @@ use crate::images::{deserialize_row, serialize_row};
 use crate::implication::is_implied;
 use crate::log::Log;
 use crate::members::{Members, get_root_key};
+use crate::refill::Refill;
 use crate::rollbacks::Rollbacks;
 use crate::row_state::Phase;
 use crate::tables::{Datum, Image, Key, RowId};
@@ -29,6 +30,9 @@ pub(crate) struct RetainedRows {
     roots: Vec<RetainedRoot>,
     /// The key of each root that is shown beyond the LIMIT.
     overflow: Vec<Vec<u8>>,
+    /// It follows the value ordinals in the encoding, if there is one.
+    #[serde(skip)]
+    pub refill: Option<Refill>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,12 +59,17 @@ struct RetainedRow {
 
 impl RetainedRows {
     pub fn to_bytes(&self, plan: &QueryPlan) -> Vec<u8> {
-        if self.roots.is_empty() && self.overflow.is_empty() {
+        if self.roots.is_empty() && self.overflow.is_empty() && self.refill.is_none() {
             return Vec::new();
         }
         let rows = self.roots.iter().filter_map(|root| root.row.as_ref());
         let ordinals = Vec::from_iter(rows.map(|row| &row.value_ordinals));
         postcard::to_extend(&(plan.id, self, ordinals), vec![FORMAT_VERSION])
+            .and_then(|bytes| {
+                self.refill
+                    .iter()
+                    .try_fold(bytes, |bytes, refill| postcard::to_extend(refill, bytes))
+            })
             .expect("serializing to a Vec cannot fail")
     }
 
@@ -83,9 +92,13 @@ impl RetainedRows {
         if id != plan.id {
             return Ok(Self::default());
         }
-        let ordinals =
-            (!rest.is_empty()).then(|| postcard::from_bytes::<Vec<Vec<ValueOrdinals>>>(rest));
-        let mut ordinals = ordinals.transpose().map_err(refuse_encoding)?.into_iter().flatten();
+        let (ordinals, rest): (Vec<Vec<ValueOrdinals>>, _) = match rest {
+            [] => (Vec::new(), rest),
+            _ => postcard::take_from_bytes(rest).map_err(refuse_encoding)?,
+        };
+        let refill = (!rest.is_empty()).then(|| postcard::from_bytes(rest));
+        rows.refill = refill.transpose().map_err(refuse_encoding)?;
+        let mut ordinals = ordinals.into_iter();
         for row in rows.roots.iter_mut().filter_map(|root| root.row.as_mut()) {
             row.value_ordinals = ordinals.next().unwrap_or_default();
             for values in [&row.fields, &row.former_entry] {
@@ -289,7 +302,7 @@ impl Display {
         let overflow = self.window.iter().flat_map(|window| window.iter_overflow());
         let mut overflow: Vec<_> = overflow.map(|key| key.to_vec()).collect();
         overflow.sort_unstable();
-        RetainedRows { rejected_id: log.get_last_rejected_id(), roots, overflow }
+        RetainedRows { rejected_id: log.get_last_rejected_id(), roots, overflow, refill: None }
     }
 
     pub(super) fn import_rows(&mut self, members: &Members, log: &Log, retained: RetainedRows) {

@@ -79,6 +79,15 @@ pub(crate) fn is_position_known(plan: &QueryPlan, row: &Row) -> bool {
     count_known_sort_keys(plan, row).is_none()
 }
 
+/// Returns `row` with [`Row::has_unknown_rank`] set to `is_unknown`, if it is pending.
+fn mark_rank(row: &Arc<Row>, is_unknown: bool) -> Arc<Row> {
+    let is_unknown = is_unknown && row.has_pending_writes();
+    match row.has_unknown_rank() == is_unknown {
+        true => row.clone(),
+        false => Arc::new(Row::clone(row).with_unknown_rank(is_unknown)),
+    }
+}
+
 impl Window {
     pub fn new(limit: usize, members: RowList) -> Self {
         Self {
@@ -144,7 +153,7 @@ impl Window {
         if let Some(count) = count_known_sort_keys(plan, row) {
             self.unordered_rows
                 .resize_with(self.unordered_rows.len().max(count + 1), RowList::default);
-            self.unordered_rows[count].insert_row(row.clone());
+            self.unordered_rows[count].insert_row(mark_rank(row, true));
         }
         if was_shown && count_known_sort_keys(plan, row) != Some(0) {
             self.shown_roots.entry(key.clone()).or_default();
@@ -291,13 +300,22 @@ impl Window {
         }
         lists.sort_by_key(RowList::len);
         let mut result = lists.pop().unwrap_or_default();
-        let mut other_rows: Vec<&Arc<Row>> = selected
-            .values()
-            .map(|(row, _)| *row)
-            .chain(lists.iter().flat_map(RowList::iter))
+        let has_unknown_rank = |key: &Key, row: &Row| {
+            let is_moved = || {
+                (rows.find_member)(key).is_none_or(|old| old.get_sort_key() != row.get_sort_key())
+            };
+            row.has_pending_writes()
+                && (!is_position_known(plan, row)
+                    || self.unproven_roots.contains(key)
+                    || members.is_some_and(|members| !members.is_inside_window(row.get_sort_key()))
+                    || is_order_predicted && is_moved())
+        };
+        let mut other_rows: Vec<Arc<Row>> = (selected.iter())
+            .map(|(key, (row, _))| mark_rank(row, has_unknown_rank(key, row)))
+            .chain(lists.iter().flat_map(RowList::iter).cloned())
             .collect();
-        other_rows.sort_unstable_by_key(|row| row.get_sort_key());
-        other_rows.into_iter().for_each(|row| result.insert_row(row.clone()));
+        other_rows.sort_unstable_by(|left, right| left.get_sort_key().cmp(right.get_sort_key()));
+        other_rows.into_iter().for_each(|row| result.insert_row(row));
 
         // The true sort values of such a row may be inside the limit.
         let mut has_cut_unproven_row = false;

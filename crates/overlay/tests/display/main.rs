@@ -11,6 +11,7 @@ mod newest_copies;
 mod plan_forms;
 mod predictions;
 mod properties;
+mod refills;
 mod retention;
 mod scenarios;
 mod scripts;

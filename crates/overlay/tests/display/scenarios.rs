@@ -197,6 +197,7 @@ fn query_without_a_checkpoint_drops_a_rejected_write_at_once() {
 #[test]
 fn result_is_incomplete_once_the_spare_rows_run_out() {
     let mut wicklow = Wicklow::new();
+    wicklow.unsubscribe("my_open_job_details");
     (1..=80).for_each(|id| wicklow.put_job(id, json!({"status": "in_progress"})));
     wicklow.synchronize();
     for id in 1..=26 {
@@ -204,7 +205,6 @@ fn result_is_incomplete_once_the_spare_rows_run_out() {
         assert!(wicklow.get_result(OPEN_JOBS).is_complete);
         wicklow.mutate("close_job", create_job_arguments(id));
     }
-    // The details list has the jobs 76 to 80, but they are not members.
     assert_eq!(wicklow.get_ids(OPEN_JOBS), json!((27..=75).collect::<Vec<_>>()));
     assert!(!wicklow.get_result(OPEN_JOBS).is_complete);
 }

@@ -113,6 +113,7 @@ function keepQueriesSynced(client: Client, session: Session): void {
     queries.myJobPartUsage,
     queries.myHeldJobs,
     queries.myOpenJobsByPriority,
+    queries.myOpenJobProgress,
     queries.myRecentNotes,
     queries.myRecentPartUsage,
     queries.myRecentlyClosedJobs,

@@ -166,7 +166,7 @@ internal fun <R> applyChange(query: Query<R>, previousRows: List<R>, change: Cor
 
 private fun <R> convertResult(query: Query<R>, result: CoreResult): QueryResult<R> {
     val rows = result.rows.map {
-        query.createRow(Row(it.key.toHexString(), it.isPending, result.columns, it.values, it.predictedColumns, result.typeFamilies))
+        query.createRow(Row(it.key.toHexString(), it.isPending, result.columns, it.values, it.predictedColumns, result.typeFamilies, it.hasUnknownRank))
     }
     return QueryResult(
         result.status,

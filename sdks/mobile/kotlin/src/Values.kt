@@ -116,6 +116,8 @@ data class Row(
     val predictedColumns: List<String> = emptyList(),
     /** By column. The types of one family, such as `integer`, differ only in their range. */
     val typeFamilies: List<String> = emptyList(),
+    /** This pending row may belong at another index, or beyond the LIMIT. */
+    val hasUnknownRank: Boolean = false,
 ) {
     /** With a [typeFamily], a column of another family is unknown. */
     fun <T> getCell(column: String, codec: Codec<T>, typeFamily: String? = null): Cell<T> {

@@ -70,7 +70,7 @@ private fun listFlags(result: QueryResult<String>) = listOfNotNull(
 )
 
 private fun formatRow(row: Row) =
-    row.columns.zip(row.values).joinToString("|", postfix = if (row.isPending) "*" else "") { (column, value) ->
+    row.columns.zip(row.values).joinToString("|", postfix = (if (row.isPending) "*" else "") + (if (row.hasUnknownRank) "?" else "")) { (column, value) ->
         when {
             column in row.predictedColumns -> "~"
             value is CoreValue.Integer -> value.value.toString()

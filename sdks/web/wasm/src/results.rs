@@ -125,7 +125,7 @@ fn format_columns(columns: &[(Name, Type)]) -> Json {
 }
 
 /// The key, the values, the indexes of the unknown values if there are any, and for a row with
-/// pending writes both those and the indexes of its predicted values.
+/// pending writes both those and the indexes of its predicted values, and `true` if its rank is unknown.
 fn format_row(columns: &[(Name, Type)], row: &Row) -> Json {
     let values = row.read_values();
     let typed_values = values.iter().zip(columns);
@@ -138,6 +138,9 @@ fn format_row(columns: &[(Name, Type)], row: &Row) -> Json {
     }
     if row.has_pending_writes() {
         parts.push(row.iter_provisional_columns().collect());
+    }
+    if row.has_unknown_rank() {
+        parts.push(true.into());
     }
     parts.into()
 }

@@ -75,6 +75,31 @@ async fn reassigned_row_leaves_a_window_whose_spare_rows_are_used_up() {
     }
 }
 
+/// The window ends with item 28. Each row is an id and its quantity, which is unknown if it is `None`.
+#[tokio::test]
+async fn only_a_row_from_beyond_the_window_may_lack_a_column() {
+    let cases: [([_; 3], &[Rule]); 4] = [
+        ([(27, Some(5)), (28, Some(5)), (29, None)], &[]),
+        ([(27, Some(5)), (28, None), (29, None)], &[Rule::Membership]),
+        ([(27, Some(5)), (28, Some(5)), (29, Some(6))], &[Rule::Membership]),
+        ([(27, Some(5)), (28, Some(5)), (30, None)], &[Rule::Membership]),
+    ];
+    for (rows, expected) in cases {
+        let mut run = Run::start_with_query("my_first_items").await;
+        run.run_sql("INSERT INTO items SELECT generate_series(3, 40), 7, 5");
+        (1..=26).for_each(|id| run.save_mutation("release_item", id));
+        run.log_checkpoint(0);
+        let create_row = |(id, quantity): (i64, Option<i64>)| Row {
+            values: vec![id.into(), quantity.into()],
+            unknown: Vec::from_iter(quantity.is_none().then_some(1)),
+            has_pending_writes: id > 28 || quantity.is_none(),
+            ..Row::default()
+        };
+        run.show_marked_rows(rows.map(create_row).into());
+        assert_eq!(run.list_broken_rules().await, expected, "{rows:?}");
+    }
+}
+
 #[tokio::test]
 async fn row_that_a_pending_witness_keeps_does_not_flicker() {
     let cases: [(Rows, &[Rule]); 2] = [(&[(11, 1), (12, 2)], &[]), (&[(12, 2)], &[Rule::Flicker])];

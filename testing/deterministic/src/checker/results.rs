@@ -173,10 +173,15 @@ impl World {
                 _ if overlaid.is_written(key) => false,
                 // Newer confirmed data may stand in for a row that a rejected write has touched.
                 _ if overlaid.is_rolled_back(key) => self.list_newer_keys(overlaid).contains(key),
-                member => {
-                    !row.has_pending_writes()
-                        && member.is_some_and(|member| member.values == row.get_values())
-                }
+                Some(member) => !row.has_pending_writes() && member.values == row.get_values(),
+                // Another list may supply a row from beyond the window, with some of its columns.
+                None => overlaid.run.unlimited_result.iter().any(|expected| {
+                    expected.key == key
+                        && row.get_values().iter().zip(&expected.values).all(|(value, expected)| {
+                            value == expected
+                                || *value == Value::Unknown && row.has_pending_writes()
+                        })
+                }),
             };
             if !is_explained {
                 let problem =

@@ -19,6 +19,7 @@ export function PriorityScreen(): ReactNode {
               <strong>{job.title}</strong>
               <small className="row">
                 {formatJobNumber(job.job_number)} · {formatDateTime(job.due_at) ?? 'No deadline'}
+                {job.$hasUnknownRank && ' · Rank unknown until the next sync'}
                 {job.hold_reason && ` · ${job.hold_reason}`}
               </small>
             </div>

@@ -14,7 +14,8 @@ impl Comparison<'_> {
             let &(rank, expected) = self.expected.get(&row.key)?;
             let is_certain = (is_complete && self.is_placed(row.key)) || !self.is_affected(row.key);
             let is_retained = rank >= self.limit && self.may_exceed_limit(row);
-            (expected.hash == row.hash && is_certain && !is_retained).then_some(rank + 1)
+            let is_equal = expected.hash == row.hash || self.is_refilled(row, expected);
+            (is_equal && is_certain && !is_retained).then_some(rank + 1)
         });
         let covered_count = match !is_full && (is_complete || self.confirmed.len() <= self.limit) {
             true => usize::MAX,

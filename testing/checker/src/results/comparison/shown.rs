@@ -19,7 +19,10 @@ impl Comparison<'_> {
         let mut last_rank = None;
         for row in rows {
             match self.expected.get(&row.key) {
-                Some(&(rank, other)) if other.hash == row.hash && row.content.is_all_known() => {
+                Some(&(rank, other))
+                    if other.hash == row.hash && row.content.is_all_known()
+                        || self.is_refilled(row, other) =>
+                {
                     if self.query.is_ordered
                         && self.is_placed(row.key)
                         && last_rank.replace(rank) > Some(rank)
@@ -32,6 +35,20 @@ impl Comparison<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether `row` is the unwritten member `expected` from beyond the window. The device has it from
+    /// another list, which may lack some columns. It is then marked as pending.
+    pub(super) fn is_refilled(&self, row: &Row, expected: &Row) -> bool {
+        let (content, window_size) = (&row.content, get_window_size(&self.result.view));
+        let is_equal = |(index, value): (u32, &Value)| {
+            content.unknown.contains(&index) || expected.content.values[index as usize] == *value
+        };
+        content.has_pending_writes
+            && content.predicted.is_empty()
+            && !self.is_affected(row.key)
+            && self.confirmed.get(&row.key).is_some_and(|&(rank, _)| rank >= window_size)
+            && (0..).zip(&content.values).all(is_equal)
     }
 
     /// A written row stays on the screen while the device cannot place it.

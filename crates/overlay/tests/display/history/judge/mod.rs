@@ -109,6 +109,7 @@ fn has_row(result: &QueryResult, key: &[u8]) -> bool {
 fn is_displayed_alike(left: &Row, right: &Row) -> bool {
     (left.get_sort_key(), left.get_values(), left.has_pending_writes())
         == (right.get_sort_key(), right.get_values(), right.has_pending_writes())
+        && left.has_unknown_rank() == right.has_unknown_rank()
         && left.get_predicted_columns().eq(right.get_predicted_columns())
         && left.iter_provisional_columns().eq(right.iter_provisional_columns())
 }
