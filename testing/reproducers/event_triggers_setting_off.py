@@ -3,10 +3,9 @@
 Control: the triggers are disabled with ALTER EVENT TRIGGER instead.
 """
 
-import os
 
 from database_support import require_settled
-from harness import run_reproducer
+from harness import run_reproducer, use_newest_postgres
 
 SCHEMA = """
 CREATE TABLE jobs (id bigint, year int, owner_id int NOT NULL, title text NOT NULL, PRIMARY KEY (id, year)) PARTITION BY LIST (year);
@@ -35,5 +34,5 @@ def check(cluster, has_trigger):
     require_settled(device, is_error_allowed=has_trigger)
 
 
-os.environ["MUSTER_POSTGRES_BIN"] = os.environ["MUSTER_NEWEST_POSTGRES_BIN"]
+use_newest_postgres()
 run_reproducer(check)

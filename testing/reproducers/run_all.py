@@ -14,6 +14,8 @@ from pathlib import Path
 from harness import create_templates
 
 DIRECTORY = Path(__file__).resolve().parent
+# These take up to two minutes, so they start first.
+SLOW_NAME_PREFIXES = ("wrong_clock_expires_lists", "firefox_", "kotlin_", "web_")
 
 
 @dataclass
@@ -97,6 +99,7 @@ def main():
     options = parser.parse_args()
     paths = [Path(name) if name.endswith(".py") else DIRECTORY / f"{name}.py" for name in options.scripts] or list_scripts()
     cases, slots = [case for path in paths for case in list_cases(path)], create_slots(options.jobs)
+    cases.sort(key=lambda case: not case[0].startswith(SLOW_NAME_PREFIXES))
 
     def report_case(case):
         name, path, arguments = case

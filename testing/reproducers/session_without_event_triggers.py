@@ -3,10 +3,9 @@
 Control: the session leaves the setting on.
 """
 
-import os
 
 from database_support import require_settled
-from harness import run_reproducer
+from harness import run_reproducer, use_newest_postgres
 
 SCHEMA = """
 CREATE TABLE jobs (id int PRIMARY KEY, owner_id int NOT NULL) PARTITION BY LIST (id);
@@ -42,5 +41,5 @@ def check(cluster, has_trigger):
         require_settled(device)
 
 
-os.environ["MUSTER_POSTGRES_BIN"] = os.environ["MUSTER_NEWEST_POSTGRES_BIN"]
+use_newest_postgres()
 run_reproducer(check)
