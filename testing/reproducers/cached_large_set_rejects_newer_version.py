@@ -4,7 +4,7 @@ An edit whose text is in that set's JSON is still in doubt. Control: the device 
 """
 
 from harness import require_promise, run_reproducer
-from operator_support import create_base_backup, restore_base_backup, wait_for_database
+from operator_support import create_backup_before_checkpoint, restore_base_backup, wait_for_database
 from version_support import MUTATIONS, NOTE_ID, QUERIES, SCHEMA
 
 ASSET_SCHEMA = """ALTER TABLE notes ADD body text;
@@ -20,7 +20,7 @@ def check(cluster, has_trigger):
     device = cluster.open_device("notes", "assets")
     device.unsubscribe("assets")
     device.restart()
-    restore_base_backup(cluster, create_base_backup(cluster))
+    restore_base_backup(cluster, create_backup_before_checkpoint(cluster, device))
     cluster.run_sql("UPDATE notes SET revision = 2")
     device.wait_until_settled()
     device.set_online(False)

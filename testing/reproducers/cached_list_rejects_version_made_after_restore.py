@@ -4,7 +4,7 @@ Control: the device does not open that list.
 """
 
 from harness import require_promise, run_reproducer
-from operator_support import create_base_backup, list_rejection_codes, restore_base_backup, wait_for_database
+from operator_support import create_backup_before_checkpoint, list_rejection_codes, restore_base_backup, wait_for_database
 
 IDS = [f"00000000-0000-0000-0000-00000000000{number}" for number in range(3)]
 SCHEMA = f"""CREATE TABLE notes (id uuid PRIMARY KEY, owner_id int NOT NULL, revision int NOT NULL DEFAULT 1);
@@ -21,7 +21,7 @@ def check_edits(cluster, has_trigger, parameter_name="expected_revision"):
     device = cluster.open_device("notes", "reversed_notes")
     device.unsubscribe("reversed_notes")
     device.restart()
-    restore_base_backup(cluster, create_base_backup(cluster))
+    restore_base_backup(cluster, create_backup_before_checkpoint(cluster, device))
     cluster.run_sql(f"INSERT INTO notes VALUES ('{IDS[1]}', 1)")
     device.wait_until_settled()
     device.set_online(False)

@@ -4,7 +4,7 @@ Control: the restored server makes no checkpoint before the node starts.
 """
 
 from harness import run_command, run_reproducer
-from invoice_support import MUTATIONS, OTHER_INVOICE_SQL, QUERIES, SCHEMA, require_other_total
+from invoice_support import MUTATIONS, OTHER_INVOICE_SQL, QUERIES, SCHEMA, declare_awaited_restore, require_other_total
 from operator_support import restore_base_backup, wipe_node
 
 
@@ -26,6 +26,7 @@ def check(cluster, has_trigger):
         cluster.run_sql("CHECKPOINT")
     node.start()
     device.set_online(True)
+    declare_awaited_restore(cluster, device)
     require_other_total(cluster, device, 0)
 
 

@@ -1,6 +1,6 @@
 """`crash_hides_undeclared_restore.py` with a backup that has the last clock mark, as one from the last second does.
 
-Control: no crash.
+The node loses its disk, so only the device knows of the lost commit. Control: no crash.
 """
 
 import restart_hides_undeclared_restore
@@ -8,7 +8,7 @@ from harness import run_reproducer
 
 
 def check(cluster, has_trigger):
-    restart_hides_undeclared_restore.check(cluster, has_trigger, "immediate", lambda cluster: None, has_later_marks=False)
+    restart_hides_undeclared_restore.check(cluster, has_trigger, "immediate", has_later_marks=False)
 
 
-run_reproducer(check, known_failure="the other customer's invoice has a total of 500")
+run_reproducer(check)

@@ -12,4 +12,4 @@ def check(cluster, has_trigger):
     clean_restart_rejects_pending_write.check(cluster, True, ("immediate",), wipe_node if has_trigger else lambda cluster: None)
 
 
-run_reproducer(check, known_failure="a valid write is rejected without a restore")
+run_reproducer(check)

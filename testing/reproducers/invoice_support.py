@@ -1,7 +1,7 @@
 """Invoices whose keys a restore issues again."""
 
-from harness import require_promise
-from operator_support import create_base_backup, list_rejection_codes, wait_for_database, wait_for_saved_history
+from harness import require_promise, wait_until
+from operator_support import create_base_backup, list_rejection_codes, run_muster, wait_for_database, wait_for_saved_history
 
 SCHEMA = """
 CREATE TABLE invoices (id serial PRIMARY KEY, owner_id int NOT NULL DEFAULT 1, customer text NOT NULL, total int NOT NULL DEFAULT 0);
@@ -28,6 +28,16 @@ def show_lost_invoice(cluster, device_class, has_later_marks=True):
     device.wait_until_settled()
     device.set_online(False)
     return device, backup_directory
+
+
+def declare_awaited_restore(cluster, device):
+    """`device` has seen the lost invoice, so it keeps its list and its write until the restore is declared."""
+    wait_until(lambda: (status := device.get_status())["blocked_write"] or not status["pending_write_count"], "the write waits or is decided")
+    total, code = cluster.run_sql("SELECT sum(total) FROM invoices"), (device.get_status()["blocked_write"] or {}).get("code")
+    require_promise(code == "restore_not_declared", f"the write did not wait: the total is {total}; rejections: {list_rejection_codes(device)}")
+    customers = [row["customer"] for row in device.get_rows("invoices")]
+    require_promise(customers == ["lost"], f"the list has moved back to {customers}")
+    run_muster(cluster, "restore", "--no-revocations")
 
 
 def require_other_total(cluster, device, expected):

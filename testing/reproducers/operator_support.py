@@ -43,6 +43,15 @@ def restore_base_backup(cluster, backup_directory, is_declared=True, reissues_ke
         node.start()
 
 
+def create_backup_before_checkpoint(cluster, device):
+    """Returns a backup that lacks a commit which `device` has seen, though no row differs."""
+    backup_directory = create_base_backup(cluster)
+    device.set_online(False)
+    device.set_online(True)
+    device.wait_for_commits()
+    return backup_directory
+
+
 def wait_for_saved_history(cluster):
     """Returns when the first node's disk has a position and a clock mark that are later than the call."""
     path = cluster.nodes[0].directory / "cache" / "released-history"

@@ -2,7 +2,7 @@
 
 from access_support import is_true_within
 from harness import SETTLE_TIMEOUT_S, require_promise
-from operator_support import create_base_backup, list_rejection_codes, restore_base_backup, run_muster
+from operator_support import create_backup_before_checkpoint, list_rejection_codes, restore_base_backup, run_muster
 
 SCHEMA = """CREATE ROLE node LOGIN NOINHERIT BYPASSRLS;
 CREATE TABLE orders (id int PRIMARY KEY, owner_id int NOT NULL, version int NOT NULL DEFAULT 1, total int NOT NULL DEFAULT 0);
@@ -25,7 +25,7 @@ def require_applied_writes(cluster, has_restore, schema, mutations, pending_writ
     cluster.run_sql(run_muster(cluster, "grants", "--role", "node"))
     cluster.start_node(cluster.database.url.replace("postgres@", "node@"))
     device, other_device = cluster.open_device("orders"), cluster.open_device("orders", token=cluster.create_token(1, "other"))
-    backup_directory = create_base_backup(cluster)
+    backup_directory = create_backup_before_checkpoint(cluster, device)
     for name, arguments in lost_writes:
         other_device.run_mutation(name, **arguments)
     other_device.wait_until_settled()

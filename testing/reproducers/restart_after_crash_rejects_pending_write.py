@@ -11,4 +11,4 @@ def check(cluster, has_trigger):
     clean_restart_rejects_pending_write.check(cluster, True, ("immediate", "fast") if has_trigger else ("immediate",))
 
 
-run_reproducer(check, known_failure="a valid write is rejected without a restore")
+run_reproducer(check)

@@ -4,7 +4,7 @@ The restart moves the position of the server's start beyond the device's. Contro
 """
 
 from harness import Device, run_reproducer
-from invoice_support import OTHER_INVOICE_SQL, require_other_total, show_lost_invoice
+from invoice_support import OTHER_INVOICE_SQL, declare_awaited_restore, require_other_total, show_lost_invoice
 from operator_support import restore_base_backup, wipe_node
 
 
@@ -21,6 +21,7 @@ def check(cluster, has_trigger, stop_mode="fast", prepare_node=wipe_node, has_la
         cluster.database.start()
     node.start()
     device.set_online(True)
+    declare_awaited_restore(cluster, device)
     require_other_total(cluster, device, 0)
 
 

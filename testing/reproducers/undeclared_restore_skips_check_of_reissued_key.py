@@ -4,7 +4,7 @@ Control: the restore is declared first.
 """
 
 from harness import Device, run_reproducer
-from invoice_support import OTHER_INVOICE_SQL, require_other_total, show_lost_invoice
+from invoice_support import OTHER_INVOICE_SQL, declare_awaited_restore, require_other_total, show_lost_invoice
 from operator_support import restore_base_backup, wipe_node
 
 
@@ -15,6 +15,8 @@ def check(cluster, has_trigger, device_class=Device, prepare_node=wipe_node):
     restore_base_backup(cluster, backup_directory, is_declared=not has_trigger, reissues_keys=True)
     cluster.run_sql(OTHER_INVOICE_SQL)
     device.set_online(True)
+    if has_trigger and device_class is Device:
+        declare_awaited_restore(cluster, device)
     require_other_total(cluster, device, 0)
 
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_plan::{Catalog, Value};
-use muster_protocol::DatabaseId;
+use muster_protocol::{Commit, DatabaseId};
 use muster_stream::{
     EvaluationRequest, FetchError, FetchRequest, FetchResult, Lane, Owner, StreamEvent,
 };
@@ -126,6 +126,11 @@ impl Database {
         self.inner.primary.borrow().database_id
     }
 
+    /// The epoch of the server that the change stream follows.
+    pub fn get_epoch(&self) -> u64 {
+        self.inner.primary.borrow().epoch
+    }
+
     /// The host and port of the server that the change stream follows.
     pub fn get_primary_address(&self) -> String {
         self.inner.primary.borrow().endpoint.to_string()
@@ -164,6 +169,16 @@ impl Database {
     /// The value of [`Options::released_history`] for the node's next start.
     pub fn get_released_history(&self) -> ReleasedHistory {
         self.inner.history.get_released_history()
+    }
+
+    /// The last commit of `epoch` and of each epoch that has followed it. No released position is later.
+    pub fn list_last_commits(&self, epoch: u64) -> Vec<Commit> {
+        self.inner.history.list_last_commits(epoch)
+    }
+
+    /// Whether a restore is known to have been declared after `time_us`, in Unix microseconds.
+    pub fn is_restore_declared(&self, time_us: i64) -> bool {
+        self.inner.history.get_declaration_time() > Some(time_us)
     }
 
     /// Whether the database lacks commits that some node has released, and no restore is declared.

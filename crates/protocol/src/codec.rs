@@ -1,24 +1,36 @@
 //! The frames of each direction, in every protocol version that a node serves.
 
-use crate::frame::{BASE_VERSION, FrameError, PROTOCOL_VERSION, decode_frame, encode_frame};
+use crate::frame::{BASE_VERSION, FrameError, decode_frame, encode_frame};
 use crate::{ClientMessage, PushedMutation, ServerMessage, SetRequest};
 
+/// The version that has introduced `message`, or a part of it.
+fn get_client_version(message: &ClientMessage) -> u16 {
+    let is_discard_call =
+        |mutation: &PushedMutation| matches!(mutation, PushedMutation::DiscardCall { .. });
+    match message {
+        ClientMessage::SeenCommits(_) => 4,
+        ClientMessage::RecordedClaims(_) => 3,
+        ClientMessage::Push(push) if push.mutations.iter().any(is_discard_call) => 3,
+        _ => BASE_VERSION,
+    }
+}
+
+/// The version that has introduced `message`.
+fn get_server_version(message: &ServerMessage) -> u16 {
+    match message {
+        ServerMessage::Commit(_) => 4,
+        _ => BASE_VERSION,
+    }
+}
+
 pub fn encode_client_frame(messages: &[ClientMessage]) -> Vec<u8> {
-    let is_new = messages.iter().any(|own| match own {
-        ClientMessage::Push(push) => {
-            push.mutations.iter().any(|own| matches!(own, PushedMutation::DiscardCall { .. }))
-        }
-        _ => matches!(own, ClientMessage::RecordedClaims(_)),
-    });
-    encode_frame(
-        if is_new { PROTOCOL_VERSION } else { BASE_VERSION },
-        messages,
-        !matches!(messages.last(), Some(ClientMessage::Piece(_))),
-    )
+    let version = messages.iter().map(get_client_version).fold(BASE_VERSION, u16::max);
+    encode_frame(version, messages, !matches!(messages.last(), Some(ClientMessage::Piece(_))))
 }
 
 pub fn encode_server_frame(messages: &[ServerMessage]) -> Vec<u8> {
-    encode_frame(BASE_VERSION, messages, !matches!(messages.last(), Some(ServerMessage::Piece(_))))
+    let version = messages.iter().map(get_server_version).fold(BASE_VERSION, u16::max);
+    encode_frame(version, messages, !matches!(messages.last(), Some(ServerMessage::Piece(_))))
 }
 
 /// `size_max` bounds the messages' bytes after decompression.
@@ -31,6 +43,7 @@ pub fn decode_client_frame(
         ClientMessage::Subscribe(subscriptions) => subscriptions.len(),
         ClientMessage::Push(push) => push.mutations.len(),
         ClientMessage::Set(SetRequest::Chunks { requests, .. }) => requests.len(),
+        ClientMessage::SeenCommits(commits) => commits.count_commits(),
         _ => 0,
     };
     decode_frame(frame, size_max, count_items)

@@ -12,7 +12,7 @@ use zstd::zstd_safe::{
 };
 
 /// Covers the framing, the messages, the row encoding and the digests.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 /// The version of each frame that has no message of a later one, so that older peers can read it.
 pub(crate) const BASE_VERSION: u16 = 2;
 /// The oldest version that a node serves.

@@ -30,6 +30,11 @@ pub struct Position {
     pub lsn: u64,
 }
 
+impl Position {
+    /// Stands for a position in an epoch that the device no longer knows.
+    pub const UNKNOWN: Self = Self { epoch: 1, lsn: 0 };
+}
+
 /// The wrapping sum of the hashes of a membership's encoded entries, plus one if it is exhaustive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 16]);

@@ -3,6 +3,7 @@
 mod chunk;
 mod codec;
 mod columns;
+mod commits;
 mod digest;
 mod frame;
 mod identifiers;
@@ -18,6 +19,7 @@ mod writes;
 pub use chunk::*;
 pub use codec::*;
 pub use columns::{compress_changes, decode_changes};
+pub use commits::*;
 pub use digest::*;
 pub use frame::*;
 pub use identifiers::*;

@@ -5,8 +5,9 @@ use muster_plan::DefinitionId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DatabaseId, Dependency, DeviceId, Digest, PartialTransfer, Piece, PieceAcknowledgement,
-    Position, Receipt, RecordedClaims, Replay, SetRequest, StreamId, SubscriptionId, Wait,
+    Commit, DatabaseId, Dependency, DeviceId, Digest, PartialTransfer, Piece, PieceAcknowledgement,
+    Position, Receipt, RecordedClaims, Replay, SeenCommits, SetRequest, StreamId, SubscriptionId,
+    Wait,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub enum ClientMessage {
     AcknowledgePieces(PieceAcknowledgement),
     /// Precedes each push that has such mutations. It is new in version 3.
     RecordedClaims(RecordedClaims),
+    /// In the frame of `Hello`. It is new in version 4, and tells the node that the device has that version.
+    SeenCommits(SeenCommits),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -202,6 +205,8 @@ pub enum ServerMessage {
         device_time_ms: u64,
         time_ms: u64,
     },
+    /// Precedes the checkpoints and the set data whose positions it covers. Since version 4.
+    Commit(Commit),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use muster_protocol::{
-    Attempt, ClientMessage, ErrorCode, Hello, NodeMultiplexer, QUERY_COUNT_MAX, ServerMessage,
-    SetRequest, Subscription, WireError, decode_client_frame, decode_hello_token,
+    Attempt, ClientMessage, ErrorCode, Hello, NodeMultiplexer, QUERY_COUNT_MAX, SeenCommits,
+    ServerMessage, SetRequest, Subscription, WireError, decode_client_frame, decode_hello_token,
 };
 use tokio::time::{Instant, timeout};
 
 use crate::auth::{TOKEN_SIZE_MAX, Token};
-use crate::backlog_epochs::record_backlog_epoch;
 use crate::claim_history::record_claims;
 use crate::definitions::BoundSubscription;
+use crate::device_history::DeviceHistory;
 use crate::error::{Refusal, create_error};
 use crate::node::Node;
 use crate::outgoing::{report_waiting, write_frames};
@@ -61,13 +61,15 @@ async fn run_connection(
     };
     let received_at = Instant::now();
     let token = node.verifier.verify_token(&decode_hello_token(&frame, TOKEN_SIZE_MAX)?).await?;
-    let mut messages = decode_client_frame(&{ frame }, FRAME_SIZE_MAX)?.into_iter();
+    let mut messages = decode_client_frame(&{ frame }, FRAME_SIZE_MAX)?;
+    let seen_commits = take_seen_commits(&mut messages);
+    let mut messages = messages.into_iter();
     reader.mark_authenticated();
     let Some(ClientMessage::Hello(hello)) = messages.next() else {
         return Err(create_error(ErrorCode::MalformedMessage, "expected Hello first").into());
     };
     let (connection, SessionQueues { outbox, set_inputs }) = tokio::select! {
-        result = Box::pin(Connection::open(node, token, hello, received_at)) => result?,
+        result = Box::pin(Connection::open(node, token, hello, seen_commits, received_at)) => result?,
         result = Box::pin(report_waiting(writer)) => return result,
     };
     let (pushes, answer_pushes) = PushQueue::new(node, &connection.session);
@@ -79,6 +81,14 @@ async fn run_connection(
         result = send_sets(&node.sets.store, &connection.session, set_inputs) => result,
         // Last, so that one write carries what the others have just queued.
         result = write_frames(node, &connection.session, writer, outbox) => result,
+    }
+}
+
+fn take_seen_commits(messages: &mut Vec<ClientMessage>) -> Option<SeenCommits> {
+    match messages.extract_if(.., |message| matches!(message, ClientMessage::SeenCommits(_))).next()
+    {
+        Some(ClientMessage::SeenCommits(commits)) => Some(commits),
+        _ => None,
     }
 }
 
@@ -109,6 +119,7 @@ impl Connection {
         node: &Arc<Node>,
         token: Token,
         hello: Hello,
+        seen_commits: Option<SeenCommits>,
         hello_received_at: Instant,
     ) -> Result<(Self, SessionQueues), Refusal> {
         let Hello {
@@ -147,6 +158,7 @@ impl Connection {
         let route = node.route_device(&profile, device_id, is_new)?;
         node.admission.check_suspension(&token.subject)?;
         node.admission.subscription_rate.consume(&token.subject, cost)?;
+        let history = Box::pin(DeviceHistory::check_commits(node, seen_commits)).await?;
 
         let id = node.next_session_id.fetch_add(1, Ordering::Relaxed);
         let partition_index = lock(&node.directory).assign_partition(
@@ -159,15 +171,22 @@ impl Connection {
             multiplexer.add_repeated_lists(hello.repeated_lists, &mut subscriptions);
         node.admission.subscription_rate.consume(&token.subject, repeated_count)?;
         multiplexer.receive_hello(partial_transfers, &mut subscriptions);
-        let (session, queues) =
-            Session::new(id, device_id, token, shard_key, streams, profile, partition_index);
+        let (session, queues) = Session::new(
+            id,
+            device_id,
+            token,
+            shard_key,
+            (streams, history),
+            profile,
+            partition_index,
+        );
         *session.multiplexer.lock().await = multiplexer;
         // A store without a checkpoint reports epoch 0.
         known_epoch
             .filter(|&epoch| epoch != 0)
             .inspect(|&epoch| _ = session.known_epoch.set(epoch));
         lock(&session.hint).route = route.clone();
-        session.is_held.store(node.database.get_hold_time().is_some(), Ordering::Relaxed);
+        session.is_held.store(session.history.get_hold_time(node).is_some(), Ordering::Relaxed);
         node.sessions.insert(&session, node.config.limits.subject_connection_count_max)?;
         node.metrics.sessions.inc();
         let connection = Self { node: node.clone(), session: session.clone(), hello_received_at };
@@ -183,7 +202,6 @@ impl Connection {
             }
         }
 
-        Box::pin(record_backlog_epoch(node, &session)).await?;
         record_claims(node, &session);
         session.send_message(ServerMessage::Welcome {
             urls: route.urls,
@@ -245,7 +263,7 @@ impl Connection {
     ) -> Result<(), WireError> {
         let Self { node, session, .. } = self;
         let command = match message {
-            ClientMessage::Hello(_) => {
+            ClientMessage::Hello(_) | ClientMessage::SeenCommits(_) => {
                 return Err(create_error(ErrorCode::MalformedMessage, "Hello was sent twice"));
             }
             ClientMessage::Piece(_) | ClientMessage::AcknowledgePieces(_) => {

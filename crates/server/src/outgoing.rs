@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::claim_history::load_decision_claims;
+use crate::device_history::insert_commits;
 use crate::effects::load_effects;
 use crate::node::Node;
 use crate::partitions::Command;
@@ -146,7 +147,8 @@ async fn encode_messages(
     messages: Vec<PendingMessage>,
 ) -> Result<(), WireError> {
     let messages = messages.into_iter().map(|message| build_message(node, session, message));
-    let messages = Vec::from_iter(messages);
+    let mut messages = Vec::from_iter(messages);
+    insert_commits(node, session, &mut messages);
     let mut multiplexer = session.multiplexer.lock().await;
     multiplexer.send_messages(messages, session.opened_at.elapsed());
     multiplexer.store_frames(|bytes| node.frames.store_frame(bytes))

@@ -109,6 +109,13 @@ pub(crate) fn bind_push(
         {
             let first_decision =
                 push.replay.as_ref().map(|_| receipt.map(get_decision_time).unwrap_or_default());
+            let mut known_commits = match known_state {
+                Some(KnownState::Position(position) | KnownState::BeforeOlderWrite(position)) => {
+                    session.history.list_commits_from(position)
+                }
+                _ => Vec::new(),
+            };
+            known_commits.retain(|commit| is_earlier_epoch(commit.position.epoch));
             let dependencies = Vec::new();
             conditions.insert(
                 index,
@@ -121,6 +128,7 @@ pub(crate) fn bind_push(
                     first_decision,
                     effect,
                     known_state,
+                    known_commits,
                 },
             );
         }

@@ -171,7 +171,7 @@ async fn submit_push<'a>(
     }
     let mut is_locked = false;
     if let Ok((request, unbound_error)) = &mut bound {
-        request.lost_after_us = request.lost_after_us.max(node.database.get_hold_time());
+        request.lost_after_us = request.lost_after_us.max(session.history.get_hold_time(node));
         match check_changed_claims(node, session, &push, claim_ranges, request).await {
             Ok(true) => {}
             Ok(false) => {

@@ -16,6 +16,7 @@ use crate::node::Node;
 use crate::session::Session;
 
 const SAVE_INTERVAL: Duration = Duration::from_millis(20);
+const RECORD_SIZE_MAX: usize = 256;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 fn get_path(config: &Config) -> Option<PathBuf> {
@@ -26,8 +27,10 @@ fn get_path(config: &Config) -> Option<PathBuf> {
 pub(crate) fn read_history(config: &Config) -> Option<ReleasedHistory> {
     let bytes = std::fs::read(get_path(config)?).ok()?;
     let (checksum, content) = bytes.split_first_chunk()?;
-    let (history, rest) = postcard::take_from_bytes(content).ok()?;
-    (blake3::hash(&content[..content.len() - rest.len()]) == *checksum).then_some(history)
+    let length = (0..=content.len().min(RECORD_SIZE_MAX))
+        .find(|&length| blake3::hash(&content[..length]) == *checksum)?;
+    // A record of 0.3.0 lacks the commit.
+    postcard::from_bytes(&[&content[..length], &[0; 3]].concat()).ok()
 }
 
 /// It needs no fsync, because the record that it overwrites is true as well.
@@ -60,7 +63,8 @@ pub(crate) async fn save_history_periodically(node: Arc<Node>) {
 
 /// A session that opens during a hold gets no rows, so it ends when a hold begins or ends.
 pub(crate) fn check_hold(node: &Node, session: &Session) -> Result<(), WireError> {
-    if session.is_held.load(Ordering::Relaxed) == node.database.get_hold_time().is_some() {
+    let is_held = session.history.get_hold_time(node).is_some();
+    if session.is_held.load(Ordering::Relaxed) == is_held && !session.history.is_outdated(node) {
         return Ok(());
     }
     Err(create_error(ErrorCode::Unavailable, "the database was restored"))

@@ -16,6 +16,7 @@ use tokio::sync::{Notify, SetOnce, mpsc};
 
 use crate::auth::Token;
 use crate::catalog_delivery::CatalogDelivery;
+use crate::device_history::DeviceHistory;
 use crate::effects::SessionEffects;
 use crate::error::{Refusal, create_error};
 use crate::placement::Profile;
@@ -47,7 +48,8 @@ pub(crate) struct Session {
     pub streams: Vec<StreamState>,
     /// The epoch of the device's last checkpoint when it connected.
     pub known_epoch: OnceLock<u64>,
-    /// It opened while the node waited for the declaration of a restore, so no subscription is answered.
+    pub history: DeviceHistory,
+    /// It opened while it had to wait for the declaration of a restore, so no subscription is answered.
     pub is_held: AtomicBool,
     /// That of the device's first replay in this session.
     pub lost_after_us: OnceLock<i64>,
@@ -86,7 +88,7 @@ impl Session {
         device_id: DeviceId,
         token: Token,
         shard_key: Option<String>,
-        streams: Vec<StreamState>,
+        (streams, history): (Vec<StreamState>, DeviceHistory),
         profile: Profile,
         partition_index: usize,
     ) -> (Arc<Self>, SessionQueues) {
@@ -103,6 +105,7 @@ impl Session {
             opened_at: Instant::now(),
             decision_claims: Mutex::default(),
             streams,
+            history,
             known_epoch: OnceLock::new(),
             is_held: false.into(),
             lost_after_us: OnceLock::new(),

@@ -71,8 +71,7 @@ fn a_push_that_arrives_after_the_restore_does_not_apply_a_rejected_write() {
     assert_eq!(device.get_rejections().len(), 1);
     device.set_online(false);
     let mut first_flight = cluster.nodes[0].proxy.take_traffic().from_device;
-    first_flight.truncate(2);
-    assert!(is_push(&first_flight[1]));
+    first_flight.truncate(first_flight.iter().position(is_push).unwrap() + 1);
 
     restore_database(&mut cluster);
     cluster.nodes[0].restart_empty();

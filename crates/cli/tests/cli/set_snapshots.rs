@@ -199,6 +199,7 @@ fn after_a_physical_restore_a_node_drops_the_rows_of_the_lost_history() {
     wait_for_snapshot(&cluster);
     cluster.restore_database();
     cluster.run_sql("UPDATE parts SET name = 'Other history' WHERE id = 7");
+    cluster.declare_restore();
     cluster.wait_until_settled(&mut device);
     assert_eq!(list_sources(&cluster.nodes[0]), ["catch_up", "scan"]);
 }

@@ -131,7 +131,7 @@ impl Device {
                     })?;
                     self.database_id = Some(database_id);
                 }
-                self.last_error = None;
+                (self.connected_database_id, self.last_error) = (database_id, None);
                 self.run_with_disk_space(Self::verify_claims)?;
                 self.queries.erase_fragments();
                 self.link.receive_welcome(&urls);
@@ -142,6 +142,9 @@ impl Device {
                 self.update_queries(|queries, log| {
                     queries.receive_clock_reading(log, device_time_ms, time_ms)
                 })
+            }
+            ServerMessage::Commit(commit) => {
+                self.queries.store.add_commit(self.connected_database_id, commit)
             }
             ServerMessage::Nodes(urls) => self.prefer_urls(urls),
             ServerMessage::Catalog(json) => self.receive_catalog(&json)?,
@@ -232,6 +235,8 @@ impl Device {
                 partial_transfers: Vec::new(),
                 repeated_lists: None,
             }));
+            messages
+                .push(ClientMessage::SeenCommits(self.queries.store.get_seen_commits().clone()));
         } else if !subscriptions.is_empty() {
             messages.push(ClientMessage::Subscribe(subscriptions));
         }

@@ -44,6 +44,8 @@ pub struct Device {
     device_id: DeviceId,
     /// `None` until a node has welcomed the store.
     database_id: Option<DatabaseId>,
+    /// That of the last `Welcome`. Each shard has another one.
+    connected_database_id: DatabaseId,
     now: Time,
     storage_limits: StorageLimits,
     maintenance_at: Duration,
@@ -126,7 +128,7 @@ impl Device {
         let mut upgrade_writes = || {
             let newest = confirmed.load_newest_checkpoint();
             let result =
-                (newest.iter().try_for_each(|own| writes.queue.fill_shown_positions(own.position)))
+                (newest.iter().try_for_each(|newest| writes.queue.fill_shown_positions(newest)))
                     .and_then(|()| writes.queue.add_missing_checksums());
             result.and(writes.queue.truncate_log())
         };
@@ -148,6 +150,7 @@ impl Device {
         let mut device = Self {
             device_id: state.device_id,
             database_id: state.database_id,
+            connected_database_id: DatabaseId::default(),
             now,
             storage_limits: config.storage,
             maintenance_at: now.monotonic + FIRST_MAINTENANCE_DELAY,

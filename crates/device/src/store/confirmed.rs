@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use muster_overlay::Progress;
 use muster_plan::{DefinitionId, QueryPlan, decode_row, encode_row};
-use muster_protocol::{DeviceId, Digest, Position, get_short_hash};
+use muster_protocol::{DeviceId, Digest, Position, SeenCommits, get_short_hash};
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::definitions::retire_query;
@@ -48,6 +48,7 @@ const FORMAT: Format = Format {
         super::clock::MIGRATION,
         "ALTER TABLE owner ADD has_fragments INTEGER NOT NULL DEFAULT 0",
         super::parity::MIGRATION,
+        super::commits::MIGRATION,
     ],
 };
 
@@ -72,6 +73,7 @@ pub(crate) struct ConfirmedStore {
     pub(super) is_scrubbing: bool,
     /// `None` while no parity is computed, for lack of space.
     pub(super) parity_cursor: Option<ParityCursor>,
+    pub(super) seen_commits: SeenCommits,
 }
 
 /// Where a membership stands.
@@ -140,9 +142,10 @@ impl ConfirmedStore {
             has_unused_segments: false,
             is_scrubbing: false,
             parity_cursor: Some(ParityCursor::default()),
+            seen_commits: SeenCommits::default(),
         };
-        match store.prepare(decided_id) {
-            Ok(ordinal) => Ok((store, ordinal)),
+        match store.prepare(decided_id).and_then(|ordinal| Ok((ordinal, store.load_commits()?))) {
+            Ok((ordinal, seen_commits)) => Ok((Self { seen_commits, ..store }, ordinal)),
             Err(Error::StoreCorrupt(_) | Error::StoreVersion { .. }) => {
                 store.reset().map(|()| (store, 0))
             }
@@ -337,7 +340,8 @@ impl ConfirmedStore {
             writes.iter().any(|write| matches!(write, QueryWrite::Replace { .. }));
         let reused_id =
             last_group.filter(|(_, last)| *last == ids && !has_replacement).map(|group| group.0);
-        let checkpoint_id = write_checkpoint(transaction, reused_id, checkpoint)?;
+        let checkpoint_id =
+            write_checkpoint(transaction, reused_id, checkpoint, &self.seen_commits)?;
         if reused_id.is_none() {
             let mut statement =
                 transaction.prepare_cached("UPDATE queries SET checkpoint_id = ? WHERE id = ?")?;
@@ -359,7 +363,8 @@ impl ConfirmedStore {
         self.last_group = None;
         let transaction = self.get_batch()?;
         for (id, checkpoint) in checkpoints {
-            let checkpoint_id = write_checkpoint(transaction, None, checkpoint)?;
+            let checkpoint_id =
+                write_checkpoint(transaction, None, checkpoint, &self.seen_commits)?;
             let sql = "UPDATE queries SET checkpoint_id = ? WHERE id = ?";
             transaction.prepare_cached(sql)?.execute((checkpoint_id, id))?;
         }
@@ -490,7 +495,9 @@ pub(super) fn write_checkpoint(
     transaction: &Connection,
     id: Option<i64>,
     checkpoint: &CheckpointRecord,
+    seen_commits: &SeenCommits,
 ) -> Result<i64, Error> {
+    super::commits::write_commits(transaction, seen_commits)?;
     let CheckpointRecord { ordinal, position, watermark, confirmed_at_ms } = checkpoint;
     let (epoch, lsn) = (position.epoch.cast_signed(), position.lsn.cast_signed());
     let mut statement =

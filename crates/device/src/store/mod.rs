@@ -1,6 +1,7 @@
 //! The SQLite files of a device; `docs/contributing/device-store.md` describes them.
 
 mod clock;
+mod commits;
 mod confirmed;
 mod copies;
 mod damage;

@@ -377,7 +377,8 @@ impl ConfirmedStore {
         );
         self.execute_in_batch(&sql, [set_id])?;
         self.last_group.take_if(|(_, ids)| replaced_id.is_some_and(|id| ids.contains(&id)));
-        let checkpoint_id = write_checkpoint(&self.connection, None, checkpoint)?;
+        let checkpoint_id =
+            write_checkpoint(&self.connection, None, checkpoint, &self.seen_commits)?;
         self.execute_in_batch(
             "UPDATE queries SET is_set = 1, checkpoint_id = ? WHERE id = ?",
             (checkpoint_id, id),

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use muster_protocol::Position;
 
-use super::Queue;
+use super::{CheckpointRecord, Queue};
 use crate::{Error, MutationId};
 
 /// 0 stands for an unknown value.
@@ -13,11 +13,23 @@ pub(super) const MIGRATION: &str = "
     ALTER TABLE mutations ADD shown_epoch INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE mutations ADD shown_lsn INTEGER NOT NULL DEFAULT 0;";
 
+/// A version before 0.3.0 made the mutation after it had stored a checkpoint.
+const HAS_UNKNOWN_POSITION: &str =
+    "shown_epoch = 0 AND parameters_checksum IS NULL AND ordinal > 0";
+
 impl Queue {
-    /// Gives `position` to the undecided mutations that an earlier version has stored without one.
-    pub fn fill_shown_positions(&mut self, position: Position) -> Result<(), Error> {
-        let condition = "id > (SELECT decided_id FROM device) AND shown_epoch = 0";
-        self.rewrite_mutations(condition, |connection, id| {
+    /// Gives a position to the undecided mutations that have none. Versions before 0.3.0 stored
+    /// neither that nor a checksum, and only a mutation's ordinal shows that it is from the epoch of `newest`.
+    pub fn fill_shown_positions(&mut self, newest: &CheckpointRecord) -> Result<(), Error> {
+        let epoch_start = newest.ordinal.checked_sub(newest.position.lsn).unwrap_or(newest.ordinal);
+        let is_earlier = format!("{HAS_UNKNOWN_POSITION} AND ordinal < {epoch_start}");
+        self.set_shown_positions(&is_earlier, Position::UNKNOWN)?;
+        self.set_shown_positions("shown_epoch = 0", newest.position)
+    }
+
+    fn set_shown_positions(&mut self, condition: &str, position: Position) -> Result<(), Error> {
+        let condition = format!("id > (SELECT decided_id FROM device) AND {condition}");
+        self.rewrite_mutations(&condition, |connection, id| {
             let sql = "UPDATE mutations SET shown_epoch = ?, shown_lsn = ? WHERE id = ?";
             connection.prepare_cached(sql)?.execute((
                 position.epoch.cast_signed(),
@@ -32,9 +44,12 @@ impl Queue {
         &self,
         ids: RangeInclusive<MutationId>,
     ) -> Result<Vec<(MutationId, Position)>, Error> {
-        let mut statement = self.connection.prepare_cached(
-            "SELECT id, shown_epoch, shown_lsn FROM mutations WHERE id BETWEEN ? AND ? ORDER BY id",
-        )?;
+        // A full disk can delay `fill_shown_positions`.
+        let mut statement = self.connection.prepare_cached(&format!(
+            "SELECT id, iif({HAS_UNKNOWN_POSITION}, {}, shown_epoch), shown_lsn
+             FROM mutations WHERE id BETWEEN ? AND ? ORDER BY id",
+            Position::UNKNOWN.epoch
+        ))?;
         let mut runs = Vec::<(MutationId, Position)>::new();
         for row in statement.query_map(ids.into_inner(), |row| row.try_into())? {
             let (id, epoch, lsn): (MutationId, i64, i64) = row?;

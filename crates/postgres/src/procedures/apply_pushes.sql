@@ -56,7 +56,6 @@ DECLARE
     leading_ids bigint[] := '{}';
     -- The only mutation is exclusive.
     is_alone boolean;
-    has_backlog_epochs boolean;
     own_checks jsonb;
     known_position jsonb;
     known_at_us bigint;
@@ -146,7 +145,6 @@ BEGIN
         END LOOP;
     END IF;
 
-    has_backlog_epochs := EXISTS (SELECT FROM muster.backlog_epochs WHERE subject = ANY (subjects) AND stream_id = ANY (stream_ids));
     FOREACH checked_id IN ARRAY distinct_mutation_ids LOOP
         CONTINUE WHEN array_position(mutation_ids, checked_id) IS NULL;
         state := muster.get_state(checked_id, mutation_count > 1);
@@ -158,7 +156,7 @@ BEGIN
         IF state -> 'is_exclusive' = 'true' OR state ->> 'search_path' <> current_setting('search_path') THEN
             exclusive_ids := exclusive_ids || checked_id;
             PERFORM muster.check_column_version(state ->> 'column_version');
-            IF state ? 'leading_proof' AND state ->> 'search_path' = current_setting('search_path') AND NOT has_backlog_epochs THEN
+            IF state ? 'leading_proof' AND state ->> 'search_path' = current_setting('search_path') THEN
                 leading_ids := leading_ids || checked_id;
             END IF;
         END IF;
@@ -189,16 +187,6 @@ BEGIN
         FROM (SELECT connamespace, conname, bool_or(condeferred) AS condeferred
               FROM pg_constraint WHERE condeferrable GROUP BY connamespace, conname) AS names;
     END IF;
-    IF has_backlog_epochs THEN
-        FOR index IN 1 .. mutation_count LOOP
-            checks[index] := coalesce((
-                SELECT (jsonb_build_object('known_epoch', epoch) || coalesce(checks[index], '{}')::jsonb)::text
-                FROM muster.backlog_epochs WHERE subject = subjects[push_indexes[index]] AND device_id = device_ids[push_indexes[index]]
-                  AND stream_id = stream_ids[push_indexes[index]] AND backlog_epochs.last_sequence >= mutation_sequences[index]
-                  AND loss_times[push_indexes[index]] IS NULL
-                ORDER BY backlog_epochs.last_sequence LIMIT 1), checks[index]);
-        END LOOP;
-    END IF;
     IF outdated_ids IS NOT NULL OR cardinality(checks) > 0 THEN
         FOR index IN 1 .. mutation_count LOOP
             IF mutation_ids[index] = ANY (outdated_ids) THEN
@@ -207,9 +195,9 @@ BEGIN
             END IF;
             own_checks := checks[index];
             IF own_checks ? 'known_epoch' AND NOT own_checks ? 'latest_us' THEN
-                IF known_position IS DISTINCT FROM jsonb_build_array(own_checks -> 'known_epoch', own_checks -> 'known_lsn') THEN
-                    known_position := jsonb_build_array(own_checks -> 'known_epoch', own_checks -> 'known_lsn');
-                    known_at_us := muster.find_known_time((known_position ->> 0)::bigint, (known_position ->> 1)::numeric);
+                IF known_position IS DISTINCT FROM jsonb_build_array(own_checks -> 'known_epoch', own_checks -> 'known_lsn', own_checks -> 'known_commits') THEN
+                    known_position := jsonb_build_array(own_checks -> 'known_epoch', own_checks -> 'known_lsn', own_checks -> 'known_commits');
+                    known_at_us := muster.find_known_time(own_checks);
                     -- Sets ignore `known_epoch`, which is most often that before a restart or a failover.
                     IF known_at_us IS NOT NULL THEN
                         set_lengths := array_fill(1, ARRAY[mutation_count]);
@@ -218,7 +206,7 @@ BEGIN
                 IF known_at_us IS NOT NULL THEN
                     checks[index] := own_checks || jsonb_build_object('known_at_us', known_at_us);
                 ELSE
-                    checks[index] := nullif(own_checks - '{known_epoch, known_lsn, is_current}'::text[], '{}');
+                    checks[index] := nullif(own_checks - '{known_epoch, known_lsn, known_commits, is_current}'::text[], '{}');
                 END IF;
             END IF;
             -- Before any trigger of this transaction changes a row that a later replay writes.

@@ -8,6 +8,7 @@
 --   device_id           the device of that cursor, for a mutation that has trials
 --   effect              it is a replay that must have this effect, or null if none was recorded
 --   known_epoch         its device had seen this epoch when it made it, up to known_lsn if that is known
+--   known_commits       the last commit that the device has seen of that epoch and of each later one
 --   known_at_us         a restore has come since, which kept what the device had seen up to this time
 --   is_current          those three are a later write's, for which it only records its versions
 --   keys                the key of each statement's target

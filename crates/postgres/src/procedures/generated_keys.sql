@@ -272,38 +272,3 @@ BEGIN
         PERFORM muster.reject_doubtful_key(own.table_id);
     END LOOP;
 END $$;
-
--- The last mark from before the last restore, for a write whose own time is unknown.
-CREATE OR REPLACE FUNCTION muster.find_backup_time() RETURNS timestamptz LANGUAGE sql AS $$
-    SELECT max(marked_at) FROM muster.clock_marks
-    WHERE NOT is_start AND (marked_at < (SELECT max(declared_at) FROM muster.restores)) IS NOT FALSE AND epoch <> muster.get_epoch()
-$$;
-
--- For a write whose device had seen `known_epoch` up to `known_lsn`: a time up to which this database has
--- the history that the device saw, or NULL if no restore has come since. A restore that is not declared
--- shows in a loaded dump, a missing epoch, a later epoch that begins before `known_lsn`, or a node's record.
--- A recovery that no node has checked counts as a restore, unless it `trusts_recovery`.
-CREATE OR REPLACE FUNCTION muster.find_known_time(known_epoch bigint, known_lsn numeric, trusts_recovery boolean DEFAULT false)
-RETURNS bigint LANGUAGE plpgsql AS $$
-DECLARE
-    known_at_us bigint := coalesce(
-        (SELECT muster.get_microseconds(marked_at) FROM muster.clock_marks WHERE epoch = known_epoch AND NOT is_start),
-        muster.get_epoch_time(known_epoch), muster.get_microseconds(muster.find_backup_time()), 0);
-    last_mark record;
-BEGIN
-    IF known_epoch IN (SELECT epoch FROM muster.moved_epochs) THEN
-        RETURN (SELECT own.known_at_us FROM muster.moved_epochs AS own WHERE epoch = known_epoch);
-    END IF;
-    SELECT *, xmin INTO last_mark FROM muster.clock_marks
-    WHERE NOT is_start AND muster.get_microseconds(marked_at) <= known_at_us ORDER BY marked_at DESC LIMIT 1;
-    RETURN CASE WHEN last_mark.epochs_id <> 'muster.epochs'::regclass OR NOT last_mark.xmin = last_mark.own_xid
-        OR known_lsn IS NULL AND last_mark.epoch <> known_epoch
-        OR muster.get_epoch_time(known_epoch) IS NOT NULL AND NOT EXISTS (SELECT FROM muster.clock_marks WHERE epoch = known_epoch)
-        OR EXISTS (SELECT FROM muster.detected_restores WHERE epoch = known_epoch)
-        OR known_lsn > least(muster.get_start_lsn(), (
-            SELECT min(start_lsn) FROM muster.clock_marks WHERE muster.get_microseconds(marked_at) > known_at_us)) - '0/0'
-        OR NOT trusts_recovery AND last_mark.marked_lsn IS NOT NULL AND (known_lsn > last_mark.marked_lsn - '0/0') IS NOT FALSE
-           AND known_epoch NOT IN (TABLE muster.complete_epochs UNION ALL SELECT epoch FROM muster.epochs)
-        OR muster.is_restore_declared(known_at_us)
-    THEN known_at_us END;
-END $$;

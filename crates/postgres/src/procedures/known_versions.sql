@@ -197,27 +197,12 @@ BEGIN
     END IF;
 END $$;
 
--- The last time that is known to precede the restore of a backup which has the history up to `marked_at_us`. It also has
--- its server's later pushes, and each commit of the next second: no restore is that fast.
-CREATE OR REPLACE FUNCTION muster.find_backup_end(marked_at_us bigint) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    -- A server that gets a dump or a moved key, or that is promoted, may have started before the mark.
-    next_epoch_us bigint := (
-        SELECT min(coalesce(muster.get_epoch_time(epoch), 0)) FROM muster.clock_marks WHERE muster.get_microseconds(marked_at) > marked_at_us);
-BEGIN
-    RETURN greatest(marked_at_us, (
-        SELECT muster.get_microseconds(max(marked_at)) FROM muster.push_marks
-        WHERE xmin = own_xid AND muster.get_microseconds(started_at) <= marked_at_us AND muster.get_microseconds(marked_at) < next_epoch_us),
-        CASE WHEN current_setting('track_commit_timestamp')::boolean
-             THEN least(marked_at_us + 1000000, muster.get_microseconds(pg_postmaster_start_time()), next_epoch_us) END);
-END $$;
-
 -- Has the result of muster.run_mutation, for a write whose device saw the database at `known_at_us`, before a restore.
 CREATE OR REPLACE FUNCTION muster.run_with_known_versions(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    known_at_us bigint := muster.find_backup_end((checks -> 'known_at_us')::bigint);
+    known_at_us bigint := checks -> 'known_at_us';
     -- The writes of a transaction share the search of the catalogs.
     version_columns jsonb := nullif(current_setting('muster.version_columns', true), '');
     statements jsonb;
@@ -231,7 +216,7 @@ BEGIN
     END IF;
     -- After a mere crash, any other writer's edit of another column would put the version in doubt.
     IF version_columns <> '{}' AND checks ? 'known_epoch' AND NOT muster.is_restore_declared(known_at_us)
-        AND muster.find_known_time((checks ->> 'known_epoch')::bigint, (checks ->> 'known_lsn')::numeric, true) IS NULL
+        AND muster.find_known_time(checks, true) IS NULL
     THEN
         version_columns := '{}';
     END IF;

@@ -116,6 +116,7 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("targets.sql")
         + include_str!("effects.sql")
         + include_str!("key_sources.sql")
+        + include_str!("lost_history.sql")
         + include_str!("generated_keys.sql")
         + include_str!("first_keys.sql")
         + include_str!("replays.sql")

@@ -1,7 +1,7 @@
 //! What must hold for a mutation to be applied, beyond its own guard.
 
 use muster_plan::{MutationPlan, RowScope, Statement, Value};
-use muster_protocol::{Position, ShownRow, StreamCursor};
+use muster_protocol::{Commit, Position, ShownRow, StreamCursor};
 use serde_json::json;
 
 use crate::sql::escape_nul;
@@ -25,6 +25,8 @@ pub struct Conditions {
     pub effect: Option<EffectCheck>,
     /// The mutation was pending at a restore, which may have issued its keys again.
     pub known_state: Option<KnownState>,
+    /// If the database has all of these, it has the position of `known_state` and all that the device has seen since.
+    pub known_commits: Vec<Commit>,
 }
 
 /// What a device had seen of the database when it made a mutation.
@@ -105,6 +107,7 @@ impl Conditions {
             Some(state @ (KnownState::Position(own) | KnownState::BeforeOlderWrite(own))) => {
                 checks["known_epoch"] = own.epoch.cast_signed().into();
                 checks["known_lsn"] = own.lsn.into();
+                checks["known_commits"] = self.known_commits.iter().map(encode_commit).collect();
                 if matches!(state, KnownState::BeforeOlderWrite(_)) {
                     checks["is_current"] = true.into();
                 }
@@ -115,6 +118,10 @@ impl Conditions {
         }
         Some(checks.to_string())
     }
+}
+
+fn encode_commit(&Commit { position, xid, time_us }: &Commit) -> serde_json::Value {
+    json!({"epoch": position.epoch.cast_signed(), "lsn": position.lsn, "xid": xid, "time_us": time_us})
 }
 
 /// Per statement, an object with the text of each key column of its target. A value that cannot be

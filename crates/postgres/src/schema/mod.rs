@@ -42,6 +42,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/11_restores.sql"),
     include_str!("migrations/12_results.sql"),
     include_str!("migrations/13_first_release_objects.sql"),
+    include_str!("migrations/14_commits.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the
@@ -220,7 +221,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT UPDATE ON muster.clock TO {role}"),
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.write_effects, muster.stream_origins, \
-             muster.waits, muster.backlog_epochs, muster.backlog_transactions, muster.backlog_versions TO {role}"
+             muster.waits, muster.backlog_transactions, muster.backlog_versions TO {role}"
         ),
         format!("GRANT INSERT ON muster.rejections, muster.lost_revocations TO {role}"),
         format!(

@@ -1,6 +1,10 @@
 //! The events of a replication connection, and their encoding on a relay.
 
 use bytes::{Buf, Bytes};
+use muster_protocol::Position;
+
+/// The start of the year 2000, in Unix microseconds.
+const POSTGRES_EPOCH_US: i64 = 946_684_800_000_000;
 
 /// Identifies a commit. Another history may reuse its LSN and xid, but not also its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -8,7 +12,20 @@ pub(super) struct Commit {
     /// The start of the commit record. A stream that starts here sends this transaction first.
     pub lsn: u64,
     pub xid: u32,
+    /// Since `POSTGRES_EPOCH_US`.
     pub time_microseconds: i64,
+}
+
+impl Commit {
+    /// The commit that ends at `position`. The stream has no time for one whose replication origin gave none.
+    pub fn describe(self, position: Position) -> Option<muster_protocol::Commit> {
+        let time_us = self.time_microseconds.checked_add(POSTGRES_EPOCH_US)?;
+        (self.time_microseconds != 0).then_some(muster_protocol::Commit {
+            position,
+            xid: self.xid,
+            time_us,
+        })
+    }
 }
 
 /// The parts of a transaction, in the server's order.

@@ -2,17 +2,21 @@
 
 use std::sync::Mutex;
 
-use muster_protocol::{DatabaseId, Position};
+use muster_protocol::{Commit, DatabaseId, Position};
 use serde::{Deserialize, Serialize};
 use tokio_postgres::Client;
-use tokio_postgres::types::PgLsn;
+use tokio_postgres::types::{PgLsn, Type};
 
 use crate::error::Error;
 
 const STATE_SQL: &str = "
     SELECT (SELECT max(known_at_us) FROM muster.detected_restores WHERE NOT muster.is_restore_declared(known_at_us)),
-           marked_lsn, muster.get_microseconds(marked_at), pg_current_wal_insert_lsn()
+           marked_lsn, muster.get_microseconds(marked_at), pg_current_wal_insert_lsn(),
+           (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores)
     FROM (SELECT) AS one LEFT JOIN muster.clock_marks ON epoch = $1 AND NOT is_start";
+/// The epoch's last mark is below the LSN of a commit that the database lacks, as it is below that of a lost mark.
+const DETECTION_SQL: &str = "
+    SELECT muster.detect_restore($1, $2, CASE WHEN NOT muster.has_commit($1, $6, $7, $8) THEN $6 ELSE $3 END, $4, $5)";
 
 /// What a node has released to its devices. Every later primary has all of it, unless it was restored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,10 +24,12 @@ pub struct ReleasedHistory {
     database_id: DatabaseId,
     position: Position,
     timeline: u32,
-    /// A clock mark of that epoch. Unlike `position`, it shows a loss after any number of restarts.
+    /// A clock mark of that epoch. It shows a loss where PostgreSQL has no time for the last commit.
     mark: Mark,
     /// The epochs that led to it without a restore, newest first, and then zeros.
     earlier_epochs: [u64; 8],
+    /// The LSN, the xid and the time of the last commit of that epoch, or zeros.
+    commit: (u64, u32, i64),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +43,10 @@ struct State {
     released: ReleasedHistory,
     /// A mark that is durable once this position is released.
     next_mark: Option<(Position, Mark)>,
+    /// Each epoch that this process has followed, in that order, with its last durable commit.
+    last_commits: Vec<(u64, Option<Commit>)>,
     lost_after_us: Option<i64>,
+    declared_at_us: Option<i64>,
     /// The primary's epoch has all of `released`.
     is_continued: bool,
     primary_timeline: u32,
@@ -61,11 +70,26 @@ impl HistoryMonitor {
         self.0.lock().unwrap().lost_after_us
     }
 
-    pub(super) fn record_release(&self, position: Position) {
+    /// The Unix microseconds of the last declaration of a restore.
+    pub fn get_declaration_time(&self) -> Option<i64> {
+        self.0.lock().unwrap().declared_at_us
+    }
+
+    /// The last commit of `epoch` and of each epoch that has followed it. No released position is later.
+    pub fn list_last_commits(&self, epoch: u64) -> Vec<Commit> {
+        let commits = &self.0.lock().unwrap().last_commits;
+        let start = commits.iter().rposition(|(followed, _)| *followed == epoch);
+        commits[start.unwrap_or(commits.len())..].iter().filter_map(|(_, commit)| *commit).collect()
+    }
+
+    /// Must precede the release of `position`. `commit` ends there, unless it has no time.
+    pub(super) fn record_release(&self, position: Position, commit: Option<Commit>) {
         let state = &mut *self.0.lock().unwrap();
-        let ReleasedHistory { position: previous, mark, earlier_epochs, .. } = &mut state.released;
+        let ReleasedHistory {
+            position: previous, mark, earlier_epochs, commit: last_commit, ..
+        } = &mut state.released;
         if previous.epoch != position.epoch {
-            *mark = Mark::default();
+            (*mark, *last_commit) = Default::default();
             earlier_epochs.rotate_right(1);
             earlier_epochs[0] = previous.epoch;
             if !state.is_continued {
@@ -74,6 +98,10 @@ impl HistoryMonitor {
         }
         *previous = position;
         state.released.timeline = state.primary_timeline;
+        if let Some(Commit { xid, time_us, .. }) = commit {
+            state.released.commit = (position.lsn, xid, time_us);
+            state.last_commits.last_mut().into_iter().for_each(|last| last.1 = commit);
+        }
         state.next_mark.take_if(|(own, _)| own.epoch != position.epoch);
         if let Some((_, mark)) = state.next_mark.take_if(|(own, _)| own.lsn <= position.lsn) {
             state.released.mark = mark;
@@ -100,16 +128,28 @@ impl HistoryMonitor {
                 )));
             }
         }
-        let (lsn, marked_lsn) = (PgLsn::from(position.lsn), PgLsn::from(mark.lsn));
-        let (known_epoch, epochs) =
-            (position.epoch.cast_signed(), Vec::from(earlier_epochs.map(u64::cast_signed)));
-        let sql = "SELECT muster.detect_restore($1, $2, $3, $4, $5)";
+        let (commit_lsn, commit_xid, commit_time_us) = released.commit;
         let row = client
-            .query_one(sql, &[&known_epoch, &lsn, &marked_lsn, &mark.time_us, &epochs])
+            .query_typed_one(
+                DETECTION_SQL,
+                &[
+                    (&position.epoch.cast_signed(), Type::INT8),
+                    (&PgLsn::from(position.lsn), Type::PG_LSN),
+                    (&PgLsn::from(mark.lsn), Type::PG_LSN),
+                    (&mark.time_us, Type::INT8),
+                    (&Vec::from(earlier_epochs.map(u64::cast_signed)), Type::INT8_ARRAY),
+                    (&PgLsn::from(commit_lsn), Type::PG_LSN),
+                    (&i64::from(commit_xid), Type::INT8),
+                    (&commit_time_us, Type::INT8),
+                ],
+            )
             .await?;
         {
             let mut state = self.0.lock().unwrap();
             (state.is_continued, state.primary_timeline) = (row.get(0), timeline);
+            if state.last_commits.last().is_none_or(|(followed, _)| *followed != epoch) {
+                state.last_commits.push((epoch, None));
+            }
         }
         self.refresh_state(client, epoch).await
     }
@@ -118,6 +158,7 @@ impl HistoryMonitor {
         let row = client.query_one(STATE_SQL, &[&epoch.cast_signed()]).await?;
         let mut state = self.0.lock().unwrap();
         let previous = std::mem::replace(&mut state.lost_after_us, row.get(0));
+        state.declared_at_us = row.get(4);
         if previous.is_none() && state.lost_after_us.is_some() {
             tracing::warn!(
                 "the database lacks commits that devices have received; run muster restore"

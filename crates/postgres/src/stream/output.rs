@@ -98,6 +98,8 @@ impl Output {
             }
             return;
         }
+        let position = Position { lsn: end_lsn, ..self.position };
+        self.context.history.record_release(position, commit.describe(position));
         if !self.is_live {
             let create_event =
                 if self.needs_reset { StreamEvent::Reset } else { StreamEvent::Resume };
@@ -105,7 +107,6 @@ impl Output {
             tracing::info!(is_reset = self.needs_reset, "the change stream is live");
             (self.is_live, self.needs_reset) = (true, false);
         }
-        let position = Position { lsn: end_lsn, ..self.position };
         if size_bytes > LARGE_TRANSACTION_BYTES {
             drop(self.sender.reserve_many(self.sender.max_capacity()).await);
         }
@@ -120,7 +121,6 @@ impl Output {
         };
         self.send(StreamEvent::Transaction(Arc::new(transaction))).await;
         self.position = position;
-        self.context.history.record_release(position);
         self.release_count += 1;
         if let Some(barrier) = barrier {
             self.context.release_lag.lock().unwrap().handle_arrival(barrier);

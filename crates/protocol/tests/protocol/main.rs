@@ -48,7 +48,11 @@ fn the_frame_format_is_stable() {
     assert_eq!(decode_client_frame(&frame, 7).unwrap(), messages);
     assert_eq!(decode_client_frame(&frame, 5), Err(FrameError::TooLarge { size_max: 5 }));
     assert_eq!(decode_client_frame(&[1, 0, 0, 7], 6), Err(FrameError::UnsupportedVersion(1)));
-    assert_eq!(decode_client_frame(&[4, 0, 0, 7], 6), Err(FrameError::UnsupportedVersion(4)));
+    assert_eq!(decode_client_frame(&[5, 0, 0, 7], 6), Err(FrameError::UnsupportedVersion(5)));
+    assert_eq!(
+        encode_client_frame(&[ClientMessage::SeenCommits(Default::default())]),
+        [4, 0, 0, 12, 0]
+    );
     let (stream_id, claims) = (StreamId([9; 16]), "{}".to_owned());
     let range =
         RecordedClaims { stream_id, first_sequence: 1, last_sequence: 5, claims, token: None };

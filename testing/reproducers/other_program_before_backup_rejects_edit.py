@@ -12,12 +12,10 @@ def check(cluster, has_trigger):
     cluster.start(SCHEMA, QUERIES, MUTATIONS)
     device, session = cluster.open_device("notes"), cluster.database.open_session()
 
-    def write_after_last_mark():
-        session.run_sql("COMMIT; SELECT muster.mark_clock(); BEGIN; SELECT FROM muster.clock_marks FOR UPDATE")
-        cluster.run_sql("UPDATE notes SET revision = 2")
-        return cluster.run_sql("SELECT max(marked_at) > now() - interval '1 s' FROM muster.clock_marks") == "t"
-
-    wait_until(write_after_last_mark, "the write is within a second of the last clock mark", 120)
+    session.run_sql("BEGIN; SELECT FROM muster.clock_marks FOR UPDATE")
+    # The backup's end is otherwise taken to be a second after its last mark.
+    wait_until(lambda: cluster.run_sql("SELECT max(marked_at) < now() - interval '1.5 s' FROM muster.clock_marks") == "t", "the last mark is old")
+    cluster.run_sql("UPDATE notes SET revision = 2")
     if not has_trigger:
         session.run_sql("COMMIT; SELECT muster.advance_mark(muster.get_epoch())")
     device.wait_until_settled()
@@ -27,5 +25,4 @@ def check(cluster, has_trigger):
     require_promise(not device.get_rejections(), f"an uncontested edit is rejected: {list_rejection_codes(device)}")
 
 
-if __name__ == "__main__":
-    run_reproducer(check)
+run_reproducer(check)
