@@ -8,9 +8,11 @@ FROM debian:bookworm-slim
 RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates \
     && rm -r /var/lib/apt/lists/* \
     && useradd --uid 10001 muster \
-    && install -d -o muster -m 700 /var/cache/muster
+    && install -d -o muster -m 700 /var/lib/muster
 COPY --from=build /output/bin/muster /usr/local/bin/muster
 USER 10001
-VOLUME /var/cache/muster
+# The default data_directory is in this volume.
+ENV XDG_DATA_HOME=/var/lib
+VOLUME /var/lib/muster
 ENTRYPOINT ["muster"]
 CMD ["serve", "--config", "/etc/muster/muster.toml", "--log-format", "json"]

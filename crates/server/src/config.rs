@@ -32,7 +32,8 @@ pub struct Config {
     /// The address at which the other nodes reach this one. See
     /// `muster_postgres::Options::relay_address`.
     pub relay_listen: Option<SocketAddr>,
-    /// Holds caches, which the node rebuilds if they are lost, and its copy of the revocations.
+    /// Holds the records that a restore of the database must not undo, and caches. Defaults to a
+    /// directory for `listen` under the user's data directory.
     pub data_directory: Option<PathBuf>,
     /// Allows plaintext on an address other than loopback.
     #[serde(default)]

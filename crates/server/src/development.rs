@@ -115,7 +115,7 @@ impl DevelopmentCredentials {
             public_url: None,
             admin_listen: None,
             relay_listen: None,
-            data_directory: None,
+            data_directory: Some(self.directory.with_file_name(format!("node-{}", listen.port()))),
             is_behind_tls_proxy: false,
             tls: has_tls.then(|| TlsConfig {
                 certificate_file: self.get_certificate_path(),

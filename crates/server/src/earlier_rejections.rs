@@ -1,7 +1,6 @@
-//! Remembers the latest rejections, so that a restore of both the database and a device undoes none.
+//! Remembers every rejection, so that a restore of both the database and a device undoes none.
 
-use std::collections::VecDeque;
-use std::io::Write;
+use std::io::{Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -9,46 +8,32 @@ use std::time::Duration;
 use foldhash::HashSet;
 use muster_plan::{Value, encode_row};
 use muster_postgres::{Mutation, PushRequest};
+use muster_protocol::{ErrorCode, WireError};
 use muster_stream::{Change, Transaction};
 use tokio::sync::Notify;
 
-use crate::Config;
+use crate::error::create_error;
 use crate::node::Node;
 use crate::session::lock;
 
-const REJECTION_COUNT_MAX: usize = 100_000;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The hash of the primary key of a row of `muster.rejections`.
 type KeyHash = [u8; 16];
 
 pub(crate) struct EarlierRejections {
-    /// The file is a sequence of hashes, oldest first.
-    path: Option<PathBuf>,
+    /// The file is a sequence of hashes.
+    path: PathBuf,
     state: Mutex<State>,
     has_input: Notify,
 }
 
 #[derive(Default)]
 struct State {
-    hashes: HashSet<KeyHash>,
-    /// `hashes`, oldest first.
-    queue: VecDeque<KeyHash>,
-    unsaved_count: usize,
-}
-
-impl State {
-    fn add_hash(&mut self, hash: KeyHash) {
-        if self.hashes.insert(hash) {
-            self.queue.push_back(hash);
-            self.unsaved_count += 1;
-        }
-        if self.queue.len() > REJECTION_COUNT_MAX
-            && let Some(oldest) = self.queue.pop_front()
-        {
-            self.hashes.remove(&oldest);
-        }
-    }
+    /// A hash leaves only after the file has it.
+    unsaved: Vec<KeyHash>,
+    /// Those of the file and `unsaved`. They are read at the first push after a restore.
+    hashes: Option<HashSet<KeyHash>>,
 }
 
 fn hash_key(key: &[Value]) -> KeyHash {
@@ -57,13 +42,9 @@ fn hash_key(key: &[Value]) -> KeyHash {
 }
 
 impl EarlierRejections {
-    /// A damaged hash matches no write, and a file that cannot be read counts as empty.
-    pub fn read_file(config: &Config) -> Self {
-        let path = config.data_directory.as_ref().map(|own| own.join("rejections"));
-        let bytes = path.as_ref().and_then(|own| std::fs::read(own).ok()).unwrap_or_default();
-        let mut state = State::default();
-        bytes.as_chunks().0.iter().for_each(|&hash| state.add_hash(hash));
-        Self { path, state: state.into(), has_input: Notify::new() }
+    pub fn new(data_directory: &Path) -> Self {
+        let path = data_directory.join("rejections");
+        Self { path, state: Mutex::default(), has_input: Notify::new() }
     }
 
     pub fn add_transaction(&self, transaction: &Transaction) {
@@ -72,14 +53,24 @@ impl EarlierRejections {
                 && (&*relation.name.schema, &*relation.name.name) == ("muster", "rejections")
                 && let Some(key) = row.get(..4)
             {
-                lock(&self.state).add_hash(hash_key(key));
+                let (mut state, hash) = (lock(&self.state), hash_key(key));
+                state.unsaved.push(hash);
+                state.hashes.iter_mut().for_each(|hashes| _ = hashes.insert(hash));
                 self.has_input.notify_one();
             }
         }
     }
 
     /// The database ignores the new rejection of a mutation whose verdict it still has.
-    pub fn repeat_rejections(&self, request: &mut PushRequest) {
+    pub fn repeat_rejections(&self, request: &mut PushRequest) -> Result<(), WireError> {
+        let State { unsaved, hashes } = &mut *lock(&self.state);
+        let hashes = match hashes {
+            Some(hashes) => hashes,
+            None => hashes.insert(read_hashes(&self.path, unsaved).map_err(|error| {
+                tracing::warn!(%error, path = ?self.path, "cannot read the rejections");
+                create_error(ErrorCode::Unavailable, "the node cannot read its earlier rejections")
+            })?),
+        };
         let PushRequest { subject, device_id, stream_id, .. } = request;
         for (mutation, sequence) in request.mutations.iter_mut().zip(request.first_sequence..) {
             let hash = hash_key(&[
@@ -89,7 +80,7 @@ impl EarlierRejections {
                 Value::Int(sequence.cast_signed()),
             ]);
             if let Mutation::Run { plan, parameters } = mutation
-                && lock(&self.state).hashes.contains(&hash)
+                && hashes.contains(&hash)
             {
                 *mutation = Mutation::Reject {
                     code: "superseded".to_owned(),
@@ -98,42 +89,61 @@ impl EarlierRejections {
                 };
             }
         }
+        Ok(())
     }
 }
 
-fn write_hashes(path: &Path, hashes: &[KeyHash], is_appended: bool) -> std::io::Result<()> {
-    if !is_appended {
-        return crate::registry::replace_file(path, hashes.as_flattened());
-    }
-    let mut file = std::fs::File::options().append(true).open(path)?;
+/// A damaged hash matches no write.
+fn read_hashes(path: &Path, unsaved: &[KeyHash]) -> std::io::Result<HashSet<KeyHash>> {
+    let bytes = match std::fs::read(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
+        bytes => bytes?,
+    };
+    Ok(bytes.as_chunks().0.iter().chain(unsaved).copied().collect())
+}
+
+/// Overwrites the part of a hash with which an interrupted call has ended the file.
+fn append_hashes(path: &Path, hashes: &[KeyHash]) -> std::io::Result<()> {
+    let mut file = std::fs::File::options().create(true).write(true).truncate(false).open(path)?;
+    let size = file.metadata()?.len();
+    file.seek(SeekFrom::Start(size - size % size_of::<KeyHash>() as u64))?;
     file.write_all(hashes.as_flattened())?;
-    file.sync_data()
+    file.sync_data()?;
+    match path.parent().filter(|_| size == 0) {
+        Some(directory) => std::fs::File::open(directory)?.sync_all(),
+        None => Ok(()),
+    }
 }
 
 pub(crate) async fn save_rejections(node: Arc<Node>) {
-    let EarlierRejections { path: Some(path), state, has_input } = &node.earlier_rejections else {
-        return;
-    };
-    // `None` while the file may end within a hash.
-    let mut saved_count = None;
+    let EarlierRejections { path, state, has_input } = &node.earlier_rejections;
     loop {
         has_input.notified().await;
-        let kept_count = saved_count.take().filter(|&count| count < 2 * REJECTION_COUNT_MAX);
-        let hashes = {
-            let mut state = lock(state);
-            let unsaved_count = std::mem::take(&mut state.unsaved_count);
-            let start = kept_count.map_or(0, |_| state.queue.len().saturating_sub(unsaved_count));
-            Vec::from_iter(state.queue.range(start..).copied())
-        };
-        let (own_path, count) = (path.clone(), kept_count.unwrap_or(0) + hashes.len());
-        let write = move || write_hashes(&own_path, &hashes, kept_count.is_some());
-        match tokio::task::spawn_blocking(write).await.unwrap_or_else(|error| Err(error.into())) {
-            Ok(()) => saved_count = Some(count),
+        let (file_path, hashes) = (path.clone(), lock(state).unsaved.clone());
+        let count = hashes.len();
+        let append = move || append_hashes(&file_path, &hashes);
+        match tokio::task::spawn_blocking(append).await.unwrap_or_else(|error| Err(error.into())) {
+            Ok(()) => drop(lock(state).unsaved.drain(..count)),
             Err(error) => {
                 tracing::warn!(%error, ?path, "cannot save the rejections");
                 tokio::time::sleep(RETRY_INTERVAL).await;
                 has_input.notify_one();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_hash_is_forgotten_after_many_others_or_an_interrupted_append() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("rejections");
+        let hashes = Vec::from_iter((0..300_000u128).map(u128::to_be_bytes));
+        std::fs::write(&path, &hashes.as_flattened()[..16 + 5]).unwrap();
+        append_hashes(&path, &hashes[1..299_999]).unwrap();
+        assert_eq!(read_hashes(&path, &hashes[299_999..]).unwrap(), HashSet::from_iter(hashes));
     }
 }

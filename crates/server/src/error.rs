@@ -12,6 +12,10 @@ use crate::{ConfigError, NodeThread};
 pub enum ServerError {
     #[error("cannot read the revocations in {path}: {source}; repair or delete the file")]
     RevocationFile { path: std::path::PathBuf, source: std::io::Error },
+    #[error("cannot use data_directory {path}: {source}")]
+    DataDirectory { path: PathBuf, source: std::io::Error },
+    #[error("another node uses data_directory {0}; give each node its own")]
+    DataDirectoryInUse(PathBuf),
     #[error("cannot use data_directory: {0}")]
     Sets(#[from] muster_sets::SetError),
     #[error(transparent)]

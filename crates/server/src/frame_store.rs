@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
@@ -56,11 +56,11 @@ enum Content {
 
 impl FrameStore {
     /// Deletes the files of an earlier run.
-    pub fn new(config: &Config) -> Self {
-        let directory = config.data_directory.as_ref().map(|own| own.join("transfers"));
-        directory.iter().for_each(|own| drop(std::fs::remove_dir_all(own)));
+    pub fn new(config: &Config, data_directory: &Path) -> Self {
+        let directory = data_directory.join("transfers");
+        let _ = std::fs::remove_dir_all(&directory);
         let disk_bytes_max = (config.limits.set_disk_mb << 20) / DISK_DIVISOR;
-        Self::with_directory(directory.unwrap_or_else(std::env::temp_dir), disk_bytes_max as usize)
+        Self::with_directory(directory, disk_bytes_max as usize)
     }
 
     fn with_directory(directory: PathBuf, disk_bytes_max: usize) -> Self {

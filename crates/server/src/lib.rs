@@ -12,6 +12,7 @@ mod claims;
 mod config;
 mod connection;
 mod control;
+mod data_directory;
 mod dedicated_runtime;
 mod definitions;
 mod development;

@@ -14,6 +14,7 @@ use crate::admin::{NodeCell, serve_admin};
 use crate::audit::audit_periodically;
 use crate::auth::Verifier;
 use crate::control::retry_until_available;
+use crate::data_directory::DataDirectory;
 use crate::dedicated_runtime::DedicatedRuntime;
 use crate::earlier_rejections::save_rejections;
 use crate::later_deletions::record_deletions;
@@ -21,7 +22,7 @@ use crate::listener::{accept_connections, bind_listener};
 use crate::node::Node;
 use crate::placement::{exchange_censuses, update_routes};
 use crate::registry::{Registry, register_node, unregister_node};
-use crate::released_history::{close_outdated_sessions, save_history_periodically};
+use crate::released_history::{close_outdated_sessions, read_history, save_history_periodically};
 use crate::requests::answer_requests;
 use crate::sets::{SetStorage, run_sets};
 use crate::shards::close_fenced_sessions;
@@ -45,15 +46,17 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let mut shutdown = pin!(shutdown);
     let tls = config.tls.as_ref().map(load_tls).transpose()?;
     let verifier = Verifier::load(&config.auth).await?;
-    let set_storage = SetStorage::open(&config)?;
+    let data_directory = DataDirectory::open(&config)?;
+    let set_storage = SetStorage::open(&config, data_directory.get_path())?;
     let (mut tasks, node_cell) = (JoinSet::new(), NodeCell::default());
     if let Some(address) = config.admin_listen {
         tasks.spawn(serve_admin(bind_listener(address)?, node_cell.clone()));
     }
     let stream_runtime =
         DedicatedRuntime::start("stream", config.limits.get_partition_count().div_ceil(2).max(2));
-    let database_config = config.clone();
-    let opening = stream_runtime.spawn(async move { Node::open_database(&database_config).await });
+    let (database_config, history) = (config.clone(), read_history(data_directory.get_path()));
+    let opening =
+        stream_runtime.spawn(async move { Node::open_database(&database_config, history).await });
     let (database, events) = tokio::select! {
         result = opening => result.or(Err(ServerError::StreamEnded))??,
         () = &mut shutdown => return Ok(()),
@@ -66,6 +69,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         let url = config.public_url.clone().unwrap_or_else(|| format!("{scheme}://{address}"));
         let node = Arc::new(Node::new(
             config,
+            data_directory.get_path().to_owned(),
             url,
             verifier,
             set_storage,

@@ -1,5 +1,6 @@
 //! The state that a node's tasks share, and the rules for whom it serves.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -27,7 +28,7 @@ use crate::partitions::Partitions;
 use crate::placement::{Directory, Router};
 use crate::receipts::ReceiptKey;
 use crate::registry::{NodeStatus, Revocations};
-use crate::released_history::{check_hold, read_history};
+use crate::released_history::check_hold;
 use crate::session::{Session, SessionTable, lock};
 use crate::sets::{SetStorage, Sets};
 use crate::shards::Shards;
@@ -46,6 +47,7 @@ fn get_transaction_bytes_max(limits: &Limits) -> usize {
 
 pub(crate) struct Node {
     pub config: Config,
+    pub data_directory: PathBuf,
     pub url: String,
     pub database: Database,
     pub control: ControlConnection,
@@ -83,6 +85,7 @@ pub(crate) struct Node {
 impl Node {
     pub fn new(
         config: Config,
+        data_directory: PathBuf,
         url: String,
         verifier: Verifier,
         set_storage: SetStorage,
@@ -141,15 +144,16 @@ impl Node {
             receipt_key: ArcSwap::default(),
             has_declared_restore: false.into(),
             later_deletions: LaterDeletions::default(),
-            earlier_rejections: EarlierRejections::read_file(&config),
+            earlier_rejections: EarlierRejections::new(&data_directory),
             router: Router::new(url.clone()).into(),
             shards: routing.shard_claim.is_some().then(create_shards),
             transfers: Default::default(),
-            frames: FrameStore::new(&config),
+            frames: FrameStore::new(&config, &data_directory),
             sessions: SessionTable::default(),
             next_session_id: 0.into(),
             is_draining: false.into(),
             config,
+            data_directory,
             url,
             database,
             verifier,
@@ -159,6 +163,7 @@ impl Node {
 
     pub async fn open_database(
         config: &Config,
+        released_history: Option<muster_postgres::ReleasedHistory>,
     ) -> Result<(Database, tokio::sync::mpsc::Receiver<muster_stream::StreamEvent>), ServerError>
     {
         let mut options = muster_postgres::Options::new(&config.database_url);
@@ -169,7 +174,7 @@ impl Node {
         options.has_set_based_pushes = config.limits.set_based_pushes;
         options.has_relay = config.limits.relay;
         options.durability = config.durability;
-        options.released_history = read_history(config);
+        options.released_history = released_history;
         options.relay_address = config.relay_listen;
         options.push_connection_count = config.limits.push_connection_count;
         #[cfg(feature = "test-faults")]

@@ -162,7 +162,9 @@ async fn submit_push<'a>(
         && node.has_known_restore()
     {
         if push.replay.is_none() {
-            node.earlier_rejections.repeat_rejections(request);
+            if let Err(error) = node.earlier_rejections.repeat_rejections(request) {
+                bound = Err(error);
+            }
         } else if let Err(error) =
             Box::pin(node.later_deletions.wait_until_recorded(node, request)).await
         {

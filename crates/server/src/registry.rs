@@ -19,7 +19,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tokio_postgres::types::{Json, Type};
 
-pub(crate) use self::files::replace_file;
 use self::files::{read_json_file, write_json_file};
 use self::retirements::Retirements;
 pub(crate) use self::revocations::Revocations;
@@ -68,7 +67,7 @@ pub(crate) struct Registry<'a> {
     node: &'a Node,
     revocation_version: Option<String>,
     /// The file that keeps the revocations through a restart, with its content.
-    revocation_file: Option<(PathBuf, Arc<Revocations>)>,
+    revocation_file: (PathBuf, Arc<Revocations>),
     retirements: Retirements,
     catalogs: Vec<Arc<Catalog>>,
     retired_catalog_ids: Vec<DefinitionId>,
@@ -81,16 +80,14 @@ impl<'a> Registry<'a> {
     /// A node serves nobody before it knows the revocations and the catalogs.
     pub async fn load(node: &'a Node) -> Result<Self, ServerError> {
         let database_id = uuid::Uuid::from_bytes(node.database.get_database_id().0);
-        let (mut revocation_file, mut retirements) = (None, Retirements::default());
-        if let Some(directory) = &node.config.data_directory {
-            let path = directory.join(format!("revocations-{database_id}.json"));
-            let revocations: Revocations = read_json_file(&path)
-                .map_err(|source| ServerError::RevocationFile { path: path.clone(), source })?;
-            node.revocations.store(revocations.into());
-            revocation_file = Some((path, node.revocations.load_full()));
-            retirements =
-                Retirements::read_file(directory.join(format!("retirements-{database_id}.json")))?;
-        }
+        let path = node.data_directory.join(format!("revocations-{database_id}.json"));
+        let revocations: Revocations = read_json_file(&path)
+            .map_err(|source| ServerError::RevocationFile { path: path.clone(), source })?;
+        node.revocations.store(revocations.into());
+        let revocation_file = (path, node.revocations.load_full());
+        let retirements = Retirements::read_file(
+            node.data_directory.join(format!("retirements-{database_id}.json")),
+        )?;
         let mut registry = Self {
             node,
             revocation_version: None,
@@ -207,7 +204,7 @@ impl<'a> Registry<'a> {
     /// A failure, as on a full disk, does not stop the node. The next refresh tries again.
     async fn save_revocations(&mut self) {
         let revocations = self.node.revocations.load_full();
-        let Some((path, saved)) = &mut self.revocation_file else { return };
+        let (path, saved) = &mut self.revocation_file;
         if *saved != revocations {
             let (own_path, own) = (path.clone(), revocations.clone());
             let result =

@@ -1,7 +1,7 @@
 //! Keeps a node's released position through a restart, and holds its sessions while the database lacks that.
 
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -10,7 +10,6 @@ use muster_postgres::ReleasedHistory;
 use muster_protocol::{ErrorCode, WireError};
 use muster_stream::StreamEvent;
 
-use crate::Config;
 use crate::error::create_error;
 use crate::node::Node;
 use crate::session::Session;
@@ -18,14 +17,11 @@ use crate::session::Session;
 const SAVE_INTERVAL: Duration = Duration::from_millis(20);
 const RECORD_SIZE_MAX: usize = 256;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
-
-fn get_path(config: &Config) -> Option<PathBuf> {
-    config.data_directory.as_ref().map(|own| own.join("released-history"))
-}
+const FILE_NAME: &str = "released-history";
 
 /// A damaged file counts as missing, like one on an empty disk.
-pub(crate) fn read_history(config: &Config) -> Option<ReleasedHistory> {
-    let bytes = std::fs::read(get_path(config)?).ok()?;
+pub(crate) fn read_history(data_directory: &Path) -> Option<ReleasedHistory> {
+    let bytes = std::fs::read(data_directory.join(FILE_NAME)).ok()?;
     let (checksum, content) = bytes.split_first_chunk()?;
     let length = (0..=content.len().min(RECORD_SIZE_MAX))
         .find(|&length| blake3::hash(&content[..length]) == *checksum)?;
@@ -41,7 +37,7 @@ fn write_history(path: &Path, history: ReleasedHistory) -> std::io::Result<()> {
 }
 
 pub(crate) async fn save_history_periodically(node: Arc<Node>) {
-    let Some(path) = get_path(&node.config) else { return };
+    let path = node.data_directory.join(FILE_NAME);
     let mut saved = None;
     loop {
         tokio::time::sleep(SAVE_INTERVAL).await;

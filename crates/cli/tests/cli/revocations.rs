@@ -88,21 +88,50 @@ fn node_with_an_empty_disk_learns_a_lost_revocation_from_another_node() {
     wait_for_refusal(&cluster, None);
 }
 
-/// Open bug: to a node without a record, a physical restore looks like a crash recovery.
+/// To a node without a record, a physical restore looks like a crash recovery (docs/guarantees.md).
 #[test]
-#[should_panic(expected = "the node serves a revoked subject")]
-fn node_with_an_empty_disk_refuses_a_revocation_that_a_restore_has_lost() {
+fn revocation_that_no_node_remembers_returns_with_the_declaration() {
     let mut cluster = Cluster::start(1);
     cluster.database.get_process().save_disk().unwrap();
     cluster.run_command(&["revoke", "--subject", SUBJECT]);
+    let path = cluster.get_path("revocations.json");
+    std::fs::write(&path, cluster.run_command(&["revocations"])).unwrap();
     // A running node would tell the restored database of the revocation.
     cluster.nodes[0].process.kill().unwrap();
     cluster.restore_database();
     cluster.nodes[0].restart_empty();
-    let mut refusal = None;
-    wait_until("the node has read the revocations", || {
-        refusal = read_refusal(&cluster);
-        refusal != Some(ErrorCode::Unavailable)
+    wait_for_refusal(&cluster, None);
+    cluster.run_command(&["restore", "--revocations", path.to_str().unwrap()]);
+    wait_for_refusal(&cluster, Some(ErrorCode::Revoked));
+}
+
+#[test]
+fn node_without_a_configured_data_directory_remembers_a_lost_revocation() {
+    let mut cluster = Cluster::start(0);
+    let root = cluster.get_path("home");
+    let wrapper = ["env".to_owned(), format!("XDG_DATA_HOME={}", root.display())];
+    (0..2).for_each(|_| cluster.add_wrapped_node(&wrapper, |config| config.data_directory = None));
+    cluster.nodes[1].process.kill().unwrap();
+    cluster.database.get_process().save_disk().unwrap();
+    cluster.run_command(&["revoke", "--subject", SUBJECT]);
+    let port = cluster.nodes[0].config.listen.port();
+    let directory = root.join(format!("muster/node-127.0.0.1_{port}"));
+    let database_id = cluster.run_sql("SELECT id FROM muster.database_ids");
+    wait_until("the node has saved the revocation", || {
+        let text =
+            std::fs::read_to_string(directory.join(format!("revocations-{database_id}.json")));
+        text.is_ok_and(|text| text.contains(SUBJECT))
     });
-    assert!(refusal.is_some(), "the node serves a revoked subject");
+    let mut shared = cluster.nodes[1].config.clone();
+    shared.data_directory = Some(directory);
+    let path = cluster.get_path("shared.toml");
+    std::fs::write(&path, shared.to_toml().unwrap()).unwrap();
+    let output = run_muster(&["serve", "--config", path.to_str().unwrap()]);
+    assert_contains(&expect_failure(output), "another node uses data_directory");
+
+    cluster.nodes[0].process.kill().unwrap();
+    cluster.restore_database();
+    cluster.nodes[0].process.restart().unwrap();
+    cluster.nodes[0].wait_until_ready();
+    wait_for_refusal(&cluster, Some(ErrorCode::Revoked));
 }

@@ -14,15 +14,11 @@ pub(super) fn read_json_file<T: DeserializeOwned + Default>(path: &Path) -> std:
     }
 }
 
-pub(super) fn write_json_file(path: &Path, value: &impl Serialize) -> std::io::Result<()> {
-    replace_file(path, &serde_json::to_vec(value)?)
-}
-
 /// Replaces the file atomically and durably.
-pub(crate) fn replace_file(path: &Path, content: &[u8]) -> std::io::Result<()> {
+pub(super) fn write_json_file(path: &Path, value: &impl Serialize) -> std::io::Result<()> {
     let directory = path.parent().expect("the file is in the data directory");
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    file.write_all(content)?;
+    file.write_all(&serde_json::to_vec(value)?)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
     std::fs::File::open(directory)?.sync_all()

@@ -11,9 +11,8 @@ use super::files::{read_json_file, write_json_file};
 use crate::ServerError;
 use crate::definitions::{Definitions, format_definition_id};
 
-#[derive(Default)]
 pub(super) struct Retirements {
-    path: Option<PathBuf>,
+    path: PathBuf,
     /// For each retired definition, the Unix microseconds of the last deployment under which it was.
     deployment_times: BTreeMap<DefinitionId, i64>,
     is_unsaved: bool,
@@ -27,11 +26,7 @@ impl Retirements {
     pub fn read_file(path: PathBuf) -> Result<Self, ServerError> {
         let entries: Vec<_> = read_json_file(&path)
             .map_err(|source| ServerError::RevocationFile { path: path.clone(), source })?;
-        Ok(Self {
-            path: Some(path),
-            deployment_times: BTreeMap::from_iter(entries),
-            is_unsaved: false,
-        })
+        Ok(Self { path, deployment_times: BTreeMap::from_iter(entries), is_unsaved: false })
     }
 
     /// Retires in `states` what a restore has reinstated, unless the newest catalog has it or a later
@@ -72,7 +67,10 @@ impl Retirements {
 
     /// A failure, as on a full disk, does not stop the node. The next call tries again.
     pub async fn save_file(&mut self) {
-        let Some(path) = self.path.clone().filter(|_| self.is_unsaved) else { return };
+        if !self.is_unsaved {
+            return;
+        }
+        let path = self.path.clone();
         let entries = Vec::from_iter(self.deployment_times.clone());
         let result = tokio::task::spawn_blocking(move || write_json_file(&path, &entries)).await;
         match result.unwrap_or_else(|error| Err(error.into())) {

@@ -17,7 +17,7 @@ use foldhash::HashSet;
 use muster_plan::QualifiedName;
 use muster_postgres::{Database, SemaphoreMap};
 use muster_protocol::Digest;
-use muster_sets::{SetError, SetStore, SetTracker, StoreOptions};
+use muster_sets::{SetStore, SetTracker, StoreOptions};
 use muster_stream::{Lane, SetCommand, SetId, SetReport};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -40,8 +40,6 @@ const LOAD_COUNT_MAX: usize = 64;
 pub(crate) struct SetStorage {
     store: SetStore,
     blobs: BlobBackend,
-    /// The store's directory if the node has no `data_directory`.
-    temporary_directory: Option<tempfile::TempDir>,
 }
 
 pub(crate) struct Sets {
@@ -72,25 +70,17 @@ pub(crate) struct Sets {
     distrusted_sets: Mutex<HashSet<SetId>>,
     /// Sets that were scanned, whose snapshots this node now replaces.
     scanned_sets: Mutex<HashSet<SetId>>,
-    _temporary_directory: Option<tempfile::TempDir>,
 }
 
 impl SetStorage {
-    pub fn open(config: &Config) -> Result<Self, ServerError> {
-        let (directory, temporary_directory) = match &config.data_directory {
-            Some(directory) => (directory.join("sets"), None),
-            None => {
-                let directory = tempfile::tempdir().map_err(SetError::from)?;
-                (directory.path().to_owned(), Some(directory))
-            }
-        };
+    pub fn open(config: &Config, data_directory: &std::path::Path) -> Result<Self, ServerError> {
         let store = SetStore::open(StoreOptions {
-            directory,
+            directory: data_directory.join("sets"),
             disk_bytes_max: config.limits.set_disk_mb << 20,
             memory_bytes_max: config.limits.set_memory_mb << 20,
             set_count_max: get_file_limits().set_count,
         })?;
-        Ok(Self { store, blobs: BlobBackend::open(&config.set_snapshots)?, temporary_directory })
+        Ok(Self { store, blobs: BlobBackend::open(&config.set_snapshots)? })
     }
 }
 
@@ -127,7 +117,6 @@ impl Sets {
             download_permit: Semaphore::new(1),
             distrusted_sets: Mutex::default(),
             scanned_sets: Mutex::default(),
-            _temporary_directory: storage.temporary_directory,
         }
     }
 
