@@ -132,7 +132,6 @@ pub(crate) struct Verdicts {
     /// The epoch whose rejections the device has, or will have with the next checkpoint.
     epoch: Option<u64>,
     needs_every_rejection: bool,
-    has_rejections: bool,
 }
 
 impl Verdicts {
@@ -150,7 +149,6 @@ impl Verdicts {
             sequences: None,
             epoch,
             needs_every_rejection: false,
-            has_rejections: false,
         }
     }
 
@@ -200,14 +198,14 @@ impl Verdicts {
     }
 
     /// After a restore, a late push can decide a mutation again without the device ever seeing the
-    /// lower sequence. So the first checkpoint of another epoch repeats every rejection.
-    pub fn set_epoch(&mut self, epoch: u64, rejection_version: &Version) {
+    /// lower sequence. So the first checkpoint of another epoch repeats every rejection. It is due
+    /// even if there is none, because the device may have reported one that the restore has undone.
+    pub fn set_epoch(&mut self, epoch: u64) {
         self.needs_every_rejection |= self.epoch.replace(epoch) != Some(epoch);
-        self.has_rejections = !rejection_version.entries.is_empty();
     }
 
     pub fn has_changes(&self) -> bool {
-        (self.needs_every_rejection && self.has_rejections)
+        self.needs_every_rejection
             || self.pair_sequences().any(|(stream, sequence)| sequence != stream.decided_sequence)
     }
 

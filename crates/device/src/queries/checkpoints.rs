@@ -88,6 +88,10 @@ impl Queries {
             }
             None => (BTreeMap::new(), self.now.monotonic, None),
         };
+        if checkpoint.has_every_rejection {
+            // A restore may have undone those of an earlier epoch.
+            rejections.clear();
+        }
         let decided_id = log.get_verdicts().decided_id;
         let mut is_ambiguous = false;
         for rejection in checkpoint.rejections {

@@ -271,8 +271,10 @@ impl WriteLog {
         upload.is_push_epoch_ahead &= epoch != self.push_epoch;
         if !upload.is_push_epoch_ahead {
             self.push_epoch = epoch;
-        } else if !checkpoint.rejections.is_empty() {
-            // The newer epoch may have lost these rejections, and may be running their mutations.
+        } else if !checkpoint.rejections.is_empty()
+            || checkpoint.has_every_rejection && !self.queue.load_withdrawable_ids()?.is_empty()
+        {
+            // The newer epoch may have other verdicts, and may be running the rejected mutations.
             return Err(ReceiveError::OtherEpoch);
         }
         if watermark >= self.verdicts.decided_id {

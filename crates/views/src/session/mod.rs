@@ -199,7 +199,7 @@ impl EngineSession {
             return (None, None);
         }
         let Some(rejection_version) = self.verdicts.refresh(registry) else { return (None, None) };
-        self.verdicts.set_epoch(position.epoch, &rejection_version);
+        self.verdicts.set_epoch(position.epoch);
         #[cfg(feature = "test-faults")]
         if options.faults.send_unready_view_as_empty
             && let Some(checkpoint) =
