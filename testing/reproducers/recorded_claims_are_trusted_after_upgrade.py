@@ -1,4 +1,4 @@
-"""After an upgrade from 5416902, a node trusts recorded claims, so a verdict tells whether another tenant has a value.
+"""After an upgrade from 5416902, recorded claims still need proof, so no verdict tells whether another tenant has a value.
 
 Control: the database has had no earlier release.
 """
@@ -18,4 +18,4 @@ def check(cluster, has_trigger):
     compare_verdicts(cluster, has_unsigned_token=True)
 
 
-run_reproducer(check, known_failure="for an email that tenant 2 has")
+run_reproducer(check)

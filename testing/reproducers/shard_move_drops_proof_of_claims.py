@@ -1,12 +1,11 @@
 """A pending write survives a change of claims that does not change its effect, also after its key has moved.
 
-The SDK of 0.2.0 has saved it, and the device is offline while its role changes from `member` to `lead`.
+The device is offline while its role changes from `member` to `lead`.
 Control: the key does not move.
 """
 
 from harness import OWN_ROW, TICKET_QUERIES, TICKET_SCHEMA, require_promise, run_reproducer
 from operator_support import ShardSet
-from release_support import open_released_device
 
 MUTATIONS = {"rename_ticket": f"UPDATE tickets SET title = :title {OWN_ROW} AND CAST(:auth_role AS text) IN ('member', 'lead')"}
 
@@ -19,7 +18,8 @@ def check(cluster, has_trigger):
     source, target = shard_set.add_shard(), shard_set.add_shard()
     shard_set.run_command("assign", 1, 0)
     shard_set.restart_nodes()
-    device = open_released_device(source, "all_tickets", create_token("member"))
+    device = source.open_device("all_tickets", token=create_token("member"))
+    source.wait_for_value("SELECT count(*) FROM muster.claim_sets", 1)
     device.set_online(False)
     device.run_mutation("rename_ticket", id=1, title="renamed")
     if has_trigger:

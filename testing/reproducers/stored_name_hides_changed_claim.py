@@ -1,4 +1,4 @@
-"""A write stores the claim of its push if a function takes the name of that claim from a table.
+"""A write is `claims_changed` if a function stores a changed claim whose name it takes from a table.
 
 Control: a claim changes that nothing reads.
 """
@@ -13,4 +13,4 @@ def check(cluster, has_trigger):
     check_readers(cluster, {"stored_name": CASE}, has_trigger)
 
 
-run_reproducer(check, known_failure="wrong verdict: ['stored_name']")
+run_reproducer(check)

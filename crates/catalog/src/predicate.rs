@@ -136,7 +136,7 @@ fn list_argument_expressions(plan: &MutationPlan) -> Vec<String> {
     let mut expressions = Vec::new();
     for (index, statement) in plan.statements.iter().enumerate() {
         let outline = statement.create_outline(&plan.parameters);
-        for AssignedValue { column, range, .. } in outline.assigned_values {
+        for AssignedValue { column, range } in outline.assigned_values {
             let is_inserted = outline.inserted_ranges.iter().any(|own| own.1 == range);
             let mut sql = statement.sql[range].to_owned();
             let mut has_argument = tokenize(&sql).0.iter().any(|(token, _)| {

@@ -54,11 +54,6 @@ pub struct AssignedValue {
     pub column: Name,
     /// Where its expression is in [`Statement::sql`].
     pub range: Range<usize>,
-    /// The part of [`Statement::sql`] that can determine it: its expression, or the whole statement if
-    /// that computes with `excluded`.
-    pub input_range: Range<usize>,
-    /// The relations other than the target with whose columns it may compute.
-    pub relations: Vec<usize>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -67,7 +67,18 @@ impl Error {
         self.get_code().is_some_and(|state| state.code() == "MU103")
     }
 
-    /// Whether `muster.refuse_timeout_handlers` has refused a push.
+    /// The value of `muster.raised_errors` for an error of a push that `muster.is_own_error` could not decide.
+    pub(crate) fn describe_raised_error(&self) -> Option<String> {
+        let Self::Postgres(error) = self else { return None };
+        let error = error.as_db_error().filter(|own| own.constraint() != Some("muster_wait"))?;
+        let (code, frame) = (error.code().code(), error.where_()?.lines().next()?);
+        let is_raised = error.routine() == Some("exec_stmt_raise");
+        let classes = ["0A", "21", "22", "2F", "3F", "42", "54", "55"];
+        (frame.contains("RAISE") && classes.contains(&&code[..2]))
+            .then(|| format!(r#"{{"{code}": {is_raised}}}"#))
+    }
+
+    /// Whether a push has been refused because it has outlasted `lock_timeout`.
     pub(crate) fn may_have_caught_lock_timeout(&self) -> bool {
         matches!(self, Self::Postgres(cause)
             if cause.as_db_error().and_then(|own| own.column()) == Some("muster_lock_timeout"))

@@ -1,10 +1,27 @@
 //! Decides with which claims a pushed mutation runs.
 
+use std::sync::Arc;
+
 use muster_plan::{JsonObject, Parameter, Value, encode_row};
 use muster_postgres::{Mutation, list_target_keys};
 
 use crate::auth::{Token, bind_claim};
+use crate::config::AuthConfig;
 use crate::receipts::ProvenClaims;
+
+/// What the application's SQL reads as `request.jwt.claims`.
+pub(crate) fn format_database_claims(config: &AuthConfig, token: &Token) -> Arc<str> {
+    match config.database_claims {
+        None => token.payload.clone(),
+        Some(_) => encode_database_claims(config, token.claims.clone()).into(),
+    }
+}
+
+/// The JSON of those `claims` that the database gets.
+pub(crate) fn encode_database_claims(config: &AuthConfig, mut claims: JsonObject) -> String {
+    claims.retain(|name, _| config.is_database_claim(name));
+    serde_json::Value::Object(claims).to_string()
+}
 
 /// Gives `mutation` the token's claims. If the device recorded others, this also returns the
 /// recorded parameters, with which the database must find the same effect. A replay whose claims

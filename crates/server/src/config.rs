@@ -84,9 +84,15 @@ pub struct AuthConfig {
     /// How long a connection whose token has expired waits for a new one before it is closed.
     #[serde(default = "AuthConfig::get_default_pause_s_max")]
     pub pause_s_max: u64,
+    /// The claims that the application's SQL can read in `request.jwt.claims`. Defaults to all.
+    pub database_claims: Option<Vec<String>>,
 }
 
 impl AuthConfig {
+    pub(crate) fn is_database_claim(&self, name: &str) -> bool {
+        self.database_claims.as_ref().is_none_or(|names| names.iter().any(|own| own == name))
+    }
+
     pub(crate) fn get_default_jwks_refresh_s() -> u64 {
         300
     }

@@ -122,6 +122,7 @@ impl DevelopmentCredentials {
                 key_file: self.directory.join(CERTIFICATE_KEY_FILE),
             }),
             auth: AuthConfig {
+                database_claims: None,
                 issuer: ISSUER.to_owned(),
                 audience: AUDIENCE.to_owned(),
                 audience_claim: None,

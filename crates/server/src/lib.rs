@@ -7,7 +7,6 @@ mod auth;
 mod catalog_delivery;
 mod changed_claims;
 mod claim_history;
-mod claim_readers;
 mod claims;
 mod config;
 mod connection;

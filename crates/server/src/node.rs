@@ -15,7 +15,6 @@ use uuid::Uuid;
 
 use crate::admission::Admission;
 use crate::auth::{Token, Verifier};
-use crate::claim_readers::ClaimReaderCache;
 use crate::control::{ControlConnection, Durability, retry_until_available};
 use crate::definitions::Definitions;
 use crate::earlier_rejections::EarlierRejections;
@@ -54,7 +53,6 @@ pub(crate) struct Node {
     pub claim_record_permits: tokio::sync::Semaphore,
     /// Each checkpoint of a storm can add a statement, which must not delay the reading of revocations.
     pub effect_connection: ControlConnection,
-    pub claim_readers: ClaimReaderCache,
     pub partitions: Partitions,
     pub directory: Mutex<Directory>,
     pub sets: Arc<Sets>,
@@ -134,7 +132,6 @@ impl Node {
             control: ControlConnection::follow_stream(&database, Durability::Disposable)
                 .with_runtime(stream_runtime),
             effect_connection: ControlConnection::follow_stream(&database, Durability::Disposable),
-            claim_readers: ClaimReaderCache::default(),
             admission: Admission::new(limits),
             definitions: ArcSwap::default(),
             used_definition_ids: Mutex::default(),

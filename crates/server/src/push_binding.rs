@@ -10,7 +10,7 @@ use muster_protocol::{
 };
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::claims::apply_claims;
+use crate::claims::{apply_claims, format_database_claims};
 use crate::effects::has_recorded_effect;
 use crate::error::create_error;
 use crate::node::Node;
@@ -123,6 +123,7 @@ pub(crate) fn bind_push(
                     dependencies,
                     recorded_parameters,
                     recorded_claims: None,
+                    lacks_claim_proof: false,
                     first_claims: None,
                     shown_rows: Vec::new(),
                     first_decision,
@@ -168,7 +169,7 @@ pub(crate) fn bind_push(
     let is_backlog = session.is_backlog(push.stream_id, push.first_sequence);
     let request = PushRequest {
         subject: token.subject.clone(),
-        claims_json: token.payload.clone(),
+        claims_json: format_database_claims(&node.config.auth, &token),
         device_id: session.device_id,
         contention_key: token.hash_claim(node.config.routing.contention_claim.as_deref()),
         epoch: Some(push.epoch),

@@ -171,22 +171,15 @@ async fn submit_push<'a>(
             bound = Err(error);
         }
     }
-    let mut is_locked = false;
-    if let Ok((request, unbound_error)) = &mut bound {
+    if let Ok((request, _)) = &mut bound {
         request.lost_after_us = request.lost_after_us.max(session.history.get_hold_time(node));
-        match check_changed_claims(node, session, &push, claim_ranges, request).await {
-            Ok(true) => {}
-            Ok(false) => {
-                is_locked = true;
-                *unbound_error = Some(create_error(ErrorCode::Unavailable, "a table is locked"));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot check the changed claims of a push");
-                bound = Err(create_error(
-                    ErrorCode::Unavailable,
-                    "the node cannot check the push's claims",
-                ));
-            }
+        if let Err(error) = check_changed_claims(node, session, &push, claim_ranges, request).await
+        {
+            tracing::warn!(%error, "cannot check the changed claims of a push");
+            bound = Err(create_error(
+                ErrorCode::Unavailable,
+                "the node cannot check the push's claims",
+            ));
         }
     }
     let submitted = bound.map(|(request, unbound_error)| {
@@ -202,12 +195,11 @@ async fn submit_push<'a>(
         node.metrics.push_seconds.observe(started_at.elapsed().as_secs_f64());
         let outcome = match (outcome, unbound_error) {
             (PushOutcome::Committed(cursor), Some((sequence, error))) => {
-                let is_wait = is_locked || error.code == ErrorCode::UnknownDefinition;
-                if !is_wait || cursor.sequence + 1 != sequence {
+                if error.code != ErrorCode::UnknownDefinition || cursor.sequence + 1 != sequence {
                     return Err(error);
                 }
-                let code = if is_locked { "55P03" } else { "unknown_definition" };
-                let (cursor, code) = (StreamCursor { sequence, ..cursor }, code.to_owned());
+                let (cursor, code) =
+                    (StreamCursor { sequence, ..cursor }, "unknown_definition".to_owned());
                 let detail = error.message.clone();
                 PushOutcome::Waiting { wait: Wait { cursor, code, reason: error.message }, detail }
             }

@@ -114,25 +114,8 @@ impl Reader<'_> {
         for (index, value) in values.into_iter().enumerate() {
             self.assigned_column = columns.get(index).cloned();
             if let Some(column) = self.assigned_column.clone().filter(|_| !value.is_empty()) {
-                let is_computed = self.find_text_operand(value.clone()).is_none();
                 let range = self.ranges[value.start].start..self.ranges[value.end - 1].end;
-                let input_range =
-                    match is_computed && value.clone().any(|own| self.is_at(own, &["excluded"])) {
-                        true => 0..self.statement.sql.len(),
-                        false => range.clone(),
-                    };
-                // A name before a literal is its type.
-                let is_column =
-                    |own| self.is_column(own) && self.tokens.get(own + 1) != Some(&Token::Literal);
-                let reads_rows = is_computed && value.clone().any(is_column);
-                let relations =
-                    scope.iter().copied().filter(|&own| reads_rows && own > 0).collect();
-                self.outline.assigned_values.push(AssignedValue {
-                    column,
-                    range,
-                    input_range,
-                    relations,
-                });
+                self.outline.assigned_values.push(AssignedValue { column, range });
             }
             self.read_value(
                 value,

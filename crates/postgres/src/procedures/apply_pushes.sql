@@ -323,9 +323,12 @@ BEGIN
                         rejection_detail = PG_EXCEPTION_DETAIL, error_context = PG_EXCEPTION_CONTEXT,
                         error_schema = SCHEMA_NAME, error_table = TABLE_NAME,
                         error_column = COLUMN_NAME, error_constraint = CONSTRAINT_NAME;
-                    -- The state is read again only if a table of the mutation itself has changed.
-                    PERFORM muster.check_column_version(muster.read_column_version())
+                    -- The statement may have waited for the change of a column.
+                    PERFORM muster.check_column_version(muster.get_column_version())
                     WHERE exclusive_ids IS NOT NULL AND left(SQLSTATE, 2) IN ('0A', '22', '42', 'XX');
+                    IF muster.is_own_error(SQLSTATE, error_context) IS NULL THEN
+                        RAISE;  -- The node reads the error's routine, and repeats the push.
+                    END IF;
                     rejection_code := muster.classify_error(
                         mutation_ids[mutation_index], SQLSTATE, SQLERRM, error_context, error_schema,
                         error_table, error_column, error_constraint,
@@ -357,8 +360,10 @@ BEGIN
         has_new_rejections := true;
     END LOOP;
 
+    -- A handler may have caught the lock timeout, so the node repeats the write without it.
     IF is_alone AND clock_timestamp() >= lock_deadline THEN
-        PERFORM muster.refuse_timeout_handlers(exclusive_ids[1]);
+        RAISE lock_not_available USING MESSAGE = 'the write waits for a lock, or exceeds the time limit',
+            CONSTRAINT = 'muster_wait', COLUMN = 'muster_lock_timeout';
     END IF;
     PERFORM muster.mark_push();
 
@@ -366,7 +371,7 @@ BEGIN
     FOR index IN 1 .. cardinality(checked_ids) LOOP
         state := muster.get_cached_state(checked_ids[index]);
         IF state ? 'change' OR state -> 'is_outdated' <> states[index] -> 'is_outdated' OR NOT is_alone AND (
-            state - 'name_version' - 'column_version' <> states[index] - 'name_version' - 'column_version'
+            state - 'name_version' <> states[index] - 'name_version' - 'column_version'
             OR state #>> '{leading_proof,version}' <> muster.read_proof_version(state -> 'leading_proof'))
         THEN
             RAISE serialization_failure USING MESSAGE = 'the schema changed during the push', CONSTRAINT = 'muster_wait';

@@ -67,13 +67,16 @@ BEGIN
         FROM jsonb_array_elements(part -> 'uses') WITH ORDINALITY AS u (own, position));
 END $$;
 
--- Changes to a mutation's role and returns the previous one. The mutation waits while a table
+-- Changes to a mutation's role and returns the previous one. The mutation waits while the role is missing, or a table
 -- that only policies restrict has none in force.
 CREATE OR REPLACE FUNCTION muster.assume_role(policy_role jsonb) RETURNS text LANGUAGE plpgsql STRICT AS $$
 DECLARE
     previous_role text := current_setting('role');
     table_name text;
 BEGIN
+    IF to_regrole(quote_ident(policy_role ->> 'name')) IS NULL THEN
+        RAISE 'role % of the mutation does not exist', policy_role ->> 'name' USING ERRCODE = 'MU101';
+    END IF;
     PERFORM set_config('role', policy_role ->> 'name', true), set_config('row_security', 'on', true);
     FOR index IN 0 .. jsonb_array_length(policy_role -> 'tables') - 1 LOOP
         table_name := policy_role -> 'tables' ->> index;
@@ -84,9 +87,15 @@ BEGIN
     RETURN previous_role;
 END $$;
 
+-- For each column of the JSON array `written_rows`, its sorted values under the name `prefix column`.
+CREATE OR REPLACE FUNCTION muster.group_by_column(prefix text, written_rows jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE
+RETURN (SELECT coalesce(jsonb_object_agg(prefix || ' ' || key, column_values), '{}') FROM (
+    SELECT key, jsonb_agg(field.value ORDER BY field.value) AS column_values
+    FROM jsonb_array_elements(written_rows) AS written_row, jsonb_each(written_row) AS field GROUP BY key) AS columns);
+
 -- Has the result of muster.run_mutation. With `records_effects`, it leaves a JSON object in the
--- setting muster.effects, with each row count, and a hash of each call and of the values that each
--- statement without a key has written to each column.
+-- setting muster.effects, with each row count, each call, and the values that each statement without a
+-- key has written to each column.
 CREATE OR REPLACE FUNCTION muster.run_mutation_dynamically(
     mutation_id bigint, arguments text[], records_effects boolean, assumptions jsonb)
 RETURNS text LANGUAGE plpgsql AS $$
@@ -98,6 +107,7 @@ DECLARE
     key_count bigint;
     written_rows jsonb;
     effects jsonb := '{}';
+    returned_rows jsonb[];
     failed_number integer;
     returns_rows boolean;
     key_names name[];
@@ -152,10 +162,8 @@ BEGIN
             EXECUTE mutation.texts[position];
             GET DIAGNOSTICS row_count = ROW_COUNT;
         END IF;
-        effects := effects || jsonb_build_object(concat('row count ', position), row_count) || (
-            SELECT coalesce(jsonb_object_agg(concat('statement ', position, ' ', key), hash), '{}')
-            FROM (SELECT key, md5(jsonb_agg(v.value ORDER BY v.value)::text) AS hash
-                  FROM jsonb_array_elements(written_rows) AS own, jsonb_each(own) AS v GROUP BY key) AS hashes);
+        effects := effects || jsonb_build_object(concat('row count ', position), row_count);
+        returned_rows[position] := written_rows;
         IF row_count = 0 AND statement ? 'undecided_message' THEN
             RAISE object_in_use USING MESSAGE = statement ->> 'undecided_message', CONSTRAINT = 'muster_wait';
         END IF;
@@ -174,6 +182,9 @@ BEGIN
         END IF;
         PERFORM set_config('role', muster_role, true), set_config('row_security', 'off', true);
     END IF;
+    FOR position IN 1 .. cardinality(returned_rows) LOOP
+        effects := effects || muster.group_by_column('statement ' || position, returned_rows[position]);
+    END LOOP;
     PERFORM set_config('muster.effects', effects::text, true);
     RETURN CASE WHEN failed_number IS NULL THEN NULL
                 WHEN key_count IS NULL THEN muster.report_row_count(mutation.name, failed_number, row_count)

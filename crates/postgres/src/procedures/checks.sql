@@ -1,7 +1,8 @@
 -- Runs one mutation that needs more than its function. `checks` can have:
 --   is_outdated         its function is not equivalent to its SQL, as after a change of a column's type
 --   recorded_arguments  the arguments with the claims that the device recorded, which the token lacks
---   recorded_claims     null, or the text of `request.jwt.claims` that goes with those
+--   recorded_claims     the text of `request.jwt.claims` that the device recorded, if the token has another
+--   lacks_claim_proof   no node has seen those claims
 --   latest_us           it is a replay, first decided at some time from earliest_us to this one
 --   first_claims        the text of `request.jwt.claims` for that replay, if it is not the token's
 --   cursor              its effect is recorded under this subject, stream_id and sequence
@@ -22,8 +23,7 @@ CREATE OR REPLACE FUNCTION muster.run_statements(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    records_effects boolean := checks ? 'rejected_writes' OR checks ? 'recorded_arguments'
-        AND (SELECT statements @> '[{"has_unknown_targets": true}]' FROM muster.mutations WHERE id = mutation_id);
+    records_effects boolean := checks ? 'rejected_writes';
 BEGIN
     PERFORM set_config('muster.effects', '{}', true);
     IF checks ? 'is_outdated' OR records_effects THEN
@@ -44,17 +44,12 @@ BEGIN
              muster.read_target(target, false), jsonb_each(value_hashes) AS v (name, hash));
 END $$;
 
--- What the mutation would write, or NULL if it would fail. The device no longer has its recorded claims,
--- so nothing else of a trial is kept or reported.
+-- What the mutation would write, or NULL if it would fail.
 CREATE OR REPLACE FUNCTION muster.run_trial(mutation_id bigint, arguments text[], checks jsonb) RETURNS jsonb
 LANGUAGE plpgsql AS $$
 DECLARE
     targets jsonb;
 BEGIN
-    IF checks ->> 'trial_claims' IS NOT NULL THEN
-        PERFORM muster.set_claims(current_setting('request.jwt.claims', true), true);
-        PERFORM muster.set_claims(checks ->> 'trial_claims', false);
-    END IF;
     IF muster.run_statements(mutation_id, arguments, 0, checks) IS NULL THEN
         targets := muster.read_targets(mutation_id, checks -> 'keys');
     END IF;
@@ -72,54 +67,15 @@ BEGIN
     RETURN ARRAY(SELECT name FROM jsonb_object_keys(hashes || other_hashes) AS name WHERE hashes -> name IS DISTINCT FROM other_hashes -> name);
 END $$;
 
--- Whether a changed claim can be an input of one of `names`, whose values no trial can compare.
-CREATE OR REPLACE FUNCTION muster.has_changed_input(mutation_id bigint, arguments text[], checks jsonb, names text[])
-RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    statements jsonb := (SELECT m.statements FROM muster.mutations AS m WHERE id = mutation_id);
-    column_names text[] := ARRAY(SELECT regexp_replace(name, '^(statement )?\d+ ', '') FROM unnest(names) AS name);
-    -- Any claim of the statement can choose a source's row, unless the arguments give its key.
-    inputs text[] := ARRAY(
-        SELECT CASE WHEN EXISTS (SELECT FROM jsonb_array_elements(own -> 'sources') AS source
-                                 WHERE muster.has_unique_key(to_regclass(source ->> 'table'), source -> 'columns') IS NOT TRUE)
-                    THEN statement ELSE own END ->> 'sql'
-        FROM jsonb_array_elements(statements) AS statement, jsonb_array_elements(statement -> 'inputs') AS own
-        WHERE own ->> 'column' = ANY (column_names));
-    code text;
-BEGIN
-    IF EXISTS (
-        SELECT FROM jsonb_array_elements_text(checks -> 'recorded_arguments') WITH ORDINALITY AS r (argument, number), unnest(inputs) AS input
-        WHERE argument IS DISTINCT FROM arguments[number] AND input ~ ('\$' || number || '\M'))
-    THEN
-        RETURN true;
-    ELSIF checks ->> 'recorded_claims' IS NULL THEN
-        RETURN false;
-    END IF;
-    SELECT string_agg(source, ' ') INTO code FROM muster.list_reachable_code(inputs || ARRAY(
-        SELECT input FROM jsonb_array_elements(statements) AS own
-        JOIN pg_attribute ON attrelid = to_regclass(own ->> 'table') AND attname = ANY (column_names)
-        JOIN pg_type AS t ON t.oid = atttypid, LATERAL (
-            SELECT typdefault UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum)
-            -- A trigger that checks a claim often also stamps the row with a time or a random id.
-            UNION ALL SELECT prosrc FROM pg_trigger JOIN pg_proc AS p ON p.oid = tgfoid
-            WHERE tgrelid = attrelid AND tgtype & 3 = 3 AND typcategory <> 'D' AND typname <> 'uuid' AND EXISTS (
-                SELECT FROM regexp_matches(prosrc, '\mnew\.(?:"[^"]+"|\w+)\s*:?=|\minto(?:\s+strict)?\s+(?:[\w."]+\s*,\s*)*[\w."]+', 'gi') AS assignment
-                WHERE muster.has_word(assignment[1], attname))
-        ) AS i (input) WHERE input IS NOT NULL), false);
-    RETURN muster.may_read_claims(code) AND EXISTS (
-        SELECT FROM unnest(muster.list_differences((checks ->> 'recorded_claims')::jsonb, current_setting('request.jwt.claims')::jsonb)) AS claim
-        WHERE muster.has_word(code, claim));
-END $$;
-
--- Has the result of muster.run_mutation. The mutation is rejected unless it has the effect of each
--- trial: those of its rejected dependencies, and one under its recorded claims.
+-- Has the result of muster.run_mutation. The mutation is rejected unless it has the effect of each trial of its
+-- rejected dependencies.
 CREATE OR REPLACE FUNCTION muster.run_after_trials(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     rejections jsonb := checks -> 'rejected_writes';
     own_arguments text[];
-    trial record;
+    trial_checks jsonb;
     outcome jsonb;
     outcomes jsonb[] := '{}';
     no_row_reason text;
@@ -128,28 +84,21 @@ DECLARE
     different_names text[];
     unstable_names text[];
 BEGIN
-    IF checks ? 'rejected_writes' THEN
-        SELECT own, jsonb_build_object('keys', ARRAY(
-            SELECT muster.create_key(value, own) FROM jsonb_array_elements(statements))) || checks
-        INTO own_arguments, checks FROM muster.mutations,
-            LATERAL (SELECT arguments[argument_offset + 1 : argument_offset + cardinality(parameter_names)]) AS a (own)
-        WHERE id = mutation_id;
-    END IF;
-    FOR trial IN
-        SELECT true AS is_dependency, own_arguments AS arguments, checks || jsonb_build_object(
-            'assumptions', own || coalesce(checks -> 'tracing', '{}')) AS checks
-        FROM muster.list_assumptions(mutation_id, own_arguments, checks -> 'rejected_writes') AS own
-        UNION ALL
-        SELECT false, ARRAY(SELECT jsonb_array_elements_text(checks -> 'recorded_arguments')),
-               checks || jsonb_build_object('trial_claims', checks -> 'recorded_claims')
-        WHERE checks ? 'recorded_arguments'
+    SELECT own, jsonb_build_object('keys', ARRAY(
+        SELECT muster.create_key(value, own) FROM jsonb_array_elements(statements))) || checks
+    INTO own_arguments, checks FROM muster.mutations,
+        LATERAL (SELECT arguments[argument_offset + 1 : argument_offset + cardinality(parameter_names)]) AS a (own)
+    WHERE id = mutation_id;
+    FOR trial_checks IN
+        SELECT checks || jsonb_build_object('assumptions', own || coalesce(checks -> 'tracing', '{}'))
+        FROM muster.list_assumptions(mutation_id, own_arguments, rejections) AS own
     LOOP
         -- A value that differs between two equal runs comes from a sequence, a clock or chance.
-        outcome := muster.run_trial(mutation_id, trial.arguments, trial.checks);
+        outcome := muster.run_trial(mutation_id, own_arguments, trial_checks);
         unstable_names := muster.list_differences(
-            outcome, CASE WHEN outcome IS NOT NULL THEN muster.run_trial(mutation_id, trial.arguments, trial.checks) END);
-        outcomes := outcomes || (to_jsonb(trial) || jsonb_build_object('hashes', outcome, 'unstable_names', unstable_names::text));
-        IF outcome IS NULL AND trial.is_dependency THEN
+            outcome, CASE WHEN outcome IS NOT NULL THEN muster.run_trial(mutation_id, own_arguments, trial_checks) END);
+        outcomes := outcomes || jsonb_build_object('checks', trial_checks, 'hashes', outcome, 'unstable_names', unstable_names::text);
+        IF outcome IS NULL THEN
             -- The run below only tells a wait from a rejection, so it need not record its effects.
             checks := checks - 'rejected_writes';
             EXIT;
@@ -164,10 +113,7 @@ BEGIN
                 outcome := outcomes[index];
                 unstable_names := outcome ->> 'unstable_names';
                 different_names := muster.list_differences(hashes, nullif(outcome -> 'hashes', 'null'));
-                IF hashes IS NULL OR outcome -> 'hashes' = 'null' OR NOT different_names <@ unstable_names
-                    OR outcome -> 'is_dependency' = 'false' AND unstable_names <> '{}'
-                    AND muster.has_changed_input(mutation_id, arguments[argument_offset + 1:], checks, unstable_names)
-                THEN
+                IF hashes IS NULL OR outcome -> 'hashes' = 'null' OR NOT different_names <@ unstable_names THEN
                     RAISE USING ERRCODE = 'MU100';
                 END IF;
             END LOOP;
@@ -178,27 +124,20 @@ BEGIN
         -- A rounded clock that has advanced since the trials also differs in a later one. A random number
         -- of a small range needs several.
         FOR attempt IN 1 .. 32 LOOP
-            unstable_names := unstable_names || muster.list_differences(outcome -> 'hashes', muster.run_trial(
-                mutation_id, ARRAY(SELECT jsonb_array_elements_text(outcome -> 'arguments')), outcome -> 'checks'));
-            EXIT WHEN different_names <@ unstable_names OR attempt = 1 AND NOT EXISTS (
-                SELECT FROM muster.mutations, muster.list_reachable_code(
-                    ARRAY(SELECT own ->> 'sql' FROM jsonb_array_elements(statements) AS own), false)
-                WHERE id = mutation_id AND muster.has_word(source, 'random'));
+            unstable_names := unstable_names || muster.list_differences(
+                outcome -> 'hashes', muster.run_trial(mutation_id, own_arguments, outcome -> 'checks'));
+            EXIT WHEN different_names <@ unstable_names;
         END LOOP;
         EXIT WHEN NOT different_names <@ unstable_names;
         outcomes[failed_index] := outcome || jsonb_build_object('unstable_names', unstable_names::text);
     END LOOP;
-    IF outcome -> 'is_dependency' = 'true' THEN
-        IF no_row_reason IS NULL AND NOT checks ? 'tracing' AND (
-            SELECT statements @? '$[*].trial.**.uses[*] ? (@.is_traceable == true)' FROM muster.mutations WHERE id = mutation_id)
-        THEN
-            RETURN muster.run_after_trials(mutation_id, arguments, argument_offset, checks || jsonb_build_object(
-                'rejected_writes', rejections, 'tracing', jsonb_build_object('rejected_rows', muster.list_rejected_rows(rejections))));
-        END IF;
-        RAISE 'the write rests on a value of an earlier write that was rejected' USING ERRCODE = 'MU004';
+    IF no_row_reason IS NULL AND NOT checks ? 'tracing' AND (
+        SELECT statements @? '$[*].trial.**.uses[*] ? (@.is_traceable == true)' FROM muster.mutations WHERE id = mutation_id)
+    THEN
+        RETURN muster.run_after_trials(mutation_id, arguments, argument_offset, checks || jsonb_build_object(
+            'rejected_writes', rejections, 'tracing', jsonb_build_object('rejected_rows', muster.list_rejected_rows(rejections))));
     END IF;
-    RAISE 'the claims have changed since the write was made, and it would not have the same effect'
-    USING ERRCODE = 'MU002';
+    RAISE 'the write rests on a value of an earlier write that was rejected' USING ERRCODE = 'MU004';
 END $$;
 
 -- Has the result of muster.run_mutation, for a mutation that is no replay.
@@ -206,7 +145,9 @@ CREATE OR REPLACE FUNCTION muster.run_new_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
 RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-    IF checks ?| '{rejected_writes,recorded_arguments}' THEN
+    IF checks ?| '{recorded_arguments,recorded_claims}' THEN
+        RETURN muster.run_with_changed_claims(mutation_id, arguments, argument_offset, checks, device);
+    ELSIF checks ? 'rejected_writes' THEN
         RETURN muster.run_after_trials(mutation_id, arguments, argument_offset, checks || jsonb_build_object('device_id', device));
     ELSIF checks ? 'cursor' THEN
         RETURN muster.run_recorded_mutation(mutation_id, arguments, argument_offset, checks, device);

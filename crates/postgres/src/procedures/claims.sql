@@ -1,149 +1,211 @@
--- Finds the application's SQL through which a mutation can read `request.jwt.claims`. The body of a
--- function is only text, so this follows every word that is the name of a function or a table.
+-- A write whose claims have changed is applied only if it has the same effect under both sets of claims. Its trials
+-- show that, so it does not matter which code reads which claim. An *effect* here is a JSON object with the written
+-- values by statement or table, and by column.
 
-CREATE OR REPLACE FUNCTION muster.list_words(code text) RETURNS SETOF name LANGUAGE sql IMMUTABLE BEGIN ATOMIC
-    -- PostgreSQL takes every non-ASCII character for a letter, and folds the case of none.
-    SELECT lower(match[1] COLLATE "C")::name FROM regexp_matches(code COLLATE "C", '(?:[\w$]|[^[:ascii:]])+', 'g') AS match
-    UNION SELECT replace(part, E'\x01', '"')::name FROM string_to_table(replace(code, '""', E'\x01'), '"') AS part
-    UNION SELECT part::name FROM string_to_table(code, '"') AS part;
-END;
-
--- The body of a function, and the defaults of its parameters.
-CREATE OR REPLACE FUNCTION muster.get_function_code(routine pg_proc) RETURNS text LANGUAGE sql STABLE
-RETURN concat_ws(E'\n', coalesce(pg_get_function_sqlbody((routine).oid), (routine).prosrc), pg_get_expr((routine).proargdefaults, 0));
-
--- The functions of the operators, casts and aggregates of `code`, which has `words`.
-CREATE OR REPLACE FUNCTION muster.list_implied_functions(code text, words name[]) RETURNS SETOF name
+-- Whether any code of the application, or `statements`, could read a setting. If not, a write whose claims have
+-- changed runs without any, so code that this misses never gets those of another token.
+CREATE OR REPLACE FUNCTION muster.has_setting_readers(statements jsonb) RETURNS boolean
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    reader_ids oid[] := ARRAY(SELECT oid FROM pg_proc WHERE proname = 'current_setting');
 BEGIN
-    RETURN QUERY SELECT proname FROM pg_proc AS own WHERE NOT muster.is_native(own) AND oid = ANY (ARRAY(
-        SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 AND strpos(code COLLATE "C", oprname) > 0
-        UNION ALL SELECT castfunc FROM pg_cast AS c JOIN pg_type AS t ON t.oid IN (castsource, casttarget)
-        WHERE c.oid >= 16384 AND (typname = ANY (words) OR castcontext <> 'e')
-        UNION ALL SELECT unnest(ARRAY[aggtransfn, aggfinalfn])::oid FROM pg_aggregate JOIN pg_proc AS p ON p.oid = aggfnoid
-        WHERE p.oid >= 16384 AND p.proname = ANY (words)));
+    RETURN statements @? '$[*].names.calls ? (@ == "current_setting")' OR EXISTS (
+        SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace
+        AND (prosrc ILIKE '%current\_setting%' OR prosrc ILIKE '%request.jwt%')
+    ) OR EXISTS (
+        SELECT FROM (
+            SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace
+            UNION ALL SELECT adbin::text FROM pg_attrdef
+            UNION ALL SELECT conbin::text FROM pg_constraint WHERE contype = 'c'
+            UNION ALL SELECT typdefaultbin::text FROM pg_type WHERE oid >= 16384 AND typtype = 'd'
+            UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy
+            UNION ALL SELECT tgqual::text FROM pg_trigger WHERE tgqual IS NOT NULL
+            UNION ALL SELECT concat(ev_qual, ev_action) FROM pg_rewrite JOIN pg_class AS c ON c.oid = ev_class
+                      WHERE c.oid >= 16384 AND relnamespace <> 'muster'::regnamespace OFFSET 0
+        ) AS trees (tree), unnest(reader_ids) AS reader_id WHERE strpos(tree, ':funcid ' || reader_id || ' ') > 0);
 END $$;
 
--- The tables whose names the dynamic SQL in `code` can build from its literals, one of `words` that is a table, and a number.
-CREATE OR REPLACE FUNCTION muster.list_computed_tables(code text, words name[]) RETURNS SETOF name
-LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    all_names text := (SELECT lower(string_agg(DISTINCT relname, ' ')) FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v'));
-    -- A pattern with thousands of alternatives would take seconds to compile.
-    literal_pattern text := (
-        SELECT concat('(?:', string_agg(DISTINCT literal, '|'), ')')
-        FROM regexp_matches(regexp_replace(code COLLATE "C", '%[\d$]*[sI]', '''', 'g'), '(?<='')(\w+)|(\w+)(?='')', 'g') AS own,
-            lower(coalesce(own[1], own[2])) AS literal
-        WHERE strpos(all_names, literal) > 0);
-    table_pattern text := (
-        SELECT concat('(?:', string_agg(DISTINCT regexp_replace(relname, '\W', '.', 'g'), '|'), ')')
-        FROM pg_class WHERE relname = ANY (words) AND oid >= 16384);
-    schema_names name[] := ARRAY(SELECT muster.list_words(code));
+-- Per table of the application, the number of rows that this session has `written` and `deleted`.
+CREATE OR REPLACE FUNCTION muster.count_session_changes() RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN QUERY SELECT relname FROM pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace
-    WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v')
-      AND relname ~* format('^%1$s*%2$s?(%1$s+(\d\w*)?)?$', literal_pattern, table_pattern)
-      -- A trigger passes on its own table's name for a table in another schema.
-      AND (relname <> ALL (words) OR relname ~* format('^%1$s+%2$s|%2$s%1$s+$', literal_pattern, table_pattern)
-           OR nspname = ANY (schema_names) AND EXISTS (SELECT FROM pg_class AS other WHERE other.relname = c.relname AND other.oid <> c.oid));
+    RETURN (
+        SELECT coalesce(jsonb_object_agg(oid, counts), '{}') FROM pg_class, LATERAL (
+            SELECT pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) AS written,
+                   pg_stat_get_xact_tuples_deleted(oid) AS deleted OFFSET 0) AS counts
+        WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace AND written + deleted > 0);
 END $$;
 
--- Whether `code` names a setting with the claims, or reads one whose name it computes.
-CREATE OR REPLACE FUNCTION muster.may_read_claims(code text) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN code ~* 'request\.jwt|\mcurrent_setting\s*\((?!\s*''[^'']*''(::text)?\s*[,)])';
-
--- The text of `code`, and of all functions, triggers, defaults, constraints, rules and policies that it can reach.
--- `object_name` is the name of the function or table through which it does. `trigger_tables` are those for which `code` can fire.
-CREATE OR REPLACE FUNCTION muster.list_reachable_code(code text[], includes_policies boolean, trigger_tables name[] DEFAULT '{}')
-RETURNS TABLE (source text, can_write boolean, object_name name) LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+-- The rows of `table_id` that this transaction has written, of which there are at most `row_count`. No index leads to
+-- them, so this searches from the table's end, where new rows mostly are. NULL if it has given up, or may not read them.
+CREATE OR REPLACE FUNCTION muster.find_written_rows(table_id regclass, row_count bigint) RETURNS jsonb
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET timezone = 'UTC' AS $$
 DECLARE
-    known_words name[] := '{}';
-    words name[];
-    new_code text;
-    dynamic_code text;
-    found_code record;
+    end_page bigint := pg_relation_size(table_id) / current_setting('block_size')::integer;
+    written_rows jsonb := '[]';
+    found_rows jsonb;
 BEGIN
-    RETURN QUERY SELECT own, false, NULL::name FROM unnest(code) AS own;
-    WHILE cardinality(code) > 0 LOOP
-        new_code := array_to_string(code, E'\n');
-        -- The definition of a trigger also has EXECUTE.
-        SELECT string_agg(own, E'\n') INTO dynamic_code FROM unnest(code || dynamic_code) AS own WHERE own ~* '\mexecute\M(?!\s+function\M)';
-        words := ARRAY(SELECT muster.list_words(own) FROM unnest(code) AS own);
-        words := ARRAY(SELECT unnest(words) UNION SELECT muster.list_implied_functions(new_code, words)
-                       UNION SELECT muster.list_computed_tables(dynamic_code, words || known_words || trigger_tables)
-                       EXCEPT SELECT unnest(known_words));
-        RETURN QUERY SELECT string_agg(attname, ' '), false, NULL::name
-        FROM regexp_matches(new_code, 'populate_record\w*\s*\(\s*((\w*)[^,]*)', 'gi') AS argument, LATERAL (
-            -- The argument names its type, or is a variable.
-            SELECT argument[1] UNION SELECT own[1] FROM regexp_matches(new_code, '\m' || argument[2] || '\s+([^\s;,]+)', 'gi') AS own
-            WHERE lower(argument[2]) NOT IN ('', 'null')
-        ) AS types (type_name), muster.list_words(type_name) AS word
-        JOIN pg_class AS c ON relname = word JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 GROUP BY c.oid;
-        known_words := known_words || words;
-        code := '{}';
-        FOR found_code IN
-            SELECT muster.get_function_code(own) AS source, provolatile = 'v' AS is_volatile, proname AS name
-            FROM pg_proc AS own WHERE proname = ANY (words) AND NOT muster.is_native(own) AND pronamespace <> 'muster'::regnamespace
-            UNION ALL
-            SELECT pg_get_constraintdef(k.oid), false, typname FROM pg_type AS t JOIN pg_constraint AS k ON contypid = t.oid
-            WHERE typname = ANY (words) AND t.oid >= 16384
-            UNION ALL
-            SELECT parts.*, relname FROM pg_class AS c, LATERAL (
-                SELECT pg_get_triggerdef(oid), false FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal
-                UNION ALL SELECT pg_get_expr(adbin, adrelid), false FROM pg_attrdef WHERE adrelid = c.oid
-                UNION ALL SELECT pg_get_constraintdef(oid), false FROM pg_constraint WHERE conrelid = c.oid AND contype = 'c'
-                UNION ALL SELECT pg_get_ruledef(oid), ev_type <> '1' FROM pg_rewrite WHERE ev_class = c.oid
-                UNION ALL SELECT concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)), false
-                FROM pg_policy WHERE polrelid = c.oid AND includes_policies
-                UNION ALL SELECT concat_ws(' ', typdefault, (SELECT string_agg(pg_get_constraintdef(oid), ' ') FROM pg_constraint WHERE contypid = t.oid)), false
-                FROM pg_attribute JOIN pg_type AS t ON t.oid = atttypid WHERE attrelid = c.oid AND typtype = 'd'
-                UNION ALL SELECT inhrelid::regclass::text, false FROM pg_inherits WHERE inhparent = c.oid
-                UNION ALL SELECT DISTINCT conrelid::regclass::text, true FROM pg_trigger JOIN pg_constraint AS k ON k.oid = tgconstraint
-                WHERE tgrelid = c.oid AND confrelid = c.oid AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))
-            ) AS parts WHERE relname = ANY (words) AND c.oid >= 16384 AND relnamespace <> 'muster'::regnamespace
-        LOOP
-            source := found_code.source;
-            can_write := found_code.is_volatile;
-            object_name := found_code.name;
-            code := code || source;
-            RETURN NEXT;
-        END LOOP;
+    PERFORM muster.check_node_role();
+    FOR exponent IN 0 .. 9 LOOP
+        -- A visible row whose transaction is still running is this transaction's.
+        EXECUTE format(
+            'SELECT coalesce(jsonb_agg(to_jsonb(written.*)), ''[]'') FROM ONLY %s AS written WHERE ctid >= $1 AND ctid < $2
+             AND CASE WHEN age(xmin) BETWEEN -1000000 AND 0 THEN pg_xact_status(($3 - age(xmin))::text::xid8) = ''in progress'' END', table_id)
+        INTO found_rows USING format('(%s,0)', greatest(end_page - (1 << exponent), 0))::tid, format('(%s,0)', end_page)::tid,
+            pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid);
+        written_rows := written_rows || found_rows;
+        end_page := end_page - (1 << exponent);
+        IF end_page <= 0 OR jsonb_array_length(written_rows) >= row_count THEN
+            RETURN written_rows;
+        END IF;
     END LOOP;
+    RETURN NULL;
+EXCEPTION WHEN insufficient_privilege THEN
+    RETURN NULL;
 END $$;
 
--- `all_code` is what the mutation can run, and `writing_code` the part that can write other rows than
--- those of its statements, which no trial compares. Both are empty if it cannot read the claims.
--- Printing a default needs a lock on its table, and the caller's connection also reads the revocations.
-CREATE OR REPLACE FUNCTION muster.find_claim_readers(mutation_id bigint, OUT all_code text, OUT writing_code text)
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET lock_timeout = '10ms' AS $$
+-- The effect of functions, triggers and cascades since `old_counts`, which muster.count_session_changes has returned.
+-- It has `is_unknown` if they have deleted a row, or if a written one was not found.
+CREATE OR REPLACE FUNCTION muster.read_indirect_effect(statements jsonb, old_counts jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-    statements jsonb := (SELECT m.statements FROM muster.mutations AS m WHERE id = mutation_id);
-    own_code text[] := ARRAY(SELECT own ->> 'sql' FROM jsonb_array_elements(statements) AS own);
-    has_role boolean := statements #> '{0,role}' <> 'null';
-    -- A keyword before a quote ends a literal, as in TG_OP = 'INSERT'. A setting can reach another function.
-    write_pattern CONSTANT text := '\m((insert|merge)\M(?!'')[^;]*\minto|delete\M(?!'')[^;]*\mfrom|'
-        'update\M(?!'')[^;]*\mset|truncate(?!'')|execute|set_config|set\s+(\w+\s+)?[\w"]+\.\w+)\M';
-    writers text[];
-    trigger_tables name[];
+    effect jsonb := CASE WHEN current_setting('track_counts')::boolean THEN '{}' ELSE '{"is_unknown": true}' END;
+    changed record;
+    written_rows jsonb;
 BEGIN
-    -- A function can also pass a claim to another that writes, and so can a statement or a trigger's definition.
-    WITH RECURSIVE code AS (SELECT * FROM muster.list_reachable_code(own_code, has_role) WITH ORDINALITY),
-    uses AS MATERIALIZED (SELECT ordinality, object_name, muster.list_words(source) AS word FROM code),
-    callers AS (
-        SELECT ordinality, object_name FROM code WHERE can_write AND source ~* write_pattern
-        UNION SELECT uses.ordinality, uses.object_name FROM callers JOIN uses ON word = callers.object_name)
-    SELECT string_agg(source, E'\n'), array_agg(DISTINCT source) FILTER (WHERE can_write AND ordinality IN (SELECT ordinality FROM callers)),
-           array_agg(DISTINCT object_name) FILTER (WHERE source ~ '^CREATE (CONSTRAINT )?TRIGGER ')
-    INTO all_code, writers, trigger_tables FROM code;
-    IF all_code IS NULL OR NOT muster.may_read_claims(all_code) THEN
-        SELECT '', '' INTO all_code, writing_code;
-        RETURN;
+    FOR changed IN
+        WITH counts AS (
+            SELECT key::oid AS id, coalesce(pg_partition_root(key::oid), key::oid) AS root_id,
+                   (value -> 'written')::bigint - coalesce((old_counts -> key -> 'written')::bigint, 0) AS written,
+                   (value -> 'deleted')::bigint - coalesce((old_counts -> key -> 'deleted')::bigint, 0) AS deleted
+            FROM jsonb_each(muster.count_session_changes())),
+        direct AS (
+            SELECT to_regclass(statement ->> 'table') AS root_id, statement ->> 'action' = 'Delete' AS is_deletion,
+                   (current_setting('muster.effects')::jsonb -> ('row count ' || number))::bigint AS row_count
+            FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (statement, number))
+        SELECT id, written,
+               sum(written) OVER tables > (SELECT coalesce(sum(row_count), 0) FROM direct WHERE direct.root_id = counts.root_id AND NOT is_deletion) AS has_writes,
+               sum(deleted) OVER tables > (SELECT coalesce(sum(row_count), 0) FROM direct WHERE direct.root_id = counts.root_id AND is_deletion) AS has_deletions
+        FROM counts WHERE written + deleted > 0 WINDOW tables AS (PARTITION BY root_id)
+    LOOP
+        written_rows := CASE WHEN changed.has_writes THEN muster.find_written_rows(changed.id, changed.written) ELSE '[]' END;
+        IF changed.has_deletions OR written_rows IS NULL THEN
+            RETURN '{"is_unknown": true}';
+        END IF;
+        effect := effect || muster.group_by_column('table ' || changed.id, written_rows);
+    END LOOP;
+    RETURN effect;
+END $$;
+
+-- The effect that the mutation would have, or NULL if it would fail. `claims` is what its SQL reads, and NULL if no
+-- claim that SQL can read has changed. The device no longer has its recorded claims, so nothing of a trial is reported.
+CREATE OR REPLACE FUNCTION muster.run_claims_trial(mutation muster.mutations, arguments text[], keys jsonb, claims text)
+RETURNS jsonb LANGUAGE plpgsql SET extra_float_digits = 1 AS $$
+DECLARE
+    old_counts jsonb := CASE WHEN claims IS NOT NULL THEN muster.count_session_changes() END;
+    node_role text := current_setting('role');
+    target record;
+    content jsonb;
+    effect jsonb;
+    complete_effect jsonb;
+BEGIN
+    IF claims IS NOT NULL THEN
+        PERFORM muster.set_claims(current_setting('request.jwt.claims', true), true);
+        PERFORM muster.set_claims(claims, false);
     END IF;
-    IF cardinality(writers) > 0 THEN
-        writers := writers || ARRAY(SELECT own ->> 'sql' FROM jsonb_array_elements(statements) AS own WHERE own ->> 'action' = 'Call')
-            || ARRAY(SELECT match[1] FROM regexp_matches(all_code, '^CREATE .*TRIGGER .* EXECUTE FUNCTION [^(]*(\(.+\))$', 'gn') AS match);
+    IF muster.run_mutation_dynamically(mutation.id, arguments, true, NULL) IS NULL THEN
+        SET CONSTRAINTS ALL IMMEDIATE;
+        PERFORM set_config('role', node_role, true);
+        effect := current_setting('muster.effects');
+        FOR target IN SELECT value, ordinality FROM jsonb_array_elements(muster.list_targets(mutation.id, keys)) WITH ORDINALITY LOOP
+            EXECUTE format('SELECT jsonb_agg(target.*) FROM %s AS target WHERE %s',
+                           (target.value ->> 'table')::regclass, muster.format_condition(target.value -> 'key')) INTO content;
+            effect := effect || muster.group_by_column('target ' || target.ordinality, content);
+        END LOOP;
+        complete_effect := effect || CASE WHEN claims IS NULL THEN '{}' ELSE muster.read_indirect_effect(mutation.statements, old_counts) END;
     END IF;
-    SELECT coalesce(string_agg(source, E'\n'), '') INTO writing_code FROM muster.list_reachable_code(writers, has_role, trigger_tables);
-EXCEPTION WHEN lock_not_available THEN
-    all_code := NULL;
+    RAISE USING ERRCODE = 'MU000';
+EXCEPTION
+WHEN lock_not_available OR transaction_rollback OR insufficient_resources THEN
+    RAISE;
+WHEN OTHERS OR assert_failure THEN
+    RETURN complete_effect;
+END $$;
+
+-- Whether `value` could have come from the same sequences and clocks as `earlier` and `later`: it has the same form, each
+-- of its numbers and times lies between theirs, and only a uuid that differs in those two is free.
+CREATE OR REPLACE FUNCTION muster.is_between_values(earlier jsonb, value jsonb, later jsonb) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    pattern CONSTANT text := '([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})|(\d{4}-\d\d-\d\d[T ][\d:.]+)|(\d+(?:\.\d+)?)';
+    form text := regexp_replace(value::text, pattern, '0', 'g');
+BEGIN
+    RETURN (form = regexp_replace(earlier::text, pattern, '0', 'g') AND form = regexp_replace(later::text, pattern, '0', 'g') AND NOT EXISTS (
+        SELECT FROM ROWS FROM (regexp_matches(earlier::text, pattern, 'g'), regexp_matches(value::text, pattern, 'g'),
+                               regexp_matches(later::text, pattern, 'g')) AS parts (low, middle, high)
+        WHERE (middle = low OR middle[1] IS NOT NULL AND low[1] <> high[1]
+               OR middle[2] COLLATE "C" BETWEEN low[2] AND high[2]
+               OR middle[3]::numeric BETWEEN SYMMETRIC low[3]::numeric AND high[3]::numeric) IS NOT TRUE)) IS TRUE;
+END $$;
+
+-- Compares the mutation's effect under the claims that `checks` records with that under the token's. The result is `same`,
+-- `different`, or `fails` if it fails under both. It leaves the token's claims unset if no code can read them.
+CREATE OR REPLACE FUNCTION muster.compare_claims(mutation_id bigint, arguments text[], checks jsonb) RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+    recorded_arguments text[] := arguments;
+    recorded_claims text := checks ->> 'recorded_claims';
+    claims text := current_setting('request.jwt.claims', true);
+    earlier jsonb;
+    effect jsonb;
+    later jsonb;
+BEGIN
+    -- A mutation that can share its transaction reads no setting.
+    IF recorded_claims IS NULL OR muster.get_cached_state(mutation_id) -> 'is_exclusive' = 'false' THEN
+        SELECT NULL, NULL INTO recorded_claims, claims;
+    ELSIF NOT muster.has_setting_readers(mutation.statements) THEN
+        PERFORM muster.set_claims(claims, true), set_config('request.jwt.claims', '', true);
+        SELECT NULL, NULL INTO recorded_claims, claims;
+    ELSIF checks ? 'lacks_claim_proof' THEN
+        RAISE 'the claims have changed since the write was made, and no node has seen the earlier ones' USING ERRCODE = 'MU002';
+    END IF;
+    IF checks ? 'recorded_arguments' THEN
+        recorded_arguments := ARRAY(SELECT jsonb_array_elements_text(checks -> 'recorded_arguments'));
+    ELSIF recorded_claims IS NULL THEN
+        RETURN 'same';
+    END IF;
+    earlier := muster.run_claims_trial(mutation, recorded_arguments, checks -> 'keys', recorded_claims);
+    effect := muster.run_claims_trial(mutation, arguments, checks -> 'keys', claims);
+    IF earlier IS NULL OR effect IS NULL THEN
+        RETURN CASE WHEN coalesce(earlier, effect) IS NULL THEN 'fails' ELSE 'different' END;
+    ELSIF (earlier || effect) ? 'is_unknown' THEN
+        RAISE 'the claims have changed since the write was made, and the rows that its functions or triggers change cannot be compared'
+        USING ERRCODE = 'MU002';
+    ELSIF earlier = effect THEN
+        RETURN 'same';
+    END IF;
+    later := muster.run_claims_trial(mutation, recorded_arguments, checks -> 'keys', recorded_claims);
+    RETURN CASE WHEN later IS NOT NULL AND NOT EXISTS (
+        SELECT FROM unnest(muster.list_differences(earlier, effect)) AS name
+        WHERE NOT muster.is_between_values(earlier -> name, effect -> name, later -> name)
+          -- A random default cannot have a claim if only the statements' parameters have changed.
+          AND NOT (claims IS NULL AND earlier -> name <> later -> name AND NOT EXISTS (
+              SELECT FROM jsonb_array_elements(mutation.statements) AS statement
+              WHERE statement -> 'assigned' ? regexp_replace(name, '^\w+ \d+ ', ''))))
+    THEN 'same' ELSE 'different' END;
+END $$;
+
+-- Has the result of muster.run_mutation, or raises MU002.
+CREATE OR REPLACE FUNCTION muster.run_with_changed_claims(
+    mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    comparison text := muster.compare_claims(mutation_id, arguments[argument_offset + 1:], checks);
+    -- If the write fails, its own error decides between a wait and a rejection.
+    no_row_reason text := muster.run_new_mutation(
+        mutation_id, arguments, argument_offset, checks - '{recorded_arguments, recorded_claims}'::text[], device);
+BEGIN
+    IF comparison = 'same' OR comparison = 'fails' AND no_row_reason IS NOT NULL AND NOT checks ? 'recorded_arguments' THEN
+        RETURN no_row_reason;
+    END IF;
+    RAISE 'the claims have changed since the write was made, and it would not have the same effect' USING ERRCODE = 'MU002';
 END $$;

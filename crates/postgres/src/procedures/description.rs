@@ -116,7 +116,6 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         operands.filter(|own| own.relations.contains(&0)).map(|own| &*own.name).collect();
     description["guarded_relations"] = describe_guarded_relations(statement, &outline);
     description["returned_key"] = json!(list_returned_columns(plan, statement));
-    description["inputs"] = describe_inputs(plan, statement, &outline);
     description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);
     for key in ["uses", "suffix", "source", "key_count"] {
@@ -148,23 +147,6 @@ fn describe_guarded_relations(statement: &Statement, outline: &StatementOutline)
             },
         ));
         description
-    }))
-}
-
-/// What `muster.has_changed_input` needs for each assigned value. The `columns` of a source are equated
-/// with an argument or with an earlier relation.
-fn describe_inputs(plan: &MutationPlan, statement: &Statement, outline: &StatementOutline) -> Json {
-    let describe_source = |&index: &usize| {
-        let relation = &outline.relations[index];
-        let equalities =
-            relation.equalities.iter().filter(|(_, own)| !plan.parameters[*own].is_claim);
-        let joins = relation.joins.iter().filter(|(_, other, _)| *other < index);
-        let columns = equalities.map(|(own, _)| own).chain(joins.map(|(own, ..)| own));
-        json!({"table": relation.table_sql, "columns": Vec::from_iter(columns)})
-    };
-    Json::from_iter(outline.assigned_values.iter().map(|own| {
-        let sources = Vec::from_iter(own.relations.iter().map(describe_source));
-        json!({"column": own.column, "sql": statement.sql[own.input_range.clone()], "sources": sources})
     }))
 }
 

@@ -1,7 +1,8 @@
 -- Finds what has caused an error, in any language of `lc_messages`: from the catalogs, from what was
 -- recorded at the deployment, and by provoking the same error. Translations keep names and their quotes.
 
--- The enum labels and the NOT NULL columns of the database. Returns the key of their record.
+-- The enum `labels` of the database, the names of its `checks`, and by table its NOT NULL columns as `required`. The `needed` ones
+-- are those without a default, and those of a domain that has none. Returns the key of their record.
 CREATE OR REPLACE FUNCTION muster.record_schema() RETURNS bytea LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     content jsonb := jsonb_build_object(
@@ -11,66 +12,128 @@ DECLARE
         'required', (SELECT coalesce(jsonb_object_agg(relname, names), '{}') FROM (
             SELECT relname, jsonb_agg(DISTINCT attname) AS names FROM pg_class AS c JOIN pg_attribute ON attrelid = c.oid
             WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND NOT relispartition AND attnum > 0 AND attnotnull
-            GROUP BY relname) AS tables));
+            GROUP BY relname) AS tables),
+        'needed', (SELECT coalesce(jsonb_object_agg(relname, names), '{}') FROM (
+            SELECT relname, jsonb_agg(DISTINCT attname) AS names
+            FROM pg_class AS c JOIN pg_attribute ON attrelid = c.oid JOIN pg_type AS t ON t.oid = atttypid
+            WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND NOT relispartition AND attnum > 0
+              AND (attnotnull OR typtype = 'd') AND NOT atthasdef AND typdefaultbin IS NULL
+            GROUP BY relname) AS tables),
+        'checks', ARRAY(SELECT DISTINCT conname FROM pg_constraint WHERE contype = 'c' AND conrelid >= 16384 ORDER BY 1));
 BEGIN
     INSERT INTO muster.schema_records VALUES (sha256(convert_to(content::text, 'UTF8')), content) ON CONFLICT DO NOTHING;
     RETURN sha256(convert_to(content::text, 'UTF8'));
 END $$;
 
+-- The columns to which every insert had to give a value when `schema_record` was made. A record of 0.3.0 has no `needed`.
+CREATE OR REPLACE FUNCTION muster.list_needed_columns(schema_record jsonb, table_name text) RETURNS jsonb LANGUAGE sql IMMUTABLE
+RETURN coalesce(coalesce(schema_record -> 'needed', schema_record -> 'required') -> table_name, '[]');
+
 CREATE OR REPLACE FUNCTION muster.has_word(content text, word text) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN strpos(lower(content), lower(word)) > 0
     AND content ~* format('(?<![\w$])%s(?![\w$])', regexp_replace(word, '[[:punct:]]', '\\\&', 'g'));
 
-CREATE OR REPLACE FUNCTION muster.has_quoted_name(message text, name text) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN name <> '' AND strpos(lower(message), lower(name)) > 0
-    AND strpos(lower(regexp_replace(message, '\s?[\u00ab\u00bb\u201c-\u201e\u300c\u300d]\s?', '"', 'g')), lower('"' || name || '"')) > 0;
+-- `message` in lower case, with the quotes of every translation replaced by those of ASCII.
+CREATE OR REPLACE FUNCTION muster.normalize_message(message text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN lower(regexp_replace(message, '\s?[\u00ab\u00bb\u201c-\u201e\u300c\u300d]\s?', '"', 'g'));
 
--- The source of the application's functions that the innermost frames of `context` name.
-CREATE OR REPLACE FUNCTION muster.find_failed_source(context text) RETURNS text LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    line text;
-    source text;
+CREATE OR REPLACE FUNCTION muster.has_quoted_name(message text, name text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN name <> '' AND strpos(lower(message), lower(name)) > 0 AND strpos(muster.normalize_message(message), lower('"' || name || '"')) > 0;
+
+CREATE OR REPLACE FUNCTION muster.list_quoted_names(message text) RETURNS text[] LANGUAGE sql IMMUTABLE
+RETURN ARRAY(SELECT parts[1] FROM regexp_matches(muster.normalize_message(message), '"([^"]*)"', 'g') AS parts);
+
+-- Whether a frame of an error's `context` is that of a function of the application.
+CREATE OR REPLACE FUNCTION muster.is_in_application_code(context text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    FOREACH line IN ARRAY string_to_array(context, E'\n') LOOP
-        SELECT string_agg(coalesce(pg_get_function_sqlbody(oid), prosrc), E'\n') INTO source FROM pg_proc AS own
-        WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND CASE
-            WHEN prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql') THEN muster.has_quoted_name(line, proname)
-            ELSE strpos(line, 'PL/pgSQL') > 0 AND strpos(line, quote_ident(proname) || '(') > 0 AND muster.has_word(line, proname) END;
-        EXIT WHEN source IS NOT NULL;
-    END LOOP;
-    RETURN source;
+    RETURN EXISTS (
+        SELECT FROM pg_proc, string_to_table(context, E'\n') AS frame
+        WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND strpos(context, proname) > 0 AND CASE
+            WHEN prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql') THEN muster.has_quoted_name(frame, proname)
+            ELSE strpos(frame, 'PL/pgSQL') > 0 AND strpos(frame, quote_ident(proname) || '(') > 0 AND muster.has_word(frame, proname) END);
 END $$;
 
--- Whether the error is that of a PL/pgSQL function's own RAISE or ASSERT, and not one in evaluating
--- their expressions. No translation of the innermost frame of `context` changes the keyword.
+-- Whether the error is that of a PL/pgSQL function's own RAISE or ASSERT, and not one in evaluating their expressions. No
+-- translation of the innermost frame of `context` changes the keyword. For the classes that an expression can raise, only
+-- the error's routine tells, and only the node sees that. The result is NULL until the node has set `muster.raised_errors`.
 CREATE OR REPLACE FUNCTION muster.is_own_error(state text, context text) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     frame text := split_part(context, E'\n', 1);
-    source text;
-    condition text;
 BEGIN
-    IF frame !~ '^[^"]*PL/pgSQL.*\mRAISE\M' THEN
-        RETURN state = 'P0004' AND frame ~ '^[^"]*PL/pgSQL.*\mASSERT\M';
-    END IF;
-    source := muster.find_failed_source(frame);
-    IF state !~ '^(0A|2[12F]|3F|42|54|55)' OR source IS NULL OR strpos(source, '''' || state || '''') > 0
-        -- The code is computed.
-        OR state !~ '^22' AND source ~* 'errcode\s*:?=\s*[^\s'']'
-    THEN
-        RETURN true;
-    END IF;
-    FOR condition IN
-        SELECT own[1] FROM regexp_matches(source, '(?:\mraise\s+(?:exception\s+)?|errcode\s*:?=\s*'')(\w+_\w+)', 'gi') AS own
-    LOOP
-        BEGIN
-            EXECUTE format('DO %L', format('BEGIN RAISE USING ERRCODE = %L; END', lower(condition)));
-        EXCEPTION WHEN OTHERS OR query_canceled OR assert_failure THEN
-            IF SQLSTATE = state THEN
+    RETURN CASE
+        WHEN frame !~ '^[^"]*PL/pgSQL.*\mRAISE\M' THEN state = 'P0004' AND frame ~ '^[^"]*PL/pgSQL.*\mASSERT\M'
+        WHEN state !~ '^(0A|2[12F]|3F|42|54|55)' OR state IN ('55006', '55P03') THEN true
+        ELSE (nullif(current_setting('muster.raised_errors', true), '')::jsonb -> state)::boolean END;
+END $$;
+
+-- Runs the mutation and rolls it back. `state` is NULL without an error, and `change_count` is the number of rows that it has changed.
+CREATE OR REPLACE FUNCTION muster.try_mutation(
+    mutation muster.mutations, arguments text[], OUT state text, OUT message text, OUT detail text, OUT change_count bigint)
+LANGUAGE plpgsql AS $$
+DECLARE
+    count_sql CONSTANT text := 'SELECT coalesce(sum((value -> ''written'')::bigint + (value -> ''deleted'')::bigint), 0)
+                                FROM jsonb_each(muster.count_session_changes())';
+    old_count bigint;
+BEGIN
+    EXECUTE count_sql INTO old_count;
+    BEGIN
+        IF muster.run_mutation_dynamically(mutation.id, arguments, false, NULL) IS NOT NULL THEN
+            RAISE USING ERRCODE = 'MU000';
+        END IF;
+        SET CONSTRAINTS ALL IMMEDIATE;
+        RAISE USING ERRCODE = 'MU100';
+    EXCEPTION
+    WHEN SQLSTATE 'MU100' THEN NULL;
+    WHEN OTHERS OR assert_failure THEN
+        GET STACKED DIAGNOSTICS state = RETURNED_SQLSTATE, message = MESSAGE_TEXT, detail = PG_EXCEPTION_DETAIL;
+    END;
+    EXECUTE count_sql INTO change_count;
+    change_count := change_count - old_count;
+END $$;
+
+-- Whether two further attempts fail with the same error for the same values.
+CREATE OR REPLACE FUNCTION muster.has_repeatable_error(mutation muster.mutations, arguments text[]) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    attempt record := muster.try_mutation(mutation, arguments);
+BEGIN
+    RETURN attempt.state IS NOT NULL AND attempt = muster.try_mutation(mutation, arguments);
+END $$;
+
+-- Whether the arguments cause the error with `state`: it recurs with them, and with trivial values in their place the mutation succeeds
+-- and changes no fewer rows. A claim is never replaced, so these are writes that the device could have made.
+CREATE OR REPLACE FUNCTION muster.has_failing_argument(mutation muster.mutations, arguments text[], state text, replaces_only_nulls boolean)
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    failure record := muster.try_mutation(mutation, arguments);
+    attempt record;
+    substitute text;
+    changed_arguments text[];
+BEGIN
+    FOR index IN 1 .. CASE WHEN failure.state = state THEN cardinality(mutation.parameter_names) ELSE 0 END LOOP
+        CONTINUE WHEN starts_with(mutation.parameter_names[index], 'auth_') OR replaces_only_nulls AND arguments[index] IS NOT NULL;
+        changed_arguments := arguments;
+        FOREACH substitute IN ARRAY ARRAY['0', '1', '{}', 'epoch', '00000000-0000-0000-0000-000000000000', NULL] LOOP
+            changed_arguments[index] := substitute;
+            attempt := muster.try_mutation(mutation, changed_arguments);
+            IF attempt.state IS NULL AND attempt.change_count >= greatest(failure.change_count, 1) THEN
                 RETURN true;
+            ELSIF attempt.state = state THEN
+                -- Several arguments may cause the error, so this one stays replaced.
+                arguments := changed_arguments;
+                EXIT;
             END IF;
-        END;
+        END LOOP;
     END LOOP;
     RETURN false;
+END $$;
+
+-- Whether the error with `message` goes away if the arguments that it quotes have another value.
+CREATE OR REPLACE FUNCTION muster.has_other_error_without(mutation muster.mutations, arguments text[], message text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN message IS DISTINCT FROM (muster.try_mutation(mutation, ARRAY(
+        SELECT CASE WHEN muster.has_quoted_name(message, argument) AND NOT starts_with(name, 'auth_') THEN '0' ELSE argument END
+        FROM unnest(arguments, mutation.parameter_names) AS parameters (argument, name)))).message;
 END $$;
 
 -- The columns of `table_id`, or of any table, whose sequences this write has drawn from, with the

@@ -1,6 +1,10 @@
 -- Finds the keys that the database generates. A restore sets sequences and counters back, so they
 -- issue the keys of lost rows again.
 
+-- The body of a function, and the defaults of its parameters.
+CREATE OR REPLACE FUNCTION muster.get_function_code(routine pg_proc) RETURNS text LANGUAGE sql STABLE
+RETURN concat_ws(E'\n', coalesce(pg_get_function_sqlbody((routine).oid), (routine).prosrc), pg_get_expr((routine).proargdefaults, 0));
+
 -- The tables and sequences that `code` names. A partition stands for its root.
 CREATE OR REPLACE FUNCTION muster.list_named_relations(code text, kinds "char"[]) RETURNS oid[]
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -14,7 +18,7 @@ BEGIN
 END $$;
 
 -- The text of `statements` and of the functions that they can run, and the names of the relations that
--- they reach through rules and cascades. Unlike muster.list_reachable_code, it locks no partition.
+-- they reach through rules and cascades.
 CREATE OR REPLACE FUNCTION muster.read_reachable_code(statements jsonb) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE

@@ -3,6 +3,13 @@
 -- first in a shared transaction, so each device's times still ascend. Different rows of different devices then
 -- get equal times, as they can in concurrent transactions.
 
+CREATE OR REPLACE FUNCTION muster.list_words(code text) RETURNS SETOF name LANGUAGE sql IMMUTABLE BEGIN ATOMIC
+    -- PostgreSQL takes every non-ASCII character for a letter, and folds the case of none.
+    SELECT lower(match[1] COLLATE "C")::name FROM regexp_matches(code COLLATE "C", '(?:[\w$]|[^[:ascii:]])+', 'g') AS match
+    UNION SELECT replace(part, E'\x01', '"')::name FROM string_to_table(replace(code, '""', E'\x01'), '"') AS part
+    UNION SELECT part::name FROM string_to_table(code, '"') AS part;
+END;
+
 -- `code` without comments and the contents of literals, or NULL if it has a form that this cannot split into tokens.
 CREATE OR REPLACE FUNCTION muster.strip_code(code text) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN CASE WHEN code !~* '/\*|\\|\$\w*\$|\mu&|\r(?!\n)' THEN (

@@ -359,12 +359,12 @@ DECLARE
     no_row_reason text;
 BEGIN
     -- Within an attempt, trials would use up the first keys and count as changes.
-    IF checks ?| '{rejected_writes,recorded_arguments}' THEN
+    IF checks ?| '{rejected_writes,recorded_arguments,recorded_claims}' THEN
         BEGIN
-            no_row_reason := muster.run_after_trials(mutation_id, arguments, argument_offset, checks - 'effect');
+            no_row_reason := muster.run_new_mutation(mutation_id, arguments, argument_offset, checks - 'effect', NULL);
             RAISE USING ERRCODE = 'MU100';
         EXCEPTION WHEN SQLSTATE 'MU100' THEN
-            checks := checks - '{rejected_writes,recorded_arguments}'::text[];
+            checks := checks - '{rejected_writes,recorded_arguments,recorded_claims}'::text[];
         END;
         IF no_row_reason IS NOT NULL THEN
             RETURN no_row_reason;

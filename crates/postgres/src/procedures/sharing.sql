@@ -120,7 +120,7 @@ BEGIN
     UNLISTEN *;
     DISCARD TEMP;
     DISCARD SEQUENCES;
-    FOR statement_name IN SELECT name FROM pg_prepared_statements WHERE from_sql LOOP
+    FOR statement_name IN SELECT name FROM pg_prepared_statements WHERE from_sql AND NOT starts_with(name, 'muster_columns_') LOOP
         EXECUTE format('DEALLOCATE %I', statement_name);
     END LOOP;
 END $$;

@@ -6,8 +6,7 @@
 --   is_outdated    it must run dynamically
 --   effect_scope   the result of muster.describe_effect_scope
 --   name_version   the result of muster.read_name_version for `words` and `has_application_calls`
---   column_version the result of muster.read_column_version, if it is exclusive
---   may_hide_types a function may use an old type without an error, through `%TYPE` or a handler
+--   column_version the result of muster.get_column_version, which muster.get_state adds if it is exclusive
 
 -- Changes with the DDL that discards no plan: a new table or function of one of the names, and the
 -- redefinition of a function whose result is a constant of a plan through an inlined one.
@@ -21,10 +20,34 @@ BEGIN
 END $$;
 
 -- Changes with the type of any column.
-CREATE OR REPLACE FUNCTION muster.read_column_version() RETURNS text LANGUAGE sql STABLE
+CREATE OR REPLACE FUNCTION muster.read_column_version() RETURNS text LANGUAGE sql VOLATILE
 RETURN (SELECT sum(hashtext(concat_ws(' ', attrelid, attnum, atttypid, atttypmod)))::text
         FROM pg_attribute JOIN pg_class AS c ON c.oid = attrelid
         WHERE attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'c') AND NOT relispartition AND relpersistence <> 't');
+
+-- Evaluated once per plan, as muster.are_calls_independent is. The VOLATILE function has a new snapshot.
+CREATE OR REPLACE FUNCTION muster.cache_column_version(VARIADIC tables regclass[]) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN muster.read_column_version();
+END $$;
+
+-- The result of muster.read_column_version, from a prepared statement whose plan DDL on any table discards. The statement's
+-- name has the newest table, so a new one is prepared for a later table.
+CREATE OR REPLACE FUNCTION muster.get_column_version() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    statement_name text := 'muster_columns_' || (
+        SELECT oid FROM pg_class WHERE relkind IN ('r', 'p', 'c') AND NOT relispartition AND relpersistence <> 't' ORDER BY oid DESC LIMIT 1);
+    old_name text := (SELECT name FROM pg_prepared_statements WHERE starts_with(name, 'muster_columns_'));
+    version text;
+BEGIN
+    IF old_name IS DISTINCT FROM statement_name THEN
+        EXECUTE concat('DEALLOCATE ' || old_name || ';', format('PREPARE %s AS SELECT muster.cache_column_version(VARIADIC ARRAY[%s])', statement_name, (
+            SELECT string_agg(format('%L::pg_catalog.regclass', oid), ', ') FROM pg_class
+            WHERE oid >= 16384 AND relkind IN ('r', 'p', 'c') AND NOT relispartition AND relpersistence <> 't')));
+    END IF;
+    EXECUTE 'EXECUTE ' || statement_name INTO version;
+    RETURN version;
+END $$;
 
 -- PL/pgSQL keeps the types of `NEW.x` and `%TYPE` for as long as its session lasts, and then fails
 -- or rounds. The node sets muster.column_version before a session's first push.
@@ -33,22 +56,6 @@ BEGIN
     IF column_version <> current_setting('muster.column_version', true) THEN
         RAISE 'a column has changed, and the node will repeat the push in a new session' USING ERRCODE = 'MU103';
     END IF;
-END $$;
-
--- The reachable code omits the functions of policies, constraints, views and operators, so each that anything but
--- a trigger uses counts too.
-CREATE OR REPLACE FUNCTION muster.may_hide_types(statements jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    pattern CONSTANT text := '(%\s*type|\mothers)\M';
-    code text;
-BEGIN
-    IF NOT EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND prosrc ~* pattern) THEN
-        RETURN false;
-    END IF;
-    code := concat_ws(' ', muster.read_reachable_code(statements), muster.append_called_code((
-        SELECT string_agg(DISTINCT format('%I()', proname), ' ') FROM pg_proc AS p JOIN pg_depend ON (refclassid, refobjid) = (p.tableoid, p.oid)
-        WHERE p.oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND classid NOT IN ('pg_trigger'::regclass, 'pg_event_trigger'::regclass))));
-    RETURN code ~* pattern OR muster.has_dynamic_sql(code);
 END $$;
 
 CREATE OR REPLACE FUNCTION muster.read_state(mutation_id bigint) RETURNS jsonb
@@ -109,8 +116,6 @@ BEGIN
         'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
         'leading_proof', CASE WHEN is_exclusive AND may_lead AND change IS NULL THEN muster.prove_leading(mutation.statements) END,
         'words', words::text, 'has_application_calls', has_application_calls,
-        'may_hide_types', CASE WHEN is_exclusive THEN muster.may_hide_types(mutation.statements) END,
-        'column_version', CASE WHEN is_exclusive THEN muster.read_column_version() END,
         'name_version', muster.read_name_version(words, has_application_calls)));
 END $$;
 
@@ -136,8 +141,8 @@ BEGIN
     END IF;
     IF state ? 'change' THEN
         RAISE USING ERRCODE = state #>> '{change,code}', MESSAGE = state #>> '{change,message}';
-    ELSIF state -> 'may_hide_types' = 'true' THEN
-        state['column_version'] := to_jsonb(muster.read_column_version());
+    ELSIF state -> 'is_exclusive' = 'true' THEN
+        state['column_version'] := to_jsonb(muster.get_column_version());
     END IF;
     RETURN state;
 EXCEPTION WHEN OTHERS OR query_canceled THEN

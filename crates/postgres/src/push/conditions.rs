@@ -15,8 +15,10 @@ pub struct Conditions {
     /// The parameters as the device recorded them, if their claims are not those that run. The
     /// mutation must have the same effect with both.
     pub recorded_parameters: Option<Vec<Value>>,
-    /// What `request.jwt.claims` is for `recorded_parameters`, if it is not the token's payload.
+    /// What `request.jwt.claims` was when the device made the mutation, if the token has other claims.
     pub recorded_claims: Option<String>,
+    /// No node has seen `recorded_claims`, so they get no trial.
+    pub lacks_claim_proof: bool,
     /// What `request.jwt.claims` is for a replay whose receipt proves other claims than the token's.
     pub first_claims: Option<String>,
     /// The mutation is replayed, and must not overwrite a write that is later than this.
@@ -72,9 +74,14 @@ impl Conditions {
         parameters: &[Value],
     ) -> Option<String> {
         let mut checks = match self.can_run_in_set() {
-            true if self.known_state.is_none() && self.shown_rows.is_empty() => return None,
-            true => json!({}),
-            false => json!({"keys": list_target_keys(plan, parameters)}),
+            // A mutation that runs in a set reads no setting.
+            true if self.recorded_claims.is_none() => {
+                if self.known_state.is_none() && self.shown_rows.is_empty() {
+                    return None;
+                }
+                json!({})
+            }
+            _ => json!({"keys": list_target_keys(plan, parameters)}),
         };
         // jsonb cannot hold a NUL character.
         let shown_rows = json!(self.shown_rows);
@@ -86,7 +93,12 @@ impl Conditions {
                 value.to_postgres_text(&parameter.value_type).as_deref().map(escape_nul)
             });
             checks["recorded_arguments"] = texts.collect();
-            checks["recorded_claims"] = self.recorded_claims.clone().into();
+        }
+        if let Some(claims) = &self.recorded_claims {
+            checks["recorded_claims"] = claims.as_str().into();
+        }
+        if self.lacks_claim_proof {
+            checks["lacks_claim_proof"] = true.into();
         }
         if let Some(claims) = &self.first_claims {
             checks["first_claims"] = claims.as_str().into();

@@ -121,6 +121,21 @@ impl Pusher {
     }
 }
 
+/// PL/pgSQL cannot tell a RAISE from an error in its expressions. The error's routine does, so `batch` runs
+/// again with that knowledge. The reset after its exclusive or leading write removes the setting.
+async fn apply_with_error_routine(
+    batch: &Batch,
+    session: &mut DatabaseSession,
+) -> Result<BatchOutcome, Error> {
+    let result = batch.apply(session).await;
+    let Some(value) = result.as_ref().err().and_then(Error::describe_raised_error) else {
+        return result;
+    };
+    let sql = format!("SET muster.raised_errors = {}", muster_plan::quote_literal(&value));
+    session.get_client().batch_execute(&sql).await?;
+    batch.apply(session).await
+}
+
 /// If a handler may have caught the lock timeout, `batch` runs again and the node cancels its lock waits
 /// instead. `WHEN OTHERS` does not catch a cancellation.
 async fn apply_batch(
@@ -128,7 +143,7 @@ async fn apply_batch(
     batch: &Batch,
     session: &mut DatabaseSession,
 ) -> Result<BatchOutcome, Error> {
-    let refusal = match batch.apply(session).await {
+    let refusal = match apply_with_error_routine(batch, session).await {
         Err(error) if error.may_have_caught_lock_timeout() && session.is_reusable => error,
         result => return result,
     };
@@ -140,7 +155,7 @@ async fn apply_batch(
         .await?;
     let cancellation = shared.pool.cancel_lock_waits(session.process_id, LOCK_TIMEOUT);
     let result = tokio::select! {
-        result = batch.apply(session) => result,
+        result = apply_with_error_routine(batch, session) => result,
         never = cancellation => match never {},
     };
     result.map_err(|error| {

@@ -287,7 +287,7 @@ async fn argument_that_a_function_cannot_parse_or_find_is_rejected() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn oversized_value_is_rejected_and_exhausted_multixacts_make_a_write_wait() {
+async fn limit_or_internal_error_rejects_a_write_only_if_its_arguments_cause_it() {
     let application = Application::start().await;
     let label = application
         .fixture
@@ -301,17 +301,49 @@ async fn oversized_value_is_rejected_and_exhausted_multixacts_make_a_write_wait(
             )
             .await;
     }
-    // These are the messages of multixact.c and varsup.c. Provoking them takes 2^31 transactions.
-    for message in [
-        "database is not accepting commands that generate new MultiXactIds to avoid wraparound data loss",
-        "multixact \"members\" limit exceeded",
-        "database is not accepting commands that assign new transaction IDs to avoid wraparound data loss",
+    application.fixture.run_sql(
+        "CREATE FUNCTION recurse() RETURNS integer LANGUAGE plpgsql AS 'BEGIN RETURN recurse(); END'; DROP INDEX items_label_idx",
+    );
+    let nested = "[".repeat(100_000) + &"]".repeat(100_000);
+    for (body, label, expected) in [
+        ("PERFORM NEW.label::jsonb", &*nested, "rejected 54001"),
+        ("PERFORM recurse()", &*nested, "waits 54001"),
+        ("PERFORM repeat('x', NEW.label::integer)", "2000000000", "rejected 54000"),
+        // Exhausted transaction ids and MultiXacts have this code too, whatever the arguments are.
+        ("PERFORM repeat('x', 2000000000)", &*label, "waits 54000"),
+        ("PERFORM pg_describe_object(NEW.label::integer + 1259, 1259, 0)", "2", "rejected XX000"),
+        ("PERFORM pg_describe_object(1, 1259, 0)", "2", "waits XX000"),
+        ("RAISE internal_error", "1", "waits XX000"),
     ] {
-        let sql = format!(
-            "SELECT muster.classify_error(0, '54000', '{message}', '', '', '', '', '', NULL) IS NULL"
-        );
-        assert_eq!(application.fixture.run_sql(&sql), "t", "{message}");
+        application.create_trigger(body);
+        application.expect_outcome("set_label", json!({"id": 1, "label": label}), expected).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unknown_role_or_time_zone_rejects_a_write_only_if_it_has_supplied_the_name() {
+    let application = Application::start().await;
+    for (body, expected) in [
+        ("SET LOCAL ROLE missing", "waits 22023"),
+        ("PERFORM now() AT TIME ZONE OLD.body", "waits 22023"),
+        ("PERFORM now() AT TIME ZONE NEW.label", "rejected 22023"),
+        ("PERFORM jsonb_array_length(to_jsonb(NEW.label))", "rejected 22023"),
+    ] {
+        application.create_trigger(body);
+        application
+            .expect_outcome("set_label", json!({"id": 1, "label": "Mars/Olympus"}), expected)
+            .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_that_a_function_draws_from_a_sequence_behind_its_table_makes_a_write_wait() {
+    let application = Application::start().await;
+    let change = "CREATE FUNCTION draw() RETURNS integer LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('num' || 'bers'); END $$;
+                  ALTER TABLE tickets ALTER number SET DEFAULT draw();
+                  INSERT INTO tickets SELECT -n, n FROM generate_series(1, 50) AS n";
+    let call = ("add_ticket", json!({"id": 1}));
+    application.expect_wait(change, call, "23505", "SELECT setval('numbers', 50)").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -69,17 +69,6 @@ async fn require_distinct_ids(clients: &[Client]) -> Result<(), ServerError> {
     Ok(())
 }
 
-/// Tells `target` that devices could connect to another shard before their claims were recorded.
-async fn copy_claim_set_gaps(clients: &[Client], target: &Client) -> Result<(), ServerError> {
-    for client in clients {
-        for row in client.query("SELECT ended_at FROM muster.claim_set_gaps", &[]).await? {
-            let sql = "INSERT INTO muster.claim_set_gaps VALUES ($1) ON CONFLICT DO NOTHING";
-            target.execute(sql, &[&row.get::<_, std::time::SystemTime>(0)]).await?;
-        }
-    }
-    Ok(())
-}
-
 /// Makes every shard serve the stores that have synchronized with any of them.
 async fn share_database_ids(clients: &[Client]) -> Result<(), ServerError> {
     let mut ids = Vec::<uuid::Uuid>::new();
@@ -196,7 +185,6 @@ pub async fn assign_shard_key(
     }
     require_distinct_ids(&clients).await?;
     share_database_ids(&clients).await?;
-    copy_claim_set_gaps(&clients, target).await?;
     copy_revocations(&clients, target).await?;
     copy_doubtful_keys(&clients, target, key).await?;
     let sql = "CREATE OR REPLACE TRIGGER check_device_owner
