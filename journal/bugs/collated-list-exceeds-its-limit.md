@@ -17,11 +17,11 @@ no history and gives the same rows after a restart. A row that an exact sort val
 **Regression.** At first the rule also removed shown rows, such as an insert that had just been confirmed. The independent
 test of this fix found that. A shown row now stays, and is stored as overflow.
 
-**Open.** If an insert or another writer then adds a row within the limit, the list has one row too many. Either the edited row or
+**What stays impossible.** If an insert or another writer then adds a row within the limit, the list has one row too many. Either the edited row or
 the last other one is beyond the limit, by a collation that the device lacks. Whichever it cuts can return with the verdict.
 For the proof, take two collations that order the confirmed texts alike, and the written text before the last shown row in one and after it in the other. The
 device gets the same ranks from both, and each requires the row that the other cuts. This covers only a device without the server's ICU version.
-`collated_list_exceeds_limit_after_insert.py` is expected to fail. A row of such a list that an exact sort value moves
+`collated_list_exceeds_limit_after_insert.py` requires that the written rows say that their ranks are unknown. A row of such a list that an exact sort value moves
 beyond the limit also stays until its verdict.
 
 **Tests.** `collated_list_exceeds_limit.py` and `collated_list_drops_accepted_insert.py`.

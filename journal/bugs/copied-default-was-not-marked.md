@@ -8,6 +8,10 @@
 
 **Fix.** `Log::has_copied_default` follows the inputs of the assignments through other rows.
 
-**Cost.** Up to 16 lookups for each column of a pending row. The search ends there, so that a long backlog stays linear, and a copy of a more distant default is not marked.
+**Second fix.** That search ended after 16 assignments, so that a long backlog stayed linear, and a more distant copy was not marked. `DefaultOrigins` now follows
+each assignment once, in the log's order, and records the last mutation whose default the value rests on. That is exact for every watermark, because the
+mutations of a chain never decrease. A rejection computes it again.
 
-**Test.** `copy_of_a_default_is_marked_until_the_default_is_confirmed`. `distant_copy_of_a_default_is_marked` is expected to fail.
+**Cost.** One map entry for each pending value that rests on a default.
+
+**Test.** `copy_of_a_default_is_marked_until_the_default_is_confirmed` and `distant_copy_of_a_default_is_marked`.

@@ -21,7 +21,7 @@ table's key, unless it had `-- keys:`.
 
 **What stays impossible.** Let no query select `job_id`, and let the tasks T and U belong to my jobs A and B, or the reverse. Both databases give the device
 the same values. After it closes A, it must drop T in one and U in the other. So P3 and the rule that no unselected value leaves a node conflict, and the result
-awaits confirmation. `subquery_follows_a_write_to_a_witness_whose_link_no_query_selects` is expected to fail for this. The same holds for a counted row that no list has.
+awaits confirmation. `subquery_awaits_a_write_to_a_witness_whose_link_no_query_selects` runs both databases. The same holds for a counted row that no list has.
 If only an old image has the row and another writer has removed it since, the count is one too low until the verdict.
 
 **A count and its list.** In 5 of the 16,000 histories from seed 1,000,000,000,000, a hashed count and its keyed list differed by one undecided row. Those pass now: a list with the same

@@ -1,4 +1,6 @@
-"""A list that is ordered by ICU text keeps its LIMIT when an insert follows an edit that may have made room for it.
+"""A list that is ordered by ICU text exceeds its LIMIT only by rows that it marks as having an unknown rank.
+
+An insert follows an edit that may have made room for it. Only the server's ICU can tell.
 
 Control: the collation is "C", whose order the device knows.
 """
@@ -23,7 +25,14 @@ def check(cluster, has_trigger):
     device.run_mutation("rename_note", id=1, title="z")
     device.run_mutation("create_note", id=20, title="a")
     ids = device.get_ids("first_notes")
-    require_promise(len(ids) == 3, f"the list exceeds its limit with {ids}")
+    result = device.last_results["first_notes"]
+    unranked_ids = [ids[row["index"]] for row in result["pending_rows"] if row["has_unknown_rank"]]
+    expected = ([20, 2, 3, 1], [20, 1], True) if has_trigger else ([20, 2, 3], [], False)
+    shown = (ids, unranked_ids, result["is_awaiting_confirmation"])
+    require_promise(shown == expected, f"the rows, those of unknown rank and the awaiting flag are {shown}")
+    device.set_online(True)
+    device.wait_until_settled()
+    require_promise(device.get_ids("first_notes") == [20, 2, 3], f"the confirmed list is {device.get_ids('first_notes')}")
 
 
-run_reproducer(check, known_failure="the list exceeds its limit with [20, 2, 3, 1]")
+run_reproducer(check)

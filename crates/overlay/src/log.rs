@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use crate::MutationId;
 use crate::column_index::{ColumnIndex, ColumnValue, visit_column_values};
+use crate::default_origins::DefaultOrigins;
 use crate::mutation::{LoggedMutation, Write};
 use crate::rebase::Rebase;
 use crate::row_state::RowState;
@@ -20,8 +21,6 @@ use crate::tables::{Image, Key, Presence, RowId, TableId, encode_key, is_unknown
 const CACHED_HISTORY_LENGTH_MIN: usize = 6;
 /// Each query, and each group of queries at one position, replays a row on its own copy.
 const CACHED_REPLAY_COUNT_MAX: usize = 256;
-/// The search for a default follows this many assignments, so that a long backlog stays linear.
-const DEFAULT_SEARCH_LENGTH_MAX: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Log {
@@ -39,6 +38,8 @@ pub(crate) struct Log {
     /// Built on first use. They keep pruned mutations until `pruned_count` exceeds the log's length.
     column_indexes: RefCell<Vec<ColumnIndex>>,
     pruned_count: usize,
+    /// Extended to the last mutation on each use.
+    default_origins: RefCell<DefaultOrigins>,
     /// The log without its rejected mutations. Computed on first use.
     rebase: OnceCell<Arc<Rebase>>,
     /// The highest ordinal of a value in an image or of a complete lookup.
@@ -119,6 +120,7 @@ impl Log {
 
     fn clear_derived_state(&mut self) {
         self.rebase.take();
+        self.default_origins.take();
         self.replays.get_mut().clear();
     }
 
@@ -228,6 +230,7 @@ impl Log {
         }
         if self.pruned_count > self.mutations.len() {
             self.pruned_count = 0;
+            self.default_origins.take();
             self.column_indexes.get_mut().clear();
             self.histories.shrink_to_fit();
         }
@@ -327,24 +330,11 @@ impl Log {
 
     /// Whether the mutations of `range` compute `column` of `row` from a default, through any rows.
     pub fn has_copied_default(&self, row: &RowId, column: usize, range: &LogRange) -> bool {
-        let mut inputs = vec![(row.clone(), column, MutationId::MAX)];
-        for _ in 0..DEFAULT_SEARCH_LENGTH_MAX {
-            let Some((row, column, last_id)) = inputs.pop() else { break };
-            let Some(mutation) = self.find_last_assignment(&row, column, range, last_id) else {
-                continue;
-            };
-            for write in mutation.writes.iter_row(&row) {
-                if write.assigns_default(column) {
-                    return true;
-                }
-                // An earlier statement of the mutation may have written another row.
-                inputs.extend(write.list_inputs(column).into_iter().map(|(input, column)| {
-                    let last_id = mutation.id - u64::from(input == row);
-                    (input, column, last_id)
-                }));
-            }
-        }
-        false
+        let mut origins = self.default_origins.borrow_mut();
+        (self.iter_after(origins.last_id))
+            .filter(|mutation| !range.rebase.rolled_back_ids.contains(&mutation.id))
+            .for_each(|mutation| origins.add_mutation(mutation));
+        origins.find_origin_id(row, column, self.get_last_id()) > range.watermark
     }
 
     /// The writes of the mutations after `watermark` that store an image of `row`, or write it.

@@ -310,6 +310,11 @@ impl LoggedMutation {
         }
     }
 
+    pub fn without_images(&self) -> Self {
+        let mutation = self.with_images(HashMap::default());
+        Self { complete_lookups: Vec::new(), late_rows: BTreeMap::new(), ..mutation }
+    }
+
     pub fn with_late_images(&self, images: HashMap<RowId, Image>, decided_id: MutationId) -> Self {
         let mut late_rows = self.late_rows.clone();
         late_rows.extend(images.keys().map(|row| (row.clone(), decided_id)));

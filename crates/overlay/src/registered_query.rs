@@ -136,13 +136,24 @@ impl RegisteredQuery {
         self.retained.refill.take().map_or(Ok(()), |refill| self.add_refill(log, &refill))
     }
 
+    /// Makes the next display start from every decision of this one.
+    pub fn retain_decisions(&mut self, log: &Log) {
+        if let Some(display) = self.display.take() {
+            self.retained = display.export_decisions(log);
+        }
+    }
+
+    pub fn encode_retained_rows(&self, mut rows: RetainedRows) -> Vec<u8> {
+        rows.refill = self.export_refill();
+        rows.to_bytes(&self.query.plan)
+    }
+
     pub fn take_changed_retained_rows(&mut self, log: &Log) -> Option<Vec<u8>> {
         let display = self.display.as_mut()?;
         let is_changed =
             display.take_history_change() | std::mem::take(&mut self.is_refill_changed);
-        let mut rows = is_changed.then(|| display.export_rows(log, false))?;
-        rows.refill = self.export_refill();
-        let bytes = rows.to_bytes(&self.query.plan);
+        let rows = is_changed.then(|| display.export_rows(log, false))?;
+        let bytes = self.encode_retained_rows(rows);
         (bytes != self.stored_bytes).then(|| {
             self.stored_bytes = bytes.clone();
             bytes

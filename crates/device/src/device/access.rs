@@ -110,6 +110,12 @@ impl Device {
             return Ok(());
         }
         self.erasure_retry_at = self.now.monotonic + MAINTENANCE_INTERVAL;
+        // The erasure must not wait for space for the rows that the results keep.
+        if let Err(error) =
+            self.update_queries(|queries, log| queries.release_images(log, through_id))
+        {
+            self.last_error = Some(error.to_string());
+        }
         if self.run_with_disk_space(|device| device.writes.queue.wipe_images(through_id))? {
             // A later write may have copied the images of one that was pending.
             let erased_through_id = Some(self.writes.get_last_id()).filter(|id| *id > through_id);

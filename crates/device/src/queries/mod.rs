@@ -6,6 +6,7 @@ mod composed;
 mod confirmations;
 mod derived;
 mod disk_space;
+mod erasure;
 mod evidence;
 mod kept_versions;
 mod keys;

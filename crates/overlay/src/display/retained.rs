@@ -305,6 +305,21 @@ impl Display {
         RetainedRows { rejected_id: log.get_last_rejected_id(), roots, overflow, refill: None }
     }
 
+    /// Every shown row that a write affects, and every member that one removes, as disproved.
+    pub fn export_decisions(&self, log: &Log) -> RetainedRows {
+        let mut rows = self.export_rows(log, true);
+        let removed = (self.entries.iter()).filter(|(_, entry)| {
+            entry.member.is_some() && entry.row.is_none() && entry.history.is_none()
+        });
+        let shown_id = self.shown_id;
+        (rows.roots).extend(removed.map(|(key, _)| RetainedRoot {
+            key: key.to_vec(),
+            shown_id,
+            row: None,
+        }));
+        rows
+    }
+
     pub(super) fn import_rows(&mut self, members: &Members, log: &Log, retained: RetainedRows) {
         if !retained.roots.is_empty() {
             let rejected_ids = log.list_rejections_after(retained.rejected_id);

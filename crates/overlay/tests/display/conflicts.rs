@@ -65,9 +65,9 @@ fn row_stays_when_another_writer_moves_it_just_beyond_a_window_that_cannot_grow(
     assert_eq!(wicklow.get_ids("first_jobs"), json!([4, 3]), "the moved job has left");
 }
 
+/// The count's membership disproves the job, and no checkpoint may remove the list's edited row.
 #[test]
-#[should_panic(expected = "the count lacks the edited job")]
-fn count_agrees_with_a_list_in_which_a_reassigned_job_was_edited() {
+fn list_marks_the_edited_job_that_its_count_has_disproved() {
     let [list, count] = ["id", "count(*) AS total"].map(|own| format!("SELECT {own} {OPEN_JOBS}"));
     let mut wicklow = create_wicklow(&[("open_jobs", &list), ("job_count", &count)]);
     wicklow.reassign_job(1, 2);
@@ -75,11 +75,12 @@ fn count_agrees_with_a_list_in_which_a_reassigned_job_was_edited() {
     wicklow.mutate("start_job", create_job_arguments(1));
     wicklow.synchronize();
     assert_eq!(wicklow.get_ids("open_jobs"), json!([1]));
-    assert_eq!(
-        wicklow.get_column("job_count", "total"),
-        json!([1]),
-        "the count lacks the edited job"
-    );
+    let list = wicklow.get_result("open_jobs");
+    assert!(list.rows[0].has_pending_writes() && list.is_awaiting_confirmation);
+    assert_eq!(wicklow.get_column("job_count", "total"), json!([0]));
+    wicklow.decide_mutation(true);
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_ids("open_jobs"), json!([]));
 }
 
 #[test]

@@ -161,14 +161,24 @@ fn join_follows_writes_to_its_partner_and_finds_that_of_a_new_row() {
     assert_stable(&mut wicklow, "name", json!(["Quay", "Quay", "Quay", "Mill"]));
 }
 
-/// No query selects `job_id`, so the device must not learn which task is that of the job.
+/// No query selects `job_id`, so the device must not learn which task is that of the job. Its
+/// entries differ only in keyed hashes if tasks 11 and 12 have each other's jobs, although the write then removes the other task.
 #[test]
-#[should_panic(expected = "the task of the closed job is shown")]
-fn subquery_follows_a_write_to_a_witness_whose_link_no_query_selects() {
-    let mut wicklow =
-        create_wicklow(&format!("SELECT t.id {OPEN_JOB_TASKS} ORDER BY t.id"), &[MY_JOBS]);
-    set_status(&mut wicklow, 1, "closed");
-    assert_eq!(wicklow.get_ids("hashed"), json!([12, 13]), "the task of the closed job is shown");
+fn subquery_awaits_a_write_to_a_witness_whose_link_no_query_selects() {
+    let sql = format!("SELECT t.id {OPEN_JOB_TASKS} ORDER BY t.id");
+    for (job_ids, confirmed_ids) in [([1, 2], json!([12, 13])), ([2, 1], json!([11, 13]))] {
+        let mut wicklow = create_wicklow(&sql, &[MY_JOBS]);
+        wicklow.put_task(11, job_ids[0]);
+        wicklow.put_task(12, job_ids[1]);
+        wicklow.synchronize();
+        set_status(&mut wicklow, 1, "closed");
+        assert_column(&mut wicklow, "id", json!([11, 12, 13]));
+        assert!(wicklow.get_result("hashed").is_awaiting_confirmation);
+        wicklow.decide_mutation(false);
+        wicklow.synchronize();
+        assert_column(&mut wicklow, "id", confirmed_ids);
+        assert!(!wicklow.get_result("hashed").is_awaiting_confirmation);
+    }
 }
 
 #[test]

@@ -202,15 +202,19 @@ fn copy_task(wicklow: &mut Wicklow, id: u32, origin_id: u32) {
 }
 
 #[test]
-#[should_panic(expected = "a copy is not marked")]
 fn distant_copy_of_a_default_is_marked() {
     let mut wicklow = create_task_with_default();
-    (1..=16).for_each(|id| copy_task(&mut wicklow, id + 1, id));
+    (1..=300).for_each(|id| copy_task(&mut wicklow, id + 1, id));
     let result = wicklow.get_result("tasks");
     assert!(
         result.rows.iter().all(|row| row.iter_provisional_columns().eq([2])),
         "a copy is not marked"
     );
+    wicklow.decide_mutation(false);
+    wicklow.synchronize();
+    let result = wicklow.get_result("tasks");
+    assert_eq!(result.rows.len(), 301);
+    assert!(result.rows.iter().all(|row| row.iter_provisional_columns().next().is_none()));
 }
 
 #[test]
