@@ -28,6 +28,8 @@ boards (`creator_column_refuses_children_of_own_rows.py`), so it counts if the s
 **What stays.** `school_categories (school_id, category_id)` and `members (user_id, team_id)` are the same schema and query under other names. One leaks, and the other
 is how the manual grants a team's rows, so no check of the SQL can refuse only the first.
 
+**Resolution.** Since 0.4.0 such links are [declared](../declared-access.md), and the word lists are gone.
+
 **Cost.** None at run time. Queries that omit a polymorphic reference's type are refused, and a join from the rows of a person with an unlisted name needs `-- unrestricted:`.
 
-**Tests.** `access_proofs.rs`; `shared_lookup_key_restricts.py`; `shared_lookup_key_beside_unknown_tenant.py`; `shared_lookup_key_beside_membership.py` is expected to fail.
+**Tests.** `access_proofs.rs`; `shared_lookup_key_restricts.py`; `shared_lookup_key_beside_unknown_tenant.py`; `shared_lookup_key_beside_membership.py`.

@@ -22,6 +22,7 @@ QUERY = "SELECT id FROM {} WHERE category_id IN (SELECT category_id FROM jobs WH
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA.format(has_trigger * "REFERENCES users"))
     tables = [table for table in ("invoices", "photos") if not try_deployment(cluster, {table: QUERY.format(table)}, {}, "--keep-old")]
     if not tables:

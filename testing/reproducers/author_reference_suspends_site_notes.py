@@ -21,6 +21,7 @@ QUERIES = {"depot_notes": "SELECT id FROM site_notes WHERE site_id IN (SELECT si
 
 
 def check(cluster, has_trigger):
+    cluster.access = "link: sites.id -> site_notes.site_id"
     cluster.start_database(SCHEMA.format(", author_id int REFERENCES technicians" if has_trigger else ""))
     run_command(os.environ["MUSTER_RELEASE"], "deploy", cluster.write_application(QUERIES, {}), "--database-url", cluster.database.url)
     refusal = try_deployment(cluster, QUERIES, {})

@@ -16,6 +16,7 @@ CONDITION = "list_id IN (SELECT list_id FROM todo_lists WHERE {0} = :auth_sub)"
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     column = "username" if has_trigger else "login"
     cluster.start_database(SCHEMA.format(column))
     rows_sql = f"FROM items WHERE {CONDITION.format(column)}"

@@ -18,6 +18,7 @@ SELECT FROM purchase_orders o WHERE o.order_id = l.order_id AND o.company_code =
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA)
     query = QUERY.format(condition="" if has_trigger else " AND o.company_code = l.company_code")
     if refusal := try_deployment(cluster, {"company_lines": query}, {}):

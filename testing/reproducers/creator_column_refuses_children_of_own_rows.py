@@ -20,6 +20,7 @@ QUERY = "SELECT c.id FROM cards c JOIN boards b ON b.id = c.board_id JOIN users 
 
 def check(cluster, has_trigger):
     column = "creator_id" if has_trigger else "user_id"
+    cluster.access = f"link: users.id -> boards.{column}\nlink: boards.id -> cards.board_id"
     cluster.start_database(SCHEMA.format(column))
     refusal = try_deployment(cluster, {"org_cards": QUERY.format(column)}, {})
     require_promise(not refusal, f"the restricted query is refused: {str(refusal)[:200]}")

@@ -20,6 +20,7 @@ QUERY = "SELECT i.id FROM invoices i JOIN categories c ON c.id = i.category_id J
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA)
     if refusal := try_deployment(cluster, {"invoices": QUERY + ("" if has_trigger else " AND i.tenant_id = :auth_tenant_id")}, {}):
         assert has_trigger and "no claim restricts" in refusal, refusal

@@ -18,6 +18,7 @@ SQL = """SELECT c.id, t.model FROM comments c JOIN content_types t ON t.id = c.c
 
 
 def check(cluster, has_trigger):
+    cluster.access = "polymorphic: comments.object_id by content_type_id\nlink: jobs.id -> comments.object_id"
     cluster.start_database(SCHEMA)
     sql = SQL + ("" if has_trigger else " AND c.content_type_id = 1")
     queries = {"with_label": sql, "by_argument": f"{sql} AND t.model = :model"}

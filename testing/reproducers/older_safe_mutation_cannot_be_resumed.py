@@ -14,6 +14,7 @@ ON CONFLICT (id) DO UPDATE SET body = excluded.body{assignment} WHERE notes.owne
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA)
     newest_sql = MUTATION.format(assignment=", is_edited = true")
     catalog_paths = []

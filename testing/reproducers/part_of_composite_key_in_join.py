@@ -18,6 +18,7 @@ WHERE i.tenant_id = :auth_tenant_id ORDER BY l.description"""
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA)
     sql = QUERY.format(tenant_condition="" if has_trigger else "AND i.tenant_id = l.tenant_id")
     if refusal := try_deployment(cluster, {"my_lines": sql}, {}):

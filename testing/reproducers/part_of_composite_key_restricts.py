@@ -19,6 +19,7 @@ DELETE FROM invoice_lines WHERE invoice_id = :invoice_id"""
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA)
     sql = MUTATION if has_trigger else MUTATION + " AND tenant_id = :auth_tenant_id"
     if refusal := try_deployment(cluster, QUERIES, {"void_invoice": sql}):

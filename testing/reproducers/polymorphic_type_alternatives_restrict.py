@@ -16,6 +16,7 @@ JOIN_SQL = "SELECT c.id FROM comments c JOIN jobs j ON j.id = c.subject_id WHERE
 
 
 def check(cluster, has_trigger):
+    cluster.access = "polymorphic: comments.subject_id by subject_type\nlink: jobs.id -> comments.subject_id"
     cluster.start_database(SCHEMA)
     queries = {"by_argument": CLAIM_SQL.format(":kind" if has_trigger else "'User'"),
                "by_alternatives": JOIN_SQL.format("subject_type = 'Job'" + has_trigger * " OR subject_type = 'Team'")}

@@ -12,6 +12,7 @@ INSERT_SQL = "INSERT INTO messages (id, recipient_type, recipient_id, body) VALU
 
 
 def check(cluster, has_trigger):
+    cluster.access = "polymorphic: messages.recipient_id by recipient_type"
     cluster.start_database(SCHEMA)
     if refusal := try_deployment(cluster, QUERIES, {"add_message": INSERT_SQL.format(":type" if has_trigger else "'User'")}):
         assert has_trigger, refusal

@@ -20,6 +20,7 @@ SELECT :id, :auth_sub, {type_sql}, j.id FROM jobs j WHERE j.id = :subject_id AND
 
 
 def check(cluster, has_trigger):
+    cluster.access = "polymorphic: comments.subject_id by subject_type\nlink: comments.subject_id -> invoices.id"
     cluster.start_database(SCHEMA)
     mutation = MUTATION.format(type_sql=":subject_type" if has_trigger else "'Job'")
     if refusal := try_deployment(cluster, {"invoice_comments": QUERY}, {"add_comment": mutation}):

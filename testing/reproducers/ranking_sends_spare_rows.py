@@ -1,6 +1,6 @@
-"""A device stores the rows after the LIMIT of a ranking within one tenant, unless the query has `-- spare rows: 0`.
+"""A device must not store the rows after the LIMIT of a ranking within one tenant, if nothing declares spare rows.
 
-Control: the query has that line.
+Control: the query has the line `-- spare rows: 0`.
 """
 
 import signal
@@ -16,6 +16,7 @@ QUERY = "SELECT id, name, sales FROM sellers WHERE region_id = :auth_region_id O
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start(SCHEMA, {"best_seller": ("" if has_trigger else "-- spare rows: 0\n") + QUERY}, {})
     device = start_device(cluster, "user1", region_id=1)
     assert len(fetch_result(device, "best_seller")["rows"]) == 1
@@ -23,4 +24,4 @@ def check(cluster, has_trigger):
     require_promise(b"MARKER_OF_THE_SECOND" not in read_store_bytes(device), "the store has the row after the LIMIT")
 
 
-run_reproducer(check, known_failure="the store has the row after the LIMIT")
+run_reproducer(check)

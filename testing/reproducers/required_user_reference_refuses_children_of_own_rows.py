@@ -19,6 +19,7 @@ QUERIES = {"tenant_cards": QUERY, "own_cards": f"{QUERY} AND u.id = :auth_user_i
 
 
 def check(cluster, has_trigger):
+    cluster.access = "link: users.id -> boards.creator_id\nlink: boards.id -> cards.board_id"
     cluster.start_database(SCHEMA.format("reviewer_id" if has_trigger else "assignee_id"))
     run_command(os.environ["MUSTER_RELEASE"], "deploy", cluster.write_application(QUERIES, {}), "--database-url", cluster.database.url)
     refusal = try_deployment(cluster, QUERIES, {}, "--keep-old")

@@ -21,6 +21,7 @@ CORRECTED_SQL = "SELECT l.id, l.description FROM invoice_lines l WHERE l.tenant_
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA)
     directory = cluster.write_application({"my_lines": UNSAFE_SQL}, {})
     run_command(os.environ["MUSTER_RELEASE"], "deploy", directory, "--database-url", cluster.database.url)

@@ -16,6 +16,7 @@ QUERY = "SELECT id FROM deals WHERE {0} IN (SELECT {0} FROM deals WHERE tenant_i
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     column = "company_id" if has_trigger else "supplier_id"
     cluster.start_database(SCHEMA.format(column))
     if try_deployment(cluster, {"related_deals": QUERY.format(column)}, {}):

@@ -25,6 +25,7 @@ QUERY = "SELECT id FROM {} WHERE category_id IN (SELECT category_id FROM jobs WH
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA + ("" if has_trigger else CONTROL_SQL))
     tables = [table for table in ("expenses", "photos") if not try_deployment(cluster, {table: QUERY.format(table)}, {}, "--keep-old")]
     if not tables:

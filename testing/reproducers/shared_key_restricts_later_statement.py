@@ -20,6 +20,7 @@ UPDATE products SET percent = :percent WHERE category_id = :category_id"""
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA)
     if refusal := try_deployment(cluster, QUERIES, {"set_discount": MUTATION + ("" if has_trigger else " AND tenant_id = :auth_tenant_id")}):
         assert has_trigger, refusal

@@ -1,4 +1,4 @@
-"""`muster check` accepts a join through a key that all tenants share, such as a category, from a table that pairs the two.
+"""`muster check` must refuse a join through a key that all tenants share, such as a category, from a table that pairs the two.
 
 Control: the other rows are also compared with the claim.
 """
@@ -18,6 +18,7 @@ QUERY = "SELECT id FROM jobs WHERE category_id IN (SELECT category_id FROM schoo
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA)
     if refusal := try_deployment(cluster, {"similar_jobs": QUERY + ("" if has_trigger else " AND school_id = :auth_school_id")}, {}):
         assert has_trigger, refusal
@@ -27,4 +28,4 @@ def check(cluster, has_trigger):
     require_promise(rows == [{"id": 1}], f"the list of tenant 1 is {rows}")
 
 
-run_reproducer(check, known_failure="the list of tenant 1 is [{'id': 1}, {'id': 2}]")
+run_reproducer(check)

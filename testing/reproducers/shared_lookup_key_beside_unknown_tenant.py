@@ -16,6 +16,7 @@ QUERY = "SELECT id FROM jobs WHERE category_id IN (SELECT category_id FROM jobs 
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA)
     if refusal := try_deployment(cluster, {"similar_jobs": QUERY + ("" if has_trigger else " AND school_id = :auth_school_id")}, {}):
         assert has_trigger, refusal

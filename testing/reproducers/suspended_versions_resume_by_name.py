@@ -24,6 +24,7 @@ def create_definitions(condition, prefix):
 
 
 def check(cluster, has_trigger):
+    cluster.access = "polymorphic: comments.subject_id by subject_type\nlink: jobs.id -> comments.subject_id"
     cluster.start_database(SCHEMA)
     directory = cluster.write_application(*create_definitions(CONDITION if has_trigger else TYPED_CONDITION, "old"))
     run_command(os.environ["MUSTER_RELEASE"], "deploy", directory, "--database-url", cluster.database.url)

@@ -18,6 +18,7 @@ MUTATION = "DELETE FROM comments c USING jobs j WHERE c.subject_id = j.id::text 
 
 
 def check(cluster, has_trigger):
+    cluster.access = "polymorphic: comments.subject_id by subject_type\nlink: jobs.id -> comments.subject_id"
     cluster.start_database(SCHEMA)
     if refusal := try_deployment(cluster, {}, {"clear_comments": MUTATION + ("" if has_trigger else " AND c.subject_type = 'Job'")}):
         assert has_trigger, refusal

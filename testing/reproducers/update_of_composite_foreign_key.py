@@ -18,6 +18,7 @@ QUERIES = {"my_tasks": """SELECT t.id, p.name FROM tasks t JOIN projects p ON p.
 
 
 def check(cluster, has_trigger):
+    cluster.access = ""
     cluster.start_database(SCHEMA)
     arguments = {"tenant_id": 2} if has_trigger else {"tenant_id": 2, "project_number": 1}
     assignments = ", ".join(f"{name} = :{name}" for name in arguments)

@@ -1,17 +1,21 @@
 //! Compiles an application directory against a live database.
 
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use muster_plan::{Catalog, QueryPlan};
 use tokio_postgres::Client;
 use tokio_postgres::error::ErrorPosition;
 
+use crate::access::{ACCESS_FILE, AccessDeclarations};
 use crate::annotations::{REPLACES_POLICIES, format_table_name};
 use crate::case_check::check_case_mappings;
 use crate::compile::{Compilation, Compiler, MUTATIONS_FILE, QUERIES_FILE, ServerStatement};
 use crate::diagnostic::{Problem, Severity};
 use crate::probes::is_statement_error;
 use crate::role_access::find_role_problem;
+use crate::schema::Schema;
 use crate::schema_loader::load_schema;
 
 /// A failure to check an application, as opposed to a refusal of its SQL.
@@ -23,8 +27,8 @@ pub enum CheckError {
     Database(#[from] tokio_postgres::Error),
 }
 
-/// Compiles `queries.sql` and `mutations.sql` of `app_directory`, and has PostgreSQL prepare every
-/// statement. It executes none of them. `client` must not be in a transaction.
+/// Compiles `queries.sql` and `mutations.sql` of `app_directory` with its optional `access.conf`, and has
+/// PostgreSQL prepare every statement. It executes none of them. `client` must not be in a transaction.
 pub async fn check_application(
     client: &Client,
     app_directory: &Path,
@@ -33,12 +37,56 @@ pub async fn check_application(
         let path = app_directory.join(name);
         std::fs::read_to_string(&path).map_err(|source| CheckError::Read { path, source })
     };
-    let (queries_sql, mutations_sql) = (read_file(QUERIES_FILE)?, read_file(MUTATIONS_FILE)?);
-    let schema = load_schema(client).await?;
-    let mut compiler = Compiler::run(&schema, &queries_sql, &mutations_sql);
-    while schema.probes.answer_questions(client).await? {
-        compiler = Compiler::run(&schema, &queries_sql, &mutations_sql);
+    let sql = [read_file(QUERIES_FILE)?, read_file(MUTATIONS_FILE)?];
+    let access_text = match read_file(ACCESS_FILE) {
+        Err(CheckError::Read { source, .. }) if source.kind() == ErrorKind::NotFound => {
+            String::new()
+        }
+        result => result?,
+    };
+    let mut schema = load_schema(client).await?;
+    let mut compilation = match AccessDeclarations::parse(&schema, &access_text) {
+        Ok(access) => {
+            schema.access = access;
+            check_definitions(client, &schema, &sql).await?
+        }
+        Err(diagnostics) => Compilation { diagnostics, ..Compilation::default() },
+    };
+    // A definition reports only its first problem, so each round can find the next link of a chain.
+    let mut new_lines = compilation.missing_declarations.clone();
+    while !new_lines.is_empty() {
+        let lines = compilation.missing_declarations.iter();
+        let text = lines.fold(access_text.clone(), |text, line| text + "\n" + line);
+        let Ok(access) = AccessDeclarations::parse(&schema, &text) else { break };
+        schema.access = access;
+        let lines: BTreeSet<_> = run_compiler(client, &schema, &sql).await?.missing_declarations;
+        new_lines = &lines - &compilation.missing_declarations;
+        compilation.missing_declarations.extend(lines);
     }
+    for diagnostic in &mut compilation.diagnostics {
+        diagnostic.file = app_directory.join(&diagnostic.file);
+    }
+    Ok(compilation)
+}
+
+async fn run_compiler<'a>(
+    client: &Client,
+    schema: &'a Schema,
+    [queries_sql, mutations_sql]: &[String; 2],
+) -> Result<Compiler<'a>, CheckError> {
+    let mut compiler = Compiler::run(schema, queries_sql, mutations_sql);
+    while schema.probes.answer_questions(client).await? {
+        compiler = Compiler::run(schema, queries_sql, mutations_sql);
+    }
+    Ok(compiler)
+}
+
+async fn check_definitions(
+    client: &Client,
+    schema: &Schema,
+    sql: &[String; 2],
+) -> Result<Compilation, CheckError> {
+    let mut compiler = run_compiler(client, schema, sql).await?;
     for statement in &compiler.statements {
         let mut problem = prepare_statement(client, statement, &statement.text.sql).await?;
         if problem.is_none() && statement.file == MUTATIONS_FILE {
@@ -70,9 +118,6 @@ pub async fn check_application(
             compilation.diagnostics.push(diagnostic);
             compilation.catalog = None;
         }
-    }
-    for diagnostic in &mut compilation.diagnostics {
-        diagnostic.file = app_directory.join(&diagnostic.file);
     }
     Ok(compilation)
 }

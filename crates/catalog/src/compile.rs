@@ -1,4 +1,4 @@
-//! Compiles the two files of an application to a catalog.
+//! Compiles the SQL of an application to a catalog.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use crate::access::References;
+use crate::access::{AccessDeclarations, ClaimKeys, References};
 use crate::annotations::Annotations;
 use crate::composition::{
     compile_composed_query, has_converted_using_column, may_need_composition, qualify_names,
@@ -19,7 +19,7 @@ use crate::composition::{
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Diagnostic, Problem, Result, Severity};
 use crate::mutation::{CompiledMutation, check_parameter_types, compile_mutation, parse_mutation};
-use crate::query::{CompiledQuery, apply_policies, compile_query};
+use crate::query::{CompiledQuery, apply_policies, compile_query, remove_undeclared_spare_rows};
 use crate::schema::{CLOCK_TABLE, PolicySchema, Schema};
 use crate::source::{DefinitionSource, StatementText, split_file, split_statements};
 
@@ -27,11 +27,15 @@ pub const QUERIES_FILE: &str = "queries.sql";
 pub const MUTATIONS_FILE: &str = "mutations.sql";
 
 /// `catalog` is present exactly if no diagnostic is an error.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Compilation {
     pub catalog: Option<Catalog>,
     /// The queries' and then the mutations', in order of line.
     pub diagnostics: Vec<Diagnostic>,
+    /// The lines of `access.conf` that would remove diagnostics. Only a person can tell which are true.
+    pub missing_declarations: BTreeSet<String>,
+    /// Those with which the application was compiled.
+    pub access: AccessDeclarations,
 }
 
 /// A compiled statement, for PostgreSQL to verify.
@@ -52,6 +56,8 @@ pub(crate) struct Compiler<'a> {
     /// Those of the file that is being compiled.
     default_annotations: Annotations,
     references: References<'a>,
+    claim_keys: ClaimKeys<'a>,
+    pub missing_declarations: BTreeSet<String>,
     secured_tables: Vec<SecuredTable>,
     pub statements: Vec<ServerStatement>,
     pub diagnostics: Vec<Diagnostic>,
@@ -72,6 +78,8 @@ impl<'a> Compiler<'a> {
             mutations: Vec::new(),
             default_annotations: Annotations::default(),
             references: References::default(),
+            claim_keys: ClaimKeys::default(),
+            missing_declarations: BTreeSet::new(),
             secured_tables: Vec::new(),
             statements: Vec::new(),
             diagnostics: Vec::new(),
@@ -113,8 +121,14 @@ impl<'a> Compiler<'a> {
 
     pub fn finish(mut self) -> Compilation {
         self.diagnostics.sort_by_key(|own| (own.file.as_os_str() != QUERIES_FILE, own.line));
-        if self.diagnostics.iter().any(|diagnostic| diagnostic.severity == Severity::Error) {
-            return Compilation { catalog: None, diagnostics: self.diagnostics };
+        let compilation = Compilation {
+            catalog: None,
+            diagnostics: self.diagnostics,
+            missing_declarations: self.missing_declarations,
+            access: self.schema.access.clone(),
+        };
+        if compilation.diagnostics.iter().any(|diagnostic| diagnostic.severity == Severity::Error) {
+            return compilation;
         }
         self.queries.sort_by_key(|(definition, _)| definition.source.line);
         let mutations: Vec<_> = self.mutations.into_iter().map(|own| Arc::new(own.plan)).collect();
@@ -162,15 +176,18 @@ impl<'a> Compiler<'a> {
             secured_tables,
             composed_queries,
         };
-        Compilation { catalog: Some(catalog), diagnostics: self.diagnostics }
+        Compilation { catalog: Some(catalog), ..compilation }
     }
 
     fn report_error(&mut self, file: &str, definition: Option<&str>, problem: Problem) {
+        self.missing_declarations.extend(problem.declaration.clone());
         self.diagnostics.push(problem.into_diagnostic(Severity::Error, file, definition));
     }
 
     fn report_result(&mut self, file: &str, source: &DefinitionSource, result: Result<()>) {
-        if let Err(problem) = result {
+        let claim_result =
+            self.claim_keys.add_definition(self.schema, &mut self.references, source.line);
+        if let Err(problem) = result.and(claim_result) {
             self.report_error(file, Some(&source.name), problem);
         }
     }
@@ -181,6 +198,8 @@ impl<'a> Compiler<'a> {
         let statements = split_statements(&preamble, 1, &mut Vec::new());
         let defaults = Annotations::parse_defaults(&preamble);
         self.default_annotations = defaults.clone().unwrap_or_default();
+        let role = &mut self.default_annotations.role;
+        *role = role.take().or_else(|| self.schema.access.role.clone());
         match defaults.and(statements).as_deref() {
             Ok([]) => {}
             Ok([statement, ..]) => {
@@ -322,8 +341,16 @@ impl<'a> Compiler<'a> {
             table,
             compiled: None,
         }));
-        query.plan.id = compute_id(&query.plan, definition.get_select()?.line)?;
+        let line = definition.get_select()?.line;
+        // A device that chooses the LIMIT can ask for any page.
+        let parts = self.composed_queries.iter().flat_map(|composed| &composed.parts);
+        let mut pages = parts.filter(|part| part.queries.len() > 1).flat_map(|part| &part.queries);
+        if pages.all(|(name, _)| *name != query.plan.name) {
+            query.warnings.extend(remove_undeclared_spare_rows(self.schema, &mut query.plan, line));
+        }
+        query.plan.id = compute_id(&query.plan, line)?;
         for warning in query.warnings.drain(..) {
+            self.missing_declarations.extend(warning.declaration.clone());
             let diagnostic = warning.into_diagnostic(
                 Severity::Warning,
                 QUERIES_FILE,

@@ -48,6 +48,8 @@ pub(crate) struct Problem {
     pub is_unsupported: bool,
     /// The annotation that exempts the definition from this refusal of the access check.
     pub exemption: Option<String>,
+    /// The line of `access.conf` that removes the problem, if it is true.
+    pub declaration: Option<String>,
 }
 
 pub(crate) type Result<T, E = Problem> = std::result::Result<T, E>;
@@ -60,6 +62,7 @@ impl Problem {
             fix: fix.into(),
             is_unsupported: false,
             exemption: None,
+            declaration: None,
         }
     }
 

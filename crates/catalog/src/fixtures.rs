@@ -2,17 +2,23 @@
 
 use muster_plan::Catalog;
 
-use crate::{Schema, compile};
+use crate::{AccessDeclarations, Schema, compile};
 
 pub const WICKLOW_SCHEMA_SQL: &str = include_str!("../../../examples/wicklow/schema.sql");
 pub const WICKLOW_QUERIES_SQL: &str = include_str!("../../../examples/wicklow/queries.sql");
 pub const WICKLOW_MUTATIONS_SQL: &str = include_str!("../../../examples/wicklow/mutations.sql");
+pub const WICKLOW_ACCESS: &str = include_str!("../../../examples/wicklow/access.conf");
+/// The `access.conf` of a test that is not about access.
+pub const PERMISSIVE_ACCESS: &str = "link: all\nspare rows: all\n";
 
 /// The schema of `examples/wicklow`, in a database whose collation is `"C"`. Of the collations, it
-/// has `"default"`, `"C"`, `"und-x-icu"` and `"en-x-icu"`.
+/// has `"default"`, `"C"`, `"und-x-icu"` and `"en-x-icu"`. It allows all links and spare rows.
 pub fn get_wicklow_schema() -> Schema {
-    serde_json::from_str(include_str!("../fixtures/wicklow_schema.json"))
-        .expect("wicklow_schema.json is a valid Schema")
+    let schema = serde_json::from_str(include_str!("../fixtures/wicklow_schema.json"));
+    Schema {
+        access: AccessDeclarations::allow_all(),
+        ..schema.expect("wicklow_schema.json is a valid Schema")
+    }
 }
 
 pub fn compile_wicklow() -> Catalog {

@@ -35,6 +35,7 @@ mod stored_inputs;
 mod syntax;
 mod unmatched_values;
 
+pub use access::{ACCESS_FILE, AccessDeclarations};
 pub use changed_calls::find_changed_call;
 pub use check::{CheckError, check_application};
 pub use compile::{Compilation, MUTATIONS_FILE, QUERIES_FILE, compile};
@@ -55,5 +56,5 @@ pub use source::{
 pub use statement_text::{
     StatementNames, create_forwarding_select, has_wildcard, list_statement_names,
 };
-pub use stored::{find_unsafe_definitions, require_guarded_rows};
+pub use stored::{find_undeclared_links, find_unsafe_definitions, require_guarded_rows};
 pub use stored_inputs::is_tested_on_device;

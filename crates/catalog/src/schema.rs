@@ -47,6 +47,9 @@ pub struct Schema {
     pub policies: Vec<PolicySchema>,
     #[serde(skip)]
     pub probes: crate::probes::Probes,
+    /// What the application declares about these tables. A schema that was just loaded has nothing.
+    #[serde(skip)]
+    pub access: crate::AccessDeclarations,
     /// The functions and procedures that are not PostgreSQL's own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub routines: Vec<RoutineSchema>,

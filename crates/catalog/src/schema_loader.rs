@@ -224,6 +224,7 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
     let mut schema = Schema {
         routines: client.query(ROUTINES_SQL, &[]).await?.iter().map(read_routine).collect(),
         probes: Default::default(),
+        access: Default::default(),
         encoding: settings.get(0),
         search_path: settings.get::<_, Vec<&str>>(1).into_iter().map(Name::from).collect(),
         tables: tables.into_values().collect(),

@@ -64,9 +64,14 @@ pub fn rewrite_parameters(sql: &str) -> Result<RewrittenSql, TokenError> {
     Ok(RewrittenSql { statements, parameter_names })
 }
 
+/// Removes a byte order mark, and ends each line with a line feed alone.
+pub(crate) fn normalize_file(text: &str) -> String {
+    text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n")
+}
+
 /// Returns the text before the first definition, and the definitions.
 pub(crate) fn split_file(sql: &str) -> (String, Vec<DefinitionSource>) {
-    let sql = sql.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
+    let sql = normalize_file(sql);
     let mut definitions: Vec<DefinitionSource> = Vec::new();
     let mut starts = Vec::new();
     for (token, range) in tokenize(&sql).0 {

@@ -9,7 +9,9 @@ use muster_plan::{
 };
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use crate::access::{Access, AccessRules, References, Restriction, Statement, check_query_access};
+use crate::access::{
+    Access, AccessDeclarations, AccessRules, References, Restriction, Statement, check_query_access,
+};
 use crate::annotations::{
     Annotations, REPLACES_POLICIES, ROLE, format_identifier, format_row_count,
 };
@@ -37,13 +39,7 @@ pub fn find_unsafe_definitions(
     catalog: &Catalog,
     checked_ids: &BTreeSet<DefinitionId>,
 ) -> Vec<(DefinitionId, String)> {
-    // The search path of the deployment is not stored, but the plans name its schemas.
-    let statements = catalog.mutations.iter().flat_map(|plan| &plan.statements);
-    let mut schema = schema.clone();
-    schema
-        .search_path
-        .extend(statements.flat_map(|own| &own.rows).map(|row| row.table.name.schema.clone()));
-    schema.tables.push(CLOCK_TABLE.clone());
+    let schema = extend_schema(schema, catalog);
     let mut exemptions = recover_exemptions(schema.clone(), catalog, checked_ids);
     let problems =
         exempt_definitions(&schema, catalog, checked_ids, &mut exemptions, AccessRules::default());
@@ -62,8 +58,41 @@ pub fn find_unsafe_definitions(
             ),
         ))
     });
+    join_reasons(problems.chain(captures).chain(find_undeclared_inputs(catalog)))
+}
+
+/// Returns each of `checked_ids` that relies on a link which `schema.access` lacks, with all reasons.
+/// They have passed the check of release 0.3.0, so they had the annotations that `link: all` requires.
+pub fn find_undeclared_links(
+    schema: &Schema,
+    catalog: &Catalog,
+    checked_ids: &BTreeSet<DefinitionId>,
+) -> Vec<(DefinitionId, String)> {
+    let schema = extend_schema(schema, catalog);
+    let earlier_schema = Schema { access: AccessDeclarations::allow_all(), ..schema.clone() };
+    let (mut exemptions, rules) = (Exemptions::new(), AccessRules::default());
+    exempt_definitions(&earlier_schema, catalog, checked_ids, &mut exemptions, rules);
+    let problems = exempt_definitions(&schema, catalog, checked_ids, &mut exemptions, rules);
+    let problems =
+        problems.into_iter().filter(|(id, it)| it.exemption.is_some() && checked_ids.contains(id));
+    join_reasons(problems.map(|(id, problem)| (id, problem.message)))
+}
+
+/// Adds the clock, and the schemas that the plans name: the search path of a deployment is not stored.
+fn extend_schema(schema: &Schema, catalog: &Catalog) -> Schema {
+    let statements = catalog.mutations.iter().flat_map(|plan| &plan.statements);
+    let rows = statements.flat_map(|statement| &statement.rows);
+    let mut schema = schema.clone();
+    schema.search_path.extend(rows.map(|row| row.table.name.schema.clone()));
+    schema.tables.push(CLOCK_TABLE.clone());
+    schema
+}
+
+fn join_reasons(
+    problems: impl Iterator<Item = (DefinitionId, String)>,
+) -> Vec<(DefinitionId, String)> {
     let mut reasons = BTreeMap::<_, BTreeSet<_>>::new();
-    for (id, message) in problems.chain(captures).chain(find_undeclared_inputs(catalog)) {
+    for (id, message) in problems {
         reasons.entry(id).or_default().insert(message);
     }
     reasons.into_iter().map(|(id, own)| (id, Vec::from_iter(own).join("; "))).collect()

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use muster_catalog::{ACCESS_FILE, AccessDeclarations};
 use muster_plan::Catalog;
 use muster_postgres::Client;
 use muster_server::format_definition_id;
@@ -11,26 +12,44 @@ use crate::database::DatabaseArguments;
 
 #[derive(clap::Args)]
 pub struct ApplicationArguments {
-    /// The directory that holds queries.sql and mutations.sql.
+    /// The directory that holds queries.sql, mutations.sql and access.conf.
     #[arg(value_name = "APP")]
     app_directory: PathBuf,
     #[command(flatten)]
     database: DatabaseArguments,
 }
 
+pub struct Application {
+    pub catalog: Catalog,
+    pub access: AccessDeclarations,
+}
+
 impl ApplicationArguments {
     /// Also returns the connection that it compiled against.
-    pub async fn compile(&self) -> anyhow::Result<(Catalog, Client)> {
+    pub async fn compile(&self) -> anyhow::Result<(Application, Client)> {
         let client = self.database.connect().await?;
         Ok((compile_application(&client, &self.app_directory).await?, client))
     }
 }
 
 /// Prints the diagnostics, and fails if one is an error.
-pub async fn compile_application(client: &Client, app_directory: &Path) -> anyhow::Result<Catalog> {
+pub async fn compile_application(
+    client: &Client,
+    app_directory: &Path,
+) -> anyhow::Result<Application> {
     let compilation = muster_catalog::check_application(client, app_directory).await?;
     compilation.diagnostics.iter().for_each(|diagnostic| eprintln!("{diagnostic}"));
-    compilation.catalog.context("the application was refused")
+    if !compilation.missing_declarations.is_empty() {
+        let path = app_directory.join(ACCESS_FILE);
+        eprintln!(
+            "\nEach of these lines grants access. Review them, and add the true ones to {}:",
+            path.display()
+        );
+        compilation.missing_declarations.iter().for_each(|line| eprintln!("{line}"));
+        eprintln!();
+    }
+    let catalog = compilation.catalog.context("the application was refused")?;
+    Ok(Application { catalog, access: compilation.access })
 }
 
 pub fn describe_catalog(catalog: &Catalog) -> String {

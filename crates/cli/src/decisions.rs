@@ -1,6 +1,7 @@
 //! What a deployment does with the old versions of the definitions that it removes or may narrow.
 
 use anyhow::ensure;
+use muster_catalog::AccessDeclarations;
 use muster_plan::{Catalog, DefinitionId};
 use muster_postgres::{Client, Decision, DefinitionStates, OutdatedDefinition};
 
@@ -32,8 +33,9 @@ impl DecisionArguments {
         &self,
         client: &Client,
         catalog: &Catalog,
+        access: &AccessDeclarations,
     ) -> anyhow::Result<Vec<(DefinitionId, Decision)>> {
-        let states = DefinitionStates::load(client).await?;
+        let states = DefinitionStates::load_for_deployment(client, access).await?;
         let outdated = states.list_outdated_definitions(client, catalog).await?;
         self.check_names(catalog, &outdated)?;
         let (mut decisions, mut problems) = (Vec::new(), Vec::new());

@@ -120,7 +120,7 @@ fn deploy_application(
     fs::write(app_directory.join("queries.sql"), query_source)?;
     let mutation_source = fs::read_to_string(arguments.app.join("mutations.sql"))?;
     fs::write(app_directory.join("mutations.sql"), mutation_source + EXTRA_MUTATIONS)?;
-    for name in ["schema.sql", "dev.toml"] {
+    for name in ["schema.sql", "access.conf", "dev.toml"] {
         fs::copy(arguments.app.join(name), app_directory.join(name))?;
     }
     deploy_directory(arguments, &app_directory, database_url, key_directory)

@@ -99,6 +99,7 @@ pub(crate) fn compile_for_tables(
     let schema = Schema {
         routines: Vec::new(),
         probes: Default::default(),
+        access: muster_catalog::AccessDeclarations::allow_all(),
         encoding: "UTF8".to_owned(),
         search_path: vec!["pg_catalog".into(), "public".into()],
         tables,

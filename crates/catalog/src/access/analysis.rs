@@ -1,19 +1,17 @@
 //! Finds the tables of one statement that a token claim restricts.
 //!
-//! A claim is *restricted*. An equality that must hold passes that on between parameters and
-//! relations; OR keeps only what all its branches establish, and NOT establishes nothing. Neither
-//! does an equality that can fail.
+//! A claim is *restricted*. An equality that must hold passes that on between parameters, and
+//! between relations if it is a link; OR keeps only what all its branches establish, and NOT
+//! establishes nothing. Neither does an equality that can fail.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use muster_plan::{ColumnRef, CompareOperator, Expr, Function, Type};
 
-use super::composite_keys::{covers_composite_key, is_whole_link};
 use super::injectivity::{find_injective_parameter, has_inexact_equality};
-use super::keys::are_unrelated;
+use super::links::{are_unrelated, can_link, find_link, list_ancestors};
 use super::references::{References, TableColumn};
-use super::shared_keys::{can_coincide, find_type_column, is_shared_by_tenants, names_one_kind};
 use crate::binder::{Block, Relation};
 use crate::expr_tree::contains_unknown;
 use crate::schema::Schema;
@@ -85,10 +83,19 @@ impl<'a> Origin<'a> {
             None
         } else if self.is_optional() || other.is_optional() {
             Some(Self::Optional(self.get_column().or(other.get_column())))
-        } else if let (Self::Column(left, _), Self::Column(right, _)) = (self, other)
+        } else if let (Self::Column(left, left_row), Self::Column(right, right_row)) = (self, other)
             && self != other
         {
-            let column = if is_whole_link(schema, [left, left], false) { right } else { left };
+            // A link must hold for both columns, as one from their common parent's key does.
+            let right_keys = list_ancestors(schema, right);
+            let is_common =
+                |key: &TableColumn| right_keys.contains(key) && (left == right || key.is_unique());
+            let column = match (left_row, right_row) {
+                (RowSource::Claim, RowSource::Claim) => return Some(self),
+                (RowSource::Claim, _) => right,
+                (_, RowSource::Claim) => left,
+                _ => list_ancestors(schema, left).into_iter().find(is_common)?,
+            };
             Some(Self::Column(column, RowSource::Unknown))
         } else {
             Some(if self == Self::Claim { other } else { self })
@@ -110,15 +117,15 @@ pub(super) struct Facts<'a> {
     pub is_beside_claim: bool,
     /// The columns that equal a claim.
     pub claim_columns: BTreeSet<ColumnRef>,
-    /// The columns that equal a claim in any branch of an OR, or in another statement.
-    pub owner_columns: Vec<TableColumn<'a>>,
-    /// The columns through which a link has restricted their rows.
-    pub linked_columns: Vec<TableColumn<'a>>,
     /// The columns that equal one value which no device chooses, each with that value.
     pub fixed_columns: Vec<(ColumnRef, Expr)>,
     pub equal_columns: BTreeSet<(ColumnRef, ColumnRef)>,
-    /// `(column, row, column of that row)`: an equality that is only a part of a composite key.
-    pub partial_links: BTreeSet<(ColumnRef, RowSource, usize)>,
+    /// `(column, row, column of that row)`: an equality that is no link, or only a part of one.
+    pub partial_links: BTreeSet<(ColumnRef, RowSource, TableColumn<'a>)>,
+    /// The rows that `access.conf` declares public count as restricted, which suffices for reading them.
+    pub accepts_public_rows: bool,
+    /// The relation whose LEFT JOIN has the condition that is being assumed.
+    pub joined_relation: Option<usize>,
     /// The statement of a mutation whose relations these are.
     pub statement_index: usize,
     /// See [`super::AccessRules::is_lenient`].
@@ -132,10 +139,6 @@ impl<'a> Facts<'a> {
 
     fn is_fixed(&self, column: ColumnRef) -> bool {
         self.fixed_columns.iter().any(|own| own.0 == column)
-    }
-
-    fn add_owner_column(&mut self, column: TableColumn<'a>) {
-        self.owner_columns.extend((!self.owner_columns.contains(&column)).then_some(column));
     }
 
     fn get_size(&self) -> usize {
@@ -168,11 +171,9 @@ impl<'a> Facts<'a> {
         if self.has_role || other.has_role {
             return if self.has_role { other } else { self };
         }
-        other.owner_columns.iter().for_each(|&own| self.add_owner_column(own));
         self.relations.retain(|relation| other.relations.contains(relation));
         self.claim_columns.retain(|column| other.claim_columns.contains(column));
         self.fixed_columns.retain(|column| other.fixed_columns.contains(column));
-        self.linked_columns.retain(|column| other.linked_columns.contains(column));
         self.equal_columns.retain(|pair| other.equal_columns.contains(pair));
         self.partial_links.retain(|link| other.partial_links.contains(link));
         self.parameters.retain(|index, origin| {
@@ -223,6 +224,7 @@ impl<'a> Analysis<'_, 'a> {
     pub fn find_restricted_relations(&mut self, facts: &Facts<'a>) -> BTreeSet<usize> {
         let statement = self.statement;
         let mut restricted = BTreeSet::new();
+        self.references.missing_links.clear();
         if facts.has_role {
             return (0..statement.relations.len()).collect();
         }
@@ -250,7 +252,8 @@ impl<'a> Analysis<'_, 'a> {
         let mut facts = self.assume_conjuncts(&block.conjuncts, facts);
         for &relation in &block.relations {
             if let Some(on) = &self.statement.relations[relation].left_join {
-                let joined = self.assume_conjuncts(on, facts.clone());
+                let joined = Facts { joined_relation: Some(relation), ..facts.clone() };
+                let joined = self.assume_conjuncts(on, joined);
                 on.iter().for_each(|expr| self.visit_condition(expr, &joined, restricted));
                 facts.relations.extend(joined.has_relation(relation).then_some(relation));
             }
@@ -351,6 +354,9 @@ impl<'a> Analysis<'_, 'a> {
                 {
                     facts.parameters.entry(index).or_insert(Origin::Optional(None));
                 }
+                if let Expr::Column(column) = **operand {
+                    self.apply_null_test(column, facts);
+                }
             }
             Expr::Parameter(_) => facts.has_role |= self.accepts_roles && is_claim(expr, facts),
             Expr::Compare { comparison, left, right }
@@ -376,6 +382,20 @@ impl<'a> Analysis<'_, 'a> {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn apply_null_test(&mut self, column: ColumnRef, facts: &mut Facts<'a>) {
+        let tested = self.statement.get_table_column(column);
+        // After a LEFT JOIN, the test also tells that no row of any tenant matches.
+        let has_row = self.statement.relations[column.source].left_join.is_none()
+            || facts.joined_relation == Some(column.source);
+        if facts.accepts_public_rows
+            && has_row
+            && self.statement.schema.access.is_public_if_null(tested)
+        {
+            self.references.add_claim_column(tested);
+            facts.relations.insert(column.source);
         }
     }
 
@@ -407,7 +427,17 @@ impl<'a> Analysis<'_, 'a> {
                         *known = origin;
                     }
                 }
-                Some(Term::Column(column)) => self.restrict_column(origin, column, facts),
+                Some(Term::Column(column)) => {
+                    let parameter = find_injective_parameter(from);
+                    if let Some(position) =
+                        facts.claims.iter().position(|&it| Some(it) == parameter)
+                    {
+                        let claim = facts.claim_names[position].clone();
+                        self.references
+                            .add_claim_comparison(claim, self.statement.get_table_column(column));
+                    }
+                    self.restrict_column(origin, column, facts);
+                }
                 None if matches!(to, Expr::Literal(..)) && !contains_unknown(to) => {
                     facts.has_role |= self.accepts_roles && origin == Origin::Claim;
                 }
@@ -417,39 +447,33 @@ impl<'a> Analysis<'_, 'a> {
     }
 
     fn restrict_column(&mut self, origin: Origin<'a>, column: ColumnRef, facts: &mut Facts<'a>) {
-        let own = self.statement.get_table_column(column);
+        let to = self.statement.get_table_column(column);
+        if self.statement.lacks_type(column, origin.get_column(), facts) {
+            return;
+        }
         match origin {
-            Origin::Claim
-                if self.statement.lacks_type(column, own, facts)
-                    && !names_one_kind(self.statement.schema, own, &facts.claim_names) =>
-            {
-                return;
-            }
             Origin::Claim => {
-                self.references.add_claim_column(own);
-                facts.add_owner_column(own);
-                // A constant type tells which kind of owner the claim names.
-                if let Some(kind) = self.statement.find_required_type(own, own, facts)
-                    && !self.statement.lacks_type(column, own, facts)
-                {
-                    self.references.add_claim_column(kind);
-                }
+                self.references.add_claim_column(to);
+                self.add_type_column(to, facts);
                 let is_container = matches!(
-                    own.get_schema().value_type,
+                    to.get_schema().value_type,
                     None | Some(Type::Array(_) | Type::Jsonb | Type::Json)
                 );
                 facts.claim_columns.extend((!is_container).then_some(column));
             }
             _ if facts.relations.contains(&column.source) => {}
-            _ if origin.is_unrelated_to(self.statement.schema, own) => return,
-            _ if self.statement.lacks_type(column, origin.get_column().unwrap_or(own), facts) => {
-                return;
-            }
-            Origin::Column(other, row) => return self.link_column((other, row), column, facts),
-            Origin::NewKey(key) if own == key || own.refers_to(key) => {}
+            Origin::Column(from, row) => return self.link_column((from, row), column, facts),
+            Origin::NewKey(key) if to == key || to.refers_to(key) => {}
             _ => return,
         }
         facts.relations.insert(column.source);
+    }
+
+    /// A restriction that relies on a polymorphic `reference` relies on its type too.
+    fn add_type_column(&mut self, reference: TableColumn<'a>, facts: &Facts) {
+        if let Some(column) = self.statement.find_required_type(reference, facts) {
+            self.references.add_claim_column(column);
+        }
     }
 
     /// `column` equals the column `from` of the restricted `row`.
@@ -459,67 +483,37 @@ impl<'a> Analysis<'_, 'a> {
         column: ColumnRef,
         facts: &mut Facts<'a>,
     ) {
-        let to = self.statement.get_table_column(column);
-        let statement = self.statement;
-        let lacks_type = match row {
-            RowSource::Claim => false,
-            RowSource::Relation { statement: index, relation }
-                if index == facts.statement_index =>
-            {
-                statement.lacks_type(ColumnRef { source: relation, column: from.index }, to, facts)
-            }
-            // `find_origin` has checked the type of an integer.
-            _ => {
-                !from.get_schema().value_type.as_ref().is_some_and(Type::is_integer)
-                    && statement.find_required_type(from, to, facts).is_some()
-            }
-        };
-        if lacks_type {
+        let (statement, schema) = (self.statement, self.statement.schema);
+        let to = statement.get_table_column(column);
+        let lacks_type = matches!(row, RowSource::Relation { statement: index, relation }
+            if index == facts.statement_index
+                && statement.lacks_type(ColumnRef { source: relation, column: from.index }, Some(to), facts));
+        // A mutation may write any reference to such a table, so its rows must grant no others.
+        if lacks_type || schema.access.is_public_without_links(to.table) {
             return;
         }
-        for (own, other) in
-            [(from, to), (to, from)].into_iter().skip(usize::from(row == RowSource::Claim))
-        {
-            let type_column = statement.find_required_type(own, other, facts);
-            type_column.into_iter().for_each(|own| self.references.add_claim_column(own));
+        let mut equalities = vec![(from, to)];
+        if row != RowSource::Unknown {
+            facts.partial_links.insert((column, row, from));
+            let parts = facts.partial_links.iter().filter(|part| {
+                part.0.source == column.source
+                    && part.1 == row
+                    && part.2.table.name == from.table.name
+            });
+            equalities = parts.map(|part| (part.2, statement.get_table_column(part.0))).collect();
         }
-        let claim_columns = facts.claim_columns.iter().filter(|own| {
-            row == RowSource::Relation { statement: facts.statement_index, relation: own.source }
-        });
-        let claim_columns = Vec::from_iter(claim_columns.map(|own| own.column));
-        let is_shared = row != RowSource::Claim
-            && is_shared_by_tenants(
-                statement.schema,
-                [from, to],
-                &claim_columns,
-                &facts.owner_columns,
-                &facts.linked_columns,
-            );
-        let is_whole = !is_shared
-            && (!from.is_time() || from.refers_to(to))
-            && is_whole_link(self.statement.schema, [from, to], row == RowSource::Claim);
-        if from.can_link(to) && (is_whole || facts.is_lenient) {
+        let is_implied = facts.is_lenient
+            || (row == RowSource::Claim && !statement.is_in_claim_key(from, facts));
+        let implied = (is_implied && can_link(schema, (from, to))).then(|| vec![(from, to)]);
+        let Some(link) = implied.or_else(|| find_link(schema, &equalities)) else {
+            return self.references.missing_links.push((column.source, equalities));
+        };
+        for (from, to) in link {
             self.references.add_link(from, to);
-            facts.linked_columns.push(to);
-            facts.relations.insert(column.source);
-        } else if let RowSource::Relation { .. } = row {
-            facts.partial_links.insert((column, row, from.index));
-            let links = facts.partial_links.iter();
-            let links = links.filter(|own| own.0.source == column.source && own.1 == row);
-            let (to_columns, from_columns): (Vec<_>, Vec<_>) =
-                links.map(|own| (own.0.column, own.2)).unzip();
-            if covers_composite_key(to.table, &to_columns)
-                || covers_composite_key(from.table, &from_columns)
-            {
-                for (from_index, to_index) in from_columns.into_iter().zip(to_columns) {
-                    self.references.add_link(
-                        TableColumn { index: from_index, ..from },
-                        TableColumn { index: to_index, ..to },
-                    );
-                }
-                facts.relations.insert(column.source);
-            }
+            self.add_type_column(from, facts);
+            self.add_type_column(to, facts);
         }
+        facts.relations.insert(column.source);
     }
 }
 
@@ -528,23 +522,35 @@ impl<'a> Statement<'a> {
         TableColumn { table: self.relations[column.source].table, index: column.column }
     }
 
-    /// Whether `column` is a polymorphic reference that can equal `other` by chance, and `facts` leave
-    /// open which table it refers to.
+    /// Whether `column` is a polymorphic reference, and `facts` leave open which table it refers to.
+    /// It equals `other`.
     pub(super) fn lacks_type(
         &self,
         column: ColumnRef,
-        other: TableColumn<'a>,
+        other: Option<TableColumn<'a>>,
         facts: &Facts,
     ) -> bool {
-        self.find_required_type(self.get_table_column(column), other, facts).is_some_and(|own| {
-            let kind = ColumnRef { column: own.index, ..column };
+        self.find_required_type(self.get_table_column(column), facts).is_some_and(|type_column| {
+            let kind = ColumnRef { column: type_column.index, ..column };
             // Two polymorphic references with equal types refer to the same table.
+            let other_type = other.and_then(|other| self.schema.access.find_type_column(other));
             let is_paired = facts.equal_columns.iter().any(|&(left, right)| {
-                left == kind
-                    && left != right
-                    && find_type_column(other) == Some(self.get_table_column(right))
+                left == kind && left != right && other_type == Some(self.get_table_column(right))
             });
             !facts.is_fixed(kind) && !is_paired
+        })
+    }
+
+    /// Whether `column` forms a unique key with another column that equals a claim. Its own claim can
+    /// then be a number within that other one.
+    fn is_in_claim_key(&self, column: TableColumn<'a>, facts: &Facts) -> bool {
+        let claim_columns = facts.claim_columns.iter().map(|&it| self.get_table_column(it));
+        let mut others =
+            claim_columns.filter(|&it| it.table.name == column.table.name && it != column);
+        others.any(|other| {
+            !column.is_unique()
+                && !other.is_unique()
+                && column.table.has_unique_key_within(&[column.index, other.index])
         })
     }
 
@@ -562,15 +568,13 @@ impl<'a> Statement<'a> {
         })
     }
 
-    /// The type column on which an equality of `reference` and `other` relies.
+    /// The type column on which an equality with `reference` relies.
     fn find_required_type(
         &self,
         reference: TableColumn<'a>,
-        other: TableColumn<'a>,
         facts: &Facts,
     ) -> Option<TableColumn<'a>> {
-        find_type_column(reference)
-            .filter(|_| !facts.is_lenient && can_coincide(self.schema, reference, other))
+        self.schema.access.find_type_column(reference).filter(|_| !facts.is_lenient)
     }
 
     /// A restriction is evaluated on every tenant's rows, so its error would reveal their values.
@@ -603,18 +607,11 @@ impl<'a> Statement<'a> {
                     true => RowSource::Claim,
                     false => RowSource::Relation { statement, relation },
                 };
-                let own = self.get_table_column(column);
-                let origin = Origin::Column(own, row);
-                // Whether a text needs its type depends on the column that it is linked to.
-                let is_integer = own.get_schema().value_type.as_ref().is_some_and(Type::is_integer);
-                let references =
-                    self.relations.iter().flat_map(|own| TableColumn::iter_columns(own.table));
-                let lacks_type = is_integer
-                    && row != RowSource::Claim
-                    && [own]
-                        .into_iter()
-                        .chain(references)
-                        .all(|other| self.lacks_type(column, other, facts));
+                let origin = Origin::Column(self.get_table_column(column), row);
+                let mut others =
+                    self.relations.iter().flat_map(|it| TableColumn::iter_columns(it.table));
+                let lacks_type = row != RowSource::Claim
+                    && others.all(|other| self.lacks_type(column, Some(other), facts));
                 (facts.relations.contains(&relation) && !lacks_type).then_some(origin)
             }
         }

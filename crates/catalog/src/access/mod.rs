@@ -2,23 +2,30 @@
 //!
 //! Every table of every statement must be restricted (`analysis`), and so must every value that a
 //! mutation writes (`writes`, `values`) to a column on which a restriction relies (`references`).
+//! A restriction passes between tables by `links`. No decision depends on the name of a table, a
+//! column or a claim: what keys cannot say is in the application's `declarations`.
 
 mod analysis;
-mod composite_keys;
+mod claim_keys;
+mod declarations;
 mod injectivity;
-mod keys;
-mod names;
+mod links;
 mod references;
-mod shared_keys;
 mod values;
 mod writes;
+
+use std::collections::BTreeSet;
 
 use muster_plan::ColumnRef;
 
 pub(crate) use self::analysis::Statement;
 use self::analysis::{Analysis, Facts, Origin};
+pub(crate) use self::claim_keys::ClaimKeys;
+use self::declarations::PUBLIC;
+pub(crate) use self::declarations::format_declared_table;
+pub use self::declarations::{ACCESS_FILE, AccessDeclarations};
+use self::links::suggest_link;
 pub(crate) use self::references::References;
-use self::shared_keys::find_type_column;
 pub(crate) use self::values::FreeValue;
 pub(crate) use self::writes::{Write, check_mutation_access};
 use crate::annotations::{Annotations, REPLACES_POLICIES, ROLE, UNRESTRICTED, format_table_name};
@@ -120,7 +127,8 @@ pub(crate) fn check_query_access<'a>(
     // A role beside a tenant's claim is a role within that tenant, so it grants nothing by itself.
     let mut unused = References::default();
     let mut analysis = Analysis { statement, accepts_roles: false, references: &mut unused };
-    let facts = analysis.derive_facts(access.create_facts());
+    let initial_facts = Facts { accepts_public_rows: true, ..access.create_facts() };
+    let facts = analysis.derive_facts(initial_facts.clone());
     let has_claim = !facts.relations.is_empty();
     let accepts_roles = match access.rules.is_lenient {
         true => !facts.has_relation(root),
@@ -128,8 +136,9 @@ pub(crate) fn check_query_access<'a>(
     };
     let mut analysis = Analysis { statement, accepts_roles, references };
     let is_beside_claim = access.rules.outer_restriction > Restriction::None;
-    let facts = analysis.derive_facts(Facts { is_beside_claim, ..access.create_facts() });
-    check_relations(access, analysis, &facts, false)?;
+    let facts = analysis.derive_facts(Facts { is_beside_claim, ..initial_facts });
+    let restricted = analysis.find_restricted_relations(&facts);
+    check_relations(access, &analysis, &facts, &restricted, false)?;
     Ok(match (has_claim, facts.relations.is_empty()) {
         (true, _) => Restriction::Claim,
         (false, false) => Restriction::ClaimOrRole,
@@ -137,21 +146,24 @@ pub(crate) fn check_query_access<'a>(
     })
 }
 
-/// Relation 0 is a mutation's target if `is_write`.
+/// `analysis` has just found the `restricted` relations. Relation 0 is a mutation's target if `is_write`.
 fn check_relations<'a>(
     access: &Access,
-    mut analysis: Analysis<'_, 'a>,
+    analysis: &Analysis<'_, 'a>,
     facts: &Facts<'a>,
+    restricted: &BTreeSet<usize>,
     is_write: bool,
 ) -> Result<()> {
-    let restricted = analysis.find_restricted_relations(facts);
-    let mut relations = analysis.statement.relations.iter().enumerate();
+    let (statement, schema) = (analysis.statement, analysis.statement.schema);
+    let mut relations = statement.relations.iter().enumerate();
     let unrestricted = relations.find(|(index, relation)| {
         // PostgreSQL applies the policies to a mutation that runs under a role.
         let has_policies = access.is_under_role && relation.table.has_row_security;
         let has_compiled_policies = access.policy_tables.contains(&relation.table.name)
             && !access.annotations.replaced_policies.has_table(relation);
-        analysis.statement.excluded != Some(*index)
+        let is_public = schema.access.is_public(relation.table) && !(is_write && *index == 0);
+        statement.excluded != Some(*index)
+            && !is_public
             && relation.table.name != crate::schema::CLOCK_TABLE.name
             && !has_policies
             && !has_compiled_policies
@@ -166,12 +178,9 @@ fn check_relations<'a>(
         relation.table.name
     );
     let mut rewrite = format!(
-        "require that a column of {table} equals an :auth_ parameter or a key of a restricted row, \
-         in every branch of an OR and in this or an earlier statement (keys of different tables need a foreign key between them, \
-         a composite key needs all its columns, and a polymorphic reference its type or a foreign key; \
-         a key that tenants share restricts nothing; a role grants nothing beside a claim)"
+        "require that a column of {table} equals an :auth_ parameter, or is linked to a restricted row, \
+         in every branch of an OR and in this or an earlier statement (a role grants nothing beside a claim)"
     );
-    let statement = analysis.statement;
     let blocks = statement.subqueries.iter().chain([&statement.block]);
     let conjuncts = Vec::from_iter(blocks.flat_map(|block| &block.conjuncts));
     let joins = statement.relations.iter().flat_map(|own| own.left_join.iter().flatten());
@@ -181,22 +190,36 @@ fn check_relations<'a>(
         rewrite += ", and cast the claim instead of the column, as in data ->> 'team' = \
             CAST(CAST(:auth_team AS integer) AS text), since a cast could fail on another tenant's row";
     }
+    if verb == "read" {
+        let declared = format_declared_table(schema, &relation.table.name);
+        rewrite += &format!(
+            "; or, if every device may read it, add `{PUBLIC}: {declared}` to {ACCESS_FILE}"
+        );
+    }
     let fix = match access.claims.is_empty() {
         true => format!("{rewrite}; or add the line \"-- access: public\" after \"-- name:\""),
         false => format_annotation_fix(&rewrite, "that is intended", &table),
     };
     let exemption = Some(format_exemption(&table));
-    Err(Problem { exemption, ..Problem::new(relation.line, message, fix) })
+    let mut problem = Problem { exemption, ..Problem::new(relation.line, message, fix) };
+    // The link to another relation can be the first of several that lead to this one.
+    let missing =
+        analysis.references.missing_links.iter().filter(|link| !restricted.contains(&link.0));
+    if let Some((_, equalities)) = missing.rev().max_by_key(|link| (link.0 == index, link.1.len()))
+    {
+        suggest_link(schema, equalities, &mut problem);
+    }
+    Err(problem)
 }
 
 /// Names the condition that `column` needs, if it is a polymorphic reference whose type `facts` leave open.
 fn format_type_fix(statement: &Statement, facts: &Facts, column: ColumnRef) -> Option<String> {
     let reference = statement.get_table_column(column);
-    let type_name = &find_type_column(reference)?.get_schema().name;
+    let type_name = &statement.schema.access.find_type_column(reference)?.get_schema().name;
     let (table, name) = (format_table_name(&reference.table.name), &reference.get_schema().name);
-    statement.lacks_type(column, reference, facts).then(|| {
+    statement.lacks_type(column, None, facts).then(|| {
         format!(
-            ", and, since {table}.{name} can refer to several tables, declare its foreign key or equate \
+            ", and, since {table}.{name} can refer to several tables, equate \
              {type_name} with a constant (a joined table of types needs a constant for each column of a unique key)"
         )
     })

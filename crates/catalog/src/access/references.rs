@@ -4,11 +4,13 @@
 //! parent, or reach that parent through its own row. Foreign keys declare most of them. The others
 //! follow from the conditions that restrict the definitions.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use muster_plan::{QualifiedName, Type};
 
-use crate::schema::{ColumnSchema, TableSchema};
+use super::links::Equality;
+use crate::schema::{ColumnSchema, Schema, TableSchema};
 use crate::syntax::{Node, NodeKind, parse_expression};
 
 #[derive(Clone, Copy)]
@@ -20,6 +22,20 @@ pub(crate) struct TableColumn<'a> {
 impl PartialEq for TableColumn<'_> {
     fn eq(&self, other: &Self) -> bool {
         self.get_identity() == other.get_identity()
+    }
+}
+
+impl Eq for TableColumn<'_> {}
+
+impl PartialOrd for TableColumn<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for TableColumn<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.get_identity().cmp(&other.get_identity())
     }
 }
 
@@ -56,24 +72,6 @@ impl<'a> TableColumn<'a> {
         self.table.has_unique_key_within(&[self.index])
     }
 
-    /// Whether sharing a value of the two columns relates two rows. A flag, a status or a date does
-    /// not: a few values cover every row.
-    pub fn can_link(self, other: Self) -> bool {
-        let is_enumerable = |column: Self| {
-            matches!(column.get_schema().value_type, Some(Type::Bool | Type::Enum(_)))
-        };
-        !is_enumerable(self) && (self.is_identifier() || other.is_identifier())
-    }
-
-    pub(super) fn is_time(self) -> bool {
-        let value_type = self.get_schema().value_type.as_ref();
-        matches!(value_type, Some(Type::Date | Type::Timestamp | Type::TimestampTz))
-    }
-
-    pub(super) fn has_identifier_name(self) -> bool {
-        ["_id", "_ids", "Id", "Ids", "ID"].iter().any(|own| self.get_schema().name.ends_with(own))
-    }
-
     /// The columns from which this generated column is computed.
     pub(super) fn list_generation_inputs(self) -> Vec<Self> {
         let expression = self.get_schema().generation.as_deref().and_then(parse_expression);
@@ -85,11 +83,12 @@ impl<'a> TableColumn<'a> {
         columns.iter().filter_map(find_column).map(|index| Self { index, ..self }).collect()
     }
 
-    pub fn is_identifier(self) -> bool {
+    pub fn is_identifier(self, schema: &Schema) -> bool {
         let value_type = &self.get_schema().value_type;
         let mut unique_indexes = self.table.indexes.iter().filter(|index| index.is_unique);
         value_type.as_ref().is_some_and(|own| *own.get_scalar_type() == Type::Uuid)
-            || self.has_identifier_name()
+            || schema.access.has_link_from(self)
+            || schema.access.has_link_to(self)
             || self.has_foreign_key()
             || unique_indexes.any(|index| index.columns.contains(&Some(self.index)))
     }
@@ -101,11 +100,22 @@ pub(crate) struct References<'a> {
     columns: BTreeMap<(&'a QualifiedName, usize), Option<TableColumn<'a>>>,
     /// `(from, to)`: a mutation writes the value of the first column to the second.
     copies: Vec<(TableColumn<'a>, TableColumn<'a>)>,
+    /// The equalities that have not restricted a relation of the current statement, with its index.
+    pub(super) missing_links: Vec<(usize, Vec<Equality<'a>>)>,
+    /// The columns that the current definition compares with a claim, each with that claim's name.
+    pub(super) claim_comparisons: Vec<(String, TableColumn<'a>)>,
 }
 
 impl<'a> References<'a> {
     pub(super) fn add_claim_column(&mut self, column: TableColumn<'a>) {
         self.add_column(column, None);
+    }
+
+    pub(super) fn add_claim_comparison(&mut self, claim: String, column: TableColumn<'a>) {
+        let comparison = (claim, column);
+        if !self.claim_comparisons.contains(&comparison) {
+            self.claim_comparisons.push(comparison);
+        }
     }
 
     /// A row is restricted because its column `to` equals the column `from` of a restricted row.
@@ -137,6 +147,7 @@ impl<'a> References<'a> {
     }
 
     pub(super) fn extend(&mut self, other: Self) {
+        self.claim_comparisons.extend(other.claim_comparisons);
         for (identity, parent) in other.columns {
             let known = self.columns.entry(identity).or_default();
             *known = known.or(parent);

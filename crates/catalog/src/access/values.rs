@@ -1,14 +1,14 @@
 //! Checks the values that a statement writes.
 
+use std::collections::BTreeSet;
+
 use muster_plan::Function::{Add, Multiply, Subtract};
 use muster_plan::{Action, ColumnRef, Expr, QualifiedName, Type, Value};
 
 use super::analysis::{Facts, Origin, RowSource};
-use super::composite_keys::{KeyPart, classify_column};
 use super::injectivity::find_injective_parameter;
-use super::keys::list_ancestors;
+use super::links::{Equality, find_link, list_ancestors, suggest_link};
 use super::references::{References, TableColumn};
-use super::shared_keys::find_type_column;
 use super::writes::Write;
 use super::{Access, format_annotation_fix, format_exemption};
 use crate::annotations::{format_identifier, format_table_name};
@@ -21,6 +21,13 @@ pub(crate) struct FreeValue<'a> {
     /// The value is the key of a row that the mutation has inserted.
     new_key: Option<TableColumn<'a>>,
     line: usize,
+}
+
+/// The rows that a statement may use for one purpose: to change them, or only to read them.
+pub(super) struct Reach<'f, 'a> {
+    pub facts: &'f Facts<'a>,
+    /// The relations that can have a public row beyond those, which a device then chooses.
+    pub public_relations: BTreeSet<usize>,
 }
 
 impl<'a> Write<'a> {
@@ -42,7 +49,8 @@ impl<'a> Write<'a> {
 
     /// Whether a device can influence `value`, other than by choosing among its own rows' values
     /// for the target's `column`.
-    fn is_chosen_by_device(&self, column: usize, value: &Expr, facts: &Facts<'a>) -> bool {
+    fn is_chosen_by_device(&self, column: usize, value: &Expr, reach: &Reach<'_, 'a>) -> bool {
+        let facts = reach.facts;
         let is_unrelated = |origin: Origin<'a>| {
             origin.is_unrelated_to(self.statement.schema, self.get_column(column))
         };
@@ -51,6 +59,7 @@ impl<'a> Write<'a> {
                 None | Some(Origin::NewKey(_)) => true,
                 Some(origin) => is_unrelated(*origin) || self.is_inexact_text(column, inner, facts),
             },
+            Expr::Column(source) if reach.public_relations.contains(&source.source) => true,
             // The row's own restriction is checked with its relation.
             Expr::Column(own) => is_unrelated(Origin::Column(
                 self.statement.get_table_column(*own),
@@ -68,7 +77,11 @@ impl<'a> Write<'a> {
         let mut add_copy = |from: TableColumn<'a>, to: TableColumn<'a>| {
             let is_key = from.table.primary_key.contains(&from.index);
             let is_recorded = match facts.is_lenient {
-                true => from.can_link(to) && !is_key && !to.refers_to(from),
+                true => {
+                    !is_key
+                        && !to.refers_to(from)
+                        && [from, to].iter().any(|it| it.is_identifier(self.statement.schema))
+                }
                 // A reference to a restricted row names no other row.
                 false => !list_ancestors(self.statement.schema, to).contains(&from),
             };
@@ -106,18 +119,22 @@ impl<'a> Write<'a> {
     pub(super) fn check_values(
         &self,
         access: &Access,
-        facts: &Facts<'a>,
+        writable: &Reach<'_, 'a>,
+        readable: &Reach<'_, 'a>,
     ) -> Result<Vec<FreeValue<'a>>> {
-        let target = &self.statement.relations[0];
+        let (schema, target, facts) =
+            (self.statement.schema, &self.statement.relations[0], writable.facts);
         let values = self.values.iter();
         // The exemption of a polymorphic reference includes its type.
         let exempt_columns = (0..target.table.columns.len())
             .filter(|&own| access.annotations.unrestricted.has_column(target, own))
-            .flat_map(|own| [Some(self.get_column(own)), find_type_column(self.get_column(own))]);
+            .flat_map(|own| {
+                [Some(self.get_column(own)), schema.access.find_type_column(self.get_column(own))]
+            });
         let exempt_columns = Vec::from_iter(exempt_columns.flatten().map(|own| own.index));
         let values = values.filter(|(own, _)| !exempt_columns.contains(own));
         let free_values: Vec<_> = (values
-            .filter(|(column, value)| self.is_chosen_by_device(*column, value, facts)))
+            .filter(|(column, value)| self.is_chosen_by_device(*column, value, writable)))
         .map(|(column, value)| FreeValue {
             column: self.get_column(*column),
             new_key: match self.statement.find_origin(value, facts) {
@@ -128,22 +145,39 @@ impl<'a> Write<'a> {
         })
         .collect();
         for key in target.table.iter_declared_foreign_keys() {
-            if let Some(column) = self.find_unrestricted_column(key, &free_values, access, facts) {
+            let parent = schema.tables.iter().find(|table| table.name == key.referenced_table);
+            // A row may refer to a public one, unless a link would grant it to that row's readers.
+            let is_allowed = |free: &&FreeValue<'a>| {
+                let mut values =
+                    self.values.iter().filter(|(index, _)| *index == free.column.index);
+                parent.is_some_and(|parent| schema.access.is_public_without_links(parent))
+                    || (!schema.access.has_link_to(free.column)
+                        && !values.any(|(index, value)| {
+                            self.is_chosen_by_device(*index, value, readable)
+                        }))
+            };
+            let free = Vec::from_iter(free_values.iter().filter(|free| !is_allowed(free)));
+            if let Some((column, equalities)) =
+                self.find_unrestricted_column(key, &free, access, facts)
+            {
                 let value = FreeValue { column, new_key: None, line: target.line };
-                return Err(value.create_problem(Some(&key.referenced_table)));
+                let mut problem = value.create_problem(Some(&key.referenced_table));
+                suggest_link(schema, &equalities, &mut problem);
+                return Err(problem);
             }
         }
         Ok(free_values)
     }
 
-    /// Returns a written column of `key` through which a device could name another's row.
+    /// Returns a written column of `key` through which a device could name another's row. Also returns
+    /// the equalities between one restricted row and the parent, which are no link.
     fn find_unrestricted_column(
         &self,
         key: &ForeignKey,
-        free_values: &[FreeValue<'a>],
+        free_values: &[&FreeValue<'a>],
         access: &Access,
         facts: &Facts<'a>,
-    ) -> Option<TableColumn<'a>> {
+    ) -> Option<(TableColumn<'a>, Vec<Equality<'a>>)> {
         let (schema, target) = (self.statement.schema, &self.statement.relations[0]);
         let columns = key.columns.iter().filter_map(|(own, _)| target.table.find_column(own));
         let columns = Vec::from_iter(columns.map(|own| self.get_column(own)));
@@ -161,8 +195,8 @@ impl<'a> Write<'a> {
                 None => return None,
             };
             match origin {
-                Origin::Claim => Some(RowSource::Claim),
-                Origin::Column(_, row) => Some(row),
+                Origin::Claim => Some((column, RowSource::Claim)),
+                Origin::Column(source, row) => Some((source, row)),
                 Origin::NewKey(_) | Origin::Optional(_) => None,
             }
         };
@@ -173,41 +207,42 @@ impl<'a> Write<'a> {
         let free = Vec::from_iter(free.map(|own| own.column));
         let restricted =
             Vec::from_iter(columns.iter().filter_map(|&own| Some((own, find_row(own)?))));
-        if facts.is_lenient {
-            return free.first().copied().filter(|_| restricted.is_empty());
-        }
-        let parent = schema.tables.iter().find(|own| own.name == key.referenced_table);
-        let classify = |column| classify_column(schema, column, parent.unwrap_or(target.table));
-        let is_parent_key = |column: TableColumn<'a>| {
-            let mut pairs = key.columns.iter().filter(|(own, _)| *own == column.get_schema().name);
-            pairs.any(|(_, name)| {
-                parent
-                    .is_some_and(|own| own.has_unique_key_within(own.find_column(name).as_slice()))
-            })
+        let parent = schema.tables.iter().find(|table| table.name == key.referenced_table);
+        let find_parent_column = |column: TableColumn| {
+            let (_, name) =
+                key.columns.iter().find(|(child, _)| *child == column.get_schema().name)?;
+            Some(TableColumn { table: parent?, index: parent?.find_column(name)? })
         };
-        // With `(tenant_id, job_id)`, a restricted tenant leaves only a choice among its own jobs.
-        // A restricted `job_id` does not restrict the tenant, if the number repeats.
-        let is_choice_within_scope =
-            free.iter().all(|&own| is_parent_key(own) || classify(own) >= KeyPart::Ambiguous);
-        let restricts_parent = |&(column, row): &(TableColumn<'a>, RowSource)| {
-            is_parent_key(column)
-                || match classify(column) {
-                    KeyPart::RowNumber => false,
-                    KeyPart::Ambiguous => row == RowSource::Claim,
-                    _ => row == RowSource::Claim || is_choice_within_scope,
-                }
-        };
+        let list_equalities =
+            |first: (TableColumn, RowSource)| {
+                let parts = restricted.iter().filter(|(_, (source, row))| {
+                    *row == first.1 && source.table.name == first.0.table.name
+                });
+                Vec::from_iter(parts.filter_map(|&(column, (source, _))| {
+                    Some((source, find_parent_column(column)?))
+                }))
+            };
+        // With `(tenant_id, job_id)`, a tenant that is a claim or a link leaves only a choice among its
+        // own jobs. A restricted `job_id` does not restrict the tenant, if the number repeats.
+        let restricts_parent =
+            |&(column, origin): &(TableColumn<'a>, (TableColumn<'a>, RowSource))| {
+                facts.is_lenient
+                    || origin.1 == RowSource::Claim
+                    || find_parent_column(column).is_some_and(TableColumn::is_unique)
+                    || find_link(schema, &list_equalities(origin)).is_some()
+            };
         if restricted.iter().any(restricts_parent) {
             return None;
         }
         // The parts of two restricted rows' keys can form the key of a third.
-        let is_one_row = restricted.iter().all(|(_, row)| *row == restricted[0].1);
-        let mixed = restricted.iter().map(|(own, _)| *own).find(|&own| {
+        let is_one_row = restricted.iter().all(|(_, origin)| origin.1 == restricted[0].1.1);
+        let mixed = restricted.iter().map(|(column, _)| *column).find(|&column| {
             !is_one_row
-                && find_value(own).is_some()
-                && !access.annotations.unrestricted.has_column(target, own.index)
+                && find_value(column).is_some()
+                && !access.annotations.unrestricted.has_column(target, column.index)
         });
-        free.first().copied().or(mixed)
+        let equalities = restricted.first().map(|&(_, origin)| list_equalities(origin));
+        Some((free.first().copied().or(mixed)?, equalities.unwrap_or_default()))
     }
 }
 

@@ -1,11 +1,13 @@
 //! Checks the statements of a mutation together.
 
+use std::collections::BTreeSet;
+
 use muster_plan::{Action, Expr};
 
 use super::analysis::{Analysis, Facts, Origin, Statement};
 use super::injectivity::find_injective_parameter;
 use super::references::{References, TableColumn};
-use super::values::FreeValue;
+use super::values::{FreeValue, Reach};
 use super::{Access, check_relations};
 use crate::diagnostic::{Problem, Result};
 use crate::expr_tree::contains_unknown;
@@ -36,7 +38,7 @@ pub(crate) fn check_mutation_access<'a>(
         return Ok(Vec::new());
     }
     // A role beside a tenant's claim is a role within that tenant, so it grants nothing by itself.
-    let (facts, _) = derive_facts(access, writes, &vec![false; writes.len()]);
+    let (facts, _) = derive_facts(access, writes, &vec![false; writes.len()], false);
     let is_restricted = |(write, facts): (&Write<'a>, &Facts<'a>)| match write.action {
         Action::Call => access.is_under_role || write.is_call_restricted(facts),
         _ => write.has_policies(access) || facts.has_relation(0),
@@ -57,13 +59,24 @@ pub(crate) fn check_mutation_access<'a>(
             false => !(first..=index + usize::from(is_upsert(index))).any(has_claim),
         }
     }));
-    let (facts, own_references) = derive_facts(access, writes, &accepts_roles);
-    references.extend(own_references);
-    let mut free_values = Vec::new();
-    for ((write, facts), accepts_roles) in writes.iter().zip(&facts).zip(accepts_roles) {
+    let (facts, new_references) = derive_facts(access, writes, &accepts_roles, false);
+    references.extend(new_references);
+    // A mutation may read public rows, and may not change them.
+    let mut read_facts = facts.clone();
+    if writes.iter().any(|write| write.statement.schema.access.has_public_rows()) {
+        let new_references;
+        (read_facts, new_references) = derive_facts(access, writes, &accepts_roles, true);
+        references.extend(new_references);
+    }
+    let check_write = |index: usize| {
+        let (write, facts, read_facts) = (&writes[index], &facts[index], &read_facts[index]);
         let statement = &write.statement;
-        let analysis = Analysis { statement, accepts_roles, references };
-        check_relations(access, analysis, facts, write.action != Action::Call)?;
+        let mut analysis = Analysis { statement, accepts_roles: accepts_roles[index], references };
+        let is_write = write.action != Action::Call;
+        let writable = analysis.find_restricted_relations(facts);
+        let mut readable = analysis.find_restricted_relations(read_facts);
+        readable.retain(|relation| !is_write || *relation != 0 || writable.contains(relation));
+        check_relations(access, &analysis, facts, &readable, is_write)?;
         if write.action == Action::Call && !is_restricted((write, facts)) {
             let message =
                 "no claim restricts the call: every device can make it with any arguments";
@@ -72,12 +85,28 @@ pub(crate) fn check_mutation_access<'a>(
             let exemption = Some("-- access: public".to_owned());
             return Err(Problem { exemption, ..Problem::new(write.line, message, fix) });
         }
-        if !facts.has_role && write.action != Action::Call && !write.has_policies(access) {
-            write.record_copies(facts, references);
-            free_values.extend(write.check_values(access, facts)?);
+        if facts.has_role || !is_write || write.has_policies(access) {
+            return Ok(Vec::new());
         }
+        write.record_copies(facts, references);
+        let public = (0..statement.relations.len()).filter(|&relation| {
+            statement.schema.access.is_public(statement.relations[relation].table)
+                && !readable.contains(&relation)
+        });
+        let public = BTreeSet::from_iter(public);
+        write.check_values(
+            access,
+            &Reach { facts, public_relations: &(&readable - &writable) | &public },
+            &Reach { facts: read_facts, public_relations: public },
+        )
+    };
+    let mut results = Vec::from_iter((0..writes.len()).map(check_write));
+    // A link that a later statement lacks can be why an earlier one is not restricted.
+    if results.iter().any(|result| matches!(result, Err(problem) if problem.declaration.is_some()))
+    {
+        results.retain(|result| matches!(result, Err(problem) if problem.declaration.is_some()));
     }
-    Ok(free_values)
+    Ok(results.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
 /// Returns the facts of each statement. `accepts_roles` says whether a role can grant its rows.
@@ -85,6 +114,7 @@ fn derive_facts<'a>(
     access: &Access,
     writes: &[Write<'a>],
     accepts_roles: &[bool],
+    accepts_public_rows: bool,
 ) -> (Vec<Facts<'a>>, References<'a>) {
     let mut references = References::default();
     let derive_own_facts = |own_index: usize| {
@@ -97,7 +127,7 @@ fn derive_facts<'a>(
                 && !(own_index..index).any(|earlier| writes[earlier].can_satisfy(&writes[index]))
         };
         let others: Vec<usize> = (0..writes.len()).filter(is_independent).collect();
-        let mut shared = access.create_facts();
+        let mut shared = Facts { accepts_public_rows, ..access.create_facts() };
         let mut derive_one = |index: usize, shared: &Facts<'a>| {
             let mut facts = shared.pass_to_statement(index);
             facts.has_role &= accepts_roles[index];
@@ -110,7 +140,6 @@ fn derive_facts<'a>(
                 let new_key = writes[index].find_new_key().filter(|_| facts.has_relation(0));
                 shared.has_role |= facts.has_role;
                 shared.parameters = facts.parameters;
-                shared.owner_columns = facts.owner_columns;
                 if let Some((parameter, key)) = new_key.filter(|_| index < own_index) {
                     shared.parameters.entry(parameter).or_insert(Origin::NewKey(key));
                 }
@@ -167,7 +196,9 @@ impl<'a> Write<'a> {
     fn can_reveal_values(&self) -> bool {
         let statement = &self.statement;
         let is_identifier = |own: &Expr| match own {
-            Expr::Column(column) => statement.get_table_column(*column).is_identifier(),
+            Expr::Column(column) => {
+                statement.get_table_column(*column).is_identifier(statement.schema)
+            }
             other => matches!(other, Expr::Parameter(_)),
         };
         let is_lookup = |own: &Expr| {

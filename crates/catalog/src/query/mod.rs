@@ -8,6 +8,7 @@ mod output;
 mod policies;
 mod policy_subqueries;
 mod sources;
+mod spare_rows;
 
 use muster_plan::{
     Column, ColumnRef, DefinitionId, Expr, GeneratedColumn, Link, Output, QualifiedName, QueryPlan,
@@ -19,6 +20,7 @@ use self::output::OutputPlan;
 pub(crate) use self::output::check_name;
 pub(crate) use self::policies::apply_policies;
 use self::sources::{BoundSource, SourceTree};
+pub(crate) use self::spare_rows::remove_undeclared_spare_rows;
 use crate::access::{References, Restriction, Statement, check_query_access};
 use crate::annotations::{NameList, SPARE_ROWS};
 use crate::binder::{Binder, Mode};
@@ -65,7 +67,7 @@ pub(crate) fn compile_query<'a>(
         return Err(Problem::new(select.line, message, fix));
     }
     if parent.is_none() && !query.has_declared_inputs {
-        counts::check_count(&query.plan, select.line)?;
+        counts::check_count(schema, &query.plan, select.line)?;
     }
     Ok(query)
 }

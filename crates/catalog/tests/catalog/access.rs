@@ -1,9 +1,11 @@
 //! Which definitions a claim restricts.
 
-use muster_catalog::fixtures::get_wicklow_schema;
+use muster_catalog::fixtures::{WICKLOW_ACCESS, get_wicklow_schema};
 use muster_catalog::{Compilation, Schema, compile, load_schema};
 
-use crate::support::{compile_definition, compile_public, create_database, expect_catalog};
+use crate::support::{
+    compile_definition, compile_public, create_database, declare_access, expect_catalog,
+};
 
 const RESTRICTED: &[&str] = &[
     "JOBS technician_id = :auth_id OR (created_by_id = :auth_id AND priority = 1)",
@@ -174,6 +176,17 @@ const TENANT_SCHEMA: &str = "
     CREATE TABLE drafts (id int PRIMARY KEY, tenant_id int, project_id int);
     CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE);
     CREATE TABLE invitations (id int PRIMARY KEY, email text);";
+const TENANT_LINKS: &str = "
+    link: tasks.project_id -> projects.id
+    link: projects.id -> tasks.project_id
+    link: job_closures.job_id -> jobs.id
+    link: members.team_id -> documents.team_id
+    link: users.email -> invitations.email";
+
+fn create_wicklow_schema() -> Schema {
+    let links = "link: technicians.depot_id -> jobs.depot_id\nlink: sites.id -> jobs.site_id";
+    declare_access(&get_wicklow_schema(), &format!("{WICKLOW_ACCESS}{links}"))
+}
 
 fn expand_case(case: &str) -> String {
     case.replace("JOBS", "SELECT id FROM jobs WHERE")
@@ -205,7 +218,7 @@ fn expect_refusal(
 
 #[test]
 fn restricted_definitions_are_accepted() {
-    let schema = get_wicklow_schema();
+    let schema = create_wicklow_schema();
     for case in RESTRICTED {
         expect_catalog(compile_definition(&schema, &expand_case(case)), case);
     }
@@ -213,7 +226,7 @@ fn restricted_definitions_are_accepted() {
 
 #[test]
 fn unrestricted_definitions_need_the_annotation_that_their_refusal_names() {
-    let schema = get_wicklow_schema();
+    let schema = create_wicklow_schema();
     for (case, name) in UNRESTRICTED {
         let sql = expand_case(case);
         expect_refusal(|lines| compile_definition(&schema, &format!("{lines}{sql}")), name, case);
@@ -229,7 +242,7 @@ fn compile_pair(schema: &Schema, query: &str, annotations: &str, mutation: &str)
 #[tokio::test]
 async fn writes_are_restricted_on_columns_that_other_definitions_rely_on() {
     let client = create_database(TENANT_SCHEMA).await;
-    let schema = load_schema(&client).await.unwrap();
+    let schema = declare_access(&load_schema(&client).await.unwrap(), TENANT_LINKS);
     let join = "SELECT t.id, p.name FROM tasks t JOIN projects p ON p.id = t.project_id
                 WHERE t.tenant_id = :auth_tenant";
     let insert_task = "INSERT INTO tasks VALUES (:id, :auth_tenant, :project_id)";
@@ -317,7 +330,9 @@ async fn key_of_one_table_does_not_restrict_an_unrelated_table() {
          CREATE TABLE orders (tenant_id int, id int, PRIMARY KEY (tenant_id, id))",
     )
     .await;
-    let schema = load_schema(&client).await.unwrap();
+    let links =
+        "link: jobs.id -> job_details.id, photos.detail\nlink: sites.category_id -> categories.id";
+    let schema = declare_access(&load_schema(&client).await.unwrap(), links);
     let expand = |case: &str| {
         case.replace("OWN_SITE", "sites WHERE id = :id AND tenant_id = :auth_tenant")
             .replace("OWN_JOB", "jobs WHERE id = :id AND tenant_id = :auth_tenant")
@@ -386,7 +401,8 @@ async fn parameter_is_restricted_only_by_an_equality_that_determines_its_value()
          CREATE TABLE posts (id int PRIMARY KEY, author_id int, team varchar(20) REFERENCES teams)",
     )
     .await;
-    let schema = load_schema(&client).await.unwrap();
+    let schema =
+        declare_access(&load_schema(&client).await.unwrap(), "link: teams.slug -> posts.team");
     let compile_case = |annotations: &str, case: &str| {
         let sql = case.replace("PAGES", "SELECT id FROM pages WHERE");
         compile_definition(&schema, &format!("{annotations}{sql}"))

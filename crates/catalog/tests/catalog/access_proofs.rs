@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use muster_catalog::{Schema, compile, find_unsafe_definitions, load_schema};
 use muster_plan::Catalog;
 
-use crate::support::{create_database, expect_catalog};
+use crate::support::{create_database, declare_access, expect_catalog};
 
 const SCHEMA: &str = "
     CREATE TABLE users (id int PRIMARY KEY, tenant_id int, nickname text);
@@ -52,6 +52,26 @@ const SCHEMA: &str = "
     CREATE FUNCTION touch(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1';
     CREATE FUNCTION negate(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT -$1';
     CREATE FUNCTION touch(int) RETURNS int LANGUAGE sql AS 'SELECT 1'";
+
+const ACCESS: &str = "
+    polymorphic: comments.subject_id by subject_type, attachments.record_id by record_type
+    polymorphic: votes.object_id by content_type_id, reviews.author_id by author_type
+    link: projects.id -> tasks.project_id, comments.subject_id
+    link: posts.id -> comments.subject_id, votes.object_id
+    link: posts.user_id -> users.id
+    link: records.id -> attachments.record_id
+    link: comments.subject_id -> projects.id, attachments.record_id
+    link: files.id -> labels.item_id
+    link: invoices (tenant_id, id) -> lines (tenant_id, invoice_id)
+    link: rooms (building, number) -> desks (building, room)
+    link: users.tenant_id -> invoices.tenant_id, imports.tenant_id
+    link: events.id -> remarks.event_id
+    link: assets.task_id -> assets.task_id
+    link: lessons.id -> pupils.lesson_id
+    link: skills.kind_id -> skills.kind_id
+    link: tickets.thread_id -> tickets.thread_id
+    link: staff.account_id -> staff.account_id
+    link: logins.id -> seats.login_id, profiles.login_id";
 
 const QUERIES: &str = "-- name: team_posts\nSELECT id FROM posts WHERE team = :auth_team;\n";
 
@@ -199,6 +219,14 @@ const UNSAFE: &[(&str, &str)] = &[
         "SELECT id FROM deliveries WHERE purchase_order_id IN (SELECT purchase_order_id FROM purchases WHERE user_id = :auth_user)",
         "deliveries",
     ),
+    (
+        "SELECT id FROM lessons WHERE kind_id IN (SELECT kind_id FROM lessons WHERE user_id = :auth_user)",
+        "lessons",
+    ),
+    (
+        "SELECT t.body FROM tasks t JOIN projects p ON p.id = t.body WHERE t.user_id = :auth_user",
+        "projects",
+    ),
     ("SELECT id FROM comments WHERE subject_id = :auth_user", "comments"),
     (
         "DELETE FROM comments c USING posts p WHERE c.subject_type = p.audience AND c.subject_id = p.id AND p.user_id = :auth_user",
@@ -226,7 +254,7 @@ const UNSAFE: &[(&str, &str)] = &[
 const SAFE: &[&str] = &[
     "SELECT a.id FROM attachments a WHERE EXISTS (SELECT FROM comments c WHERE c.subject_type = a.record_type AND c.subject_id = a.record_id AND c.user_id = :auth_user)",
     "SELECT id FROM readings WHERE device_id = :auth_device AND device_type = :x",
-    "SELECT id FROM attachments WHERE record_id = :auth_sub::int",
+    "SELECT id FROM attachments WHERE record_id = :auth_sub::int AND record_type = 'User'",
     "SELECT id FROM comments WHERE subject_id = :auth_user AND subject_type = :auth_kind",
     "SELECT id FROM comments WHERE subject_id = :auth_user AND subject_type = 'User' OR subject_id = :auth_group AND subject_type = 'Group'",
     "SELECT l.body FROM lines l JOIN invoices i ON i.id = l.invoice_id AND i.tenant_id = l.tenant_id WHERE i.user_id = :auth_user",
@@ -254,7 +282,6 @@ const SAFE: &[&str] = &[
     "SELECT id, (SELECT count(*) FROM users WHERE tenant_id = :auth_tenant OR :auth_is_staff) AS total FROM projects WHERE tenant_id = :auth_tenant OR :auth_is_staff",
     "SELECT id FROM assets WHERE task_id IN (SELECT task_id FROM assets WHERE tenant_id = :auth_tenant)",
     "SELECT id FROM kinds WHERE id IN (SELECT kind_id FROM assets WHERE tenant_id = :auth_tenant)",
-    "SELECT id FROM lessons WHERE kind_id IN (SELECT kind_id FROM lessons WHERE user_id = :auth_user)",
     "SELECT id FROM pupils WHERE lesson_id IN (SELECT id FROM lessons WHERE school_id = :auth_school)",
     "SELECT tutor_id FROM skills WHERE kind_id IN (SELECT kind_id FROM skills WHERE tutor_id = :auth_tutor)",
     "SELECT id FROM tickets WHERE thread_id IN (SELECT thread_id FROM tickets WHERE tenant_id = :auth_tenant)",
@@ -265,7 +292,7 @@ const SAFE: &[&str] = &[
 
 async fn create_schema() -> Schema {
     let client = create_database(&format!("{}\n{SCHEMA}", include_str!("tenants.sql"))).await;
-    load_schema(&client).await.unwrap()
+    declare_access(&load_schema(&client).await.unwrap(), ACCESS)
 }
 
 fn compile_case(schema: &Schema, annotations: &str, sql: &str) -> muster_catalog::Compilation {
@@ -332,7 +359,7 @@ async fn proved_and_annotated_definitions_stay_served() {
         ),
         (
             "-- unrestricted: projects\n-- keys: all",
-            "SELECT t.body FROM tasks t JOIN projects p ON p.id = t.body WHERE t.user_id = :auth_user",
+            "SELECT t.body FROM tasks t JOIN projects p ON p.id = t.id WHERE t.user_id = :auth_user",
         ),
         ("-- access: public", "SELECT id, :auth_user AS viewer FROM tasks"),
         (

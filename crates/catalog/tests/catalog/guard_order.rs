@@ -2,7 +2,7 @@
 
 use muster_catalog::{load_schema, order_guards};
 
-use crate::support::{compile_definition, create_database, expect_catalog};
+use crate::support::{compile_definition, create_database, declare_access, expect_catalog};
 
 /// The low cost makes PostgreSQL call the function before it evaluates other conditions.
 const SCHEMA: &str = "
@@ -12,11 +12,12 @@ const SCHEMA: &str = "
         AS 'BEGIN RETURN $1::boolean; END';
     INSERT INTO jobs VALUES (1, 1, 'true'), (2, 2, 'secret');
     INSERT INTO notes VALUES (1, 1, 'true'), (2, 2, 'secret');";
+const ACCESS: &str = "link: jobs.id -> notes.job_id\nspare rows: jobs";
 
 #[tokio::test]
 async fn function_or_cast_is_evaluated_only_on_rows_that_the_other_conditions_accept() {
     let client = create_database(SCHEMA).await;
-    let schema = load_schema(&client).await.unwrap();
+    let schema = declare_access(&load_schema(&client).await.unwrap(), ACCESS);
     for sql in [
         "UPDATE jobs SET title = title WHERE id = :id AND tenant_id = :auth_tenant AND is_approved(title)",
         "UPDATE jobs SET title = title WHERE id = :id AND tenant_id = :auth_tenant AND is_approved(title) = true",
@@ -60,7 +61,10 @@ async fn function_or_cast_is_evaluated_only_on_rows_that_the_other_conditions_ac
 async fn mutation_is_refused_if_its_rejection_could_reveal_another_tenants_value() {
     let sites = "CREATE TABLE sites (id int PRIMARY KEY, tenant_id int);
         CREATE INDEX ON jobs (title); CREATE INDEX ON jobs (tenant_id)";
-    let schema = load_schema(&create_database(&format!("{SCHEMA} {sites}")).await).await.unwrap();
+    let schema = declare_access(
+        &load_schema(&create_database(&format!("{SCHEMA} {sites}")).await).await.unwrap(),
+        ACCESS,
+    );
     let guard = "UPDATE jobs SET title = title WHERE id = :id AND tenant_id = :auth_tenant";
     let delete = "DELETE FROM jobs WHERE id = :id AND";
     let new_job = "INSERT INTO jobs VALUES (:id, :auth_tenant)";
@@ -148,7 +152,8 @@ async fn mutation_is_refused_if_its_rejection_could_reveal_another_tenants_value
 
 #[tokio::test]
 async fn count_needs_declared_inputs_if_its_entries_reveal_more_than_its_result() {
-    let schema = load_schema(&create_database(SCHEMA).await).await.unwrap();
+    let schema =
+        declare_access(&load_schema(&create_database(SCHEMA).await).await.unwrap(), ACCESS);
     let own_jobs = "FROM jobs WHERE tenant_id = :auth_tenant";
     let ranking = "GROUP BY title ORDER BY 2 DESC, 1 LIMIT 3";
     for (sql, is_accepted) in [

@@ -1,5 +1,7 @@
 mod access;
+mod access_declarations;
 mod access_proofs;
+mod access_renaming;
 mod annotations;
 mod guard_order;
 mod mutations;

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use muster_catalog::{Compilation, Schema, compile};
+use muster_catalog::{AccessDeclarations, Compilation, Schema, compile};
 use muster_cluster::TestDatabase;
 use muster_plan::Catalog;
 use tokio_postgres::{Client, Config, NoTls};
@@ -26,6 +26,14 @@ pub async fn create_database_with_options(options: &str, schema_sql: &str) -> Cl
     client
 }
 
+/// Returns `schema` with `text` as the application's `access.conf`.
+#[track_caller]
+pub fn declare_access(schema: &Schema, text: &str) -> Schema {
+    let access =
+        AccessDeclarations::parse(schema, text).unwrap_or_else(|errors| panic!("{}", errors[0]));
+    Schema { access, ..schema.clone() }
+}
+
 /// Compiles one definition named `subject`, whose SQL starts at line 3.
 pub fn compile_public(schema: &Schema, sql: &str) -> Compilation {
     compile_definition(schema, &format!("-- access: public\n{sql}"))
@@ -42,5 +50,6 @@ pub fn compile_definition(schema: &Schema, sql: &str) -> Compilation {
 
 #[track_caller]
 pub fn expect_catalog(compilation: Compilation, sql: &str) -> Catalog {
-    compilation.catalog.unwrap_or_else(|| panic!("{sql}\n{}", compilation.diagnostics[0]))
+    let diagnostics = Vec::from_iter(compilation.diagnostics.iter().map(ToString::to_string));
+    compilation.catalog.unwrap_or_else(|| panic!("{sql}\n{}", diagnostics.join("\n")))
 }

@@ -6,7 +6,7 @@ use muster_plan::{MutationPlan, RowCount};
 use rand::prelude::*;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::support::create_database;
+use crate::support::{create_database, declare_access};
 
 const DEFINITION_COUNT: usize = 2000;
 
@@ -61,6 +61,13 @@ const FAMILIES: [(Table, Table, &[&str]); 3] = [
         &["tenant", "site_number"],
     ),
 ];
+
+/// Each is true of `tenants.sql`.
+const LINKS: &str = "
+    link: projects.id -> tasks.project_id
+    link: invoices.tenant_id -> lines.tenant_id
+    link: lines.tenant_id -> invoices.tenant_id
+    link: sites (tenant, number) -> visits (tenant, site_number)";
 
 /// They tell the check which columns decide who reaches a row.
 const LISTS: &str = "
@@ -236,7 +243,7 @@ async fn apply_write(client: &Client, plan: &MutationPlan, sql: &str) -> bool {
 #[tokio::test]
 async fn accepted_definitions_reach_no_row_of_another_tenant() {
     let client = create_database(include_str!("tenants.sql")).await;
-    let schema = load_schema(&client).await.unwrap();
+    let schema = declare_access(&load_schema(&client).await.unwrap(), LINKS);
     let other_rows_sql = "SELECT content FROM tenant_rows WHERE tenant = 2";
     let other_rows = read_rows(&client, other_rows_sql).await;
     let seed = std::env::var("MUSTER_TEST_SEED").map_or(0, |own| own.parse().unwrap());

@@ -18,6 +18,7 @@ async fn fixture_equals_the_schema_in_postgresql() {
         std::fs::write(path, serde_json::to_string(&schema).unwrap() + "\n").unwrap();
         return;
     }
+    schema.access = muster_catalog::AccessDeclarations::allow_all();
     assert!(schema == get_wicklow_schema(), "run this test with MUSTER_UPDATE_FIXTURES=1");
 }
 

@@ -2,8 +2,8 @@ use crate::application::{ApplicationArguments, describe_catalog};
 
 /// Compile an application against a database, and change nothing.
 ///
-/// Prints each refusal and warning with its file, line and fix. The exit status is 1 if a
-/// definition is refused.
+/// Prints each refusal and warning with its file, line and fix, and then the lines that
+/// access.conf may lack. The exit status is 1 if a definition is refused.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -14,7 +14,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (catalog, _) = arguments.application.compile().await?;
+    let catalog = arguments.application.compile().await?.0.catalog;
     if arguments.explain {
         print!("{}", muster_catalog::explain_catalog(&catalog));
     }

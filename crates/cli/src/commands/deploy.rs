@@ -1,6 +1,6 @@
 use std::io::Write;
 
-use crate::application::{ApplicationArguments, describe_catalog};
+use crate::application::{Application, ApplicationArguments, describe_catalog};
 use crate::decisions::DecisionArguments;
 
 /// Compile an application and make it the newest catalog.
@@ -27,16 +27,17 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (catalog, mut client) = arguments.application.compile().await?;
+    let (Application { catalog, access }, mut client) = arguments.application.compile().await?;
     if arguments.print_subscriber_sql {
         let sql = muster_postgres::create_subscriber_sql(&mut client).await?;
         std::io::stdout().write_all(sql.as_bytes())?;
         return Ok(());
     }
-    let decisions = arguments.decisions.make_decisions(&client, &catalog).await?;
+    let decisions = arguments.decisions.make_decisions(&client, &catalog, &access).await?;
     if arguments.print_sql {
         muster_postgres::check_subscribers(&client, &arguments.prepared_publications).await?;
-        let sql = muster_postgres::create_deployment_sql(&client, &catalog, &decisions).await?;
+        let sql =
+            muster_postgres::create_deployment_sql(&client, &catalog, &access, &decisions).await?;
         std::io::stdout().write_all(sql.as_bytes())?;
     } else {
         muster_postgres::migrate_with_subscribers(
@@ -45,7 +46,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             Some(&catalog),
         )
         .await?;
-        muster_postgres::deploy_with_decisions(&mut client, &catalog, &decisions).await?;
+        muster_postgres::deploy_with_decisions(&mut client, &catalog, &access, &decisions).await?;
         // A backup from before the first node's start has no other mark that dates its rows.
         if let Err(error) =
             client.batch_execute("SET lock_timeout = '1s'; SELECT muster.mark_clock()").await

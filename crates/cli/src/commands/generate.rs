@@ -16,7 +16,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (catalog, _) = arguments.application.compile().await?;
+    let catalog = arguments.application.compile().await?.0.catalog;
     for path in &arguments.output_paths {
         let language = match path.extension().and_then(|extension| extension.to_str()) {
             Some("kt") => Language::Kotlin,

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use muster_catalog::fixtures::{WICKLOW_MUTATIONS_SQL, WICKLOW_QUERIES_SQL};
+use muster_catalog::fixtures::{WICKLOW_ACCESS, WICKLOW_MUTATIONS_SQL, WICKLOW_QUERIES_SQL};
 use muster_protocol::{CatalogRequest, Hello, ServerMessage};
 
 use crate::harness::*;
@@ -14,9 +14,11 @@ const NOTES: &str = "my_recent_notes";
 fn write_application(cluster: &Cluster, replacements: &[(&str, &str)]) -> PathBuf {
     let directory = cluster.get_path("application");
     std::fs::create_dir_all(&directory).unwrap();
-    for (name, sql) in
-        [("queries.sql", WICKLOW_QUERIES_SQL), ("mutations.sql", WICKLOW_MUTATIONS_SQL)]
-    {
+    for (name, sql) in [
+        ("queries.sql", WICKLOW_QUERIES_SQL),
+        ("mutations.sql", WICKLOW_MUTATIONS_SQL),
+        ("access.conf", WICKLOW_ACCESS),
+    ] {
         let sql = replacements.iter().fold(sql.to_owned(), |sql, (old, new)| sql.replace(old, new));
         std::fs::write(directory.join(name), sql).unwrap();
     }

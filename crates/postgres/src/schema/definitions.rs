@@ -2,11 +2,15 @@
 //!
 //! A deployment that may take access away from a definition must be told to keep or to retire the old
 //! one. A definition that an earlier release deployed has not passed today's access check, and its
-//! annotations are not known, so it is *suspended* if it would need one that it may not have had.
+//! annotations are not known, so it is *suspended* if it would need one that it may not have had. That check
+//! uses the `access.conf` of a deployment. Until the first one, it assumes `link: all`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_catalog::{ExposedColumns, Predicate, find_unsafe_definitions, load_schema};
+use muster_catalog::{
+    AccessDeclarations, ExposedColumns, Predicate, Schema, find_undeclared_links,
+    find_unsafe_definitions, load_schema,
+};
 use muster_plan::{
     Catalog, DefinitionId, MutationPlan, Name, QualifiedName, Statement, quote_literal,
 };
@@ -17,6 +21,9 @@ use crate::error::Error;
 
 /// Increase it when the access check refuses more, so that deployed definitions are checked again.
 const CHECK_VERSION: i32 = 2;
+/// The `recheck_version` of a definition that has [`CHECK_VERSION`], once its links are checked too.
+/// Running nodes of release 0.3.0 would check a definition again if it had another `check_version`.
+const LINK_CHECK_VERSION: i32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
@@ -34,6 +41,10 @@ pub struct DefinitionStates {
     pub suspensions: BTreeMap<DefinitionId, String>,
     /// Those that this load has checked without their annotations.
     rechecked_ids: BTreeSet<DefinitionId>,
+    /// Those of which this load has checked only the links.
+    relinked_ids: BTreeSet<DefinitionId>,
+    /// Those of the application that is being deployed.
+    access: Option<AccessDeclarations>,
     /// The suspended mutations that a deployment of the same SQL does not resume.
     captured_ids: BTreeSet<DefinitionId>,
     /// Oldest first.
@@ -62,20 +73,32 @@ pub struct OutdatedDefinition {
 impl DefinitionStates {
     /// Also reads a `muster` schema that is missing or not migrated yet.
     pub async fn load(client: &Client) -> Result<Self, Error> {
-        Self::read_states(client, false).await
+        Self::read_states(client, false, None).await
+    }
+
+    /// Checks the earlier releases' definitions with the declarations `access` of a new application.
+    pub async fn load_for_deployment(
+        client: &Client,
+        access: &AccessDeclarations,
+    ) -> Result<Self, Error> {
+        Self::read_states(client, false, Some(access.clone())).await
     }
 
     /// Takes the suspensions from the last deployment. A check would wait for a lock on any table.
     pub async fn load_recorded(client: &Client) -> Result<Self, Error> {
-        Self::read_states(client, true).await
+        Self::read_states(client, true, None).await
     }
 
-    async fn read_states(client: &Client, uses_records: bool) -> Result<Self, Error> {
+    async fn read_states(
+        client: &Client,
+        uses_records: bool,
+        access: Option<AccessDeclarations>,
+    ) -> Result<Self, Error> {
         let read_table = async |table: &str, sql: &str| {
             let exists = client.query_one("SELECT to_regclass($1) IS NOT NULL", &[&table]).await?;
             if exists.get(0) { client.query(sql, &[]).await } else { Ok(Vec::new()) }
         };
-        let mut states = Self::default();
+        let mut states = Self { access, ..Self::default() };
         let sql = "SELECT content FROM muster.catalogs
             WHERE retired_deployment IS DISTINCT FROM deployment ORDER BY deployment";
         for row in read_table("muster.catalogs", sql).await? {
@@ -97,17 +120,37 @@ impl DefinitionStates {
             states.decisions.extend(decision.map(|decision| (id, decision)));
             checked_ids.extend(row.get::<_, bool>(1).then_some(id));
             let is_current = row.get::<_, Option<i32>>(3) == Some(CHECK_VERSION);
-            settled_ids.extend((is_current || is_retired == Some(true)).then_some(id));
-            let is_recorded = uses_records && row.get::<_, Option<i32>>(4) == Some(CHECK_VERSION);
-            if is_recorded && settled_ids.insert(id) {
-                states.suspensions.extend(row.get::<_, Option<String>>(5).map(|own| (id, own)));
+            let (recheck_version, suspension): (Option<i32>, Option<String>) =
+                (row.get(4), row.get(5));
+            let expected_version = if is_current { LINK_CHECK_VERSION } else { CHECK_VERSION };
+            let is_recorded = recheck_version == Some(expected_version);
+            let is_retired = is_retired == Some(true);
+            settled_ids
+                .extend((is_current || is_retired || (uses_records && is_recorded)).then_some(id));
+            if states.access.is_none() {
+                let suspension = suspension.filter(|_| is_recorded && !is_retired);
+                states.suspensions.extend(suspension.map(|reason| (id, reason)));
+            } else if is_current && !is_retired && (!is_recorded || suspension.is_some()) {
+                states.relinked_ids.insert(id);
+            }
+        }
+        if !states.relinked_ids.is_empty() {
+            let schema = states.load_declared_schema(client).await?;
+            for catalog in &states.catalogs {
+                if list_ids(catalog).any(|id| states.relinked_ids.contains(&id)) {
+                    states.suspensions.extend(find_undeclared_links(
+                        &schema,
+                        catalog,
+                        &states.relinked_ids,
+                    ));
+                }
             }
         }
         let is_unchecked =
             |catalog: &&Catalog| list_ids(catalog).any(|id| !settled_ids.contains(&id));
         let unchecked: Vec<_> = states.catalogs.iter().filter(is_unchecked).collect();
         if !unchecked.is_empty() {
-            let schema = load_schema(client).await?;
+            let schema = states.load_declared_schema(client).await?;
             let found = unchecked
                 .iter()
                 .flat_map(|catalog| find_unsafe_definitions(&schema, catalog, &checked_ids));
@@ -124,18 +167,25 @@ impl DefinitionStates {
         Ok(states)
     }
 
+    async fn load_declared_schema(&self, client: &Client) -> Result<Schema, Error> {
+        let access = self.access.clone().unwrap_or_else(AccessDeclarations::allow_all);
+        Ok(Schema { access, ..load_schema(client).await? })
+    }
+
     /// Records the results of this load's checks for [`Self::load_recorded`].
     pub(super) fn create_recheck_sql(&self) -> String {
         let format_upsert = |id: &DefinitionId| {
+            let version =
+                if self.relinked_ids.contains(id) { LINK_CHECK_VERSION } else { CHECK_VERSION };
             format!(
                 "INSERT INTO muster.definitions (id, is_checked, recheck_version, suspension)\n\
-                 VALUES (decode('{:016x}', 'hex'), false, {CHECK_VERSION}, {}) ON CONFLICT (id) DO UPDATE\n\
+                 VALUES (decode('{:016x}', 'hex'), false, {version}, {}) ON CONFLICT (id) DO UPDATE\n\
                  SET recheck_version = excluded.recheck_version, suspension = excluded.suspension;\n",
                 u64::from_be_bytes(id.0),
                 self.suspensions.get(id).map_or("NULL".into(), |own| quote_literal(own))
             )
         };
-        self.rechecked_ids.iter().map(format_upsert).collect()
+        self.rechecked_ids.union(&self.relinked_ids).map(format_upsert).collect()
     }
 
     pub fn is_retired(&self, id: DefinitionId) -> bool {
@@ -162,7 +212,8 @@ impl DefinitionStates {
     ) -> Result<Vec<OutdatedDefinition>, Error> {
         let mut exemptions = BTreeMap::new();
         if !self.suspensions.is_empty() {
-            let (schema, ids) = (load_schema(client).await?, list_ids(catalog).collect());
+            let (schema, ids) =
+                (self.load_declared_schema(client).await?, list_ids(catalog).collect());
             exemptions.extend(find_unsafe_definitions(&schema, catalog, &ids));
         }
         let describe_suspension =
@@ -258,12 +309,13 @@ pub(super) fn create_states_sql(
     catalog: &Catalog,
     decisions: &[(DefinitionId, Decision)],
 ) -> String {
-    let checked = list_ids(catalog).map(|id| (id, format!("true, {CHECK_VERSION}, NULL")));
+    let checked = list_ids(catalog)
+        .map(|id| (id, format!("true, {CHECK_VERSION}, {LINK_CHECK_VERSION}, NULL")));
     let decided = decisions.iter().filter(|(id, _)| list_ids(catalog).all(|new| new != *id));
     let decided = decided.map(|&(id, decision)| match decision {
-        Decision::Keep => (id, "false, NULL, 'keep'".to_owned()),
-        Decision::Resume => (id, format!("true, {CHECK_VERSION}, 'keep'")),
-        Decision::Retire => (id, "false, NULL, 'retire'".to_owned()),
+        Decision::Keep => (id, "false, NULL, NULL, 'keep'".to_owned()),
+        Decision::Resume => (id, format!("true, {CHECK_VERSION}, {LINK_CHECK_VERSION}, 'keep'")),
+        Decision::Retire => (id, "false, NULL, NULL, 'retire'".to_owned()),
     });
     let format_row = |(id, values): (DefinitionId, String)| {
         format!("    (decode('{:016x}', 'hex'), {values})", u64::from_be_bytes(id.0))
@@ -273,10 +325,12 @@ pub(super) fn create_states_sql(
         return String::new();
     }
     format!(
-        "INSERT INTO muster.definitions AS old (id, is_checked, check_version, decision) VALUES\n{}\n\
+        "INSERT INTO muster.definitions AS old (id, is_checked, check_version, recheck_version, decision) VALUES\n{}\n\
          ON CONFLICT (id) DO UPDATE\n\
          SET is_checked = old.is_checked OR excluded.is_checked, decision = excluded.decision,\n    \
-             check_version = coalesce(excluded.check_version, old.check_version);\n",
+             check_version = coalesce(excluded.check_version, old.check_version),\n    \
+             recheck_version = coalesce(excluded.recheck_version, old.recheck_version),\n    \
+             suspension = CASE WHEN NOT excluded.is_checked THEN old.suspension END;\n",
         rows.join(",\n")
     )
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use muster_catalog::AccessDeclarations;
 use muster_plan::{Catalog, DefinitionId, HashSecret, QualifiedName, quote_literal};
 use tokio_postgres::{Client, Row};
 
@@ -20,13 +21,15 @@ use crate::sql::has_sql_expression;
 /// Migrates and publishes the tables of `catalog`, then stores it as the newest and creates its push
 /// functions in one transaction. The definitions of earlier catalogs keep working.
 pub async fn deploy_catalog(client: &mut Client, catalog: &Catalog) -> Result<(), Error> {
-    deploy_with_decisions(client, catalog, &[]).await
+    deploy_with_decisions(client, catalog, &AccessDeclarations::allow_all(), &[]).await
 }
 
 /// Like [`deploy_catalog`], and records `decisions` on earlier definitions together with the catalog.
+/// It suspends those of earlier releases that rely on a link which `access` lacks.
 pub async fn deploy_with_decisions(
     client: &mut Client,
     catalog: &Catalog,
+    access: &AccessDeclarations,
     decisions: &[(DefinitionId, Decision)],
 ) -> Result<(), Error> {
     migrate_with_subscribers(client, &[], Some(catalog)).await?;
@@ -40,7 +43,7 @@ pub async fn deploy_with_decisions(
     }
     // A node's poll would take the next transaction for an open writer, and invalidate the tables again.
     change_schema(client, |_| RECORD_SQL.to_owned()).await?;
-    let states = DefinitionStates::load(client).await?;
+    let states = DefinitionStates::load_for_deployment(client, access).await?;
     let sql = create_row_count_sql(client, catalog).await?
         + &create_catalog_sql(catalog, &states, decisions);
     change_schema(client, |_| sql.clone()).await?;
@@ -62,6 +65,7 @@ pub async fn deploy_with_decisions(
 pub async fn create_deployment_sql(
     client: &Client,
     catalog: &Catalog,
+    access: &AccessDeclarations,
     decisions: &[(DefinitionId, Decision)],
 ) -> Result<String, Error> {
     let upgrade_sql = match read_version(client).await? {
@@ -73,7 +77,11 @@ pub async fn create_deployment_sql(
     Ok(format!(
         "BEGIN;\n{BEGIN_SQL}\n{upgrade_sql}\n{PUBLICATION_SQL}\n{}\n{}\nCOMMIT;\n",
         create_publishing_sql(&list_table_arguments(client, catalog).await?),
-        create_catalog_sql(catalog, &DefinitionStates::load(client).await?, decisions)
+        create_catalog_sql(
+            catalog,
+            &DefinitionStates::load_for_deployment(client, access).await?,
+            decisions
+        )
     ))
 }
 

@@ -44,7 +44,7 @@ async fn printed_script_deploys_the_catalog() {
     server.run_sql(SCHEMA);
     let catalog = compile(&server.get_url(), QUERIES, MUTATIONS).await;
     let client = connect(&server.get_url()).await.unwrap();
-    let script = create_deployment_sql(&client, &catalog, &[]).await.unwrap();
+    let script = create_deployment_sql(&client, &catalog, &Default::default(), &[]).await.unwrap();
     assert_eq!(server.run_sql("SELECT to_regnamespace('muster')").trim(), "");
     server.run_sql(&script);
     assert_eq!(*load_catalogs(&client).await.unwrap()[0], catalog);

@@ -75,7 +75,8 @@ impl Fixture {
 }
 
 pub async fn compile(url: &str, queries: &str, mutations: &str) -> Catalog {
-    let schema = muster_catalog::load_schema(&connect(url).await.unwrap()).await.unwrap();
+    let mut schema = muster_catalog::load_schema(&connect(url).await.unwrap()).await.unwrap();
+    schema.access = muster_catalog::AccessDeclarations::allow_all();
     let compilation = muster_catalog::compile(&schema, queries, mutations);
     compilation.catalog.unwrap_or_else(|| panic!("{:?}", compilation.diagnostics))
 }

@@ -76,7 +76,8 @@ async fn check_history(seed: u64) {
             format!("-- name: q{index}\n-- access: public\n{keys}{sql};\n")
         })
         .collect();
-    let schema = muster_catalog::load_schema(&client).await.unwrap();
+    let mut schema = muster_catalog::load_schema(&client).await.unwrap();
+    schema.access = muster_catalog::AccessDeclarations::allow_all();
     let compilation = muster_catalog::compile(&schema, &source, "");
     let catalog =
         compilation.catalog.unwrap_or_else(|| panic!("{:?}\n{source}", compilation.diagnostics));

@@ -21,6 +21,7 @@ use crate::run::SETTLE_TIMEOUT;
 const QUERY_SOURCE: &str = include_str!("../../clinic/queries.sql");
 const SCHEMA_SOURCE: &str = include_str!("../../clinic/schema.sql");
 const MUTATION_SOURCE: &str = include_str!("../../clinic/mutations.sql");
+const ACCESS_SOURCE: &str = include_str!("../../clinic/access.conf");
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Deployment {
@@ -65,6 +66,7 @@ impl Deployment {
         fs::write(app.join("schema.sql"), SCHEMA_SOURCE)?;
         fs::write(app.join("queries.sql"), QUERY_SOURCE)?;
         fs::write(app.join("mutations.sql"), MUTATION_SOURCE)?;
+        fs::write(app.join("access.conf"), ACCESS_SOURCE)?;
         let database = DatabaseCluster::start(ClusterOptions::default(), None)?;
         connect_database(&database.get_url())?.batch_execute(SCHEMA_SOURCE)?;
         deploy_directory(&arguments, &app, &database.get_url(), &keys)?;

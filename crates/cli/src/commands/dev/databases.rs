@@ -7,7 +7,7 @@ use muster_cluster::{ClusterOptions, DatabaseCluster, Failover, SeedOptions, see
 
 use super::settings::DevelopmentSettings;
 use super::{Arguments, run_concurrently};
-use crate::application::compile_application;
+use crate::application::{Application, compile_application};
 use crate::decisions::DecisionArguments;
 
 /// With one standby, a promoted server would have none, and could not commit.
@@ -70,9 +70,10 @@ pub async fn deploy_to_shards(
     let mut clients = Vec::new();
     for url in database_urls {
         let mut client = muster_postgres::connect(url).await?;
-        let catalog = compile_application(&client, app_directory).await?;
-        let decisions = DecisionArguments::retire_all().make_decisions(&client, &catalog).await?;
-        muster_postgres::deploy_with_decisions(&mut client, &catalog, &decisions).await?;
+        let Application { catalog, access } = compile_application(&client, app_directory).await?;
+        let decisions =
+            DecisionArguments::retire_all().make_decisions(&client, &catalog, &access).await?;
+        muster_postgres::deploy_with_decisions(&mut client, &catalog, &access, &decisions).await?;
         clients.push(client);
     }
     let Some(keys_sql) = &settings.shard_keys else { return Ok(()) };

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::process::Output;
 
+use muster_catalog::fixtures::PERMISSIVE_ACCESS;
+
 use super::*;
 
 impl Deployment {
@@ -12,6 +14,7 @@ impl Deployment {
         std::fs::create_dir_all(&directory).unwrap();
         std::fs::write(directory.join("queries.sql"), queries_sql).unwrap();
         std::fs::write(directory.join("mutations.sql"), mutations_sql).unwrap();
+        std::fs::write(directory.join("access.conf"), PERMISSIVE_ACCESS).unwrap();
         directory
     }
 

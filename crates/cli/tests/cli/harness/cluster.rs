@@ -137,18 +137,10 @@ impl Deployment {
     }
 
     pub fn deploy_extra_definitions(&mut self, queries_sql: &str, mutations_sql: &str) {
-        let directory = self.get_path("application");
-        std::fs::create_dir_all(&directory).unwrap();
-        std::fs::write(
-            directory.join("queries.sql"),
-            format!("{WICKLOW_QUERIES_SQL}\n{queries_sql}"),
-        )
-        .unwrap();
-        std::fs::write(
-            directory.join("mutations.sql"),
-            format!("{WICKLOW_MUTATIONS_SQL}\n{mutations_sql}"),
-        )
-        .unwrap();
+        let directory = self.write_application(
+            &format!("{WICKLOW_QUERIES_SQL}\n{queries_sql}"),
+            &format!("{WICKLOW_MUTATIONS_SQL}\n{mutations_sql}"),
+        );
         self.deploy_application(&directory);
         self.nodes.iter_mut().for_each(Node::restart_empty);
     }
