@@ -40,13 +40,9 @@ to the earlier version meanwhile, so that its other rows follow the server (`que
 old parent. The same was built for an earlier version with hashed keys, and taken back: an independent test found that it was behind the lists until its
 subscription, so that the count dropped the row and regained it (`kept_count_drops_and_regains_row_at_restart.py`).
 
-**Open.** That needs a derived earlier version, a catalog that still has its parent, and one count of the same rows in both. Otherwise the new version's
-first membership has five hashes, and the device gets the same messages whether the written job or another one was reassigned. Adding the row would
-count it twice in one of the cases. From hashed keys to real ones, the other lists can tell in some cases, which was not built.
-`a_derived_count_inherits_the_row_of_a_blocked_write_from_hashed_keys` is expected to fail.
-
-A new parent or part can also test a column that the device never had. Two rows that differ only in it leave the same store: one must stay, and the other
-would be a ghost in the parent. `update_to_unproven_parent_drops_edited_row.py` is expected to fail.
+**Third fix.** That needed a derived earlier version, a catalog that still had its parent, and one count of the same rows in both. A new
+parent or part can also test a column that the device never had. No device can decide these cases, so the switch is now [held](../holds.md)
+for a blocked write too, but only if a row has a hashed key or cannot be inherited. The second subscription is gone.
 
 **Tests.** In `crates/device/tests/device/updates.rs`: `every_form_inherits_the_row_of_a_blocked_write_and_no_ghost`,
-`a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write`, `a_full_list_keeps_a_written_row_while_it_becomes_composed`, and those that end in `while_the_form_changes`.
+`a_blocked_write_holds_a_count_whose_form_changes_from_or_to_hashed_keys`, `a_full_list_keeps_a_written_row_while_it_becomes_composed`, and those that end in `while_the_form_changes`.

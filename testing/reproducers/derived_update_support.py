@@ -1,7 +1,7 @@
 """A blocked edit of a reassigned row, and an update that changes the row's list."""
 
 from harness import require_promise, wait_until
-from offline_support import MUTATIONS, OWN_JOB, SCHEMA, open_bundled_device, update_application
+from offline_support import MUTATIONS, OWN_JOB, SCHEMA, open_bundled_device, update_application, wait_until_current
 
 SITE_SQL = """
 CREATE TABLE sites (id int PRIMARY KEY, name text NOT NULL);
@@ -13,8 +13,11 @@ ALL_JOBS = "SELECT id, title, status FROM jobs WHERE owner_id = :auth_owner_id"
 PARENT = "SELECT j.id, j.title, j.status, j.site_id{} WHERE j.owner_id = :auth_owner_id"
 
 
-def check_edited_row(cluster, parent_source, parent_condition=""):
-    """`parent_source` continues the select list of the new parent, and `parent_condition` its WHERE."""
+def check_edited_row(cluster, parent_source, parent_condition="", is_held=False):
+    """`parent_source` continues the select list of the new parent, and `parent_condition` its WHERE.
+
+    With `is_held`, the list must stay at its earlier version until the verdict.
+    """
     query = "SELECT id, title, status, site_id FROM jobs WHERE owner_id = :auth_owner_id AND status = 'assigned' ORDER BY id"
     cluster.start(SCHEMA + SITE_SQL, {"open_jobs": query}, MUTATIONS)
     device = open_bundled_device(cluster, "open_jobs")
@@ -25,9 +28,17 @@ def check_edited_row(cluster, parent_source, parent_condition=""):
         "my_jobs": PARENT.format(parent_source) + parent_condition,
         "open_jobs": "SELECT id, title FROM my_jobs WHERE status = 'assigned' ORDER BY id"})
     device.set_online(True)
-    device.wait_for_status("open_jobs", "current")
+    device.subscribe("my_jobs")
+    device.wait_until_blocked()
+    device.wait_for_status("my_jobs", "current")
+    if not is_held:
+        device.wait_for_status("open_jobs", "current")
     assert device.get_status()["pending_write_count"] == 1
     require_promise(1 in device.get_ids("open_jobs"), f"the edited job has left before its verdict: {device.get_ids('open_jobs')}")
+    require_promise(not is_held or device.last_results["open_jobs"]["status"] == "stale", "the held list is not stale")
+    cluster.run_sql("DROP TRIGGER delay_write ON jobs")
+    wait_until_current(device)
+    require_promise(device.get_ids("open_jobs") == [3, 4], f"after the verdict the list is {device.get_ids('open_jobs')}")
 
 
 def check_closed_row(cluster, has_trigger, queries):

@@ -30,7 +30,7 @@ def check(cluster, has_trigger):
     session = cluster.database.open_session()
     session.run_sql("BEGIN; SELECT FROM jobs WHERE id = 5 FOR UPDATE")
     device.set_online(True)
-    wait_until(lambda: device.last_results["open_part_count"]["watermark"] == 1, "the first write is confirmed")
+    wait_until(lambda: device.last_results["my_jobs"]["watermark"] == 1, "the first write is confirmed")
     session.run_sql("COMMIT")
     device.wait_until_settled()
     counts += [result["rows"][0]["count"] for result in device.list_results("open_part_count", start_index)]

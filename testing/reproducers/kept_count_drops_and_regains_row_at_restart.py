@@ -1,6 +1,6 @@
 """A count never loses and regains the row of a blocked write after an update that makes it a derived query.
 
-Control: the update has the other direction, in which the row stays.
+Control: the update has the other direction, from a derived count to one with hashed keys.
 """
 
 from derived_update_support import SITE_SQL
@@ -23,12 +23,11 @@ def check(cluster, has_trigger):
     update_application(cluster, device, QUERIES | (DERIVED_COUNT if has_trigger else {}))
     for _ in range(3):
         device.restart()
-        device.wait_for_status("job_count", "current")
+        device.wait_until_blocked()
+        device.wait_for_status("open_jobs", "current")
     assert device.get_status()["pending_write_count"] == 1
     totals = [(result["status"], result["rows"][0]["total"]) for result in device.list_results("job_count", start_index)]
-    counts = [total for _, total in totals]
-    require_promise(counts == sorted(counts, reverse=True), f"the edited job has left the count and returned: {totals}")
-    require_promise(has_trigger or set(counts) == {3}, f"the edited job has left the count before its verdict: {totals}")
+    require_promise({total for _, total in totals} == {3}, f"the edited job has left the count before its verdict: {totals}")
 
 
 run_reproducer(check)

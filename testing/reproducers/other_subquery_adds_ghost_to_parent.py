@@ -4,7 +4,7 @@ The edit of job 1 waits for a lock. That job matches each earlier query, and no 
 """
 
 from harness import require_promise, run_reproducer, wait_until
-from offline_support import MUTATIONS, SCHEMA, open_bundled_device, update_application
+from offline_support import MUTATIONS, SCHEMA, open_bundled_device, update_application, wait_until_current
 
 SITE_SQL = """
 CREATE TABLE sites (id int PRIMARY KEY, is_open boolean NOT NULL, priority int NOT NULL DEFAULT 2);
@@ -29,17 +29,19 @@ def check(cluster, has_trigger):
     cluster.start(SCHEMA + SITE_SQL, queries, MUTATIONS)
     device = open_bundled_device(cluster, *queries)
     assert [name for name in queries if 1 in device.get_ids(name)] == list(CASES)
-    cluster.database.open_session().run_sql("BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE")
+    session = cluster.database.open_session()
+    session.run_sql("BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE")
     device.set_online(False)
     device.run_mutation("rename_job", id=1, title="edited")
     if has_trigger:
         update_application(cluster, device, parents | {name: f"SELECT id, title FROM {name}_parent ORDER BY id" for name in CASES})
     device.set_online(True)
     wait_until(lambda: device.get_status()["blocked_write"], "the edit waits")
-    for name in queries:
+    for name in parents:
         device.wait_for_status(name, "current")
-    device.get_status()
-    names = [name for name in parents if 1 in device.get_ids(name)]
+    session.run_sql("COMMIT")
+    wait_until_current(device)
+    names = [name for name in parents if any(1 in ids for ids in device.list_shown_ids(name))]
     require_promise(not names, f"job 1 has never matched {names}")
 
 

@@ -7,5 +7,4 @@ Control: the parent has no such condition.
 from derived_update_support import check_edited_row
 from harness import run_reproducer
 
-run_reproducer(lambda cluster, has_trigger: check_edited_row(cluster, " FROM jobs j", " AND j.minutes >= 0" if has_trigger else ""),
-               known_failure="the edited job has left before its verdict")
+run_reproducer(lambda cluster, has_trigger: check_edited_row(cluster, " FROM jobs j", " AND j.minutes >= 0" if has_trigger else "", has_trigger))

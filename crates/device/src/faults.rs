@@ -15,6 +15,12 @@ pub struct Faults {
     /// Applies every checkpoint at once.
     #[cfg(feature = "test-faults")]
     pub skip_hold: bool,
+    /// Holds every query while a write to one of its tables is undecided.
+    #[cfg(feature = "test-faults")]
+    pub hold_written_queries: bool,
+    /// Holds a query that has had such a write after its verdict too.
+    #[cfg(feature = "test-faults")]
+    pub hold_after_verdicts: bool,
     /// Shows a matching non-member even if no pending mutation caused its entry.
     #[cfg(feature = "test-faults")]
     pub skip_admission: bool,
@@ -57,6 +63,9 @@ impl Faults {
         #[cfg(feature = "test-faults")]
         {
             options.faults.skip_hold = self.skip_hold || self.retire_on_ack;
+            options.faults.skip_gate = options.faults.skip_hold;
+            options.faults.hold_written_queries = self.hold_written_queries;
+            options.faults.hold_after_verdicts = self.hold_after_verdicts;
             options.faults.skip_admission = self.skip_admission;
         }
         options

@@ -42,7 +42,6 @@ pub(crate) struct Query {
     pub reader_count: usize,
     /// The derived or composed version that is shown until the current one has rows.
     pub earlier_id: Option<QueryId>,
-    pub kept_version: KeptVersion,
     /// The store has not been searched for such a version since the query was bound.
     pub needs_earlier_version: bool,
     /// Of the derived or composed definition to which the query is bound.
@@ -87,15 +86,6 @@ pub(crate) struct Query {
     pub is_stored_as_open: bool,
     /// The last result given to the application.
     pub shown: Option<Arc<QueryResult>>,
-}
-
-/// Whether a node updates the earlier version of a query, because a blocked write delays the switch.
-#[derive(PartialEq)]
-pub(crate) enum KeptVersion {
-    Unsubscribed,
-    Subscribed,
-    /// It is not subscribed again until the query's next binding.
-    Ended,
 }
 
 pub(crate) struct Confirmed {
@@ -143,6 +133,8 @@ pub(crate) struct Subscription {
     pub staged: Option<StagedChange>,
     /// A checkpoint was stored without this query, so the next ones do not wait for it.
     pub is_overdue: bool,
+    /// See [`muster_protocol::LinkPosition`].
+    pub link_position: Option<Position>,
     /// The confirmation of a large set, while it waits for the verdicts of a staged checkpoint.
     pub prepared_set: Option<PreparedSet>,
 }
@@ -157,7 +149,6 @@ impl Query {
             dependent_count: 0,
             reader_count: 0,
             earlier_id: None,
-            kept_version: KeptVersion::Unsubscribed,
             needs_earlier_version: true,
             definition_id: None,
             is_version_stored: false,

@@ -1,7 +1,6 @@
 //! Whether a checkpoint can remove a row that an undecided write then brings back.
 //!
-//! The overlay keeps such a row only if it can tell it from a ghost. A caller that waits for the
-//! verdicts shows an older membership plus the writes, which is right in both cases.
+//! A caller that waits briefly for the verdicts keeps its queries at one position, and avoids most holds.
 
 use crate::registered_query::RegisteredQuery;
 use crate::{MutationId, Overlay, QueryId};
@@ -12,12 +11,10 @@ impl Overlay {
     pub fn may_restore_row(&self, id: QueryId, watermark: MutationId, has_deletion: bool) -> bool {
         let Some(members) = self.get_members(id) else { return false };
         let (query, log) = (&members.query, &self.log);
-        let is_unpredicted = |table| log.has_unpredicted_write(table, watermark);
         // A keyed write to the only table keeps its own row and no other, unless a window ends.
         let has_other_rows = query.sources.len() > 1 || query.plan.limit.is_some();
         query.is_hashed_table_written(log, watermark)
-            || query.hashed_tables.iter().any(|&table| is_unpredicted(table))
-            || query.sources.iter().any(|source| is_unpredicted(source.table.id))
+            || query.has_unpredicted_write(log, watermark)
             || has_deletion && has_other_rows && query.is_written(log, watermark)
     }
 

@@ -20,14 +20,14 @@ use crate::{
 pub struct PreparedCheckpoint {
     watermark: MutationId,
     rejected_ids: Vec<MutationId>,
-    updates: Vec<PreparedUpdate>,
+    pub(crate) updates: Vec<PreparedUpdate>,
 }
 
-struct PreparedUpdate {
-    query: QueryId,
-    changes: MemberChanges,
-    is_exhaustive: bool,
-    progress: Progress,
+pub(crate) struct PreparedUpdate {
+    pub query: QueryId,
+    pub changes: MemberChanges,
+    pub is_exhaustive: bool,
+    pub progress: Progress,
 }
 
 pub(crate) fn decode_entries(
@@ -112,9 +112,7 @@ impl Overlay {
 
     /// Rolls the rejected mutations back in every query, and advances the checkpoint's queries.
     pub fn apply_checkpoint(&mut self, checkpoint: PreparedCheckpoint) {
-        self.watermark = checkpoint.watermark;
-        self.evidence_version += 1;
-        self.reject_mutations(&checkpoint.rejected_ids);
+        self.apply_verdicts(&checkpoint);
         let mut rows = Vec::new();
         for PreparedUpdate { query, changes, is_exhaustive, progress } in checkpoint.updates {
             if let Some(registered) = self.queries.get_mut(&query) {
@@ -137,6 +135,12 @@ impl Overlay {
                 }
             }
         }
+    }
+
+    pub(crate) fn apply_verdicts(&mut self, checkpoint: &PreparedCheckpoint) {
+        self.watermark = checkpoint.watermark;
+        self.evidence_version += 1;
+        self.reject_mutations(&checkpoint.rejected_ids);
     }
 
     /// Call it before the checkpoint that rejects mutation `id`, which was accepted until a restore.

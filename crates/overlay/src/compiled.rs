@@ -214,6 +214,20 @@ impl CompiledQuery {
             || self.is_hashed_table_written(log, watermark)
     }
 
+    /// The tables of the sources, and those that they stand for.
+    fn iter_tables(&self) -> impl Iterator<Item = TableId> {
+        self.sources.iter().map(|own| own.table.id).chain(self.hashed_tables.iter().copied())
+    }
+
+    pub fn shares_table(&self, other: &Self) -> bool {
+        self.iter_tables().any(|table| other.iter_tables().any(|other| other == table))
+    }
+
+    /// Whether a mutation after `watermark` may change rows of the tables that the device has not identified.
+    pub fn has_unpredicted_write(&self, log: &Log, watermark: MutationId) -> bool {
+        self.iter_tables().any(|table| log.has_unpredicted_write(table, watermark))
+    }
+
     /// Gives the values of `state`, which is of a row of `table`, the types that this query has.
     pub fn convert_state(&self, table: TableId, mut state: RowState) -> RowState {
         for source in self.iter_sources(table) {

@@ -9,6 +9,12 @@ pub struct Faults {
     pub skip_admission: bool,
     /// No shown row is retained.
     pub skip_hold: bool,
+    /// No query is held.
+    pub skip_gate: bool,
+    /// Every query is held while a write to one of its tables is undecided.
+    pub hold_written_queries: bool,
+    /// A query that has had such a write stays held after its verdict.
+    pub hold_after_verdicts: bool,
     /// Every query uses the highest watermark.
     pub skip_query_watermark: bool,
     /// A query that is behind a rejection shows the rows that the rollback brings back.

@@ -4,15 +4,14 @@
 
 use std::sync::Arc;
 
-use muster_plan::Value;
+use foldhash::HashSet;
+use muster_plan::{Truth, Value};
 
 use crate::compiled::CompiledQuery;
 use crate::display::RetainedRows;
 use crate::entry::EntryPath;
-use crate::implication::{
-    have_equal_predicates, implies_source, is_condition_implied, is_implied, keeps_every_root,
-};
-use crate::tables::Key;
+use crate::implication::{implies_source, is_condition_implied, keeps_every_root};
+use crate::tables::{Key, RowId};
 use crate::{DerivedResult, Overlay, QueryId};
 
 /// The rows of one membership's result that a version shows, and that pending writes affect.
@@ -29,6 +28,12 @@ impl InheritedRows {
     fn is_related(&self, condition: &CompiledQuery) -> bool {
         condition.sources[0].table.id == self.query.sources[0].table.id
             && (!self.needs_implication || is_condition_implied(&self.condition, condition))
+    }
+
+    /// Whether the values of `entry` leave it possible that its root passes the filter of `condition`.
+    fn may_have_matched(&self, condition: &CompiledQuery, entry: &[Value]) -> bool {
+        let image = EntryPath::new(&self.query, entry).get_image(0, 0);
+        condition.test_filter(0, |column| image.get_value(column)) != Truth::NotTrue
     }
 
     /// `condition` must have the same root table.
@@ -64,23 +69,39 @@ impl Overlay {
         Some(InheritedRows { query, condition, rows, needs_implication: false })
     }
 
-    /// Whether the same rows are proven to match two versions. Each is a query, and the derived one
-    /// that reads it if there is one.
-    pub fn have_equal_conditions(&self, versions: [(QueryId, Option<&DerivedResult>); 2]) -> bool {
-        let conditions = versions.map(|(id, derived)| {
-            let query =
-                derived.map_or(Some(&self.queries.get(&id)?.query), |own| own.get_condition())?;
-            Some(&**query.unhashed.as_ref().unwrap_or(query))
-        });
-        let [Some(left), Some(right)] = conditions else { return false };
-        let implies = |premise: &CompiledQuery, conclusion: &CompiledQuery| {
-            matches!(&conclusion.plan.sources[..], [source] if source.residual.is_empty()
-                && (0..source.filter.len()).all(|own| is_implied((premise, 0), (conclusion, 0), own)))
-        };
-        have_equal_predicates(left, right)
-            || left.sources[0].table.id == right.sources[0].table.id
-                && implies(left, right)
-                && implies(right, left)
+    /// Whether each row of `sources` passes to one of the queries `ids`, or is proven to match none.
+    pub fn can_import_shown_rows(
+        &self,
+        ids: &[QueryId],
+        derived: Option<&DerivedResult>,
+        sources: &[InheritedRows],
+    ) -> bool {
+        let (mut passing_keys, mut undecided_keys) = (HashSet::default(), HashSet::default());
+        let targets = ids.iter().filter_map(|&id| self.get_members(id));
+        for (members, inherited) in
+            targets.flat_map(|target| sources.iter().map(move |rows| (target, rows)))
+        {
+            let query = &members.query;
+            let condition = derived.and_then(DerivedResult::get_condition).unwrap_or(query);
+            if condition.sources[0].table.id != inherited.query.sources[0].table.id {
+                continue;
+            }
+            let mut rows = inherited.rows.clone();
+            let identify_root = |key| RowId { table: query.sources[0].table.id, key };
+            let member_keys = rows.iter_keys().filter(|key| members.get_row(key).is_some());
+            passing_keys.extend(member_keys.map(identify_root));
+            let watermark = members.progress.watermark;
+            rows.remove_excluded_rows(&self.log, watermark, &inherited.query, condition);
+            let mut possible = rows.clone();
+            possible.retain_matching_rows(|entry| inherited.may_have_matched(condition, entry));
+            undecided_keys.extend(possible.iter_keys().map(identify_root));
+            rows.retain_matching_rows(|entry| {
+                inherited.is_related(condition)
+                    && (derived.is_none() || inherited.has_matched(query, entry))
+            });
+            passing_keys.extend(rows.iter_keys().map(identify_root));
+        }
+        undecided_keys.is_subset(&passing_keys)
     }
 
     /// Makes query `id`, and `derived` if that reads it, continue from `inherited`.

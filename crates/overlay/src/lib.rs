@@ -19,6 +19,7 @@ mod entry;
 mod erasure;
 mod evaluator;
 mod faults;
+mod gate;
 mod groups;
 mod images;
 mod implication;

@@ -273,6 +273,18 @@ impl Log {
         has_write(None) || has_write(Some(table))
     }
 
+    /// The mutations of `range` that can change more than their writes say, without the rejected ones.
+    pub fn list_unpredicted_mutations<'a>(
+        &'a self,
+        range: &'a LogRange,
+    ) -> Vec<&'a LoggedMutation> {
+        let Rebase { rolled_back_ids, mutations } = &*range.rebase;
+        (self.unpredicted_writes.iter().map(|(_, id)| id))
+            .filter(|id| **id > range.watermark && !rolled_back_ids.contains(id))
+            .filter_map(|id| Some(&**mutations.get(id).or(self.mutations.get(id))?))
+            .collect()
+    }
+
     /// The mutations after `watermark` that write `row`, rejected ones included.
     pub fn get_write_ids(&self, row: &RowId, watermark: MutationId) -> &[MutationId] {
         let ids = self.get_stored_write_ids(row, watermark);

@@ -99,6 +99,13 @@ impl Members {
         }
     }
 
+    /// An empty membership of the same query on its real tables, if it has hashed keys.
+    pub fn create_unhashed(&self) -> Option<Self> {
+        let query = self.query.unhashed.clone()?;
+        let window_end = self.iter_rows().next_back().cloned();
+        Some(Self { window_end, ..Self::new(query, Vec::new(), self.is_exhaustive, self.progress) })
+    }
+
     fn get_slot(&self, slot: u32) -> &Arc<Row> {
         self.slots[slot as usize]
             .as_ref()

@@ -1,6 +1,7 @@
 //! A mutation resolved into writes on single rows.
 
 mod resolution;
+mod unpredicted;
 mod writes;
 
 use std::collections::BTreeMap;

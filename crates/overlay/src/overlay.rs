@@ -33,7 +33,7 @@ use crate::{
 ///
 /// - Opening: `add_mutation` for the log, then `add_query`, `set_membership` and `set_retained_rows`.
 /// - A write: `prepare_mutation`, store it with the images, `add_mutation`.
-/// - A checkpoint: `prepare_checkpoint`, `apply_checkpoint`, store it, `prune_log`.
+/// - A checkpoint: `list_held_queries`, `prepare_checkpoint`, `apply_checkpoint`, store it, `prune_log`.
 /// - After any of them: store `take_changed_retained_rows`, then read the results.
 #[derive(Default)]
 pub struct Overlay {
@@ -179,7 +179,10 @@ impl Overlay {
         display.is_some_and(|display| display.is_undecided(key))
     }
 
-    fn create_environment<'a>(&'a self, memberships: &'a [&'a Members]) -> Environment<'a> {
+    pub(crate) fn create_environment<'a>(
+        &'a self,
+        memberships: &'a [&'a Members],
+    ) -> Environment<'a> {
         Environment {
             log: &self.log,
             memberships,
@@ -326,10 +329,8 @@ impl Overlay {
     pub fn get_result(&mut self, id: QueryId) -> Option<Arc<QueryResult>> {
         let result = self.get_predicted_result(id)?;
         let Members { query, progress, .. } = self.get_members(id)?;
-        let mut tables =
-            query.sources.iter().map(|own| own.table.id).chain(query.hashed_tables.iter().copied());
         if result.is_awaiting_confirmation
-            || !tables.any(|own| self.log.has_unpredicted_write(own, progress.watermark))
+            || !query.has_unpredicted_write(&self.log, progress.watermark)
         {
             self.awaiting_results.remove(&id);
             return Some(result);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::checkpoint::PreparedUpdate;
 use crate::compiled::CompiledQuery;
 use crate::display::{Display, RetainedRows};
 use crate::log::Log;
@@ -23,6 +24,23 @@ pub(crate) struct RegisteredQuery {
     is_refill_changed: bool,
     /// The evidence version at which no membership had a further row for a refill.
     pub exhausted_version: Option<u64>,
+}
+
+/// What [`RegisteredQuery::end_trial`] restores.
+pub(crate) struct Backup {
+    pub display: Option<Display>,
+    /// The former entry of each root that the trial changes.
+    pub former_members: MemberChanges,
+    /// `None` if the query had no membership.
+    state: Option<MembersState>,
+    is_refill_changed: bool,
+}
+
+struct MembersState {
+    is_exhaustive: bool,
+    progress: Progress,
+    change_count: u64,
+    refill_count: usize,
 }
 
 impl RegisteredQuery {
@@ -62,6 +80,48 @@ impl RegisteredQuery {
             (members.refill_count, self.is_refill_changed) = (0, true);
         }
         self.change_members(log, changes, is_exhaustive, progress);
+    }
+
+    /// Applies `update` until [`Self::end_trial`]. With `has_result`, a copy of the display follows it,
+    /// unless only the ordinal changes.
+    pub fn start_trial(&mut self, log: &Log, update: PreparedUpdate, has_result: bool) -> Backup {
+        let PreparedUpdate { changes, is_exhaustive, progress, .. } = update;
+        let mut backup = Backup {
+            display: self.display.take(),
+            former_members: Vec::new(),
+            state: None,
+            is_refill_changed: self.is_refill_changed,
+        };
+        if let Some(members) = &self.members {
+            let refill_keys = members.iter_refill_rows().map(|row| get_root_key(&self.query, row));
+            let keys = changes.iter().map(|(key, _)| key.clone()).chain(refill_keys);
+            backup
+                .former_members
+                .extend(keys.map(|key| (key.clone(), members.get_row(&key).cloned())));
+            let is_changed = !backup.former_members.is_empty()
+                || is_exhaustive != members.is_exhaustive
+                || progress.watermark != members.progress.watermark;
+            self.display = backup.display.as_ref().filter(|_| has_result && is_changed).cloned();
+            let &Members { is_exhaustive, progress, change_count, refill_count, .. } = members;
+            backup.state =
+                Some(MembersState { is_exhaustive, progress, change_count, refill_count });
+        }
+        self.advance(log, changes, is_exhaustive, progress);
+        backup
+    }
+
+    pub fn end_trial(&mut self, log: &Log, backup: Backup) {
+        self.display = None;
+        self.members.take_if(|_| backup.state.is_none());
+        if let Some(state) = backup.state {
+            self.advance(log, backup.former_members, state.is_exhaustive, state.progress);
+            if let Some(members) = &mut self.members {
+                (members.change_count, members.refill_count) =
+                    (state.change_count, state.refill_count);
+            }
+        }
+        (self.display, self.is_refill_changed) = (backup.display, backup.is_refill_changed);
+        self.exhausted_version = None;
     }
 
     /// Appends `refill` to the membership, unless that has left the position of `refill`.

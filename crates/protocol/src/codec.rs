@@ -18,7 +18,7 @@ fn get_client_version(message: &ClientMessage) -> u16 {
 /// The version that has introduced `message`.
 fn get_server_version(message: &ServerMessage) -> u16 {
     match message {
-        ServerMessage::Commit(_) => 4,
+        ServerMessage::Commit(_) | ServerMessage::LinkPositions(_) => 4,
         _ => BASE_VERSION,
     }
 }

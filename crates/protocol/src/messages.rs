@@ -207,6 +207,16 @@ pub enum ServerMessage {
     },
     /// Precedes the checkpoints and the set data whose positions it covers. Since version 4.
     Commit(Commit),
+    /// Those that have changed since the last such message. It precedes the first checkpoint to
+    /// which they apply. Since version 4.
+    LinkPositions(Vec<LinkPosition>),
+}
+
+/// Since `position`, no row has changed a column by which the list's query links two tables.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkPosition {
+    pub id: SubscriptionId,
+    pub position: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -52,6 +52,11 @@ impl DeviceHistory {
         node.database.has_undeclared_restore() && self.epoch != node.database.get_epoch()
     }
 
+    /// Only a device of that version or a later one sends its commits.
+    pub fn has_protocol_version_4(&self) -> bool {
+        self.seen_commits.is_some()
+    }
+
     /// The commits that cover `position` and all that the device has seen since. It is empty if they are unknown.
     pub fn list_commits_from(&self, position: Position) -> Vec<Commit> {
         let commits = self.seen_commits.as_ref().map(lock);

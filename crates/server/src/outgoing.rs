@@ -148,6 +148,9 @@ async fn encode_messages(
 ) -> Result<(), WireError> {
     let messages = messages.into_iter().map(|message| build_message(node, session, message));
     let mut messages = Vec::from_iter(messages);
+    if !session.history.has_protocol_version_4() {
+        messages.retain(|message| !matches!(message, ServerMessage::LinkPositions(_)));
+    }
     insert_commits(node, session, &mut messages);
     let mut multiplexer = session.multiplexer.lock().await;
     multiplexer.send_messages(messages, session.opened_at.elapsed());

@@ -417,7 +417,10 @@ impl Engine {
         if let Some(options) = &self.options.large_sets {
             state.update_set_targets(session, progress, options, registry, &mut self.sets.commands);
         }
+        let link_positions =
+            checkpoint.as_ref().and_then(|_| state.take_link_positions(position, registry));
         let messages = [
+            link_positions.map(PendingMessage::from),
             checkpoint,
             confirmation.map(|confirmation| ServerMessage::Confirmation(confirmation).into()),
         ];

@@ -14,6 +14,7 @@ mod fanout;
 mod ids;
 mod inspection;
 mod join;
+mod link_positions;
 mod maintainer;
 mod message;
 mod options;

@@ -101,6 +101,7 @@ impl Maintainer {
                 self.dispatcher.clear();
                 self.buffer = TransactionBuffer::default();
                 self.registry.reset_views();
+                self.registry.router.forget_link_positions();
                 self.position = Some(position);
             }
         }
@@ -119,6 +120,7 @@ impl Maintainer {
                 }
             };
             for &route in routes.iter() {
+                self.registry.router.routes[route].record_link_change(change, transaction.position);
                 self.release_change(route, change, transaction.xid);
             }
         }

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use muster_plan::{QualifiedName, RowScope, Value};
+use muster_protocol::Position;
 use muster_stream::Relation;
 use smallvec::SmallVec;
 
 use crate::error::ViewError;
 use crate::ids::ViewId;
+use crate::link_positions::list_link_columns;
 use crate::program::Program;
 use crate::row::{Key, append_equality_key};
 use crate::view::View;
@@ -23,6 +25,9 @@ pub(crate) struct Router {
 pub(crate) struct Route {
     pub program: Arc<Program>,
     pub source: usize,
+    pub link_columns: Vec<usize>,
+    /// No row has changed one of `link_columns` after this position.
+    pub link_position: Option<Position>,
     /// By the values of the source's equality columns followed by those of its lookup columns.
     views: HashMap<Key, SmallVec<[ViewId; 2]>>,
     /// The last relation seen, and its index of each of the source's columns.
@@ -37,6 +42,8 @@ impl Router {
             self.routes.push(Route {
                 program: program.clone(),
                 source: index,
+                link_columns: list_link_columns(&program.plan, index),
+                link_position: None,
                 views: HashMap::default(),
                 mapping: None,
             });

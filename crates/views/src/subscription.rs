@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use muster_plan::QueryPlan;
-use muster_protocol::{Digest, SubscriptionId};
+use muster_protocol::{Digest, Position, SubscriptionId};
 
 use crate::ids::{SessionId, ViewId};
 use crate::registry::Registry;
@@ -24,6 +24,8 @@ pub(crate) struct Subscription {
     pub is_behind: bool,
     /// The device is still receiving `base`.
     pub is_transferring: bool,
+    /// The last one that the device was sent.
+    pub link_position: Option<Position>,
 }
 
 /// What the device has of a view.

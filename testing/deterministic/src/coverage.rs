@@ -39,6 +39,7 @@ define_branches! {
     ResumedUnchanged,
     Delta,
     Patch,
+    LinksUnchanged,
     Reconciliation,
     TruncatedWindow,
     PushDeduplicated,

@@ -45,6 +45,8 @@ pub(crate) struct Connection {
     pub streams: Option<Vec<StreamState>>,
     /// Each subscription with the digest that the device has or was last sent.
     pub subscriptions: BTreeMap<SubscriptionId, (Arc<QueryPlan>, Option<Digest>)>,
+    /// The last one that each subscription was sent.
+    pub link_positions: BTreeMap<SubscriptionId, muster_protocol::Position>,
     pub multiplexer: NodeMultiplexer,
     last_transfer_event_at: Duration,
     pub has_checkpoint: bool,

@@ -345,6 +345,8 @@ fn a_restart_and_a_reconnect_without_changes_keep_the_results_and_send_no_rows()
                     ServerMessage::Welcome { .. }
                         | ServerMessage::Heartbeat
                         | ServerMessage::Confirmation(_)
+                        | ServerMessage::Commit(_)
+                        | ServerMessage::LinkPositions(_)
                 ))
             }
         }

@@ -153,6 +153,9 @@ impl Device {
                 self.verify_catalog();
                 self.update_queries(|queries, log| queries.receive_checkpoint(log, checkpoint))?;
             }
+            ServerMessage::LinkPositions(positions) => {
+                self.queries.receive_link_positions(positions)
+            }
             ServerMessage::RequestSummary(ids) => {
                 self.update_queries(|queries, _| queries.send_summaries(&ids))?
             }

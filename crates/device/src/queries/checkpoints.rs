@@ -251,6 +251,9 @@ impl Queries {
             |query: &Query| query.subscription.as_ref().is_some_and(|own| own.base.is_some());
         query_ids.retain(|id| self.by_id.get(id).is_some_and(has_base));
         self.remove_incomplete_parts(&mut query_ids);
+        if !is_replay {
+            self.remove_held_queries(&mut query_ids, (position, watermark), &rejected_ids);
+        }
         let mut set_ids = Vec::new();
         // Until a replay is complete, a membership would hide writes that were confirmed before.
         let result = match is_replay {

@@ -8,7 +8,7 @@ mod derived;
 mod disk_space;
 mod erasure;
 mod evidence;
-mod kept_versions;
+mod holds;
 mod keys;
 mod memberships;
 mod node_clock;

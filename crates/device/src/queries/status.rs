@@ -5,7 +5,7 @@ use std::time::Duration;
 use muster_protocol::{ClientMessage, Confirmation};
 
 use super::{Effect, Queries};
-use crate::query::{KeptVersion, Query};
+use crate::query::Query;
 use crate::write_log::WriteLog;
 use crate::{QueryStatus, Time};
 
@@ -14,9 +14,6 @@ const UNSAVED_DURATION_MAX: Duration = Duration::from_secs(10);
 
 impl Queries {
     pub(super) fn get_query_status(&self, query: &Query) -> QueryStatus {
-        if query.kept_version == KeptVersion::Subscribed {
-            return self.get_current_version_status(self.get_shown_version(query));
-        }
         let status = self.get_current_version_status(query);
         if status == QueryStatus::Loading && query.has_hidden_version {
             return QueryStatus::Hidden;

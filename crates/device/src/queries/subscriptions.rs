@@ -219,7 +219,6 @@ impl Queries {
             // A derived query without a target loses its parent, and keeps that one's status.
             let is_hidden = target.is_none() && self.get_source(query).is_hidden;
             self.end_subscription(id);
-            self.unsubscribe_kept_version(id);
             let earlier_input_ids = self.keep_shown_version(id);
             let query = self.get_query(id);
             query.is_hidden |= is_hidden;
@@ -275,6 +274,7 @@ impl Queries {
                 prepared_set: None,
                 staged: None,
                 is_overdue: false,
+                link_position: None,
             });
         }
         subscriptions

@@ -6,11 +6,13 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use muster_overlay::InheritedRows;
 
 use super::derived::IMMEDIATE_PAGE_COUNT;
 use super::{Effect, Queries};
 use crate::binding::Binding;
 use crate::definition::{Compatibility, Definition};
+use crate::derived::Derived;
 use crate::query::{Composed, Query};
 use crate::write_log::WriteLog;
 use crate::{Error, QueryId};
@@ -79,7 +81,6 @@ impl Queries {
     }
 
     pub(super) fn release_earlier_version(&mut self, id: QueryId) {
-        self.unsubscribe_kept_version(id);
         let earlier = self.get_query(id).earlier_id.take().and_then(|own| self.by_id.remove(&own));
         self.release_readers(earlier.iter().flat_map(Query::list_input_ids).collect());
     }
@@ -116,9 +117,6 @@ impl Queries {
     }
 
     fn switch_version(&mut self, log: &mut WriteLog, id: QueryId) -> Result<bool, Error> {
-        if self.review_kept_version(log, id) {
-            return Ok(true);
-        }
         let mut has_changed = false;
         if self.by_id[&id].earlier_id.is_some_and(|own| !self.has_inputs(own))
             && (!self.is_current_version_ready(id) || self.delay_switch(log, id))
@@ -139,61 +137,66 @@ impl Queries {
         if is_comparable && self.is_current_version_ready(id) && !self.delay_switch(log, id) {
             if self.by_id[&id].shows_earlier_version() {
                 has_changed = true;
-                self.inherit_written_rows(log, id);
+                if log.has_undecided_write() {
+                    self.inherit_written_rows(id);
+                }
             }
             self.show_current_version(id)?;
         }
         Ok(has_changed)
     }
 
-    /// Gives the current version of query `id` the rows that pending writes keep in the shown one.
-    fn inherit_written_rows(&mut self, log: &WriteLog, id: QueryId) {
-        let (query, earlier_id) = (&self.by_id[&id], self.by_id[&id].earlier_id);
-        // A version whose inputs were replaced has no rows. The overlay has passed those on itself.
-        if !log.has_undecided_write()
-            || earlier_id.is_some_and(|own| !self.by_id[&own].has_computed_rows())
-        {
-            return;
-        }
-        let source_ids = earlier_id.map_or(vec![id], |own| self.by_id[&own].list_input_ids());
+    /// The rows that pending writes affect in the shown version of query `id`, one item for each of its
+    /// memberships, and the queries that have the memberships of the current version.
+    fn export_written_rows(&self, id: QueryId) -> (Vec<InheritedRows>, Vec<QueryId>) {
+        let query = &self.by_id[&id];
+        let earlier = query.earlier_id.map(|own| &self.by_id[&own]);
+        let source_ids = earlier.map_or(vec![id], Query::list_input_ids);
         let target_ids = if query.is_computed() { query.list_input_ids() } else { vec![id] };
-        for &source_id in &source_ids {
-            let earlier = earlier_id
-                .and_then(|own| self.by_id.get_mut(&own)?.derived.as_mut()?.get_evaluator());
-            let Some(mut rows) = self.overlay.export_shown_rows(source_id, earlier.as_deref())
-            else {
-                continue;
-            };
+        let export_rows = |&source_id: &QueryId| {
+            let derived = earlier.and_then(|own| own.derived.as_ref()?.find_evaluator());
+            let mut rows = self.overlay.export_shown_rows(source_id, derived)?;
             rows.needs_implication = source_ids.len() > 1 || target_ids.len() > 1;
+            Some(rows)
+        };
+        // A version whose inputs were replaced has no rows. The overlay has passed those on itself.
+        let sources = source_ids.iter().filter(|_| earlier.is_none_or(Query::has_computed_rows));
+        (sources.filter_map(export_rows).collect(), target_ids)
+    }
+
+    /// Gives the current version of query `id` the rows that pending writes keep in the shown one.
+    fn inherit_written_rows(&mut self, id: QueryId) {
+        let (sources, target_ids) = self.export_written_rows(id);
+        for rows in &sources {
             for &target_id in &target_ids {
                 let derived =
                     self.by_id.get_mut(&id).and_then(|own| own.derived.as_mut()?.get_evaluator());
-                self.overlay.import_shown_rows(target_id, derived, &rows);
+                self.overlay.import_shown_rows(target_id, derived, rows);
             }
         }
     }
 
-    /// A row with a hashed key cannot pass to another form, nor can one that no part implies, so the
-    /// switch waits for the verdicts. It waits for a blocked write only if the earlier version can
-    /// get updates. Returns whether it waits.
-    fn delay_switch(&mut self, log: &mut WriteLog, id: QueryId) -> bool {
+    fn can_inherit_written_rows(&self, id: QueryId) -> bool {
+        let (sources, target_ids) = self.export_written_rows(id);
+        let derived = self.by_id[&id].derived.as_ref().and_then(Derived::find_evaluator);
+        self.overlay.can_import_shown_rows(&target_ids, derived, &sources)
+    }
+
+    /// Whether query `id` is held at its earlier version, because the current one lacks a written row.
+    /// A blocked write can wait for long, so it holds the query only if that row cannot be inherited.
+    /// A row with a hashed key never can.
+    fn delay_switch(&mut self, log: &WriteLog, id: QueryId) -> bool {
         let query = &self.by_id[&id];
         if !query.shows_earlier_version() || !log.has_undecided_write() {
             return false;
         }
-        let is_blocked = log.get_blocked_write().is_some();
         let versions = [query, self.get_shown_version(query)];
         let source_ids = versions.into_iter().flat_map(Query::list_input_ids).chain([id]);
-        if source_ids.filter_map(|own| self.by_id[&own].confirmed.as_ref()).any(|own| {
-            let plan = &own.binding.plan;
-            plan.key_fields.iter().any(|&field| plan.is_hash_field(field))
-                && plan.list_hashed_tables().iter().any(|table| {
-                    self.last_write_ids.get(table) > Some(&log.get_verdicts().decided_id)
-                })
-        }) {
-            return !is_blocked || self.keep_version_subscribed(log, id);
+        let decided_id = log.get_verdicts().decided_id;
+        if source_ids.into_iter().any(|own| self.has_hashed_write(own, decided_id)) {
+            return true;
         }
-        if is_blocked {
+        if log.get_blocked_write().is_some() && self.can_inherit_written_rows(id) {
             return false;
         }
         let is_composed =

@@ -61,8 +61,19 @@ fn a_checkpoint_waits_at_most_one_second_for_a_verdict() {
     backend.mutate("claim_job", 0);
     backend.update_job(2, &[("priority", Value::Int(2))]);
     backend.send_checkpoint();
+    assert_eq!(backend.script.get_result("peer_jobs").status, QueryStatus::Current);
     backend.script.advance_time(SECOND);
-    assert_eq!(backend.get_rows("peer_jobs"), "1");
+    assert_peer_jobs_held(&mut backend);
+}
+
+/// Job 2 stays until the claim of job 0 is accepted.
+fn assert_peer_jobs_held(backend: &mut Backend) {
+    assert!(matches!(backend.script.get_result("peer_jobs").status, QueryStatus::Stale { .. }));
+    assert_eq!(backend.get_rows("peer_jobs"), "1 2");
+    backend.run_mutation(true);
+    backend.send_checkpoint();
+    assert_eq!(backend.script.get_result("peer_jobs").status, QueryStatus::Current);
+    assert_eq!(backend.get_rows("peer_jobs"), "0 1");
 }
 
 #[test]
@@ -72,10 +83,10 @@ fn later_checkpoints_extend_the_wait_for_a_verdict_to_at_most_two_seconds() {
     backend.update_job(2, &[("priority", Value::Int(2))]);
     for _ in 0..4 {
         backend.send_checkpoint();
-        assert_eq!(backend.get_rows("peer_jobs"), "1 2");
+        assert_eq!(backend.script.get_result("peer_jobs").status, QueryStatus::Current);
         backend.script.advance_time(SECOND / 2);
     }
-    assert_eq!(backend.get_rows("peer_jobs"), "1");
+    assert_peer_jobs_held(&mut backend);
 }
 
 #[test]

@@ -488,63 +488,37 @@ fn a_count_with_hashed_keys_keeps_a_written_row_while_the_form_changes() {
         .map(|source| format!("SELECT count(*) AS job_count FROM {source} WHERE {FILTER}"));
     assert_rows_survive_update(&derived, &hashed, "6");
     assert_rows_survive_update(&hashed, &derived, "6");
+    assert_rows_survive_update(&hashed, &format!("{hashed} AND priority < 9"), "6");
 }
 
 #[test]
-fn a_count_with_hashed_keys_inherits_the_row_of_a_blocked_write() {
-    let [hashed, derived] = ["jobs", "depot_jobs"]
-        .map(|source| format!("SELECT count(*) AS job_count FROM {source} WHERE {FILTER}"));
-    let mut backend = assert_rows_survive_update(&derived, &hashed, "6");
-    backend.clear_history();
-    for number in [3, 4] {
-        block_first_write(&mut backend);
-        backend.assign_job(number, OTHER_TECHNICIAN_ID);
-        confirm_both_versions(&mut backend);
-        assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current);
-        backend.restart_offline(&["my_jobs"]);
-        backend.connect();
-    }
-    block_first_write(&mut backend);
-    confirm_both_versions(&mut backend);
-    backend.run_mutation(false);
-    confirm_both_versions(&mut backend);
-    assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current);
-    let mut history =
-        Vec::from_iter(backend.get_history("my_jobs").iter().map(|own| own.replace('*', "")));
-    history.dedup();
-    assert_eq!(history, ["6", "5", "4", "3"]);
-}
-
-#[test]
-fn a_blocked_write_keeps_no_version_with_another_condition() {
+fn a_blocked_write_holds_a_count_whose_form_changes_from_or_to_hashed_keys() {
     let [hashed, derived] = ["jobs", "depot_jobs"]
         .map(|source| format!("SELECT count(*) AS job_count FROM {source} WHERE {FILTER}"));
     for (first, next) in [(&derived, &hashed), (&hashed, &derived)] {
-        let mut backend =
-            assert_rows_survive_update(first, &format!("{next} AND priority = 2"), "6");
-        block_first_write(&mut backend);
-        confirm_both_versions(&mut backend);
-        assert_eq!(backend.get_rows("my_jobs").replace('*', ""), "0", "{next}");
+        for (condition, expected) in [("", "3"), (" AND priority = 2", "0")] {
+            let mut backend = assert_rows_survive_update(first, &format!("{next}{condition}"), "6");
+            backend.clear_history();
+            for number in [3, 4] {
+                block_first_write(&mut backend);
+                backend.assign_job(number, OTHER_TECHNICIAN_ID);
+                backend.send_checkpoint();
+                backend.script.advance_time(SECOND * 2);
+                let status = &backend.script.get_result("my_jobs").status;
+                assert!(matches!(status, QueryStatus::Stale { .. }), "{next}{condition}");
+                backend.restart_offline(&["my_jobs"]);
+                backend.connect();
+            }
+            backend.run_mutation(false);
+            backend.send_checkpoint();
+            backend.script.advance_time(SECOND * 2);
+            assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current);
+            let history = backend.get_history("my_jobs");
+            let mut history = Vec::from_iter(history.iter().map(|own| own.replace('*', "")));
+            history.dedup();
+            assert_eq!(history, ["6", expected], "{next}{condition}");
+        }
     }
-}
-
-/// The checkpoint for one version of a query can make the device subscribe to the other.
-fn confirm_both_versions(backend: &mut Backend) {
-    for _ in 0..2 {
-        backend.send_checkpoint();
-        backend.script.advance_time(SECOND * 2);
-    }
-}
-
-#[test]
-#[should_panic(expected = "the job of the blocked write has left")]
-fn a_derived_count_inherits_the_row_of_a_blocked_write_from_hashed_keys() {
-    let [hashed, derived] = ["jobs", "depot_jobs"]
-        .map(|source| format!("SELECT count(*) AS job_count FROM {source} WHERE {FILTER}"));
-    let mut backend = assert_rows_survive_update(&hashed, &derived, "6");
-    block_first_write(&mut backend);
-    let count = backend.get_rows("my_jobs").replace('*', "");
-    assert_eq!(count, "6", "the job of the blocked write has left");
 }
 
 fn block_first_write(backend: &mut Backend) {

@@ -25,20 +25,15 @@ fn a_reassigned_row_leaves_a_list_whose_spare_rows_are_used_up() {
     assert!(backend.script.get_result("my_first_jobs").is_complete);
 }
 
-#[test]
-fn a_list_keeps_syncing_with_a_node_that_refuses_more_spare_rows() {
-    let mut backend = use_up_spare_rows(false);
-    assert_eq!(backend.script.get_result("my_first_jobs").status, QueryStatus::Current);
-    (1..=26).for_each(|_| backend.run_mutation(true));
-    backend.send_checkpoint();
-    assert_eq!(backend.get_rows("my_first_jobs"), "0 27 28 29 31");
-}
-
 /// As for a query whose LIMIT hides the further rows, the device cannot tell job 30 from a row that
 /// job 0 has pushed out.
 #[test]
-#[should_panic(expected = "the reassigned job is shown")]
-fn a_reassigned_row_leaves_a_used_up_window_that_cannot_grow() {
-    let rows = use_up_spare_rows(false).get_rows("my_first_jobs");
-    assert_eq!(rows, "0 27 28 29", "the reassigned job is shown");
+fn a_used_up_window_that_cannot_grow_is_held_until_the_verdicts() {
+    let mut backend = use_up_spare_rows(false);
+    assert!(matches!(backend.script.get_result("my_first_jobs").status, QueryStatus::Stale { .. }));
+    assert_eq!(backend.get_rows("my_first_jobs"), "27 28 29 30");
+    (1..=26).for_each(|_| backend.run_mutation(true));
+    backend.send_checkpoint();
+    assert_eq!(backend.script.get_result("my_first_jobs").status, QueryStatus::Current);
+    assert_eq!(backend.get_rows("my_first_jobs"), "0 27 28 29 31");
 }

@@ -128,12 +128,6 @@ impl Display {
         let (old_watermark, watermark) = (members.progress.watermark, progress.watermark);
         self.changes.is_total |=
             watermark != old_watermark && self.query.is_hashed_table_written(log, old_watermark);
-        if let Some(table) = self.query.get_hashed_root_table() {
-            let reflected = log.iter_after(old_watermark).take_while(|own| own.id <= watermark);
-            let split_rows = (reflected.flat_map(|mutation| mutation.iter_written_rows()))
-                .filter(|row| row.table == table && !log.get_write_ids(row, watermark).is_empty());
-            self.changes.split_roots.extend(split_rows.map(|row| row.key.clone()));
-        }
         let pending_count = log.get_last_id().saturating_sub(watermark);
         let step_count = watermark.saturating_sub(old_watermark) + changes.len() as u64;
         self.changes.is_total |= watermark < old_watermark

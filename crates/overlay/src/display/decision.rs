@@ -2,7 +2,7 @@
 //!
 //! A row enters on an estimate that no newer data disproves. A shown row leaves only on a proof.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use foldhash::HashSet;
@@ -10,7 +10,6 @@ use muster_plan::{Action, LinkKind, Output, Truth, Value};
 
 use super::Environment;
 use super::entry::{History, PendingEntry, Retention, ValueOrdinals};
-use super::retention::Reason;
 use super::unhashed::Unhashed;
 use super::window::{can_displace_rows, count_known_sort_keys};
 use crate::entry::EntryPath;
@@ -65,7 +64,8 @@ pub(super) struct Decider<'a> {
     pub retention_snapshots: &'a [Snapshot<'a>],
     /// `Some` if the query has hashed keys, and a mutation writes one of its tables.
     pub unhashed: Option<Unhashed<'a>>,
-    pub split_roots: &'a HashSet<Key>,
+    /// Collects the roots that leave because they owed their presence to a rejected write.
+    pub rolled_back_roots: &'a RefCell<HashSet<Key>>,
     /// A write that the estimate ignores, because its table is hashed, may take rows out.
     pub has_hashed_removal: bool,
     /// The rows that the log alone admits were shown before the query was closed.
@@ -185,11 +185,8 @@ impl<'a> Decider<'a> {
         if entry.row.is_none()
             && !self.environment.faults.skip_hold
             && let Some(shown) = previous.row.or(resumed_row.as_ref())
-            && let Some((mut retention, reason)) =
-                self.find_retention(key, shown, previous, &mut entry)
+            && let Some(mut retention) = self.find_retention(key, shown, previous, &mut entry)
         {
-            entry.is_beyond_window = reason == Reason::Window;
-            entry.is_position_unproven = entry.is_beyond_window;
             let rollbacks = previous.recent.rollbacks;
             let row = (estimated_row.or_else(|| member.map(|_| evaluator.create_row())))
                 .unwrap_or_else(|| Arc::new(evaluator.create_retained_row(shown, rollbacks)));
@@ -249,11 +246,7 @@ impl<'a> Decider<'a> {
         entry.is_undecided |= entry.row.as_ref().is_some_and(|row| self.has_uncertain_group(row));
         entry.depends_on_evidence &= !self.is_settled(key, &mut evaluator, &entry);
         entry.depends_on_evidence |= entry.has_copied_values;
-        if let Some(row) = entry
-            .row
-            .clone()
-            .filter(|_| self.rows.query.plan.limit.is_some() && !entry.is_beyond_window)
-        {
+        if let Some(row) = entry.row.clone().filter(|_| self.rows.query.plan.limit.is_some()) {
             self.prove_position(key, &row, &mut entry);
         }
         entry.written_rows = evaluator.inputs.written_rows;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::tables::RowId;
 use crate::{MutationId, Row};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct PendingEntry {
     pub member: Option<Arc<Row>>,
     /// `None` if the root is not in the result, whatever the LIMIT.
@@ -39,8 +39,8 @@ pub(crate) struct PendingEntry {
     pub is_displacing: bool,
     /// The sort values of `row` may be outdated, so they cannot put a shown row beyond the LIMIT.
     pub is_position_unproven: bool,
-    /// `row` is retained only while the spare rows are used up.
-    pub is_beyond_window: bool,
+    /// `row` stays only because the writes may make it match.
+    pub is_unproven: bool,
     /// A change of any membership can change the entry.
     pub depends_on_evidence: bool,
     /// The display's `link_version` when the entry was decided.

@@ -16,7 +16,7 @@ use crate::implication::have_equal_predicates;
 use crate::members::{Members, get_root_key};
 use crate::proof::{Prover, Standard};
 use crate::query_rows::QueryRows;
-use crate::tables::{Key, RowId, encode_key, is_unknown};
+use crate::tables::{Key, RowId, is_unknown};
 
 #[derive(Clone, PartialEq)]
 pub(super) enum Identity {
@@ -28,20 +28,25 @@ pub(super) enum Identity {
 }
 
 /// The roots that pending writes affect in the unhashed query, by their real keys.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Identities {
     by_key: HashMap<Key, Identity>,
     /// The real key of each entry that stands for a root.
     real_keys: HashMap<Key, Key>,
     /// For a root that has or had an entry: the row that the last result had for it.
     pub former_rows: HashMap<Key, Arc<Row>>,
-    /// The entries that a checkpoint has deleted, and for whose roots other entries had stood.
-    pub replaced_keys: HashSet<Key>,
+    /// The roots whose identity rests on an image from another position, or is unknown.
+    unproven_keys: HashSet<Key>,
 }
 
 impl Identities {
     pub fn find_identity(&self, real_key: &Key) -> Option<&Identity> {
         self.by_key.get(real_key)
+    }
+
+    /// Whether the memberships of the query's position say which entry, if any, the root `real_key` has.
+    pub fn is_proven(&self, real_key: &Key) -> bool {
+        self.by_key.contains_key(real_key) && !self.unproven_keys.contains(real_key)
     }
 
     pub fn find_real_key(&self, key: &Key) -> Option<&Key> {
@@ -64,7 +69,7 @@ impl Identities {
         find_shown_row: impl Fn(&Key) -> Option<Arc<Row>>,
         has_left: impl Fn(&Key) -> bool,
     ) -> Vec<Key> {
-        let rows = unhashed.rows;
+        let (rows, table) = (unhashed.rows, unhashed.rows.query.sources[0].table.id);
         let peers = unhashed.get_current_snapshot().get_memberships();
         let linked_rows = QueryRows::new(rows.members, rows.log, &[]).with_peers(peers);
         let mut roots = AffectedRoots::default();
@@ -72,6 +77,9 @@ impl Identities {
         for row in mutations.flat_map(|own| own.iter_written_rows()).chain(changed_rows) {
             if linked_rows.is_targeted(row) {
                 roots.add_row(&linked_rows, row, None);
+            } else if row.table == table && is_linked_root(unhashed, &row.key) {
+                // A new image has linked the root to a write.
+                roots.keys.insert(row.key.clone());
             }
         }
         let is_linked = |row: &RowId| rows.query.iter_sources(row.table).any(|source| source > 0);
@@ -80,7 +88,6 @@ impl Identities {
         if is_total || changed_rows.iter().any(is_linked) {
             keys.extend(self.by_key.keys().filter(|key| !roots.keys.contains(*key)).cloned());
         }
-        let table = rows.query.sources[0].table.id;
         keys.sort_by_cached_key(|key| {
             let ids =
                 rows.log.get_write_ids(&RowId { table, key: key.clone() }, rows.range.watermark);
@@ -89,6 +96,7 @@ impl Identities {
 
         let mut former_keys = HashMap::default();
         for key in &keys {
+            self.unproven_keys.remove(key);
             if let Some(Identity::Member(entry_key)) = self.by_key.remove(key) {
                 self.real_keys.remove(&entry_key);
                 former_keys.insert(key.clone(), entry_key);
@@ -103,10 +111,11 @@ impl Identities {
         {
             let former_key = former_keys.get(key);
             let is_still_absent = !has_new_entry && has_left(key);
-            let identity = match members.query.get_hashed_root_table() {
+            let (identity, is_proven) = match members.query.get_hashed_root_table() {
                 Some(_) => self.identify_root(members, unhashed, key, former_key, is_still_absent),
-                None => Identity::Unknown,
+                None => (Identity::Unknown, false),
             };
+            self.unproven_keys.extend((!is_proven).then(|| key.clone()));
             if let Identity::Member(entry_key) = &identity {
                 self.real_keys.insert(entry_key.clone(), key.clone());
                 changed_keys.push(entry_key.clone());
@@ -118,19 +127,11 @@ impl Identities {
             }
             self.by_key.insert(key.clone(), identity);
         }
-        let is_released = |(key, entry_key): &(&Key, &Key)| match self.by_key.get(*key) {
-            Some(Identity::Member(_)) => false,
-            Some(Identity::NonMember) => true,
-            _ => find_shown_row(entry_key).is_none(),
-        };
-        let released = former_keys.iter().filter(is_released).filter_map(|(_, key)| {
-            former_members.get(key).map_or_else(|| members.get_row(key), Option::as_ref)
-        });
-        self.replaced_keys = find_replaced_keys(members, former_members, &former_keys, released);
         changed_keys.extend(keys);
         changed_keys
     }
 
+    /// Also returns whether the identity is proven.
     fn identify_root(
         &self,
         members: &Members,
@@ -138,7 +139,7 @@ impl Identities {
         key: &Key,
         former_key: Option<&Key>,
         is_still_absent: bool,
-    ) -> Identity {
+    ) -> (Identity, bool) {
         let plan = &members.query.plan;
         let mut evaluator = Evaluator::new(unhashed.rows, key, None);
         let (estimate, is_new) = (
@@ -160,17 +161,21 @@ impl Identities {
             truth = lists.find_map(find_truth).unwrap_or(truth);
         }
         match (truth, estimate.before) {
-            (Truth::NotTrue, _) | (Truth::Unknown, Truth::NotTrue) => return Identity::NonMember,
-            (Truth::Unknown, _) if is_new || is_still_absent => return Identity::NonMember,
-            (Truth::Unknown, Truth::Unknown) => return Identity::Unknown,
+            (Truth::NotTrue, _) => return (Identity::NonMember, true),
+            (Truth::Unknown, before) if before == Truth::NotTrue || is_new || is_still_absent => {
+                return (Identity::NonMember, is_new);
+            }
+            (Truth::Unknown, Truth::Unknown) => return (Identity::Unknown, false),
             _ => {}
         }
         let image = evaluator.create_previous_row();
         let is_group = |field: &usize| matches!(&plan.output, Output::Groups { group_fields, .. } if group_fields.contains(field));
         let fields =
             (0..plan.fields.len()).filter(|&field| !plan.is_hash_field(field) || is_group(&field));
+        let mut is_proven = truth == Truth::True;
         let values = Vec::from_iter(fields.map(|field| match prover.evaluate_field(field).0 {
             Value::Unknown if !image.is_predicted(field) => {
+                is_proven = false;
                 (field, image.get_fields()[field].clone())
             }
             value => (field, value),
@@ -195,37 +200,13 @@ impl Identities {
         // Another writer may have changed a row of which the device has only an old image.
         let former = former_key.filter(|_| matches!(plan.output, Output::Rows { .. }));
         match member.or_else(|| members.get_row(former?).filter(is_free)) {
-            Some(member) => Identity::Member(get_root_key(&members.query, member)),
-            None if is_known && !members.is_exhaustive => Identity::NonMember,
-            None => Identity::Unknown,
+            Some(row) => {
+                (Identity::Member(get_root_key(&members.query, row)), is_proven && member.is_some())
+            }
+            None if is_known && !members.is_exhaustive => (Identity::NonMember, is_proven),
+            None => (Identity::Unknown, false),
         }
     }
-}
-
-/// A root that has left the membership accounts for one deleted entry with its values: the one that
-/// stood for it, which is in `released`, or else any other. Returns the keys of those entries.
-fn find_replaced_keys<'a>(
-    members: &Members,
-    former_members: &HashMap<Key, Option<Arc<Row>>>,
-    former_keys: &HashMap<Key, Key>,
-    released: impl Iterator<Item = &'a Arc<Row>>,
-) -> HashSet<Key> {
-    let plan = &members.query.plan;
-    let encode_values = |row: &Row| {
-        let fields = (0..plan.fields.len()).filter(|&field| !plan.is_hash_field(field));
-        encode_key(fields.map(|field| &row.get_fields()[field]))
-    };
-    let mut counts = HashMap::<Key, usize>::default();
-    released.for_each(|row| *counts.entry(encode_values(row)).or_default() += 1);
-    let identified_keys = HashSet::from_iter(former_keys.values());
-    let deleted = former_members.iter().filter(|(key, _)| members.get_row(key).is_none());
-    let mut deleted = Vec::from_iter(deleted.filter_map(|(key, row)| Some((key, row.as_ref()?))));
-    deleted.sort_unstable_by_key(|&(key, _)| (!identified_keys.contains(key), key));
-    deleted.retain(|(_, row)| {
-        let count = counts.get_mut(&encode_values(row)).filter(|count| **count > 0);
-        count.map(|count| *count -= 1).is_some()
-    });
-    deleted.into_iter().map(|(key, _)| key.clone()).collect()
 }
 
 /// Whether the images still link the root `key` to a pending write.

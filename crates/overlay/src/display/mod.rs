@@ -4,7 +4,7 @@ mod changes;
 mod copies;
 mod decision;
 mod entry;
-mod hashed;
+mod gate;
 mod identities;
 mod retained;
 mod retention;
@@ -13,7 +13,7 @@ mod unplaced;
 mod values;
 mod window;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -22,6 +22,7 @@ use muster_plan::Output;
 
 use self::decision::{Decider, Previous};
 pub(crate) use self::entry::PendingEntry;
+pub(crate) use self::gate::Transition;
 use self::identities::Identities;
 pub(crate) use self::retained::RetainedRows;
 use self::unhashed::Unhashed;
@@ -50,15 +51,13 @@ pub(crate) struct Environment<'a> {
 }
 
 /// What has happened since the last result.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Changes {
     roots: HashSet<Key>,
     /// For each root whose membership changed, the entry that the last result was based on.
     former_members: HashMap<Key, Option<Arc<Row>>>,
     rows: HashSet<RowId>,
     rollbacks: Option<Arc<Rollbacks>>,
-    /// The real key of each hashed root that has both a newly reflected write and a pending one.
-    split_roots: HashSet<Key>,
     /// Every root that the log can affect must be decided again.
     is_total: bool,
     /// An earlier display has shown the rows that the log admits, except those that it disproved.
@@ -69,6 +68,7 @@ struct Changes {
     has_new_evidence: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct Display {
     query: Arc<CompiledQuery>,
     entries: HashMap<Key, PendingEntry>,
@@ -78,6 +78,8 @@ pub(crate) struct Display {
     watched_roots: HashSet<Key>,
     /// The keys of the undecided entries without a row.
     hidden_roots: HashSet<Key>,
+    /// The roots that the last result has lost because they owed their presence to a rejected write.
+    rolled_back_roots: HashSet<Key>,
     /// The tables, other than the query's, from which a write has computed a shown value.
     origin_tables: HashSet<TableId>,
     undecided_count: usize,
@@ -125,6 +127,7 @@ impl Display {
             evidence_roots: HashSet::default(),
             watched_roots: HashSet::default(),
             hidden_roots: HashSet::default(),
+            rolled_back_roots: HashSet::default(),
             origin_tables: HashSet::default(),
             undecided_count: 0,
             omitted_count: 0,
@@ -218,17 +221,13 @@ impl Display {
         let mut changes = std::mem::take(&mut self.changes);
         self.add_dependent_roots(&rows, environment, &mut changes);
 
+        let rolled_back_roots = RefCell::default();
         let own_membership = [members];
         let own_snapshot = Snapshot::new(&rows, &own_membership, false);
         let snapshots = Snapshot::group_by_position(&rows, environment.memberships);
-        let unhashed_members = (self.query.unhashed.clone())
-            .filter(|_| self.query.is_written(rows.log, rows.range.watermark))
-            .map(|query| {
-                let mut unhashed =
-                    Members::new(query, Vec::new(), members.is_exhaustive, members.progress);
-                unhashed.window_end = members.iter_rows().next_back().cloned();
-                unhashed
-            });
+        let unhashed_members = members
+            .create_unhashed()
+            .filter(|_| self.query.is_written(rows.log, rows.range.watermark));
         let unhashed_rows =
             unhashed_members.as_ref().map(|own| QueryRows::new(own, rows.log, rows.memberships));
         let unhashed_snapshots =
@@ -244,7 +243,7 @@ impl Display {
                     snapshots,
                     retention_snapshots: snapshots,
                     unhashed: None,
-                    split_roots: &changes.split_roots,
+                    rolled_back_roots: &rolled_back_roots,
                     is_resumed: changes.is_resumed,
                     resumed_id: changes.resumed_id,
                 }
@@ -284,7 +283,7 @@ impl Display {
             own_snapshot: &own_snapshot,
             snapshots: &snapshots,
             retention_snapshots: unhashed_snapshots.as_ref().unwrap_or(&snapshots),
-            split_roots: &changes.split_roots,
+            rolled_back_roots: &rolled_back_roots,
             is_resumed: changes.is_resumed,
             resumed_id: changes.resumed_id,
         };
@@ -329,20 +328,22 @@ impl Display {
         // A write can load closed queries as evidence, but only the write has then moved a row.
         let is_write_step = self.result.is_some()
             && rows.log.get_last_id() > self.shown_id
+            && self.query.is_written(rows.log, self.shown_id)
             && members.progress.ordinal == self.shown_ordinal
             && rollbacks.mutations.is_empty();
         let has_advanced =
             self.evidence_version.get() != environment.evidence_version && !is_write_step;
+        // Since the query was closed, newer values may have moved an undecided row before shown members.
+        let is_behind = snapshots.iter().any(|own| own.progress.ordinal > members.progress.ordinal);
+        if let Some(window) = self.window.as_mut().filter(|_| changes.is_resumed && is_behind) {
+            window.assume_members_shown(members);
+        }
         let mut result = self.compute_rows(&rows, &identities, has_advanced);
         // A retained row that the LIMIT has cut must not return when there is room again.
-        let removal_count = self.unplaced_writes.get_removal_count_max();
-        let is_filled =
-            self.window.as_ref().is_some_and(|window| window.is_filled_by(members, removal_count));
         let is_cut = |key: &&Key| {
             let entry = &self.entries[*key];
             let row = entry.row.as_ref().filter(|_| entry.history.is_some());
-            entry.is_beyond_window && is_filled
-                || row.is_some_and(|row| result.rows.find_row(row.get_sort_key()).is_none())
+            row.is_some_and(|row| result.rows.find_row(row.get_sort_key()).is_none())
         };
         let cut_roots: Vec<Key> = self
             .window
@@ -361,7 +362,7 @@ impl Display {
         if !cut_roots.is_empty() {
             result = self.compute_rows(&rows, &identities, false);
         }
-        self.identities = identities;
+        (self.identities, self.rolled_back_roots) = (identities, rolled_back_roots.take());
         // The store must have the last write that did not remove a disproved row, or a restart
         // would, and it has only the retained rows that a LIMIT shows.
         self.is_history_changed |=
@@ -526,8 +527,7 @@ impl Display {
                 false => window.select_rows(&window_rows, advanced_from, may_remove_rows),
             };
             self.is_history_changed |= selection.is_overflow_changed;
-            result.is_complete |= selection.is_full
-                && !self.watched_roots.iter().any(|key| self.entries[key].is_beyond_window);
+            result.is_complete |= selection.is_full;
             result.is_complete &= !selection.may_lack_row;
             result.has_more_rows |= selection.rows.len() < self.rows.len();
             self.has_lost_row &= !result.is_complete;

@@ -6,32 +6,19 @@ use muster_plan::{Action, ColumnRef, Truth};
 
 use super::decision::{Decider, Previous};
 use super::entry::{PendingEntry, Retention};
-use super::window::is_position_known;
 use crate::Row;
 use crate::compiled::CompiledQuery;
 use crate::entry::EntryPath;
 use crate::evaluator::Evaluator;
-use crate::implication::is_implied;
 use crate::members::Members;
-use crate::members::get_root_key;
 use crate::mutation::LoggedMutation;
 use crate::proof::{
     Outcome, Prover, RecentChanges, Standard, find_newest_proven_truth, find_newest_truth,
 };
 use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
-use crate::row_state::Phase;
 use crate::tables::{Key, Presence, RowId, UNKNOWN_DATUM, is_unknown};
 use crate::target_search::identify_unstored_search;
-
-/// Why a shown row stays.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Reason {
-    /// It is written, or the writes may make it match.
-    Writes,
-    /// It may be just beyond the window, and the writes may have made room for it.
-    Window,
-}
 
 /// The fields that have a link of the root, or a value of a partner.
 fn list_linked_fields(query: &CompiledQuery) -> Vec<usize> {
@@ -54,7 +41,7 @@ impl<'a> Decider<'a> {
         shown: &Arc<Row>,
         previous: &Previous<'a>,
         entry: &mut PendingEntry,
-    ) -> Option<(Retention, Reason)> {
+    ) -> Option<Retention> {
         let root = self.get_root_id(key);
         // Only another insert can make up for the rejection of the root's insert.
         if entry.member.is_none()
@@ -127,21 +114,17 @@ impl<'a> Decider<'a> {
             .chain(earlier_entry)
             .chain(newer_entry)
             .chain(&unlinked_entry)
-            .find_map(|former_entry| {
-                let retention = Retention { former_entry: former_entry.clone(), was_member };
-                let reason = self.find_reason(key, shown, previous, &retention, entry)?;
-                Some((retention, reason))
-            })
+            .map(|former_entry| Retention { former_entry: former_entry.clone(), was_member })
+            .find(|retention| self.is_retained(key, previous, retention, entry))
     }
 
-    fn find_reason(
+    fn is_retained(
         &self,
         key: &'a Key,
-        shown: &Row,
         previous: &Previous<'a>,
         retention: &Retention,
         entry: &mut PendingEntry,
-    ) -> Option<Reason> {
+    ) -> bool {
         let (rows, members) = (self.rows, self.rows.members);
         let (root, ordinal) = (self.get_root_id(key), members.progress.ordinal);
         // An assumed link removes a member only together with a rejected write to the linked row.
@@ -179,31 +162,14 @@ impl<'a> Decider<'a> {
                 || outcome.after != Truth::True
                     && self.has_lost_last_cause(&root, previous, &proof_rows))
         {
-            return None;
+            self.rolled_back_roots.borrow_mut().insert(key.clone());
+            return false;
         }
         let is_disproved = outcome.after == Truth::NotTrue && outcome.is_recent
             || newer_truth == Truth::NotTrue && !is_undecided
             || self.is_removed_by_new_write(key, previous, entry)
             || outcome.after == Truth::Unknown && self.is_removed_by_set(key, previous, retention);
         let may_match = outcome.after != Truth::NotTrue;
-        let mut is_order_changed =
-            || rows.query.plan.order.iter().any(|key| prover.evaluate_field(key.index).1);
-        let mut later_rows = Vec::new();
-        // The membership that links a write to the root may have advanced beyond this one.
-        let mut may_gain_later = || {
-            let mut snapshots =
-                self.retention_snapshots.iter().take_while(|own| own.progress.ordinal > ordinal);
-            snapshots.any(|own| {
-                let mut prover = Prover::new(own, Standard::Strict).with_history(
-                    rows.query,
-                    &retention.former_entry,
-                    previous.recent,
-                );
-                let may_gain = prover.test_root(key).may_gain;
-                later_rows.extend(prover.take_visited_rows());
-                may_gain
-            })
-        };
         // A newer image can have replaced the link by which a write admitted the root.
         let was_admitted = !retention.was_member
             && previous.entry.is_some_and(|own| own.get_retention().is_some())
@@ -221,43 +187,20 @@ impl<'a> Decider<'a> {
                     rows.log.iter_lookup_ordinals(fingerprint, &rows.range).next().is_some()
                 }
         };
-        let reason = if is_disproved {
-            None
-        } else if is_written_after(watermark)
-            || may_be_unstored_target()
-            || newer_truth == Truth::True
-                && (entry.depends_on_evidence || was_admitted || may_gain_later())
-            || may_match
-                && (entry.member.is_some()
-                    || outcome.may_gain
-                    || may_gain_later()
-                    || !members.is_exhaustive && is_order_changed())
-        {
-            Some(Reason::Writes)
-        } else {
-            let rollbacks = previous.recent.rollbacks;
-            let mut restored = PendingEntry::default();
-            if !members.is_exhaustive {
-                let row = Evaluator::new(rows, key, None).create_retained_row(shown, rollbacks);
-                restored.row = Some(Arc::new(row));
-                restored.history = Some(self.create_history(Some(retention.clone())));
-                self.update_values(key, previous, &mut restored);
-            }
-            // Only the newest sort values, without the rejected writes, can explain why it has left.
-            let shown = restored.row.as_deref().unwrap_or(shown);
-            // A row that leaves from inside the window has itself changed, as a reassigned one has.
-            let may_be_pushed_out = !members.is_inside_window(shown.get_sort_key())
-                || !is_position_known(&rows.query.plan, shown);
-            let is_kept = outcome.after == Truth::True
+        // The membership says nothing about such a row, and only a checkpoint can be held for it.
+        let is_admitted_beyond_window = !retention.was_member
+            && previous.ordinal == ordinal
+            && !members.is_inside_window(retention.former_entry.get_sort_key());
+        let is_pinned = is_written_after(watermark) || may_be_unstored_target();
+        let is_retained = !is_disproved
+            && (is_pinned
+                || newer_truth == Truth::True && (entry.depends_on_evidence || was_admitted)
                 || may_match
-                    && (may_be_pushed_out
-                        || newer_truth == Truth::True
-                        || !members.is_exhaustive && self.is_only_row_beyond_window(key));
-            (is_kept && !members.is_exhaustive).then_some(Reason::Window)
-        };
-        entry.is_disproved = reason.is_some() && !may_match;
-        entry.watched_rows.extend([proof_rows, prover.take_visited_rows(), later_rows].concat());
-        reason
+                    && (entry.member.is_some() || outcome.may_gain || is_admitted_beyond_window));
+        entry.is_unproven = is_retained && !is_pinned;
+        entry.is_disproved = is_retained && !may_match;
+        entry.watched_rows.extend(proof_rows);
+        is_retained
     }
 
     /// Whether a write since the last result is proven to take the root out. Unlike a checkpoint, it does
@@ -282,33 +225,6 @@ impl<'a> Decider<'a> {
         newer.map(test_root).find(|own| own.after != Truth::Unknown).is_some_and(is_removal)
             || previous.entry.is_some_and(|own| own.history.is_none())
                 && is_removal(test_root(self.get_retention_snapshot()))
-    }
-
-    /// Whether some row matches beyond the window, and each candidate in a list with every possible root
-    /// matches only if the root `key` does.
-    fn is_only_row_beyond_window(&self, key: &Key) -> bool {
-        let (query, members) = (self.rows.query, self.rows.members);
-        let snapshot = self.get_current_snapshot().without_writes();
-        let columns = query.list_matching_relation_columns(0);
-        let get_links =
-            |key: &Key| snapshot.get_proven_values(&self.get_root_id(key), &columns, Phase::Before);
-        let is_implied_by = |other: Key| {
-            other == *key || {
-                let links = get_links(key);
-                !links.iter().any(is_unknown)
-                    && links == get_links(&other)
-                    && Prover::without_assumptions(&snapshot).test_single_row(0, key).after
-                        == Truth::True
-            }
-        };
-        snapshot.get_memberships().iter().any(|list| {
-let has_every_root = list.is_exhaustive && !list.is_partial
-&& matches!(&list.query.sources[..], [root] if root.table.id == query.sources[0].table.id && root.residual_reads.is_empty())
-&& (0..list.query.sources[0].filter_reads.len()).all(|index| is_implied((query, 0), (&list.query, 0), index));
-let mut candidates = list.iter_rows().map(|row| get_root_key(&list.query, row)).filter(|own| {
-members.get_row(own).is_none() && Prover::without_assumptions(&snapshot).test_root(own).after != Truth::NotTrue });
-has_every_root && list.get_row(key).is_some() && candidates.all(is_implied_by)
-})
     }
 
     /// Whether a recent write takes a member out, by the values that a large set has for its partners.

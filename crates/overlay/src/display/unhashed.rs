@@ -88,10 +88,7 @@ impl<'a> Decider<'a> {
                 previous.row.and_then(|_| decider.decide_keyed_root(key, previous))
             }
             (None, _) if previous.row.is_some_and(has_real_key) => None,
-            (None, _) if identities.replaced_keys.contains(key) => None,
-            (None, _) => self
-                .retain_hashed_root(key, previous)
-                .or_else(|| self.decide_keyed_root(key, previous)),
+            (None, _) => self.decide_keyed_root(key, previous),
         }
     }
 

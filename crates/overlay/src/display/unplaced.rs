@@ -12,7 +12,7 @@ use crate::query_rows::QueryRows;
 use crate::row_state::{Phase, RowState};
 use crate::tables::{ANY_ORDINAL, Presence, RowId, is_unknown};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct UnplacedWrites {
     /// For each written row, how many members that the device cannot name it may remove or move.
     rows: HashMap<RowId, u32>,

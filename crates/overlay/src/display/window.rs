@@ -12,6 +12,7 @@ use crate::members::Members;
 use crate::tables::{Key, is_unknown};
 use crate::{Row, RowList};
 
+#[derive(Clone)]
 pub(crate) struct Window {
     limit: usize,
     /// The rows that are proven to match at their positions.
@@ -114,6 +115,11 @@ impl Window {
     pub fn add_overflow(&mut self, key: Key) {
         let root = ShownRoot { is_beyond_limit: true, is_held: true, is_moved: false };
         self.shown_roots.insert(key, root);
+    }
+
+    /// Makes the members within the limit count as rows of the last result.
+    pub fn assume_members_shown(&mut self, members: &Members) {
+        self.shown_members = members.iter_rows().take(self.limit).cloned().collect();
     }
 
     pub fn set_position_proven(&mut self, key: &Key, is_proven: bool) {

@@ -260,6 +260,10 @@ impl<'a> Evaluator<'a> {
     /// Whether a write may have moved the row in the order.
     pub fn is_order_changed(&mut self) -> bool {
         let query = self.rows.query;
+        // The estimate binds no partner of a root whose image fails the filter.
+        if query.sources[1..].iter().any(|source| !source.order_columns.is_empty()) {
+            self.bind_joins();
+        }
         query.plan.order.iter().any(|key| self.is_changed(&query.field_reads[key.index]))
     }
 

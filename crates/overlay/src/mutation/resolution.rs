@@ -47,7 +47,7 @@ impl ImageSource for &HashMap<RowId, Image> {
 
 pub(crate) struct BoundMutation {
     pub plan: Arc<MutationPlan>,
-    statements: Vec<Arc<BoundStatement>>,
+    pub(super) statements: Vec<Arc<BoundStatement>>,
     pub(super) unpredicted_tables: Vec<Option<TableId>>,
 }
 
@@ -55,7 +55,7 @@ pub(crate) struct BoundMutation {
 pub(crate) struct BoundStatement {
     pub plan: Statement,
     pub tables: Vec<BoundTable>,
-    conflict_updates: Vec<Arc<BoundStatement>>,
+    pub(super) conflict_updates: Vec<Arc<BoundStatement>>,
     /// The indexes of the parameters that are claims.
     claims: Vec<usize>,
 }

@@ -158,9 +158,11 @@ impl<'a> Prover<'a> {
         if row.state.is_written && former.is_some_and(is_contradicted) {
             return Value::Unknown;
         }
-        let mut values = former
-            .into_iter()
-            .chain([&*row.estimate, &row.state].map(|state| state.get_value(column, Phase::After)));
+        let copies = [&*row.estimate, &row.state].into_iter().filter(|state| {
+            Some(state.get_datum(column, Phase::After).ordinal) >= self.link_ordinal
+        });
+        let mut values =
+            former.into_iter().chain(copies.map(|state| state.get_value(column, Phase::After)));
         values.find(|value| !is_unknown(value)).cloned().unwrap_or(Value::Unknown)
     }
 
@@ -259,6 +261,10 @@ impl<'a> Prover<'a> {
             keys.extend(former_rows.map(|(row, _)| row.key.clone()));
             if !self.is_parent_new(source) {
                 log.find_unlinked_keys(table, lookup.0, &snapshot.range, &mut keys);
+            }
+            // The log finds a row by the link of its image, which may be older than the link position.
+            if self.link_ordinal.is_some() {
+                keys.extend(self.list_logged_keys(source));
             }
             has_unlinked_changes = !self.find_parents_of_writes(source, &mut keys);
             for members in snapshot.memberships.iter().filter(|_| is_link_known) {

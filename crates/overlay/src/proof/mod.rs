@@ -76,6 +76,10 @@ pub(crate) struct Prover<'a> {
     standard: Standard,
     /// A link that is not proven has its last known value.
     pub assumes_links: bool,
+    /// If set, that holds only for a value from this ordinal or later, when the links last changed.
+    pub link_ordinal: Option<u64>,
+    /// The proof has met a written row that the former entry links to by its key, and that pins the root.
+    pub has_pinning_parent: bool,
     recent: Option<RecentChanges<'a>>,
     /// The rows of an entry that has left the membership, for their link values, with their sources.
     former_rows: HashMap<RowId, (Image, Vec<usize>)>,
@@ -179,6 +183,8 @@ impl<'a> Prover<'a> {
             query,
             standard,
             assumes_links: true,
+            link_ordinal: None,
+            has_pinning_parent: false,
             recent: None,
             former_rows: HashMap::default(),
             has_partial_entry: false,
@@ -195,13 +201,17 @@ impl<'a> Prover<'a> {
         Self { assumes_links: false, ..Self::new(snapshot, Standard::Strict) }
     }
 
-    /// `former_entry` is the last entry that the root had in `query`.
     pub fn with_history(
-        mut self,
+        self,
         query: &CompiledQuery,
         former_entry: &Row,
         recent: RecentChanges<'a>,
     ) -> Self {
+        self.with_former_entry(query, former_entry).with_recent(recent)
+    }
+
+    /// `former_entry` is the last entry that the root had in `query`.
+    pub fn with_former_entry(mut self, query: &CompiledQuery, former_entry: &Row) -> Self {
         EntryPath::new(query, former_entry.get_fields()).visit_all_rows(|source, row, path| {
             let (image, sources) = self.former_rows.entry(row).or_default();
             image.merge_older(&path.get_image(source, 0));
@@ -211,7 +221,7 @@ impl<'a> Prover<'a> {
             && query.plan.key_fields.iter().any(|&field| query.plan.is_hash_field(field))
             || strip_ranks(former_entry.get_fields()).len() == query.plan.fields.len()
                 && query.sources.iter().any(|own| own.kind == Some(LinkKind::Subquery));
-        self.with_recent(recent)
+        self
     }
 
     pub fn with_recent(self, recent: RecentChanges<'a>) -> Self {
@@ -410,6 +420,7 @@ impl<'a> Prover<'a> {
             && compiled.table.is_key_covered(&compiled.link_columns)
             && !compiled.filter_reads.is_empty();
         if is_retained && outcome.before != Truth::True && !is_failed_by_writes {
+            self.has_pinning_parent = true;
             return Outcome::new(Truth::NotTrue, Truth::Unknown, true, false);
         }
         if outcome.after == Truth::Unknown

@@ -1,4 +1,4 @@
-//! Histories in which two promises conflict, so that one is broken. `journal/overlay-conflicts.md` has the proofs.
+//! Histories in which no device can tell a ghost from a row that a write brings back. `journal/overlay-conflicts.md` has the proofs.
 
 use serde_json::{Value as Json, json};
 
@@ -22,7 +22,6 @@ fn create_job_arguments(id: u32) -> Json {
 }
 
 #[test]
-#[should_panic(expected = "the task has left")]
 fn task_stays_when_another_writer_moves_it_to_a_claimed_job() {
     let sql = format!("SELECT id FROM job_tasks WHERE job_id IN (SELECT id {OPEN_JOBS})");
     let mut wicklow = create_wicklow(&[("tasks", &sql)]);
@@ -31,26 +30,46 @@ fn task_stays_when_another_writer_moves_it_to_a_claimed_job() {
     wicklow.put_task(11, 2);
     wicklow.synchronize();
     assert_eq!(wicklow.get_ids("tasks"), json!([11]), "the task has left");
+    assert!(wicklow.is_held("tasks"));
 }
 
 #[test]
-#[should_panic(expected = "the started job has left")]
-fn started_job_stays_when_a_needless_claim_of_it_is_rejected() {
-    let mut wicklow = create_wicklow(&[
-        ("open_jobs", &format!("SELECT id {OPEN_JOBS}")),
-        ("free_jobs", "SELECT id FROM jobs WHERE technician_id IS NULL"),
-    ]);
-    wicklow.put_job(2, json!({"status": "cancelled"}));
-    wicklow.mutate("claim_job", create_job_arguments(2));
-    wicklow.mutate("start_job", create_job_arguments(2));
-    assert_eq!(wicklow.get_ids("open_jobs"), json!([1, 2]));
-    wicklow.decide_mutation(true);
-    wicklow.synchronize();
-    assert_eq!(wicklow.get_ids("open_jobs"), json!([1, 2]), "the started job has left");
+fn task_of_a_reassigned_job_leaves_during_a_claim_if_no_link_has_changed() {
+    let sql = format!("SELECT id, job_id FROM job_tasks WHERE job_id IN (SELECT id {OPEN_JOBS})");
+    for knows_link_position in [true, false] {
+        let mut wicklow = create_wicklow(&[("tasks", &sql)]);
+        wicklow.mutate("claim_job", create_job_arguments(2));
+        wicklow.device.node_history.retain(|_, _| knows_link_position);
+        wicklow.reassign_job(1, 2);
+        wicklow.synchronize();
+        let expected = if knows_link_position { (false, json!([])) } else { (true, json!([11])) };
+        assert_eq!((wicklow.is_held("tasks"), wicklow.get_ids("tasks")), expected);
+    }
+}
+
+/// The device gets the same messages whether the job is its own already or somebody else's.
+#[test]
+fn job_leaves_with_its_rejected_claim_and_the_list_awaits_the_verdict_on_its_start() {
+    for (owner, expected) in [(1, json!([1, 2])), (2, json!([1]))] {
+        let mut wicklow = create_wicklow(&[
+            ("open_jobs", &format!("SELECT id {OPEN_JOBS}")),
+            ("free_jobs", "SELECT id FROM jobs WHERE technician_id IS NULL"),
+        ]);
+        wicklow.put_job(2, json!({"technician_id": owner, "status": "cancelled"}));
+        wicklow.mutate("claim_job", create_job_arguments(2));
+        wicklow.mutate("start_job", create_job_arguments(2));
+        assert_eq!(wicklow.get_ids("open_jobs"), json!([1, 2]));
+        wicklow.decide_mutation(true);
+        wicklow.synchronize();
+        assert_eq!(wicklow.get_ids("open_jobs"), json!([1]));
+        assert!(wicklow.get_result("open_jobs").is_awaiting_confirmation);
+        wicklow.decide_mutation(false);
+        wicklow.synchronize();
+        assert_eq!(wicklow.get_ids("open_jobs"), expected);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the moved job has left")]
 fn row_stays_when_another_writer_moves_it_just_beyond_a_window_that_cannot_grow() {
     let sql =
         format!("-- spare rows: 0\nSELECT id, priority {OPEN_JOBS} ORDER BY priority, id LIMIT 2");
@@ -62,7 +81,13 @@ fn row_stays_when_another_writer_moves_it_just_beyond_a_window_that_cannot_grow(
     assert_eq!(wicklow.get_ids("first_jobs"), json!([3]));
     wicklow.put_job(3, json!({"priority": 4}));
     wicklow.synchronize();
-    assert_eq!(wicklow.get_ids("first_jobs"), json!([4, 3]), "the moved job has left");
+    assert_eq!((wicklow.is_held("first_jobs"), wicklow.get_ids("first_jobs")), (true, json!([3])));
+    wicklow.decide_mutation(false);
+    wicklow.synchronize();
+    assert_eq!(
+        (wicklow.is_held("first_jobs"), wicklow.get_ids("first_jobs")),
+        (false, json!([4, 3]))
+    );
 }
 
 /// The count's membership disproves the job, and no checkpoint may remove the list's edited row.
@@ -84,7 +109,6 @@ fn list_marks_the_edited_job_that_its_count_has_disproved() {
 }
 
 #[test]
-#[should_panic(expected = "the started job has left hashed_count")]
 fn count_with_hashed_keys_keeps_a_written_row_that_is_reassigned() {
     let sql = format!("SELECT count(*) AS total {OPEN_JOBS}");
     // The first count declares its keys, and is the control.

@@ -27,6 +27,8 @@ pub struct TestQuery {
     /// A closed query gets no checkpoint and has no result.
     pub is_open: bool,
     pub confirmed: Option<Confirmed>,
+    /// The last checkpoint has named it, and the overlay has held it.
+    pub is_held: bool,
     retained_rows: Vec<u8>,
     /// The last mutation that a result has shown.
     shown_id: Option<MutationId>,
@@ -52,6 +54,8 @@ pub struct TestDevice {
     pub written_rows: BTreeSet<(Name, Vec<u8>)>,
     pruned_id: MutationId,
     pub ordinal: u64,
+    /// The database at each checkpoint since the node has started, by ordinal.
+    pub node_history: BTreeMap<u64, Database>,
 }
 
 impl Server {
@@ -111,6 +115,7 @@ impl TestQuery {
             is_paged: false,
             is_open: true,
             confirmed: None,
+            is_held: false,
             retained_rows: Vec::new(),
             shown_id: None,
         }
@@ -146,6 +151,32 @@ impl TestQuery {
         let (entries, is_exhaustive) = run.get_membership(self.window_size);
         let add_key = |entry: Vec<u8>| (self.plan.get_entry_key(&entry).unwrap(), entry.into());
         (entries.into_iter().map(add_key).collect(), is_exhaustive)
+    }
+
+    /// Whether a row of both databases differs in a column by which the query links rows.
+    fn has_changed_link(&self, old: &Database, new: &Database) -> bool {
+        let sources = &self.plan.sources;
+        let links = sources.iter().filter_map(|source| Some((source, source.link.as_ref()?)));
+        let mut columns = links.flat_map(|(source, link)| {
+            link.columns.iter().flat_map(move |&(parent_column, column)| {
+                [(&sources[link.parent].table, parent_column), (&source.table, column)]
+            })
+        });
+        columns.any(|(table, column)| {
+            let (table, column) = (&table.name.name, &table.columns[column].name);
+            old.iter_rows(table).any(|row| {
+                new.get_row(table, &old.get_key(table, row)).is_some_and(|new_row| {
+                    old.get_value(table, row, column) != new.get_value(table, new_row, column)
+                })
+            })
+        })
+    }
+
+    /// The oldest ordinal of `node_history` since which no link has changed.
+    fn find_link_ordinal(&self, node_history: &BTreeMap<u64, Database>) -> u64 {
+        let pairs = node_history.values().rev().skip(1).zip(node_history.iter().rev());
+        let mut changes = pairs.filter(|(old, (_, new))| self.has_changed_link(old, new));
+        *changes.next().map(|(_, new)| new).or(node_history.first_key_value()).unwrap().0
     }
 
     fn fetch_membership(&self, server: &Server, ordinal: u64) -> Confirmed {
@@ -296,22 +327,34 @@ impl TestDevice {
         self.mutations.len() as u64
     }
 
-    /// Stores the server's verdicts, and advances those of `ids` that are open.
+    /// Stores the server's verdicts, and advances those of `ids` that are open and not held.
     pub fn apply_checkpoint(&mut self, server: &Server, ids: &[QueryId]) {
         self.ordinal += 1;
-        let memberships: Vec<_> = (ids.iter().filter(|id| self.queries[id].is_open))
+        self.node_history.insert(self.ordinal, server.database.clone());
+        let mut memberships: Vec<_> = (ids.iter().filter(|id| self.queries[id].is_open))
             .map(|id| (*id, self.queries[id].fetch_membership(server, self.ordinal)))
             .collect();
         let create_update = |(id, new): &(QueryId, Confirmed)| QueryUpdate {
             query: *id,
             change: self.queries[id].create_change(new, &self.written_rows),
         };
-        let checkpoint = Checkpoint {
+        let mut checkpoint = Checkpoint {
             ordinal: self.ordinal,
             watermark: server.watermark,
             rejected_ids: server.rejected_ids.iter().copied().collect(),
             updates: memberships.iter().map(create_update).collect(),
         };
+        let link_ordinals = (ids.iter().filter(|&&id| self.overlay.can_hold(id, server.watermark)))
+            .map(|id| (*id, self.queries[id].find_link_ordinal(&self.node_history)))
+            .collect();
+        self.queries.values_mut().for_each(|query| query.is_held = false);
+        while let held_ids @ [_, ..] =
+            &self.overlay.list_held_queries(checkpoint.clone(), &link_ordinals).unwrap()[..]
+        {
+            checkpoint.updates.retain(|update| !held_ids.contains(&update.query));
+            memberships.retain(|(id, _)| !held_ids.contains(id));
+            held_ids.iter().for_each(|id| self.queries.get_mut(id).unwrap().is_held = true);
+        }
         let prepared = self.overlay.prepare_checkpoint(checkpoint).unwrap();
         self.overlay.apply_checkpoint(prepared);
         (self.rejected_ids, self.decided_id) = (server.rejected_ids.clone(), server.watermark);
@@ -351,8 +394,10 @@ impl TestDevice {
         overlay
     }
 
+    /// The node restarts too, so it knows no earlier change of a link.
     pub fn restart(&mut self) {
         self.overlay = self.load_overlay();
+        self.node_history.clear();
         self.save_results();
     }
 

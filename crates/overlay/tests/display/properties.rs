@@ -157,6 +157,21 @@ fn results_without_retention_flicker_and_lose_written_rows() {
 }
 
 #[test]
+fn advancing_every_query_flickers() {
+    assert_detected(Faults { skip_gate: true, ..Faults::default() }, Rule::Flicker);
+}
+
+#[test]
+fn holding_every_written_query_holds_plain_lists() {
+    assert_detected(Faults { hold_written_queries: true, ..Faults::default() }, Rule::NeedlessHold);
+}
+
+#[test]
+fn holding_after_the_verdicts_never_ends() {
+    assert_detected(Faults { hold_after_verdicts: true, ..Faults::default() }, Rule::EndlessHold);
+}
+
+#[test]
 fn admitting_unknown_predicates_is_unsound() {
     assert_detected(Faults { admit_unknown: true, ..Faults::default() }, Rule::Soundness);
 }

@@ -63,14 +63,18 @@ fn rows_stay_when_a_pending_insert_replaces_their_reassigned_witness() {
 }
 
 #[test]
-fn pending_witness_keeps_no_row_of_another_site_and_none_after_its_deletion() {
+fn pending_witness_holds_its_list_until_its_deletion() {
     let mut wicklow = create_wicklow(&[("assets", &format_assets_query("a.id, a.site_id"))]);
     wicklow.mutate("add_job", create_job_arguments(9));
-    [1, 2].into_iter().for_each(|id| wicklow.reassign_job(id, 2));
+    wicklow.reassign_job(2, 2);
     wicklow.synchronize();
-    assert_eq!(wicklow.get_ids("assets"), json!([1, 3, 4]));
+    assert_eq!((wicklow.is_held("assets"), wicklow.get_ids("assets")), (false, json!([1, 3, 4])));
+    wicklow.reassign_job(1, 2);
+    wicklow.synchronize();
+    assert_eq!((wicklow.is_held("assets"), wicklow.get_ids("assets")), (true, json!([1, 3, 4])));
     wicklow.mutate("delete_job", create_job_arguments(9));
-    assert_eq!(wicklow.get_ids("assets"), json!([]));
+    wicklow.synchronize();
+    assert_eq!((wicklow.is_held("assets"), wicklow.get_ids("assets")), (false, json!([])));
 }
 
 #[test]
@@ -189,7 +193,7 @@ fn rows_stay_when_a_pending_insert_replaces_their_hashed_witness() {
     [1, 2].into_iter().for_each(|id| wicklow.reassign_job(id, 2));
     wicklow.synchronize();
     wicklow.device.restart();
-    assert_eq!(wicklow.get_ids("hashed"), json!([1, 3, 4]));
+    assert_eq!((wicklow.is_held("hashed"), wicklow.get_ids("hashed")), (true, json!([1, 2, 3, 4])));
     wicklow.decide_mutation(true);
     wicklow.synchronize();
     assert_eq!(wicklow.get_ids("hashed"), json!([]));
@@ -210,7 +214,8 @@ fn hashed_count_keeps_its_group_between_a_write_and_the_one_that_undoes_it() {
         assert_eq!(wicklow.get_column("hashed", "job_count"), json!([2]), "{first_status}");
         wicklow.reassign_job(2, 2);
         wicklow.synchronize();
-        assert_eq!(wicklow.get_column("hashed", "job_count"), json!([1]), "{first_status}");
+        assert!(wicklow.is_held("hashed"), "{first_status}");
+        assert_eq!(wicklow.get_column("hashed", "job_count"), json!([2]), "{first_status}");
         wicklow.decide_mutation(true);
         wicklow.synchronize();
         let expected = if first_status == "closed" { json!([]) } else { json!(["on_hold"]) };
@@ -219,8 +224,8 @@ fn hashed_count_keeps_its_group_between_a_write_and_the_one_that_undoes_it() {
 }
 
 #[test]
-fn row_beyond_a_used_up_window_stays_only_if_other_rows_pushed_it_out() {
-    for (is_reassigned, expected) in [(false, json!([26])), (true, json!([]))] {
+fn used_up_window_is_held_when_a_shown_row_leaves_it() {
+    for (is_reassigned, expected) in [(false, json!([26])), (true, json!([28]))] {
         let query = "SELECT id, priority FROM jobs WHERE technician_id = :auth_technician_id ORDER BY priority, id LIMIT 1";
         let mut wicklow = create_wicklow(&[("first", query)]);
         (3..=28).for_each(|id| wicklow.put_job(id, json!({})));
@@ -233,9 +238,10 @@ fn row_beyond_a_used_up_window_stays_only_if_other_rows_pushed_it_out() {
             false => wicklow.put_job(27, json!({"priority": 1})),
         }
         wicklow.synchronize();
-        assert_eq!(wicklow.get_ids("first"), expected);
-        let result = wicklow.get_result("first");
-        assert!(!result.is_complete && result.is_awaiting_confirmation);
+        assert_eq!((wicklow.is_held("first"), wicklow.get_ids("first")), (true, json!([26])));
+        (0..26).for_each(|_| wicklow.decide_mutation(false));
+        wicklow.synchronize();
+        assert_eq!((wicklow.is_held("first"), wicklow.get_ids("first")), (false, expected));
     }
 }
 
@@ -272,7 +278,7 @@ fn partner_from_a_list_that_is_behind_admits_no_row_but_keeps_an_admitted_one() 
 /// The two histories of the proof in `journal/overlay-conflicts.md`, and a third with a list that
 /// tells them apart.
 #[test]
-fn row_that_another_writer_links_to_a_pending_row_stays_only_if_the_device_may_see_the_link() {
+fn row_that_another_writer_relinks_leaves_only_if_the_device_sees_that_it_misses_the_pending_row() {
     let query = format_assets_query("a.id, a.site_id");
     for (site_id, sees_link) in [(3, false), (4, false), (3, true), (4, true)] {
         let queries = [("mine", &*query), ("links", "SELECT id, site_id FROM assets")];
@@ -281,7 +287,8 @@ fn row_that_another_writer_links_to_a_pending_row_stays_only_if_the_device_may_s
         wicklow.put_row("assets", json!({"id": 4, "site_id": site_id}));
         wicklow.synchronize();
         let expected =
-            if sees_link && site_id == 3 { json!([1, 2, 3, 4]) } else { json!([1, 2, 3]) };
+            if sees_link && site_id == 4 { json!([1, 2, 3]) } else { json!([1, 2, 3, 4]) };
+        assert_eq!(wicklow.is_held("mine"), !sees_link, "site {site_id}");
         assert_eq!(wicklow.get_ids("mine"), expected, "site {site_id}, {sees_link}");
         assert!(wicklow.get_result("mine").is_awaiting_confirmation);
     }

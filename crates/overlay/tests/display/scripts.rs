@@ -33,6 +33,7 @@ test_scripts! {
     hashed_count_groups_a_retained_row_by_its_written_value,
     hashed_count_keeps_a_written_row_that_only_its_list_identifies,
     hashed_count_keeps_the_row_of_a_partner_with_two_writes,
+    image_of_a_later_write_links_a_root_to_a_hashed_partner,
     image_of_a_subquery_row_links_a_member_to_a_written_row,
     increment_of_an_outdated_sort_value_awaits_confirmation,
     inserted_row_keeps_its_link_when_its_partner_changes_a_computed_field,
@@ -46,6 +47,7 @@ test_scripts! {
     member_follows_a_hashed_partner_once_a_set_shows_its_link,
     member_that_a_sibling_proves_stays_against_an_outdated_set,
     member_with_the_same_partner_proves_a_disjunction,
+    move_of_an_outdated_image_can_change_its_position,
     moved_row_stays_when_a_write_to_its_new_witness_is_rejected,
     newer_image_changes_no_root_value_of_a_hashed_query,
     outdated_image_removes_no_row_of_a_large_set,
@@ -71,6 +73,7 @@ test_scripts! {
     reopened_query_drops_a_refusal_as_a_restart_does,
     reopened_query_keeps_a_refusal_from_before_its_last_write,
     reopened_query_keeps_a_written_row_behind_two_rejections,
+    reopened_window_keeps_the_row_that_an_undecided_one_overtakes,
     reopened_window_retains_no_row_that_its_limit_had_cut,
     reopening_finds_no_further_value_of_a_second_join,
     restart_adds_no_pending_row_beyond_the_limit,
@@ -88,6 +91,7 @@ test_scripts! {
     retained_row_stays_when_the_list_that_linked_its_write_advances,
     rollback_that_relaxes_a_comparison_removes_no_row,
     row_beyond_the_window_outlasts_the_rejected_move_of_a_deleted_witness,
+    row_beyond_the_window_outlasts_the_write_that_admitted_it,
     row_beyond_the_window_stays_when_a_newer_list_moves_it_inside,
     row_follows_a_write_through_the_link_of_its_newest_copy,
     row_leaves_although_a_nested_write_can_only_exclude_it,
@@ -107,6 +111,7 @@ test_scripts! {
     row_stays_when_its_move_is_rejected_and_its_old_partner_is_written,
     row_stays_when_the_second_of_its_two_moves_is_rejected,
     row_that_a_sibling_proves_is_decided_again_when_it_leaves,
+    row_that_an_accepted_write_removes_leaves_although_another_witness_is_written,
     row_that_moves_into_the_limit_has_its_position_proven_again,
     row_that_moves_into_the_window_has_the_values_of_a_hashed_partner,
     row_with_a_hashed_witness_leaves_when_other_lists_disprove_it,
@@ -114,13 +119,18 @@ test_scripts! {
     row_with_an_unproven_position_brings_no_spare_row_in,
     selected_sum_reveals_its_operand,
     settled_row_is_decided_again_after_a_write_to_a_linked_table,
+    twin_can_differ_in_a_link_that_no_membership_has_shown,
+    twin_can_lack_a_row_that_a_rollback_pushes_out,
     twin_can_need_a_row_that_never_existed,
     twin_can_need_several_edits_at_once,
+    twin_can_owe_a_row_to_an_earlier_rejection,
     twin_exists_for_a_witness_that_another_writer_moved,
+    twin_of_a_lagging_list_can_differ_in_a_later_link,
     twin_of_a_moved_row_can_have_it_reassigned,
     undecided_insert_enters_when_a_later_write_stores_its_witness,
     undecided_insert_enters_when_a_write_to_another_root_stores_its_lookup,
     values_that_another_list_allows_prove_a_comparison,
+    window_is_held_although_a_new_list_shows_its_written_partner,
     write_outside_the_predicate_admits_no_row_at_a_restart,
     write_reaches_a_copy_through_the_new_link_of_its_origin,
     write_removes_a_disputed_row_by_the_newer_data,
@@ -128,6 +138,7 @@ test_scripts! {
     write_that_only_a_left_join_reads_admits_no_row_at_a_restart,
     write_to_a_disputed_witness_awaits_confirmation,
     write_to_a_hashed_table_brings_a_removed_member_back,
+    write_to_another_table_cuts_no_written_row,
     written_row_behind_a_rejection_stays_when_its_evidence_is_gone,
     written_row_stays_when_its_witness_is_confirmed_elsewhere,
     written_row_that_another_writer_closed_outlasts_an_unrelated_rejection,
@@ -136,16 +147,8 @@ test_scripts! {
 
 // These show open bugs: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
 test_scripts! {
-    #[should_panic(expected = "rule: Retention")]
-    row_that_an_accepted_write_removes_leaves_although_another_witness_is_written,
     #[should_panic(expected = "rule: Flicker")]
     row_stays_if_another_list_implies_that_a_rejected_write_was_needless,
-    #[should_panic(expected = "rule: Conflict")]
-    twin_can_differ_in_a_link_that_no_membership_has_shown,
-    #[should_panic(expected = "rule: Conflict")]
+    #[should_panic(expected = "rule: Flicker")]
     twin_can_have_the_values_of_an_outdated_large_set,
-    #[should_panic(expected = "rule: Conflict")]
-    twin_can_owe_a_row_to_an_earlier_rejection,
-    #[should_panic(expected = "rule: Conflict")]
-    twin_of_a_lagging_list_can_differ_in_a_later_link,
 }

@@ -104,6 +104,8 @@ fn run_history(mut wicklow: Wicklow, seed: u64) -> Result<(), Vec<String>> {
     let (mut parts, mut pending) = (Parts::from([(0, (0, 0)), (1, (1, 2))]), VecDeque::new());
     let mut trace = vec![format!("seed {seed}")];
     synchronize_parts(&mut wicklow, &parts);
+    // The membership of the list, and the writes that the server has accepted since it is held.
+    let (mut members, mut accepted) = (parts.clone(), Vec::new());
     for _ in 0..STEP_COUNT {
         let [id, sku, price] = [5, 4, 4].map(|end| rng.random_range(0..end));
         let write = Write { name: list_mutations().choose(&mut rng).unwrap().0, id, sku, price };
@@ -121,7 +123,8 @@ fn run_history(mut wicklow: Wicklow, seed: u64) -> Result<(), Vec<String>> {
                 trace.push(format!("{write:?}"));
             }
             4 | 5 if !pending.is_empty() => {
-                let next = apply_write(parts.clone(), &pending.pop_front().unwrap());
+                let write = pending.pop_front().unwrap();
+                let next = apply_write(parts.clone(), &write);
                 wicklow.server.watermark += 1;
                 let next = next.filter(|_| !has_rejections || rng.random_bool(0.5));
                 trace.push(if next.is_some() { "accept" } else { "reject" }.into());
@@ -129,6 +132,7 @@ fn run_history(mut wicklow: Wicklow, seed: u64) -> Result<(), Vec<String>> {
                     .server
                     .rejected_ids
                     .extend(next.is_none().then_some(wicklow.server.watermark));
+                accepted.extend(next.is_some().then_some(write));
                 parts = next.unwrap_or(parts);
                 synchronize_parts(&mut wicklow, &parts);
             }
@@ -144,8 +148,13 @@ fn run_history(mut wicklow: Wicklow, seed: u64) -> Result<(), Vec<String>> {
             }
             _ => continue,
         }
+        if !wicklow.is_held("all_parts") {
+            (members, accepted) = (parts.clone(), Vec::new());
+        } else if pending.is_empty() {
+            return Err([trace, vec!["it is held after the last verdict".into()]].concat());
+        }
         // A write that would fail has no expected effect.
-        let expected = pending.iter().try_fold(parts.clone(), apply_write);
+        let expected = accepted.iter().chain(&pending).try_fold(members.clone(), apply_write);
         if let Some(text) =
             expected.and_then(|own| find_difference(&mut wicklow, &own, has_other_writer))
         {
@@ -164,20 +173,21 @@ fn create_wicklow() -> Wicklow {
 }
 
 #[test]
-#[should_panic(expected = "restart")]
 fn restart_keeps_the_rows_of_upserts_whose_conflicts_another_writer_changed() {
     run_history(create_wicklow(), 83_966).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "the upsert does not show as an insert")]
-fn upsert_inserts_its_row_when_another_writer_deletes_the_conflicting_one() {
+fn upsert_holds_its_list_when_another_writer_deletes_the_conflicting_row() {
     let mut wicklow = create_wicklow();
     synchronize_parts(&mut wicklow, &Parts::from([(0, (0, 0))]));
     wicklow.mutate("upsert_by_sku", json!({"id": 1, "sku": "0", "price": 3}));
     synchronize_parts(&mut wicklow, &Parts::new());
-    let difference = find_difference(&mut wicklow, &Parts::from([(1, (0, 3))]), true);
-    assert_eq!(difference, None, "the upsert does not show as an insert");
+    assert!(wicklow.is_held("all_parts"));
+    assert_eq!(find_difference(&mut wicklow, &Parts::from([(0, (0, 1))]), false), None);
+    wicklow.server.watermark += 1;
+    synchronize_parts(&mut wicklow, &Parts::from([(1, (0, 3))]));
+    assert_eq!(find_difference(&mut wicklow, &Parts::from([(1, (0, 3))]), false), None);
 }
 
 #[test]

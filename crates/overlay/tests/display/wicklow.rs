@@ -182,6 +182,10 @@ impl Wicklow {
         self.synchronize_except(&[])
     }
 
+    pub fn is_held(&self, query: &str) -> bool {
+        self.device.queries[&find_query_id(&self.catalog, query)].is_held
+    }
+
     pub fn get_result(&mut self, query: &str) -> Arc<QueryResult> {
         self.device.get_result(find_query_id(&self.catalog, query)).unwrap()
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_protocol::{Checkpoint, Digest, Position, ServerMessage, SubscriptionId};
+use muster_protocol::{Checkpoint, Digest, LinkPosition, Position, ServerMessage, SubscriptionId};
 
 use self::set_subscription::SetSubscription;
 use crate::EngineOptions;
@@ -89,6 +89,7 @@ impl EngineSession {
             is_confirmed: false,
             is_behind: true,
             is_transferring: false,
+            link_position: None,
         });
     }
 
@@ -236,6 +237,22 @@ impl EngineSession {
             }
         }
         (checkpoint, has_postponed.then_some(now))
+    }
+
+    /// The message that must precede a checkpoint at `position`, if a link position has changed.
+    pub fn take_link_positions(
+        &mut self,
+        position: Position,
+        registry: &mut Registry,
+    ) -> Option<ServerMessage> {
+        let named = self.subscriptions.iter_mut().filter(|subscription| !subscription.is_behind);
+        let changes = Vec::from_iter(named.filter_map(|subscription| {
+            let program = registry.get_view(subscription.view)?.program.clone();
+            let position = registry.router.get_link_position(&program, position)?;
+            (subscription.link_position.replace(position) != Some(position))
+                .then_some(LinkPosition { id: subscription.id, position })
+        }));
+        (!changes.is_empty()).then_some(ServerMessage::LinkPositions(changes))
     }
 
     pub fn inspect(

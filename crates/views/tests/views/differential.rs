@@ -157,7 +157,7 @@ async fn check_history(seed: u64) {
                         }
                         continue;
                     }
-                    ServerMessage::Confirmation(_) => continue,
+                    ServerMessage::Confirmation(_) | ServerMessage::LinkPositions(_) => continue,
                     other => panic!("seed {seed}: unexpected {other:?}"),
                 };
                 let mut ids = checkpoint.unchanged;

@@ -116,7 +116,7 @@ impl Script {
                     Output::Evaluate(request) => panic!("the plans are exact: {request:?}"),
                     Output::Barrier(number) => self.barrier = Some(number),
                     Output::Send(session, message) => match message.build() {
-                        ServerMessage::Confirmation(_) => {}
+                        ServerMessage::Confirmation(_) | ServerMessage::LinkPositions(_) => {}
                         message => self.messages.push((session, message)),
                     },
                     Output::Set(command) => self.set_commands.push(command),

@@ -34,8 +34,14 @@ impl World {
             if self.may_rest_on_erased_image(device, previous, shown, key) {
                 continue;
             }
+            // A query that advances can be held instead. A rollback cannot wait.
+            let could_hold = previous.position != shown.position
+                && previous.reported_count == shown.reported_count
+                && previous.is_live
+                && previous.plan.id == shown.plan.id;
             if self.is_returned_throughout(device, previous, shown, key)
                 && !(shown.result.is_awaiting_confirmation
+                    && !could_hold
                     && self.is_forbidden_in_twin(device, previous, shown, key))
             {
                 let mut problem = format!("the database returns the row {key:?} throughout");

@@ -7,6 +7,7 @@ use muster_protocol::{
 use muster_stream::SetTarget;
 
 use super::ensure;
+use super::twin::list_changed_cells;
 use crate::push::get_sequence;
 use crate::world::{Step, World};
 use crate::{Branch, Promise};
@@ -16,6 +17,10 @@ impl World {
         match message {
             ServerMessage::Checkpoint(checkpoint) => {
                 return self.check_checkpoint(connection, checkpoint);
+            }
+            ServerMessage::LinkPositions(positions) => {
+                let positions = positions.iter().map(|link| (link.id, link.position));
+                self.connections[connection].link_positions.extend(positions)
             }
             ServerMessage::SubscriptionError { error, .. }
                 if error.code == ErrorCode::QueryFailed =>
@@ -115,6 +120,28 @@ impl World {
         }
         let mut ids =
             checkpoint.updates.iter().map(|update| &update.id).chain(&checkpoint.unchanged);
-        ids.try_for_each(|&id| self.check_digest(index, id, checkpoint.position))
+        ids.try_for_each(|&id| {
+            self.check_digest(index, id, checkpoint.position)?;
+            self.check_link_position(index, id, checkpoint.position)
+        })
+    }
+
+    /// No commit between the subscription's link position and `position` has changed one of its links.
+    fn check_link_position(
+        &mut self,
+        index: usize,
+        id: SubscriptionId,
+        position: Position,
+    ) -> Step {
+        let connection = &self.connections[index];
+        let Some(&start) = connection.link_positions.get(&id) else { return Ok(()) };
+        let (plan, _) = &connection.subscriptions[&id];
+        let commits = &self.get_log_until(position)?[self.get_log_until(start)?.len()..];
+        let mut cells = commits.iter().flat_map(|commit| list_changed_cells(commit));
+        ensure(!cells.any(|cell| cell.is_link(plan)), Promise::P5, || {
+            format!("a link of {} has changed between {start:?} and {position:?}", plan.name)
+        })?;
+        self.coverage.record_if(start != position, Branch::LinksUnchanged);
+        Ok(())
     }
 }

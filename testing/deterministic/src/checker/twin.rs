@@ -9,7 +9,7 @@ use crate::database::Commit;
 use crate::world::World;
 
 /// The values that `commit` updates.
-fn list_changed_cells(commit: &Commit) -> Vec<Cell> {
+pub(super) fn list_changed_cells(commit: &Commit) -> Vec<Cell> {
     let mut cells = Vec::new();
     for change in &commit.work.changes {
         let Some((old, new)) = change.old.as_ref().zip(change.new.as_ref()) else { continue };

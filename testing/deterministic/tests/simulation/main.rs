@@ -62,6 +62,16 @@ fn skipping_retention_makes_a_row_flicker() {
 }
 
 #[test]
+fn holding_a_plain_list_violates_isolation() {
+    assert_detected(Promise::Isolation, |own| own.device_faults.hold_written_queries = true);
+}
+
+#[test]
+fn holding_a_query_after_its_verdicts_violates_p4() {
+    assert_detected(Promise::P4, |options| options.device_faults.hold_after_verdicts = true);
+}
+
+#[test]
 fn skipping_admission_shows_a_ghost() {
     assert_detected(Promise::NoGhost, |options| options.device_faults.skip_admission = true);
 }

@@ -32,6 +32,8 @@ pub struct History {
     step: usize,
     /// By query: its last result.
     previous: Vec<Option<ResultStep>>,
+    /// The queries that pending writes have kept at an earlier position than the last one.
+    held_names: BTreeSet<String>,
     judged_event_count: usize,
     /// What has happened, for the message of a failure.
     log: Vec<String>,
@@ -74,6 +76,7 @@ impl History {
             is_contested: false,
             has_blocked_write: false,
             step: 0,
+            held_names: BTreeSet::new(),
             judged_event_count: 0,
             log: Vec::new(),
             predicting_queries: BTreeSet::new(),
@@ -174,11 +177,16 @@ impl History {
                 self.application.queries.iter().map(|query| device.get_result(&query.name));
             status["pending_write_count"] == 2 * self.pending_writes.len()
                 && device.get_result("step")["rows"][0]["step"] == self.step
+                && device.get_result("step")["status"] == "current"
                 && results.all(|result| {
                     assert_ne!(result["status"], "error", "{result}");
                     result["status"] == "current"
+                        || result["status"] == "stale" && !self.pending_writes.is_empty()
                 })
         });
+        let names = self.application.queries.iter().map(|query| query.name.clone());
+        self.held_names =
+            names.filter(|name| self.device.get_result(name)["status"] == "stale").collect();
         self.device.set_online(false);
         self.rejection_count = self.device.get_rejections().len();
         self.has_blocked_write = !self.pending_writes.is_empty();
@@ -203,6 +211,7 @@ impl History {
             let events = self.device.events[start..]
                 .iter()
                 .filter(|own| own["query"] == *query.name && own["status"] != "loading");
+            let is_held = self.held_names.contains(&query.name);
             let last_event = self.device.get_result(&query.name);
             let is_ordered =
                 find_order(&rewrite_parameters(&query.sql).unwrap().statements[0]).is_some();
@@ -223,6 +232,8 @@ impl History {
                 let rows = event["rows"].to_string();
                 let verdict = match self.rejected_texts.iter().find(|&text| rows.contains(text)) {
                     Some(text) => Err((Rule::Rollback, format!("it shows {text:?}"))),
+                    // PostgreSQL no longer has the state that a held query shows.
+                    None if is_held => Ok(()),
                     None => step.check_result(previous.as_ref()),
                 };
                 if let Err((rule, message)) = verdict {
@@ -238,12 +249,13 @@ impl History {
                     self.violations.entry(query.name.clone()).or_insert(message);
                 }
                 if writes == PendingWrites::Uncontested
+                    && !is_held
                     && step.shown != step.confirmed
                     && step.expected != step.confirmed
                 {
                     self.predicting_queries.insert(query.name.clone());
                 }
-                *previous = Some(step);
+                *previous = Some(step).filter(|_| !is_held);
             }
         }
     }

@@ -76,9 +76,13 @@ impl History {
                 self.checkpoint_versions.push(self.versions.len() - 1);
                 self.device.apply_checkpoint(&self.server, &ids);
                 self.record_line(|History { device, .. }| {
+                    let held = device.queries.values().filter(|query| query.is_held);
                     format!(
-                        "#   ordinal {}, watermark {}, rejected {:?}",
-                        device.ordinal, device.decided_id, device.rejected_ids
+                        "#   ordinal {}, watermark {}, rejected {:?}, held {:?}",
+                        device.ordinal,
+                        device.decided_id,
+                        device.rejected_ids,
+                        Vec::from_iter(held.map(|query| &query.plan.name))
                     )
                 });
             }

@@ -1,6 +1,7 @@
 //! Judges each result as its user does: row by row and over time, against PostgreSQL's result with
 //! the device's writes applied. That is the *expected* result.
 
+mod holds;
 mod rows;
 mod twin;
 
@@ -29,8 +30,10 @@ pub enum Rule {
     Retention,
     /// A shown row that is expected throughout a step is shown after it.
     Flicker,
-    /// A violation of `Flicker` for which a wider search finds a twin, so that no device can avoid it.
-    Conflict,
+    /// No checkpoint holds a single-table query with keyed writes whose members fill its LIMIT.
+    NeedlessHold,
+    /// No checkpoint holds a query whose writes are all decided.
+    EndlessHold,
     /// No checkpoint removes a row that has an undecided write.
     VanishedWrite,
     /// A result that differs from the expected one says so, and one without writes does not.
@@ -41,7 +44,7 @@ pub enum Rule {
     Gap,
     /// Only rows whose position a write leaves undecided exceed a LIMIT.
     Overflow,
-    /// A count equals the list with the same predicate.
+    /// A count equals the list with the same predicate at the same position.
     Count,
     /// A restart changes no row.
     Restart,
@@ -178,7 +181,10 @@ impl History {
                 targets,
             };
             case.judge_result()?;
-            if query.plan.name.ends_with("_count") && self.list_twin_ids(&query.plan.name).len() > 1
+            if query.plan.name.ends_with("_count")
+                && self.list_twin_ids(&query.plan.name).len() > 1
+                && self.device.queries[&(id - 1)].confirmed.as_ref().unwrap().progress
+                    == confirmed.progress
             {
                 case.check_count(&results[&(id - 1)])?;
             }
@@ -249,6 +255,7 @@ impl Case<'_> {
     }
 
     fn judge_result(&self) -> Result<(), Violation> {
+        self.check_hold()?;
         self.check_rejected_writes()?;
         self.check_flags()?;
         self.check_gaps()?;
@@ -433,6 +440,8 @@ impl Case<'_> {
         if !self.history.knows_every_row
             || plan.hashing.is_some()
                 && (has_unknown_order
+                    // The tables have advanced, and a hashed key finds no image.
+                    || self.query.is_held
                     || self.result.is_awaiting_confirmation && !self.confirmed.is_exhaustive)
             || has_unknown_order
                 && plan

@@ -144,7 +144,6 @@ impl Case<'_> {
         is_flagged
             && (self.iter_root_writes(key).any(|id| is_pending(&id))
                 || targets.clone().any(|(target, _)| self.was_ever_linked(key, target))
-                || !self.result.is_complete && self.may_be_pushed_out(row)
                 || targets.count() > 0 && may_be_linked())
     }
 
@@ -201,13 +200,15 @@ impl Case<'_> {
         if !is_expected_throughout {
             return Ok(());
         }
-        let is_accepted = self.is_forbidden_in_twin(previous, row, false);
-        self.check(
-            is_accepted || self.is_forbidden_in_twin(previous, row, true),
-            Rule::Flicker,
-            describe,
-        )?;
-        self.check(self.result.is_awaiting_confirmation, Rule::Flags, describe)?;
-        self.check(is_accepted, Rule::Conflict, describe)
+        // A query that advances can be held instead. A rollback cannot wait.
+        let has_advanced = previous.version != self.version;
+        let has_outlasted_rejection = previous
+            .earlier_rejections
+            .get(key)
+            .is_some_and(|ids| *ids != self.writes.rejected_ids);
+        let is_unavoidable = (has_new_rejection || has_outlasted_rejection || !has_advanced)
+            && [false, true].into_iter().any(|own| self.is_forbidden_in_twin(previous, row, own));
+        self.check(is_unavoidable, Rule::Flicker, describe)?;
+        self.check(self.result.is_awaiting_confirmation, Rule::Flags, describe)
     }
 }

@@ -1,7 +1,7 @@
 //! Shows that a promise forbids a row in a history that the device cannot tell from the real one.
 
 use muster_overlay::{Mutation, Row};
-use muster_plan::{Value, encode_row};
+use muster_plan::Value;
 use muster_reference::{Cell, Database, Edit, Goal, Requirement, find_edits};
 
 use super::Case;
@@ -156,11 +156,8 @@ impl Case<'_> {
     /// that the query is behind.
     ///
     /// With `is_wide`, it may also differ in any link that another writer has changed,
-    /// owe the row to an earlier rejection, or have the values of a large set.
+    /// or owe the row to an earlier rejection.
     pub(super) fn is_forbidden_in_twin(&self, previous: &Shown, row: &Row, is_wide: bool) -> bool {
-        if is_wide && self.is_removed_with_set_values(previous, row.get_key()) {
-            return true;
-        }
         let history = self.history;
         let newest_ordinal = self.is_behind_rejection().then_some(history.device.ordinal);
         let ordinals = [self.confirmed.progress.ordinal].into_iter().chain(newest_ordinal);
@@ -176,34 +173,6 @@ impl Case<'_> {
         find_edits(&Vec::from_iter(alternatives), &samples).is_some()
     }
 
-    /// Whether the last write removes the member `key` in the twin whose partners have the values of a
-    /// large set at another position. Nobody has changed them in that history, so the row must leave.
-    fn is_removed_with_set_values(&self, previous: &Shown, key: &[u8]) -> bool {
-        let (history, ordinal) = (self.history, self.confirmed.progress.ordinal);
-        let mut twins = Twins::new(self, ordinal);
-        twins.memberships.retain(|(_, confirmed, _)| confirmed.progress.ordinal == ordinal);
-        let mut sets = history.device.queries.values().filter(|query| query.is_paged);
-        let is_twin = |set: &TestQuery| {
-            let Some(confirmed) = &set.confirmed else { return false };
-            let database = &Twins::new(self, confirmed.progress.ordinal).server.database;
-            let table = &set.plan.sources[0].table.name.name;
-            let cells = history.foreign_cells.iter().map(|(cell, _)| cell).filter(|cell| {
-                cell.table == *table && confirmed.entries.contains_key(&encode_row(&cell.key))
-            });
-            let edits = Vec::from_iter(cells.filter_map(|cell| {
-                let columns = &database.get_table(table).columns;
-                let index = columns.iter().position(|own| own.name == cell.column)?;
-                Some(Edit::Update(cell.clone(), database.get_row(table, &cell.key)?[index].clone()))
-            }));
-            *table != self.query.plan.sources[0].table.name.name
-                && twins.keeps_memberships(&edits)
-                && twins.create_requirement(Goal::Excludes(key), &[]).is_met(&edits)
-        };
-        previous.writes.last_id < self.writes.last_id
-            && self.confirmed.entries.contains_key(key)
-            && sets.any(is_twin)
-    }
-
     /// Whether a database with the same memberships returns the row `key` with the pending writes.
     pub(super) fn is_returned_in_twin(&self, key: &[u8]) -> bool {
         let twins = Twins::new(self, self.confirmed.progress.ordinal);
@@ -214,13 +183,14 @@ impl Case<'_> {
     }
 
     /// Whether the unwritten `row` matches beyond the window, although its shown values are inside.
-    /// To the device it has left as a reassigned row does.
+    /// To the device it has left as a reassigned row does. So has one that a rollback pushes out.
     fn is_moved_beyond_window(&self, row: &Row) -> bool {
         let (key, database) = (row.get_key(), &self.history.versions[self.version].database);
         let matches =
             database.run_query(&self.query.plan, &self.query.parameters).get_unlimited_result();
         matches.iter().skip(self.confirmed.entries.len()).any(|own| own.key == key)
-            && !self.may_be_pushed_out(row)
+            && (!self.may_be_pushed_out(row)
+                || self.history.previous_writes.rejected_ids != self.writes.rejected_ids)
             && self.iter_root_writes(key).all(|id| self.writes.rejected_ids.contains(&id))
     }
 

@@ -1,0 +1,83 @@
+//! Keeps a query at its stored membership if advancing it would rest on a guess about a pending write.
+//!
+//! Its change stays staged, and each later checkpoint tests it again. A verdict always causes one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use muster_overlay::{Checkpoint, EntriesChange, QueryUpdate};
+use muster_protocol::{LinkPosition, Position};
+
+use super::Queries;
+use crate::staged_change::StagedChange;
+use crate::{MutationId, QueryId};
+
+impl Queries {
+    pub fn receive_link_positions(&mut self, positions: Vec<LinkPosition>) {
+        for LinkPosition { id, position } in positions {
+            let query = self.find_query_id(id).and_then(|id| self.by_id.get_mut(&id));
+            if let Some(subscription) = query.and_then(|query| query.subscription.as_mut()) {
+                subscription.link_position = Some(position);
+            }
+        }
+    }
+
+    /// Removes from `query_ids` those that the checkpoint at `position` must not advance, and makes
+    /// them `stale`. The verdicts up to `watermark` must be stored.
+    pub(super) fn remove_held_queries(
+        &mut self,
+        query_ids: &mut BTreeSet<QueryId>,
+        (position, watermark): (Position, MutationId),
+        rejected_ids: &[MutationId],
+    ) {
+        let named_ids = query_ids.clone();
+        query_ids
+            .retain(|&id| !self.by_id[&id].is_rebinding() || !self.has_hashed_write(id, watermark));
+        self.remove_incomplete_parts(query_ids);
+        while let held_ids @ [_, ..] =
+            &self.list_held_queries(query_ids, (position, watermark), rejected_ids)[..]
+        {
+            query_ids.retain(|id| !held_ids.contains(id));
+            self.remove_incomplete_parts(query_ids);
+        }
+        named_ids.difference(query_ids).for_each(|&id| self.get_query(id).is_current = false);
+    }
+
+    /// Whether a mutation after `watermark` may write a row of query `id` whose key is hashed. No
+    /// other version of the query can tell whether it has that row.
+    pub(super) fn has_hashed_write(&self, id: QueryId, watermark: MutationId) -> bool {
+        self.by_id[&id].confirmed.as_ref().is_some_and(|confirmed| {
+            let plan = &confirmed.binding.plan;
+            let is_written = |table| self.last_write_ids.get(table) > Some(&watermark);
+            plan.key_fields.iter().any(|&field| plan.is_hash_field(field))
+                && plan.list_hashed_tables().iter().any(is_written)
+        })
+    }
+
+    fn list_held_queries(
+        &mut self,
+        query_ids: &BTreeSet<QueryId>,
+        (position, watermark): (Position, MutationId),
+        rejected_ids: &[MutationId],
+    ) -> Vec<QueryId> {
+        if !query_ids.iter().any(|&id| self.overlay.can_hold(id, watermark)) {
+            return Vec::new();
+        }
+        let ordinal = self.ordinals.assign_ordinal(position);
+        let (mut updates, mut link_ordinals) = (Vec::new(), BTreeMap::new());
+        // The overlay has the entries of a query with another plan or other claims only once it advances.
+        for &id in query_ids.iter().filter(|id| !self.by_id[id].is_rebinding()) {
+            let Some(subscription) = &self.by_id[&id].subscription else { continue };
+            let staged = subscription.staged.as_ref();
+            let change = staged.map_or(EntriesChange::Unchanged, StagedChange::to_entries_change);
+            updates.push(QueryUpdate { query: id, change });
+            let link_position = (subscription.link_position)
+                .filter(|link| link.epoch == position.epoch && link.lsn <= position.lsn);
+            link_ordinals
+                .extend(link_position.map(|link| (id, self.ordinals.assign_ordinal(link))));
+        }
+        let checkpoint =
+            Checkpoint { ordinal, watermark, rejected_ids: rejected_ids.to_vec(), updates };
+        // Advancing the queries reports a malformed entry.
+        self.overlay.list_held_queries(checkpoint, &link_ordinals).unwrap_or_default()
+    }
+}

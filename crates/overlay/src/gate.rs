@@ -1,0 +1,114 @@
+//! Finds the queries that a checkpoint must not advance, because the device would have to guess.
+//!
+//! Such a query is *held*: it shows its old membership plus the writes, which is right in any case.
+//! The test is a trial. It computes each result on the new memberships, and then restores the old ones.
+
+use std::collections::BTreeMap;
+
+use crate::display::Transition;
+use crate::members::Members;
+use crate::registered_query::{Backup, RegisteredQuery};
+use crate::{Checkpoint, MutationId, Overlay, OverlayError, QueryId};
+
+impl Overlay {
+    /// Whether [`Self::list_held_queries`] can return query `id` for a checkpoint with `watermark`.
+    pub fn can_hold(&self, id: QueryId, watermark: MutationId) -> bool {
+        let Some(RegisteredQuery { query, members: Some(members), display: Some(_), .. }) =
+            self.queries.get(&id)
+        else {
+            return false;
+        };
+        let is_unpredicted = query.has_unpredicted_write(&self.log, watermark);
+        let is_plain =
+            query.sources.len() == 1 && query.plan.limit.is_none() && query.unhashed.is_none();
+        !members.is_partial
+            && !self.faults.skip_gate
+            && (is_unpredicted
+                || (!is_plain || self.faults.hold_written_queries)
+                    && query.is_written(&self.log, watermark)
+                || self.faults.hold_after_verdicts
+                    && query.is_written(&self.log, members.progress.watermark))
+    }
+
+    /// Rolls back the rejections of `checkpoint`, and returns those of its queries that it must not
+    /// advance. Call it again without them, because the others may need their rows for a proof.
+    ///
+    /// `link_ordinals` has, for each query, the ordinal since which no row has changed one of its links.
+    pub fn list_held_queries(
+        &mut self,
+        mut checkpoint: Checkpoint,
+        link_ordinals: &BTreeMap<QueryId, u64>,
+    ) -> Result<Vec<QueryId>, OverlayError> {
+        let (ordinal, watermark) = (checkpoint.ordinal, checkpoint.watermark);
+        let ids = checkpoint.updates.iter().map(|update| update.query);
+        let candidate_ids = Vec::from_iter(ids.filter(|&id| self.can_hold(id, watermark)));
+        checkpoint.updates.retain(|update| {
+            self.queries.get(&update.query).is_some_and(|RegisteredQuery { query, .. }| {
+                candidate_ids.iter().any(|id| self.queries[id].query.shares_table(query))
+            })
+        });
+        let checkpoint = self.prepare_checkpoint(checkpoint)?;
+        self.apply_verdicts(&checkpoint);
+        if self.faults.hold_written_queries || self.faults.hold_after_verdicts {
+            return Ok(candidate_ids);
+        }
+
+        let mut backups = Vec::new();
+        for update in checkpoint.updates {
+            let (id, registered) = (update.query, self.queries.get_mut(&update.query));
+            let start_trial = |query: &mut RegisteredQuery| {
+                (id, query.start_trial(&self.log, update, candidate_ids.contains(&id)))
+            };
+            backups.extend(registered.map(start_trial));
+        }
+        let test_transition = |(id, backup): &(QueryId, Backup)| {
+            self.test_transition(*id, backup, link_ordinals.get(id).copied().unwrap_or(ordinal))
+        };
+        let transitions = Vec::from_iter(backups.iter().map(test_transition));
+        let (mut held_ids, mut advancing) = (Vec::new(), Vec::new());
+        for (backup @ (id, _), transition) in backups.into_iter().zip(transitions) {
+            let Some(transition) = transition else {
+                advancing.push(backup);
+                continue;
+            };
+            self.end_trial(backup);
+            held_ids.extend(self.is_hold_better(id, &transition).then_some(id));
+        }
+        advancing.into_iter().for_each(|backup| self.end_trial(backup));
+        Ok(held_ids)
+    }
+
+    fn end_trial(&mut self, (id, backup): (QueryId, Backup)) {
+        self.queries.get_mut(&id).expect("a trial removes no query").end_trial(&self.log, backup);
+    }
+
+    /// Returns what the trial does to a query, if that rests on a guess.
+    fn test_transition(
+        &mut self,
+        id: QueryId,
+        backup: &Backup,
+        link_ordinal: u64,
+    ) -> Option<Transition> {
+        self.queries.get(&id)?.display.as_ref()?;
+        self.refill_window(id);
+        let mut display = self.queries.get_mut(&id)?.display.take()?;
+        let (members, memberships) = (self.get_members(id)?, self.list_memberships());
+        let environment = self.create_environment(&memberships);
+        display.refresh(members, &environment);
+        let former = (backup.display.as_ref()?, &backup.former_members);
+        display.test_transition(former, members, &environment, link_ordinal)
+    }
+
+    /// A rollback does not wait, so it can remove from a held query what the hold was to keep.
+    fn is_hold_better(&self, id: QueryId, transition: &Transition) -> bool {
+        let RegisteredQuery { members: Some(members), display: Some(display), .. } =
+            &self.queries[&id]
+        else {
+            return false;
+        };
+        let memberships: Vec<&Members> = self.list_memberships();
+        let mut display = display.clone();
+        display.refresh(members, &self.create_environment(&memberships));
+        display.is_better_than(transition, members)
+    }
+}

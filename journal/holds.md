@@ -1,0 +1,60 @@
+# Holding a query instead of guessing
+
+## Problem
+
+A checkpoint removes a shown row while a write is undecided, and the device cannot tell whether the write brings the row back.
+[The conflicting promises](overlay-conflicts.md) proves that no message can tell it without revealing a value. The overlay chose
+between dropping the row, which can flicker, and keeping it beside a newer membership, which mixes two positions and can show a
+ghost. Each missing deduction was therefore a bug, and eight known issues were of this kind. Three rounds of fixes by case had
+not lowered the rate of failing histories.
+
+## Options
+
+The figures are from a model of two tables and 11 queries, with 3,000 histories that have far more conflicts than Wicklow has.
+They count the histories that fail, and say nothing about the rates of Muster's code.
+
+| Design | P2 | P3 | Flicker at a checkpoint | Job lists held |
+|---|---|---|---|---|
+| Drop an undecidable row | 0 | 245 | 48 | 0 |
+| Keep it | 433 | 117 | 0 | 0 |
+| Hold every written query until its verdicts | 0 | 0 | 0 | 45% |
+| Hold only where a row has no proof | 0 | 0 | 0 | 0.55% |
+
+Three more were rejected by reading. A node that sends links or causes lets a device test guessed keys. A node that runs the
+write ahead cannot run a blocked one. Storing each decision once does not decide the rows that no write names.
+
+## Decision
+
+The last design. A missing deduction now costs freshness, so the prover must be sound and need not be complete.
+
+**A trial in place of five conditions.** The plan was a test on the staged change alone. It would have had to repeat the
+overlay's reasons for keeping a row: pins, images, windows, and the identities of hashed rows. So the overlay applies the
+change to the memberships, computes a copy of each candidate's result, compares it with the shown one, and undoes the change.
+A candidate is a query with a write after the new watermark that is not a plain list. Its result is computed twice at such a
+checkpoint, and a third time if it is held. A checkpoint that decides the whole backlog has no candidate.
+
+**The link position.** Without it, a claim that waits holds each list of a job's children whenever another job is reassigned,
+because each child may have moved to the claimed job. In the model it lowered the held child lists from 2.41% to 0.18%. The
+engine compares the link columns of each update, also for a plan that has no view at the moment. A relay that filters changes
+by view would have to carry the position itself. A message announces only its changes, before the checkpoint, because a
+device merges checkpoints and needs the position for the last one. A position with each removal would not have covered that.
+
+**A rollback does not wait.** A held query that is behind a rejection has only old rows for it. So a query advances
+after all if the hold would not keep the row in question, or would lack a member that the checkpoint confirms.
+
+**A change of form** is held by the same rule. That replaced a second subscription, which kept one kind of earlier version
+`current`. Such a count is now `stale` while the write is blocked.
+
+## What failed
+
+- Holding a hashed count for each write to a linked table, although a list with the same predicate had decided every row. The
+  count then lost that list as evidence, and a restart changed it.
+- Leaving the queries that get their first membership out of the trial. The real result then had evidence that the trial
+  lacked, and dropped a row that the trial had kept.
+- Holding for a row that left with a rejected claim. It kept the parts of a job that the technician never had.
+- Exempting each row whose proof had read a rejected write. That also exempted a row beyond a used-up window.
+- Holding although the checkpoint rejected a deletion. The row stayed out until the last verdict, in 4 of 100,000 histories of upserts.
+
+**Wrong guess.** That the retention of a row which a write "may make match" could go. Without it, six scripts and 3 of 2,000
+histories flicker at a rollback, and a row leaves when a catalog adds a subquery. Neither step can be held. At a checkpoint it
+now only marks the guess that causes the hold.
