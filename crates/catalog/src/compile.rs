@@ -151,6 +151,10 @@ impl<'a> Compiler<'a> {
             if !defaults.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, defaults)).to_string().as_bytes()));
             }
+            let forms = Vec::from_iter(plan.statements.iter().flat_map(|own| &own.device_form));
+            if !forms.is_empty() {
+                ids.push(hash_bytes(json!((plan.id, forms)).to_string().as_bytes()));
+            }
             let names = Vec::from_iter(plan.statements.iter().flat_map(|own| {
                 own.generated_columns.iter().chain(own.indirect_relations.iter().flatten())
             }));
@@ -377,6 +381,7 @@ impl<'a> Compiler<'a> {
             statement.default_assignments.clear();
             statement.generated_columns.clear();
             statement.indirect_relations = None;
+            statement.device_form = None;
         }
         mutation.plan.id = compute_id(&identity, source.line)?;
         self.add_statements(MUTATIONS_FILE, &definition, &mutation.plan.parameters, "");

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 
 use muster_plan::{
     AggregateFunction, Block, BlockInput, Catalog, ColumnRef, ComposedQuery, Expr, MutationPlan,
-    Output, QueryPlan, Value,
+    Output, QueryPlan,
 };
+
+use crate::expr_tree::contains_unknown;
 
 /// One paragraph per definition: its name and class, and then its costs.
 pub fn explain_catalog(catalog: &Catalog) -> String {
@@ -150,20 +152,31 @@ fn list_inputs(plan: &QueryPlan, expr: &Expr) -> String {
 }
 
 fn explain_mutation(plan: &MutationPlan) -> String {
-    let mut columns = Vec::new();
-    for statement in plan.statements.iter().flat_map(|own| own.iter_branches()) {
+    let (mut unknown_columns, mut estimated_columns) = (Vec::new(), Vec::new());
+    for statement in plan.statements.iter().flat_map(|own| own.get_device_form().iter_branches()) {
         let Some(table) = statement.get_table() else { continue };
-        let is_unknown = |expr: &Expr| matches!(expr, Expr::Literal(Value::Unknown, _));
-        let assignments =
-            statement.assignments.iter().filter(|(_, expr)| expr.contains(is_unknown));
-        columns.extend(
-            assignments.map(|(own, _)| format!("{}.{}", table.name.name, table.columns[*own].name)),
+        for (index, (column, expr)) in statement.assignments.iter().enumerate() {
+            let columns = match statement.find_prediction(index) {
+                None if contains_unknown(expr) => &mut unknown_columns,
+                None if expr.is_exact() => continue,
+                _ => &mut estimated_columns,
+            };
+            let name = format!("{}.{}", table.name.name, table.columns[*column].name);
+            if !columns.contains(&name) {
+                columns.push(name);
+            }
+        }
+    }
+    let mut lines = Vec::new();
+    for (description, columns) in [
+        ("a device cannot predict what only PostgreSQL computes", unknown_columns),
+        ("a device estimates, and marks as predicted", estimated_columns),
+    ] {
+        lines.extend(
+            (!columns.is_empty()).then(|| format!("{description}: {}", columns.join(", "))),
         );
     }
-    let mut lines = vec![format!("cost: {} statement(s) in PostgreSQL", plan.statements.len())];
-    if !columns.is_empty() {
-        lines.insert(0, format!("only PostgreSQL computes: {}", columns.join(", ")));
-    }
+    lines.push(format!("cost: {} statement(s) in PostgreSQL", plan.statements.len()));
     for (statement, number) in plan.statements.iter().zip(1..).filter(|(own, _)| !own.is_plain()) {
         let prediction = match (statement.get_table(), &statement.filter, &statement.conflict) {
             (None, ..) => {

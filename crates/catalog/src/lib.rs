@@ -48,7 +48,7 @@ pub use predicate::{ExposedColumns, Predicate};
 pub use reprinting::normalize_expression;
 pub use role_access::find_role_problem;
 pub use schema::*;
-pub use schema_loader::load_schema;
+pub use schema_loader::{PRINT_SETTINGS_SQL, load_schema};
 pub use set_statement::{SetStatement, create_set_statement};
 pub use source::{
     DefinitionSource, RewrittenSql, TokenError, rewrite_parameters, split_definitions,

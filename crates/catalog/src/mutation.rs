@@ -2,6 +2,7 @@
 
 mod captured_names;
 mod conflict;
+mod device_form;
 mod parameter_types;
 mod planner;
 mod subject;
@@ -131,8 +132,9 @@ pub(crate) fn compile_mutation<'a>(
     let tables =
         BTreeSet::from_iter(secured.map(|own| own.table.name.clone())).into_iter().collect();
     let policy_role = definition.annotations.role.clone().map(|name| PolicyRole { name, tables });
-    let plan =
+    let mut plan =
         MutationPlan { id: DefinitionId::default(), name, parameters, statements, policy_role };
+    device_form::add_device_forms(schema, definition, subject_parameter, &mut plan)?;
     Ok(CompiledMutation { plan, free_values })
 }
 
@@ -363,7 +365,7 @@ fn bind_value<'n>(binder: &mut Binder, node: &'n Node) -> Result<Option<BoundVal
     Ok(Some(BoundValue { node, typed, origin }))
 }
 
-/// Assigns `value`, or the column's default. A column of an unsupported type is left out.
+/// Assigns `value`, or the column's default. Only a device form has a column of an opaque type.
 fn add_assignment(
     binder: &mut Binder,
     column: usize,
@@ -373,14 +375,24 @@ fn add_assignment(
     let schema = binder.get_column(ColumnRef { source: TARGET, column });
     let origin = value.as_ref().and_then(|value| value.origin.clone());
     assignments.influenced.extend(origin.map(|origin| (column, origin)));
-    let Some(value_type) = &schema.value_type else { return Ok(()) };
+    let value_type = schema
+        .value_type
+        .as_ref()
+        .or(schema.opaque_type.as_ref().filter(|_| binder.is_device_form));
+    let Some(value_type) = value_type else { return Ok(()) };
+    let modifier = schema.type_modifier;
     let default = match &schema.default {
         ColumnDefault::Expression(sql) if value.is_none() => parse_expression(sql),
         _ => None,
     };
     let node = value.as_ref().map_or(default.as_ref(), |value| Some(value.node));
     let expr = match (value, &schema.default) {
-        (Some(value), _) => Some(binder.coerce_or_defer(value.typed, value_type)?),
+        // A device does not know the text form that PostgreSQL gives to such a value.
+        (Some(value), _) if value_type.is_opaque() && !value_type.is_bit_string() => {
+            matches!(value.node.kind, NodeKind::Null)
+                .then(|| Expr::Literal(Value::Null, value_type.clone()))
+        }
+        (Some(value), _) => Some(binder.coerce_or_defer(value.typed, value_type, modifier)?),
         (None, ColumnDefault::None) if schema.is_nullable => {
             Some(Expr::Literal(Value::Null, value_type.clone()))
         }
@@ -389,16 +401,21 @@ fn add_assignment(
         {
             binder.subject_parameter.map(Expr::Parameter)
         }
-        (None, ColumnDefault::Expression(_)) => default.as_ref().and_then(|node| {
-            let mut binder = Binder::new(binder.get_schema(), Mode::Query, None, Vec::new());
-            binder.bind(node).and_then(|typed| binder.coerce(typed, value_type)).ok()
-        }),
+        (None, ColumnDefault::Expression(_)) if !value_type.is_opaque() => {
+            default.as_ref().and_then(|node| {
+                let mut query = Binder::new(binder.get_schema(), Mode::Query, None, Vec::new());
+                let expr =
+                    query.bind(node).and_then(|typed| query.coerce(typed, value_type)).ok()?;
+                Some(binder.apply_modifier(expr, value_type, modifier))
+            })
+        }
         (None, _) => None,
     };
     let expr = expr.unwrap_or_else(|| create_unknown(value_type));
     let prediction = node
         .filter(|_| contains_unknown(&expr))
-        .and_then(|node| binder.bind_prediction(node, value_type));
+        .and_then(|node| binder.bind_prediction(node, value_type))
+        .map(|expr| binder.apply_modifier(expr, value_type, modifier));
     assignments.from_clock.extend(prediction.map(|own| (assignments.predicted.len(), own)));
     assignments.predicted.push((column, expr));
     Ok(())

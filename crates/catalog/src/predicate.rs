@@ -18,11 +18,8 @@ use crate::stored::restore_parameter_names;
 pub struct Predicate(BTreeSet<String>);
 
 impl Predicate {
-    /// It includes the tables whose keys are hashed, since hiding a key also takes access away.
     pub fn from_query(plan: &QueryPlan) -> Self {
-        let names = PlanNames(plan);
-        let hashed_tables = plan.list_hashed_tables().iter();
-        let mut parts: BTreeSet<_> = hashed_tables.map(|table| format!("hashed {table}")).collect();
+        let (names, mut parts) = (PlanNames(plan), BTreeSet::new());
         let limit = plan.limit.filter(|_| plan.is_limit_a_boundary());
         parts.extend(limit.map(|own| format!("window {own} {}", plan.spare_count.unwrap_or(0))));
         for (index, source) in plan.sources.iter().enumerate() {
@@ -76,9 +73,10 @@ pub struct ExposedColumns(BTreeSet<String>);
 
 impl ExposedColumns {
     /// Columns are compared by expression, so masking one changes it and renaming one does not.
+    /// They include the keys that are not hashed, since hiding a key also takes access away.
     pub fn from_query(plan: &QueryPlan) -> Self {
         let get_sql = |index: usize| plan.fields[index].expr.to_sql(&PlanNames(plan));
-        Self(match &plan.output {
+        let mut columns: BTreeSet<_> = match &plan.output {
             Output::Rows { column_count } => (0..*column_count).map(get_sql).collect(),
             Output::Groups { columns, .. } => (columns.iter())
                 .map(|column| match column.value {
@@ -87,7 +85,11 @@ impl ExposedColumns {
                     GroupValue::CountIf(index) => format!("count({})", get_sql(index)),
                 })
                 .collect(),
-        })
+        };
+        let tables = plan.sources.iter().map(|source| &source.table.name);
+        let unhashed = tables.filter(|table| !plan.list_hashed_tables().contains(table));
+        columns.extend(unhashed.map(|table| format!("the key of {table}")));
+        Self(columns)
     }
 
     pub fn from_mutation(plan: &MutationPlan) -> Self {

@@ -8,19 +8,23 @@ use std::sync::{Arc, Mutex};
 use muster_plan::{EnumType, OtherType, QualifiedName, Type, quote_literal};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{Kind, Type as PostgresType};
-use tokio_postgres::{Client, Error};
+use tokio_postgres::{Client, Error, Row};
+
+use crate::schema_loader::PRINT_SETTINGS_SQL;
 
 /// The stable functions that read nothing but their arguments and [`SETTINGS_SQL`].
 const SETTING_DEPENDENT_PATTERN: &str = "^(concat|concat_ws|format|anytextcat|textanycat|array_to_string|unaccent\
     |(array|row)_to_json|to_jsonb?|jsonb?_build_(object|array)|to_(char|date|number|timestamp)|\\w*to_ts(vector|query)|ts_\\w+\
-    |date_trunc|date_part|extract|date|time|timestamp|\\w*timestamptz\\w*)$";
+    |date_trunc|date_part|extract|date|time|timestamp|numeric|money|\\w*timestamptz\\w*)$";
 const SETTINGS_SQL: &str = "
     SELECT name, setting FROM pg_settings
-    WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'default_text_search_config') ORDER BY name COLLATE \"C\"";
+    WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'default_text_search_config', 'lc_monetary')
+    ORDER BY name COLLATE \"C\"";
 const BODY_SQL: &str = "
     SELECT substr(pg_get_function_sqlbody(p.oid), length('RETURN ') + 1) AS sql,
            tree ~ '[{](AGGREF|WINDOWFUNC|SQLVALUEFUNCTION) |:funcretset true' AS is_not_scalar,
            tree ~ '[{]COERCEVIAIO ' OR mutable_names IS NOT NULL AS reads_settings,
+           coalesce(mutable_names && '{numeric,money}', false) AS reads_currency,
            (SELECT min(name) FROM unnest(mutable_names) AS name WHERE name !~ $1) AS mutable_name
     FROM pg_proc AS p, CAST(prosqlbody AS text) AS tree, LATERAL (
         SELECT array_agg(CASE WHEN f.oid < 16384 OR probin LIKE '%/unaccent' THEN proname::text ELSE f.oid::regproc::text END)
@@ -35,6 +39,7 @@ pub(crate) struct Resolution {
     pub sql: String,
     pub argument_types: Vec<Type>,
     pub result_type: Type,
+    pub type_modifier: Option<i32>,
     pub is_varchar: bool,
 }
 
@@ -147,7 +152,12 @@ async fn probe_expression(client: &Client, sql: &str) -> Result<Answer, Error> {
     client
         .execute(&format!("CREATE FUNCTION pg_temp.muster_probe{signature} RETURN {sql}"), &[])
         .await?;
-    client.batch_execute("SET LOCAL search_path = pg_catalog").await?;
+    let settings = client.query(SETTINGS_SQL, &[]).await?;
+    client
+        .batch_execute(&format!(
+            "SET LOCAL search_path = pg_catalog; SELECT FROM {PRINT_SETTINGS_SQL}"
+        ))
+        .await?;
     let body = client.query_one(BODY_SQL, &[&SETTING_DEPENDENT_PATTERN]).await?;
     if let Some(name) = body.get::<_, Option<&str>>("mutable_name") {
         return Ok(Err(format!(
@@ -159,8 +169,9 @@ async fn probe_expression(client: &Client, sql: &str) -> Result<Answer, Error> {
     }
     let mut sql: String = body.get("sql");
     if body.get("reads_settings") {
-        let settings = client.query(SETTINGS_SQL, &[]).await?;
-        let calls = settings.iter().map(|row| {
+        let is_read =
+            |row: &&Row| row.get::<_, &str>(0) != "lc_monetary" || body.get("reads_currency");
+        let calls = settings.iter().filter(is_read).map(|row| {
             format!(
                 "set_config({}, {}, true)",
                 quote_literal(row.get(0)),
@@ -184,6 +195,8 @@ async fn probe_expression(client: &Client, sql: &str) -> Result<Answer, Error> {
         sql,
         argument_types,
         result_type: convert_type(result_type),
+        type_modifier: Some(statement.columns()[0].type_modifier())
+            .filter(|&modifier| modifier >= 0),
         is_varchar: *result_type == PostgresType::VARCHAR,
     }))
 }

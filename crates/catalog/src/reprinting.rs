@@ -5,6 +5,7 @@ use muster_plan::{QualifiedName, quote_identifier};
 use tokio_postgres::{Client, Error, SimpleQueryMessage};
 
 use crate::schema::PolicySchema;
+use crate::schema_loader::PRINT_SETTINGS_SQL;
 
 /// Parses `sql`, which PostgreSQL has printed for `table`, and simplifies its constants.
 pub async fn normalize_expression(
@@ -14,14 +15,14 @@ pub async fn normalize_expression(
 ) -> Result<String, Error> {
     // The planner evaluates the claims in a subquery to estimate its rows.
     let sql = format!(
-        "SET LOCAL request.jwt.claims = '{{}}';
+        "SET LOCAL request.jwt.claims = '{{}}'; SELECT FROM {PRINT_SETTINGS_SQL};
          EXPLAIN (VERBOSE, COSTS OFF) SELECT {sql} FROM (SELECT (NULL::{}).* OFFSET 0) AS {}",
         table.to_sql(),
         quote_identifier(&table.name)
     );
     let messages = client.simple_query(&sql).await?;
     let lines = messages.iter().filter_map(|message| match message {
-        SimpleQueryMessage::Row(row) => row.get(0),
+        SimpleQueryMessage::Row(row) if !row.is_empty() => row.get(0),
         _ => None,
     });
     Ok(lines.filter(|line| !line.starts_with("Query Identifier")).collect())

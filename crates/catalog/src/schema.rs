@@ -40,6 +40,9 @@ pub struct Schema {
     pub tables: Vec<TableSchema>,
     /// Enumerated types, and domains over supported types.
     pub types: Vec<NamedType>,
+    /// The composite types that are no table's row type.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub composite_types: Vec<QualifiedName>,
     /// Includes `pg_catalog.default`, with the settings of the database.
     pub collations: Vec<CollationSchema>,
     /// The row-level security policies that apply to SELECT, sorted by table and condition.
@@ -136,12 +139,16 @@ pub struct ColumnSchema {
     /// A constraint compares its value with another column's or another row's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_constrained_by_others: bool,
-    /// Without a `value_type`, the type under which a query can pass its values to PostgreSQL.
+    /// Without a `value_type`, the type under which a query can pass its values to PostgreSQL. In a
+    /// query's result, the type whose text form the column has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub opaque_type: Option<Type>,
     /// The SQL of a generated column's expression, with qualified names.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub generation: Option<String>,
+    /// See [`muster_plan::SqlCall::type_modifier`]. It can be that of the column's domain.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub type_modifier: Option<i32>,
 }
 
 impl ColumnSchema {
@@ -161,6 +168,7 @@ impl ColumnSchema {
             is_constrained_by_others: false,
             opaque_type: None,
             generation: None,
+            type_modifier: None,
         }
     }
 
@@ -203,9 +211,9 @@ pub struct NamedType {
     pub name: QualifiedName,
     pub value_type: Type,
     pub collation: Option<QualifiedName>,
-    /// It is a domain that rounds a time or an interval, which `value_type` does not show.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_time_precision: bool,
+    /// The modifier of a domain that rounds a time or an interval, which `value_type` does not show.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub type_modifier: Option<i32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -246,6 +254,15 @@ impl Schema {
 
     pub(crate) fn find_type(&self, name: &[String]) -> Option<&NamedType> {
         self.find_object(&self.types, |named_type| &named_type.name, name)
+    }
+
+    /// Whether the values of `value_type` have attributes.
+    pub(crate) fn is_row_type(&self, value_type: &Type) -> bool {
+        let Type::Other(other) = value_type else { return false };
+        let is_system_row = &*other.name.schema == "pg_catalog" && &*other.name.name == "record";
+        is_system_row
+            || self.composite_types.contains(&other.name)
+            || self.tables.iter().any(|table| table.name == other.name)
     }
 
     /// Whether `name` is a domain that rounds or cuts its values, and that no column has.

@@ -3,14 +3,23 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use muster_plan::{EnumType, Name, QualifiedName, Type};
+use muster_plan::{EnumType, Name, QualifiedName, Type, has_type_modifier};
 use tokio_postgres::{Client, Error, Row};
 
 use crate::schema::*;
 
+/// A FROM item that makes PostgreSQL print constants without loss, and in the forms that the compiler
+/// reads. The settings last until the end of the transaction.
+pub const PRINT_SETTINGS_SQL: &str = "
+ROWS FROM (set_config('extra_float_digits', '1', true), set_config('DateStyle', 'ISO', true),
+           set_config('IntervalStyle', 'postgres', true), set_config('bytea_output', 'hex', true),
+           set_config('standard_conforming_strings', 'on', true), set_config('quote_all_identifiers', 'off', true))
+    AS print_settings (floats, dates, intervals, bytes, strings, identifiers)";
+
 const TYPES_SQL: &str = "
 SELECT t.oid, n.nspname::text AS schema, t.typname::text AS name, t.typtype::text AS kind,
        t.typbasetype, t.typtypmod, t.typcollation, t.typreceive <> 0 AS has_binary_form,
+       EXISTS (SELECT FROM pg_class WHERE oid = t.typrelid AND relkind = 'c') AS is_composite,
        CASE WHEN t.typcategory = 'A' THEN t.typelem ELSE 0::oid END AS element,
        ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid
              ORDER BY enumsortorder) AS labels
@@ -57,7 +66,7 @@ SELECT a.attrelid AS table_oid, a.attname::text AS name, a.atttypid, a.atttypmod
            OR EXISTS (SELECT FROM pg_index WHERE indrelid = a.attrelid AND a.attnum = ANY (indkey)
                       AND (indisunique OR indisexclusion)) AS is_constrained_by_others,
        coalesce(pg_get_expr(d.adbin, d.adrelid), pg_get_expr(t.typdefaultbin, 0)) AS default_sql
-FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+FROM {settings}, pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
 LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
 WHERE a.attrelid = ANY ($1) AND a.attnum > 0 AND NOT a.attisdropped
 ORDER BY a.attrelid, a.attnum";
@@ -75,7 +84,7 @@ GROUP BY 1, 2, p.oid ORDER BY 1, 2, p.oid";
 
 const GENERATIONS_SQL: &str = "
 SELECT attrelid AS table_oid, attname::text AS name, pg_get_expr(adbin, adrelid) AS sql
-FROM set_config('search_path', 'pg_catalog', true), pg_attribute
+FROM {settings}, set_config('search_path', 'pg_catalog', true), pg_attribute
 JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = ANY ($1) AND attgenerated <> ''";
 
 const INDEXES_SQL: &str = "
@@ -86,7 +95,7 @@ SELECT i.indrelid AS table_oid, i.indisunique AND i.indimmediate AS is_unique, i
        ARRAY(SELECT a.attname::text FROM unnest(i.indkey::int2[]) WITH ORDINALITY k (attnum, position)
              LEFT JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = k.attnum
              WHERE k.position <= i.indnkeyatts ORDER BY k.position) AS columns
-FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid
+FROM {settings}, pg_index i JOIN pg_class c ON c.oid = i.indexrelid
 WHERE i.indrelid = ANY ($1) AND i.indisvalid
 ORDER BY c.relname";
 
@@ -114,7 +123,7 @@ SELECT n.nspname::text AS schema, c.relname::text AS name, p.polpermissive,
                AND EXISTS (SELECT FROM unnest(p.polroles) AS id
                            WHERE CASE id WHEN 0 THEN true ELSE pg_has_role(r.oid, id, 'USAGE') END))
            AS roles
-FROM set_config('search_path', 'pg_catalog', true), pg_policy p
+FROM {settings}, set_config('search_path', 'pg_catalog', true), pg_policy p
 JOIN pg_class c ON c.oid = p.polrelid JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE p.polcmd IN ('r', '*') AND p.polqual IS NOT NULL
   AND ($1::text IS NULL OR c.oid = to_regclass($1))
@@ -123,7 +132,8 @@ ORDER BY schema, name, condition, p.polpermissive";
 impl PolicySchema {
     /// Reads the policies of `table`, or of every table. `client` must not be in a transaction.
     pub async fn load(client: &Client, table: Option<&QualifiedName>) -> Result<Vec<Self>, Error> {
-        let rows = client.query(POLICIES_SQL, &[&table.map(QualifiedName::to_sql)]).await?;
+        let rows =
+            client.query(&add_settings(POLICIES_SQL), &[&table.map(QualifiedName::to_sql)]).await?;
         let read_policy = |row: &Row| Self {
             table: read_name(row),
             is_permissive: row.get("polpermissive"),
@@ -151,13 +161,14 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
         .collect();
 
     let table_oids: Vec<u32> = tables.keys().copied().collect();
-    for row in client.query(COLUMNS_SQL, &[&table_oids]).await? {
+    for row in client.query(&add_settings(COLUMNS_SQL), &[&table_oids]).await? {
         let Some(table) = tables.get_mut(&row.get("table_oid")) else { continue };
         let value_type = resolve_type(&type_rows, row.get("atttypid"), row.get("atttypmod"));
         table.columns.push(ColumnSchema {
             opaque_type: resolve_other_type(&type_rows, row.get("atttypid"))
                 .filter(|_| value_type.is_none()),
             generation: None,
+            type_modifier: find_modifier(&type_rows, row.get("atttypid"), row.get("atttypmod")),
             name: row.get::<_, &str>("name").into(),
             value_type,
             type_name: row.get("type_name"),
@@ -167,14 +178,14 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
             is_constrained_by_others: row.get("is_constrained_by_others"),
         });
     }
-    for row in client.query(GENERATIONS_SQL, &[&table_oids]).await? {
+    for row in client.query(&add_settings(GENERATIONS_SQL), &[&table_oids]).await? {
         let columns =
             tables.get_mut(&row.get("table_oid")).into_iter().flat_map(|own| &mut own.columns);
         columns
             .filter(|own| &*own.name == row.get::<_, &str>("name"))
             .for_each(|own| own.generation = row.get("sql"));
     }
-    for row in client.query(INDEXES_SQL, &[&table_oids]).await? {
+    for row in client.query(&add_settings(INDEXES_SQL), &[&table_oids]).await? {
         let Some(table) = tables.get_mut(&row.get("table_oid")) else { continue };
         let names: Vec<Option<&str>> = row.get("columns");
         let index = IndexSchema {
@@ -205,12 +216,8 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
     let types = types.filter_map(|(&oid, row)| {
         let value_type = resolve_type(&type_rows, oid, -1)?;
         let collation = get_collation(row.get("typcollation"));
-        let has_time_precision = has_modifier(&type_rows, oid)
-            && matches!(
-                value_type.get_scalar_type(),
-                Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval
-            );
-        Some(NamedType { name: read_name(row), value_type, collation, has_time_precision })
+        let type_modifier = find_modifier(&type_rows, oid, -1);
+        Some(NamedType { name: read_name(row), value_type, collation, type_modifier })
     });
     let read_routine = |row: &tokio_postgres::Row| {
         let types =
@@ -229,13 +236,23 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
         search_path: settings.get::<_, Vec<&str>>(1).into_iter().map(Name::from).collect(),
         tables: tables.into_values().collect(),
         types: types.collect(),
+        composite_types: type_rows
+            .values()
+            .filter(|row| row.get("is_composite"))
+            .map(read_name)
+            .collect(),
         collations: collations.into_values().collect(),
         policies: PolicySchema::load(client, None).await?,
     };
     schema.tables.sort_by(|left, right| left.name.cmp(&right.name));
     schema.types.sort_by(|left, right| left.name.cmp(&right.name));
+    schema.composite_types.sort();
     schema.collations.sort_by(|left, right| left.name.cmp(&right.name));
     Ok(schema)
+}
+
+fn add_settings(sql: &str) -> String {
+    sql.replace("{settings}", PRINT_SETTINGS_SQL)
 }
 
 fn read_name(row: &Row) -> QualifiedName {
@@ -292,13 +309,20 @@ fn read_default(row: &Row) -> ColumnDefault {
     }
 }
 
-/// Whether the type is a domain over a type with a modifier, or an array of one.
-fn has_modifier(type_rows: &HashMap<u32, Row>, oid: u32) -> bool {
-    type_rows.get(&oid).is_some_and(|row| {
-        row.get::<_, i32>("typtypmod") >= 0
-            || has_modifier(type_rows, row.get("typbasetype"))
-            || has_modifier(type_rows, row.get("element"))
-    })
+/// The modifier of a time, an interval or a bit string, also in an array or through domains.
+fn find_modifier(type_rows: &HashMap<u32, Row>, oid: u32, type_modifier: i32) -> Option<i32> {
+    let row = type_rows.get(&oid)?;
+    match (row.get("kind"), row.get("element")) {
+        ("d", _) => find_modifier(type_rows, row.get("typbasetype"), row.get("typtypmod")),
+        (_, 0u32) => {
+            let value_type =
+                Type::from_oid(oid, -1).or_else(|| resolve_other_type(type_rows, oid))?;
+            // The type of a char(n) column has its length.
+            let is_missing = has_type_modifier(&value_type) && !value_type.is_collatable();
+            (is_missing && type_modifier >= 0).then_some(type_modifier)
+        }
+        (_, element) => find_modifier(type_rows, element, type_modifier),
+    }
 }
 
 /// Returns `None` for a type without a binary form, whose values the change stream does not give.

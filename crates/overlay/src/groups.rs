@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use muster_plan::{GroupValue, Output, QueryPlan, Value, copy_ranks, encode_row};
 
 use crate::Row;
-use crate::tables::{Key, encode_key};
+use crate::tables::{Key, encode_key, is_unknown};
 
 /// The groups of a set of entries. Every method does nothing for a plan without groups.
 #[derive(Clone, Default)]
@@ -20,9 +20,28 @@ struct Group {
     ranks: Vec<Value>,
     entry_count: i64,
     /// One per output column.
-    counts: Vec<i64>,
+    counts: Vec<Count>,
     /// The number of entries that a pending write adds to the group, changes or removes from it.
     pending_count: i64,
+}
+
+/// The number of a group's entries that one column counts, and of those for which the device cannot be sure.
+#[derive(Clone, Copy, Default)]
+struct Count {
+    value: i64,
+    predicted: i64,
+    unknown: i64,
+}
+
+impl Group {
+    /// Whether the entries of `other`, which has an unknown value, can belong to this group.
+    fn may_include(&self, other: &Group) -> bool {
+        let mut pairs = self.values.iter().zip(&other.values);
+        self.values != other.values
+            && pairs.all(|(value, other)| {
+                is_unknown(other) || encode_key([value]) == encode_key([other])
+            })
+    }
 }
 
 impl Groups {
@@ -41,7 +60,7 @@ impl Groups {
             values: values.cloned().collect(),
             ranks: Vec::new(),
             entry_count: 0,
-            counts: vec![0; columns.len()],
+            counts: vec![Count::default(); columns.len()],
             pending_count: 0,
         });
         // Another node may give a text no rank, so the newest confirmed entry decides.
@@ -51,11 +70,16 @@ impl Groups {
         }
         group.entry_count += weight;
         group.pending_count += pending_weight;
+        let is_uncertain = |&field: &usize| row.is_predicted(field) || is_unknown(&fields[field]);
+        let has_uncertain_group = group_fields.iter().any(is_uncertain);
         for (count, column) in group.counts.iter_mut().zip(columns) {
-            if !matches!(column.value, GroupValue::CountIf(field) if fields[field] != Value::Bool(true))
-            {
-                *count += weight;
-            }
+            let (condition, is_predicted) = match column.value {
+                GroupValue::CountIf(field) => (&fields[field], row.is_predicted(field)),
+                GroupValue::Count | GroupValue::Field(_) => (&Value::Bool(true), false),
+            };
+            count.value += weight * i64::from(*condition == Value::Bool(true));
+            count.predicted += weight * i64::from(is_predicted || has_uncertain_group);
+            count.unknown += weight * i64::from(is_unknown(condition));
         }
         if group.entry_count == 0 && group.pending_count == 0 {
             self.0.remove(&key);
@@ -80,26 +104,39 @@ impl Groups {
                 values: Vec::new(),
                 ranks: Vec::new(),
                 entry_count: 0,
-                counts: vec![0; columns.len()],
+                counts: vec![Count::default(); columns.len()],
                 pending_count: 0,
             });
         }
+        // The server gives an inserted row a key that no other row has.
+        let key_fields = &plan.key_fields;
+        let has_new_key = |group: &Group| {
+            let mut values = group_fields.iter().zip(&group.values);
+            values.any(|(field, value)| is_unknown(value) && *key_fields == [*field])
+        };
+        let unknown_groups = groups
+            .iter()
+            .filter(|group| group.values.iter().any(is_unknown) && !has_new_key(group));
+        let unknown_groups = Vec::from_iter(unknown_groups.cloned());
         let create_row = |group: Group| {
-            let values =
-                columns.iter().zip(&group.counts).map(|(column, &count)| match column.value {
+            let may_lack_entries = unknown_groups.iter().any(|other| group.may_include(other));
+            let (mut values, mut predicted_columns) = (Vec::new(), Vec::new());
+            for (index, (column, count)) in columns.iter().zip(&group.counts).enumerate() {
+                values.push(match column.value {
                     GroupValue::Field(field) => {
                         let index = group_fields.iter().position(|&other| other == field);
                         index.map_or(Value::Unknown, |index| group.values[index].clone())
                     }
-                    GroupValue::Count | GroupValue::CountIf(_) => Value::Int(count),
+                    _ if may_lack_entries || count.unknown > 0 => Value::Unknown,
+                    _ => Value::Int(count.value),
                 });
-            Arc::new(Row::new(
-                encode_row(&group.values),
-                order,
-                values.chain(group.ranks.iter().cloned()).collect(),
-                columns.len(),
-                group.pending_count > 0,
-            ))
+                predicted_columns
+                    .extend((count.predicted > 0 && !is_unknown(&values[index])).then_some(index));
+            }
+            values.extend(group.ranks);
+            let is_pending = group.pending_count > 0 || may_lack_entries;
+            let row = Row::new(encode_row(&group.values), order, values, columns.len(), is_pending);
+            Arc::new(row.with_predicted_fields(predicted_columns))
         };
         sort_and_limit(groups.into_iter().map(create_row).collect(), *limit)
     }

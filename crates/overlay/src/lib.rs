@@ -51,6 +51,7 @@ mod target_search;
 pub use checkpoint::PreparedCheckpoint;
 pub use composition::{Composition, PartInput};
 pub use derived::{DerivedQuery, DerivedResult};
+pub use display::undecided::UndecidedRows;
 #[cfg(feature = "test-faults")]
 pub use faults::Faults;
 pub use images::MutationImages;

@@ -1,7 +1,7 @@
 //! The entry point: queries, mutations and results.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use crate::members::Members;
 use crate::mutation::{BoundMutation, LoggedMutation};
 use crate::query_rows::QueryRows;
 use crate::registered_query::RegisteredQuery;
-use crate::tables::{Key, Tables, encode_key};
+use crate::tables::{Key, RowId, Tables, encode_key};
 use crate::{
     Membership, Mutation, MutationId, MutationImages, OverlayError, OverlayOptions, Progress,
     QueryId, QueryResult, RowList, RowLookup,
@@ -203,25 +203,44 @@ impl Overlay {
         display.map(Display::list_replaced_members).unwrap_or_default()
     }
 
+    /// The rows that the last result of query `id` leaves out, and that a write may bring in.
+    pub fn list_undecided_rows(&self, id: QueryId) -> crate::UndecidedRows {
+        match self.queries.get(&id) {
+            Some(RegisteredQuery { members: Some(members), display: Some(display), .. }) => {
+                display.list_undecided_rows(members, &self.log)
+            }
+            _ => Default::default(),
+        }
+    }
+
     /// The keys of the rows in the last result of query `id` for which the memberships of the other
     /// `part_ids` need not have the partners: a write has admitted them, or changed one of their links.
-    pub fn list_unlinked_rows(&self, id: QueryId, part_ids: &[QueryId]) -> BTreeSet<Vec<u8>> {
+    /// Each has whether a write has created its row.
+    pub fn list_unlinked_rows(&self, id: QueryId, part_ids: &[QueryId]) -> BTreeMap<Vec<u8>, bool> {
         let Some(RegisteredQuery { members: Some(members), display: Some(display), .. }) =
             self.queries.get(&id).filter(|_| part_ids.len() > 1)
         else {
-            return BTreeSet::new();
+            return BTreeMap::new();
         };
         let others =
             part_ids.iter().filter(|own| **own != id).filter_map(|own| self.queries.get(own));
         let others = others.map(|own| own.query.unhashed.as_ref().unwrap_or(&own.query));
         let rows = QueryRows::new(members, &self.log, &[]);
-        display.list_unlinked_rows(|row| {
+        let keys = display.list_unlinked_rows(|row| {
             others.clone().any(|other| {
                 let mut columns = (other.iter_sources(row.table))
                     .flat_map(|source| &other.sources[source].relation_columns);
                 columns.any(|&column| rows.get_state(row).is_changed(column))
             })
-        })
+        });
+        let is_created = |key: &[u8]| {
+            let table = members.query.sources[0].table.id;
+            // Only the key of a row that the server has yet to number is no encoded row.
+            decode_row(key).ok().filter(|values| !values.contains(&Value::Unknown)).is_none_or(
+                |values| rows.get_state(&RowId { table, key: encode_key(&values) }).is_new,
+            )
+        };
+        keys.into_iter().map(|key| (key.clone(), is_created(&key))).collect()
     }
 
     /// Returns the confirmed encoded entry with this key, for example to apply a patch to it.

@@ -28,6 +28,8 @@ pub struct Row {
     has_unknown_rank: bool,
     /// The entry key is known to equal the equality encoding of its values.
     has_canonical_key: bool,
+    /// It is computed for a part of a composed query, and is no confirmed entry.
+    is_of_part: bool,
 }
 
 #[derive(Clone)]
@@ -70,7 +72,8 @@ impl Row {
     ) -> Row {
         let mut key = encode_entry_key(plan, &values);
         key.extend_from_slice(key_suffix);
-        Self::new(key, &plan.order, values, count_columns(plan), has_pending_writes)
+        let row = Self::new(key, &plan.order, values, count_columns(plan), has_pending_writes);
+        Row { is_of_part: plan.is_part(), ..row }
     }
 
     /// The `key_suffix` of [`Self::from_fields`], unless it is empty.
@@ -119,6 +122,7 @@ impl Row {
             has_pending_writes: false,
             has_unknown_rank: false,
             has_canonical_key: false,
+            is_of_part: false,
         }
     }
 
@@ -202,6 +206,9 @@ impl Row {
         self.has_same_keys_and_flags(other) && {
             let (left, right) = (self.read_fields(), other.read_fields());
             let count = usize::from(self.column_count);
+            // A composed query computes an unknown column from the hidden fields.
+            let reads_fields = self.is_of_part && left[..count].contains(&Value::Unknown);
+            let count = if reads_fields { left.len().min(right.len()) } else { count };
             // A derived query may sort by the ranks, although this row's own order does not.
             left[..count] == right[..count]
                 && left[strip_ranks(&left).len()..] == right[strip_ranks(&right).len()..]

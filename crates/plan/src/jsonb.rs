@@ -70,6 +70,15 @@ impl Jsonb {
         Value::Json(self.to_string().into())
     }
 
+    /// The result of `->>` for this child.
+    pub fn to_text(&self) -> Value {
+        match self {
+            Jsonb::Null => Value::Null,
+            Jsonb::String(text) => Value::Text(text.as_str().into()),
+            _ => Value::Text(self.to_string().into()),
+        }
+    }
+
     /// Removes the trailing zeros of every number.
     pub fn normalize(&mut self) {
         match self {
@@ -82,9 +91,12 @@ impl Jsonb {
 
     pub fn get_member(&self, key: &str) -> Option<&Jsonb> {
         let Jsonb::Object(members) = self else { return None };
-        let index =
-            members.binary_search_by_key(&(key.len(), key), |(key, _)| (key.len(), key)).ok()?;
-        Some(&members[index].1)
+        Some(&members[Self::search_members(members, key).ok()?].1)
+    }
+
+    /// The index of `key`, or else the index at which it belongs.
+    pub fn search_members(members: &[(String, Jsonb)], key: &str) -> Result<usize, usize> {
+        members.binary_search_by_key(&(key.len(), key), |(key, _)| (key.len(), key))
     }
 
     /// The elements of an array. PostgreSQL treats a top-level scalar as an array of itself.

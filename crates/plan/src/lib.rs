@@ -20,6 +20,7 @@ mod hashing;
 mod jsonb;
 mod mutation;
 mod numeric;
+mod operands;
 mod operation;
 mod query;
 mod rank;

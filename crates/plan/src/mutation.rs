@@ -65,6 +65,11 @@ pub struct Statement {
     pub filter: Option<Vec<Expr>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub conflict: Option<Conflict>,
+    /// The statement from which a device predicts values, if that differs: it also has the type
+    /// modifiers, the columns of opaque types and the calls of [`crate::resolve_write_call`]. It has
+    /// no SQL. The id and the access check do not cover it, and a device of 0.3.0 ignores it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub device_form: Option<Box<Statement>>,
 }
 
 /// How many rows a statement may affect without rejecting its mutation.
@@ -90,6 +95,10 @@ impl Statement {
             Some(names) => names.contains(name),
             None => self.rows.iter().all(|own| own.table.name.name != *name),
         }
+    }
+
+    pub fn get_device_form(&self) -> &Statement {
+        self.device_form.as_deref().unwrap_or(self)
     }
 
     pub fn get_table(&self) -> Option<&Table> {

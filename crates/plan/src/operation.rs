@@ -24,13 +24,19 @@ impl Expr {
     /// Whether PostgreSQL evaluates this expression's own operator or function.
     #[inline]
     pub fn is_delegated(&self) -> bool {
-        matches!(self, Expr::Sql(_))
+        matches!(self, Expr::Sql(call) if !call.is_exact)
             || self.get_collation().is_some_and(|collation| !collation.is_exact())
     }
 
     /// Whether the evaluator equals PostgreSQL on the whole expression. Otherwise it predicts.
     pub fn is_exact(&self) -> bool {
         !self.contains(Expr::is_delegated)
+    }
+
+    /// The opaque type of the value whose text form this is.
+    pub fn find_printed_type(&self) -> Option<&Type> {
+        let Expr::Sql(call) = self else { return None };
+        call.argument_types.first().filter(|_| &*call.name == crate::SqlCall::OUTPUT)
     }
 
     /// The collation under which this expression's own operator or function runs.

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Expr, Name, SqlNames, Type};
+use crate::evaluate::is_document_builder;
+use crate::{Expr, Name, SqlNames, Type, Value};
 
 /// Its result depends only on its arguments, so a node delegates it like a collation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,6 +15,13 @@ pub struct SqlCall {
     pub arguments: Vec<Expr>,
     pub argument_types: Vec<Type>,
     pub result_type: Type,
+    /// For a cast, the `typmod` of a type for which [`crate::has_type_modifier`] holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub type_modifier: Option<i32>,
+    /// A device's result is PostgreSQL's or unknown, so the call is not delegated. Only a
+    /// [`crate::Statement::device_form`] has such a call, which needs no `template`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_exact: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +36,39 @@ impl SqlCall {
     /// Prints a value of a [`Type::Other`] for a device.
     pub const OUTPUT: &str = "the text form";
 
+    /// A call without a template and without arguments.
+    pub fn new(name: &str, argument_types: Vec<Type>, result_type: Type) -> Self {
+        Self {
+            name: name.into(),
+            template: Vec::new(),
+            arguments: Vec::new(),
+            argument_types,
+            result_type,
+            type_modifier: None,
+            is_exact: false,
+        }
+    }
+
+    /// Whether `name` has resolved to a function outside `pg_catalog`.
+    pub(crate) fn is_user_function(&self) -> bool {
+        let is_qualified = |text: &str| {
+            text.match_indices(&*self.name).any(|(start, name)| {
+                text[..start].trim_end_matches('"').ends_with('.')
+                    && text[start + name.len()..].trim_start_matches('"').starts_with('(')
+            })
+        };
+        self.template
+            .iter()
+            .any(|part| matches!(part, TemplatePart::Text(text) if is_qualified(text)))
+    }
+
+    /// Whether its only argument is the NULL that stands in for an empty argument list.
+    pub(crate) fn has_placeholder_argument(&self) -> bool {
+        self.arguments == [Expr::Literal(Value::Null, Type::Bool)]
+            && !self.template.is_empty()
+            && !self.template.contains(&TemplatePart::Argument(0))
+    }
+
     pub(crate) fn to_sql(&self, names: &impl SqlNames) -> String {
         let print_part = |part: &TemplatePart| match *part {
             TemplatePart::Text(ref text) => text.clone(),
@@ -41,20 +82,8 @@ impl SqlCall {
 
     /// Whether it is a built-in function that treats integers of every width alike.
     pub fn accepts_any_integer(&self) -> bool {
-        let qualified_name = format!(".{}(", self.name);
-        let is_qualified = |part: &TemplatePart| matches!(part, TemplatePart::Text(text) if text.contains(&qualified_name));
-        matches!(
-            &*self.name,
-            "to_json"
-                | "to_jsonb"
-                | "json_build_object"
-                | "jsonb_build_object"
-                | "json_build_array"
-                | "jsonb_build_array"
-                | "concat"
-                | "concat_ws"
-                | "format"
-        ) && !self.template.iter().any(is_qualified)
+        let is_text_builder = matches!(&*self.name, "concat" | "concat_ws" | "format");
+        (is_text_builder || is_document_builder(&self.name)) && !self.is_user_function()
     }
 
     /// Whether it has a result for all arguments.

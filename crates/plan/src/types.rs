@@ -170,6 +170,12 @@ impl Type {
         matches!(self, Type::Other(other) if &*other.name.name == "citext")
     }
 
+    /// Whether it is `bit` or `bit varying`.
+    pub fn is_bit_string(&self) -> bool {
+        let Type::Other(other) = self else { return false };
+        matches!((&*other.name.schema, &*other.name.name), ("pg_catalog", "bit" | "varbit"))
+    }
+
     pub fn is_integer(&self) -> bool {
         matches!(self, Type::Int2 | Type::Int4 | Type::Int8)
     }

@@ -39,6 +39,7 @@ pub(crate) fn create_table_schema(
         };
         ColumnSchema {
             generation: None,
+            type_modifier: None,
             opaque_type: None,
             is_constrained_by_others: false,
             name: name.into(),
@@ -97,6 +98,7 @@ pub(crate) fn compile_for_tables(
         has_rules: false,
     };
     let schema = Schema {
+        composite_types: Vec::new(),
         routines: Vec::new(),
         probes: Default::default(),
         access: muster_catalog::AccessDeclarations::allow_all(),

@@ -1,6 +1,6 @@
 //! Binds a mutation's `now()` and its relatives to the device's clock, for a prediction.
 
-use muster_plan::{Expr, Type};
+use muster_plan::{Expr, Type, Value};
 
 use super::{Binder, Typed};
 use crate::expr_tree::contains_unknown;
@@ -41,7 +41,7 @@ impl Binder<'_> {
             };
             Typed::new(expr, to, line)
         };
-        Some(match (name, arguments) {
+        let typed = match (name, arguments) {
             (
                 "now"
                 | "current_timestamp"
@@ -57,6 +57,16 @@ impl Binder<'_> {
             ("current_date", _) => cast_clock(Type::Date),
             ("localtime" | "current_time", _) => cast_clock(Type::Time),
             _ => return None,
+        };
+        let precision = match arguments {
+            [Typed { expr: Expr::Literal(Value::Int(digits), _), .. }] => {
+                i32::try_from(*digits).ok()
+            }
+            _ => None,
+        };
+        Some(Typed {
+            expr: self.apply_modifier(typed.expr, typed.value_type.as_ref()?, precision),
+            ..typed
         })
     }
 }

@@ -32,6 +32,9 @@ impl Binder<'_> {
             return Ok(self.delegate_cast(Typed::new(expr, from, line), &target.to_sql())?.expr);
         }
         if !can_cast(&from, target) {
+            if let Some(cast) = self.bind_write_cast(&expr, &from, target) {
+                return Ok(cast);
+            }
             let message =
                 format!("the cast from {} to {} is not supported", from.to_sql(), target.to_sql());
             let fix = "use a value of the target type; a cast that depends on the session's time \
@@ -65,9 +68,14 @@ impl Binder<'_> {
         Ok((self.coerce(typed, &value_type)?, value_type))
     }
 
-    /// Like [`Self::coerce`], but in a mutation a conversion that only the server has is `Unknown`.
-    pub fn coerce_or_defer(&mut self, typed: Typed, target: &Type) -> Result<Expr> {
-        match self.coerce(typed, target) {
+    /// Like [`Self::coerce_with_modifier`], but in a mutation a conversion that only the server has is `Unknown`.
+    pub fn coerce_or_defer(
+        &mut self,
+        typed: Typed,
+        target: &Type,
+        modifier: Option<i32>,
+    ) -> Result<Expr> {
+        match self.coerce_with_modifier(typed, target, modifier) {
             Err(problem) if problem.is_unsupported && self.mode == Mode::Mutation => {
                 Ok(Expr::Literal(Value::Unknown, target.clone()))
             }

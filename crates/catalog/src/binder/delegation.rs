@@ -1,15 +1,16 @@
 //! Binds what only PostgreSQL evaluates: its other functions, operators, casts and types.
 
 use muster_plan::{
-    ColumnRef, Expr, QualifiedName, SqlCall, TemplatePart, Type, Value, quote_identifier,
-    quote_literal,
+    ColumnRef, Expr, QualifiedName, SqlCall, TemplatePart, Type, Value, has_type_modifier,
+    quote_identifier, quote_literal,
 };
 use sqlparser::tokenizer::Token;
 
 use super::{Binder, Derivation, Mode, Namespace, Typed};
 use crate::diagnostic::{Problem, Result};
+use crate::expr_tree::collect_columns;
 use crate::source::tokenize;
-use crate::syntax::parse_expression;
+use crate::syntax::{NullAttributes, parse_expression};
 
 /// PostgreSQL replaces such a literal with the time at which it parses the statement.
 const CLOCK_LITERALS: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
@@ -47,6 +48,47 @@ impl Binder<'_> {
         let line = operand.line;
         self.delegate(SqlCall::CAST, vec![operand], line, |operands| {
             format!("CAST({} AS {type_sql})", operands[0])
+        })
+    }
+
+    /// PostgreSQL tests each attribute of a row, which only it can read.
+    pub(super) fn bind_null_test(
+        &mut self,
+        operand: Typed,
+        attributes: NullAttributes,
+    ) -> Result<Expr> {
+        let line = operand.line;
+        if self.find_printed_row_type(&operand).is_some() {
+            let message =
+                "a device has only the text of this row, and cannot test its attributes for NULL";
+            return Err(Problem::unsupported(
+                line,
+                message,
+                "select the test from the table, as a column of its own",
+            ));
+        }
+        if !operand
+            .value_type
+            .as_ref()
+            .is_some_and(|value_type| self.schema.is_row_type(value_type))
+        {
+            return Ok(Expr::IsNull(operand.expr.into()));
+        }
+        let name = if attributes == NullAttributes::All { "IS NULL" } else { "IS NOT NULL" };
+        let test = self
+            .delegate(name, vec![operand], line, |operands| format!("{} {name}", operands[0]))?
+            .expr;
+        Ok(if attributes == NullAttributes::All { test } else { Expr::Not(test.into()) })
+    }
+
+    /// The row type of which `typed`, a value of a query's result, can be the text form.
+    pub fn find_printed_row_type(&self, typed: &Typed) -> Option<Type> {
+        let columns =
+            collect_columns(&typed.expr).into_iter().map(|column| self.get_column(column));
+        let mut printed = columns
+            .filter(|column| column.value_type.is_some() && column.value_type == typed.value_type);
+        printed.find_map(|column| {
+            column.opaque_type.clone().filter(|opaque| self.schema.is_row_type(opaque))
         })
     }
 
@@ -131,11 +173,11 @@ impl Binder<'_> {
             .zip(&argument_types)
             .map(|(own, target)| self.coerce(own, target));
         let mut call = SqlCall {
-            name: name.into(),
             template: parse_template(&resolution.sql, &numbered_indexes),
             arguments: arguments.collect::<Result<_>>()?,
-            argument_types,
-            result_type: resolution.result_type,
+            type_modifier: (resolution.type_modifier)
+                .filter(|_| name == SqlCall::CAST && has_type_modifier(&resolution.result_type)),
+            ..SqlCall::new(name, argument_types, resolution.result_type)
         };
         // An evaluation has one row per element of its operands, so it needs at least one.
         if call.arguments.is_empty() {

@@ -42,7 +42,7 @@ impl Binder<'_> {
             let message = format!("a condition must be boolean, not {}", describe_types([&typed]));
             return Err(Problem::new(node.line, message, "compare the value with another"));
         }
-        self.coerce_or_defer(typed, &Type::Bool)
+        self.coerce_or_defer(typed, &Type::Bool, None)
     }
 
     fn bind_with_polarity(&mut self, node: &Node, polarity: Polarity) -> Result<Typed> {
@@ -181,6 +181,10 @@ impl Binder<'_> {
                 }
             }
             NodeKind::IsNull(operand) => Expr::IsNull(Box::new(self.bind(operand)?.expr)),
+            NodeKind::NullTest(operand, attributes) => {
+                let operand = self.bind(operand)?;
+                self.bind_null_test(operand, *attributes)?
+            }
             NodeKind::Compare(operator, left, right) => {
                 self.bind_compare(*operator, left, right)?
             }
@@ -368,9 +372,13 @@ impl Binder<'_> {
     }
 
     fn bind_cast(&mut self, operand: &Node, type_name: &TypeName, line: usize) -> Result<Typed> {
+        if let Some((target, modifier)) = self.resolve_modified_type(type_name) {
+            let operand = self.bind(operand)?;
+            return Ok(Typed::new(self.coerce_or_defer(operand, &target, modifier)?, target, line));
+        }
         let target = self.resolve_type(type_name, line).and_then(|target| {
             let domain = self.schema.find_type(&type_name.name).filter(|_| !self.is_mutation());
-            if domain.is_some_and(|own| own.has_time_precision) {
+            if domain.is_some_and(|own| own.type_modifier.is_some()) {
                 let message = format!("the cast to {} is not supported", type_name.to_sql());
                 return Err(Problem::unsupported(line, message, "cast to its base type"));
             }
@@ -421,7 +429,7 @@ impl Binder<'_> {
                 from: target.clone(),
                 to: target.clone(),
             },
-            false => self.coerce_or_defer(operand, &target)?,
+            false => self.coerce_or_defer(operand, &target, None)?,
         };
         let is_varchar =
             type_name.name.last().is_some_and(|own| own == "varchar" || own == "character varying");
@@ -488,7 +496,8 @@ impl Binder<'_> {
                 let typed = self.delegate_call(name, arguments, line)?;
                 return Ok(Typed { is_varchar: typed.is_varchar || is_varchar, ..typed });
             }
-            return Err(create_function_problem(name, &arguments, line));
+            let call = self.bind_write_call(name, &arguments, line);
+            return call.ok_or_else(|| create_function_problem(name, &arguments, line));
         };
         let (function, result_type) = (signature.function, signature.result_type);
         if let (Function::MakeArray, Type::Array(element)) = (function, &result_type) {

@@ -7,6 +7,7 @@ mod clock;
 mod coercion;
 mod collation;
 mod delegation;
+mod device_form;
 mod expression;
 mod from;
 mod internal_calls;
@@ -102,6 +103,8 @@ pub(crate) struct Binder<'a> {
     clock_type: Option<Type>,
     /// The parameter that `auth.uid()` stands for in a column's default.
     pub subject_parameter: Option<usize>,
+    /// It binds a [`muster_plan::Statement::device_form`].
+    pub is_device_form: bool,
 }
 
 impl Typed {
@@ -159,6 +162,7 @@ impl<'a> Binder<'a> {
             possible_aggregate_count: 0,
             clock_type: None,
             subject_parameter: None,
+            is_device_form: false,
         }
     }
 

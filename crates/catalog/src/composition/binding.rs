@@ -128,11 +128,12 @@ impl<'a> Composer<'_, 'a> {
         node: &Node,
     ) -> Result<(Expr, ColumnSchema)> {
         self.bind_node(layout, node, |binder, typed| {
-            let collation = Some(typed.collation.get_name());
+            let (collation, opaque_type) =
+                (Some(typed.collation.get_name()), binder.find_printed_row_type(&typed));
             let (expr, value_type) = binder.resolve_output(typed)?;
             let schema =
                 ColumnSchema::new("".into(), value_type, binder.is_nullable(&expr), collation);
-            Ok((expr, schema))
+            Ok((expr, ColumnSchema { opaque_type, ..schema }))
         })
     }
 

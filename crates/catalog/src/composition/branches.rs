@@ -145,6 +145,11 @@ impl<'a> Composer<'_, 'a> {
                 .push(binder.coerce(value, &value_type).map_err(|_| create_problem())?);
         }
         let is_nullable = branches.iter().any(|own| own.columns[index].is_nullable);
-        Ok(ColumnSchema::new("".into(), value_type, is_nullable, Some(collation)))
+        let opaque_type =
+            branches.iter().find_map(|branch| branch.columns[index].opaque_type.clone());
+        Ok(ColumnSchema {
+            opaque_type,
+            ..ColumnSchema::new("".into(), value_type, is_nullable, Some(collation))
+        })
     }
 }

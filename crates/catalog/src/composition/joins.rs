@@ -186,7 +186,9 @@ impl<'a> Joins<'a> {
 
     /// Whether `node` is true exactly for the rows in which `item` has no partner.
     fn is_missing_test(&self, node: &Node, item: &FromItem) -> bool {
-        let NodeKind::IsNull(operand) = &node.kind else { return false };
+        let (NodeKind::IsNull(operand) | NodeKind::NullTest(operand, _)) = &node.kind else {
+            return false;
+        };
         self.find_column(operand, item)
             .is_some_and(|column| self.get_table(item).primary_key.contains(&column))
     }

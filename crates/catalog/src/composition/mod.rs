@@ -123,7 +123,7 @@ fn compose_query<'a>(
     };
     let BoundBlock { block, columns, .. } = composer.compile_block(block, true)?;
     // With the clock's row, a device can evaluate the conditions on it for a pending write.
-    clock.map(|select| composer.add_part(&select, &[None], &[])).transpose()?;
+    clock.map(|select| composer.add_part(&select, &[None], &[], &[])).transpose()?;
 
     let Composer { definition, parameter_types, parts, mut queries, .. } = composer;
     if parts.is_empty() {

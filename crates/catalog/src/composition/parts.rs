@@ -1,12 +1,13 @@
 //! Compiles the parts of a block.
 
-use muster_plan::{BlockInput, PART_SEPARATOR, Part, QueryPlan};
+use muster_plan::{BlockInput, ColumnRef, PART_SEPARATOR, Part, QueryPlan};
 
 use super::Composer;
 use super::joins::{Joins, reads_tables};
 use super::lowering::LoweredBlock;
 use crate::annotations::{INPUTS, format_table_name};
 use crate::diagnostic::{Problem, Result};
+use crate::expr_tree::collect_columns;
 use crate::query::compile_select;
 use crate::schema::ColumnSchema;
 use crate::syntax::{FromItem, Node, NodeKind, OrderItem, Select, SelectItem};
@@ -220,7 +221,15 @@ impl<'a> Composer<'_, 'a> {
                     order_by: window.order_by.clone(),
                     ..joins.to_select()
                 };
-                return self.add_part(&select, &window.limits, &ranked_columns);
+                // The definition has had to declare the tables of these inputs.
+                let declared_inputs =
+                    (0..block.inputs.len()).filter(|&index| !block.inputs[index].is_selected);
+                return self.add_part(
+                    &select,
+                    &window.limits,
+                    &ranked_columns,
+                    &Vec::from_iter(declared_inputs),
+                );
             }
         };
         let mut rows = self.compile_branch(matched, block, window)?;
@@ -255,14 +264,36 @@ impl<'a> Composer<'_, 'a> {
         Ok(rows)
     }
 
-    /// `select` sorts by each of `ranked_inputs`.
+    /// Adds the fields from which a device computes the first `column_count` fields after a write: their
+    /// members, and for `declared_inputs` the operands that `-- inputs:` allows.
+    fn add_operands(&self, plan: &mut QueryPlan, column_count: usize, declared_inputs: &[usize]) {
+        let is_declared = |column: ColumnRef| {
+            let mut relations = self
+                .relations
+                .iter()
+                .filter(|relation| relation.table.name == plan.sources[column.source].table.name);
+            relations
+                .next()
+                .is_some_and(|relation| self.definition.annotations.inputs.has_table(relation))
+        };
+        let operands = declared_inputs.iter().flat_map(|&field| plan.list_operands(field));
+        let operands =
+            operands.filter(|operand| collect_columns(operand).into_iter().all(is_declared));
+        let members = (0..column_count).flat_map(|field| plan.list_members(field));
+        Vec::from_iter(members.chain(operands))
+            .into_iter()
+            .for_each(|expr| plan.add_hidden_field(expr));
+    }
+
+    /// `select` sorts by each of `ranked_inputs`. The result does not contain `declared_inputs`.
     pub(super) fn add_part(
         &mut self,
         select: &Select,
         limits: &[Option<u32>],
         ranked_inputs: &[usize],
+        declared_inputs: &[usize],
     ) -> Result<PartRows> {
-        let query = compile_select(
+        let mut query = compile_select(
             self.schema,
             &self.definition,
             select,
@@ -271,6 +302,7 @@ impl<'a> Composer<'_, 'a> {
             self.references,
         )?;
         let columns = query.result_table.columns.clone();
+        self.add_operands(&mut query.plan, columns.len(), declared_inputs);
         let find_sort_key = |&input: &usize| {
             let is_own = |item: &OrderItem| matches!(&item.node.kind, NodeKind::Column(name) if *name[0] == *columns[input].name);
             query.plan.order[select.order_by.iter().position(is_own).expect("the part sorts by it")]

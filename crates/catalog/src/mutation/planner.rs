@@ -132,6 +132,7 @@ impl BoundStatement<'_> {
             is_row_count_declared: false,
             filter: None,
             conflict: None,
+            device_form: None,
         };
         if self.action == Action::Call {
             return statement;

@@ -211,7 +211,7 @@ impl Guard<'_> {
         let conjuncts = BTreeSet::from_iter(self.conjuncts.iter().map(Node::format_fingerprint));
         let is_implied = |own: &Node| {
             conjuncts.contains(&own.format_fingerprint())
-                || matches!(&own.kind, NodeKind::Not(test) if matches!(&test.kind, NodeKind::IsNull(operand)
+                || matches!(&own.kind, NodeKind::Not(test) if matches!(&test.kind, NodeKind::NullTest(operand, _)
                     if key.iter().any(|part| part.format_fingerprint() == operand.format_fingerprint())))
         };
         predicate.is_some_and(|own| list_conjuncts(&own).iter().all(is_implied))

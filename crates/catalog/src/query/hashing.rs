@@ -86,7 +86,9 @@ fn find_readable_columns(plan: &QueryPlan, declared_sources: &[usize]) -> BTreeS
             .filter(|&field| columns.iter().any(|own| own.value == GroupValue::Field(field)))
             .collect(),
     };
-    let selected = selected_fields.iter().map(|&field| &plan.fields[field].expr);
+    let members =
+        Vec::from_iter(selected_fields.iter().flat_map(|&field| plan.list_members(field)));
+    let selected = selected_fields.iter().map(|&field| &plan.fields[field].expr).chain(&members);
     let filters = plan.sources.iter().flat_map(|source| &source.filter);
     let equalities = filters.flat_map(Expr::iter_equal_sides);
     let constant = equalities.filter(|(_, value)| !reads_rows(value)).map(|(column, _)| column);

@@ -236,8 +236,9 @@ fn create_result_table(name: &str, output: &OutputPlan) -> TableSchema {
         Output::Groups { .. } => 0,
     };
     let fields = output.fields.iter().zip(&output.collations).take(column_count);
-    let columns = fields.map(|(field, collation)| {
-        ColumnSchema::new(
+    let columns = fields.map(|(field, collation)| ColumnSchema {
+        opaque_type: field.expr.find_printed_type().cloned(),
+        ..ColumnSchema::new(
             field.name.clone(),
             field.value_type.clone(),
             field.is_nullable,

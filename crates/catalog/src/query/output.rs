@@ -174,8 +174,10 @@ impl OutputBuilder<'_, '_> {
     ) -> Result<SortKey> {
         let value_type = self.fields[field].value_type.clone();
         if !value_type.is_sortable() {
-            let message = format!("ORDER BY is not supported on {}", value_type.to_sql());
-            return Err(Problem::new(item.node.line, message, "sort by a value of another type"));
+            let written_type = self.fields[field].expr.find_printed_type().unwrap_or(&value_type);
+            let message = format!("ORDER BY is not supported on {}", written_type.to_sql());
+            let fix = "sort by a value of another type, such as its cast to numeric or text";
+            return Err(Problem::new(item.node.line, message, fix));
         }
         let collation = match value_type.is_collatable() {
             true => {

@@ -4,7 +4,7 @@ use muster_plan::CompareOperator;
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 
 use super::operators::is_value_operator;
-use super::{Converter, Node, NodeKind, TypeName};
+use super::{Converter, Node, NodeKind, NullAttributes, TypeName};
 use crate::diagnostic::{Problem, Result};
 
 const EXPRESSION_FIX: &str = "compute the value in the application and pass it as a parameter, \
@@ -66,8 +66,11 @@ impl Converter {
             }
             Value(value) => self.convert_value(value)?,
             Nested(inner) => self.convert_expression(inner)?.kind,
-            IsNull(operand) | IsNotNull(operand) | IsUnknown(operand) | IsNotUnknown(operand) => {
-                NodeKind::IsNull(self.convert_boxed(operand)?)
+            IsNull(operand) | IsUnknown(operand) => {
+                NodeKind::NullTest(self.convert_boxed(operand)?, NullAttributes::All)
+            }
+            IsNotNull(operand) | IsNotUnknown(operand) => {
+                NodeKind::NullTest(self.convert_boxed(operand)?, NullAttributes::Any)
             }
             IsTrue(operand) | IsNotTrue(operand) | IsFalse(operand) | IsNotFalse(operand) => {
                 let operand = self.convert_boxed(operand)?;
@@ -386,9 +389,15 @@ impl Converter {
             }
             _ => {
                 let text = element.to_string().to_ascii_lowercase();
-                let (name, modifiers) = text.split_once('(').unwrap_or((&text, ""));
-                let modifiers = modifiers.trim_end_matches(')').split_terminator(',');
-                (vec![name.to_owned()], modifiers.map(|text| text.trim().to_owned()).collect())
+                let (name, rest) = text.split_once('(').unwrap_or((&text, ""));
+                let (modifiers, suffix) = rest.split_once(')').unwrap_or((rest, ""));
+                // The time zone of a type follows its precision.
+                let name =
+                    if suffix == " with time zone" { format!("{name}tz") } else { name.to_owned() };
+                (
+                    vec![name],
+                    modifiers.split_terminator(',').map(|text| text.trim().to_owned()).collect(),
+                )
             }
         };
         Ok(TypeName { name, modifiers, is_array })

@@ -16,8 +16,9 @@ use std::ops::ControlFlow;
 use muster_plan::CompareOperator;
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Span, Token};
+use sqlparser::tokenizer::{Span, Token, TokenWithSpan, Word};
 
 use crate::diagnostic::{Problem, Result};
 use crate::source::{StatementText, fold_identifier, split_statements};
@@ -45,7 +46,10 @@ pub(crate) enum NodeKind {
     Not(Box<Node>),
     And(Vec<Node>),
     Or(Vec<Node>),
+    /// The test that the rewrites use: a row whose attributes are NULL is not NULL.
     IsNull(Box<Node>),
+    /// SQL's `IS NULL`, or the negation of its `IS NOT NULL`. They differ for a row type.
+    NullTest(Box<Node>, NullAttributes),
     Compare(CompareOperator, Box<Node>, Box<Node>),
     CompareArray {
         operator: CompareOperator,
@@ -82,6 +86,13 @@ pub(crate) enum NodeKind {
     Window(Box<Window>),
     /// An expression that only the server can evaluate, and the reason to refuse it in a query.
     Unsupported(Box<Problem>),
+}
+
+/// Which attributes of a row must be NULL for a [`NodeKind::NullTest`] to be true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum NullAttributes {
+    All,
+    Any,
 }
 
 #[derive(Clone, Debug)]
@@ -277,12 +288,45 @@ pub(crate) fn parse_expression(sql: &str) -> Option<Node> {
     Converter { line: 1, ..Converter::default() }.convert_expression(&expression).ok()
 }
 
+/// The parser always gives these keywords their special syntax. To PostgreSQL each is a name, unless a
+/// parenthesis or a string follows it, or it is the type of a cast.
+fn mark_column_names(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
+    const KEYWORDS: [Keyword; 3] = [Keyword::EXISTS, Keyword::INTERVAL, Keyword::TRIM];
+    let mut tokens = tokens.to_vec();
+    let is_significant = |&index: &usize| !matches!(tokens[index].token, Token::Whitespace(_));
+    let indexes = Vec::from_iter((0..tokens.len()).filter(is_significant));
+    for (position, &index) in indexes.iter().enumerate() {
+        let find_token =
+            |offset| Some(&tokens[*indexes.get(position.checked_add_signed(offset)?)?].token);
+        let is_name = match (find_token(-1), find_token(1)) {
+            (Some(Token::DoubleColon | Token::Word(Word { keyword: Keyword::AS, .. })), _) => false,
+            (_, next) => !matches!(
+                next,
+                Some(
+                    Token::LParen
+                        | Token::SingleQuotedString(_)
+                        | Token::EscapedStringLiteral(_)
+                        | Token::DollarQuotedString(_)
+                        | Token::UnicodeStringLiteral(_)
+                )
+            ),
+        };
+        if let Token::Word(word) = &mut tokens[index].token
+            && is_name
+            && KEYWORDS.contains(&word.keyword)
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
+    tokens
+}
+
 fn run_parser<T>(
     text: &StatementText,
     parse: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
 ) -> Result<T> {
-    let mut parser =
-        Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(text.tokens.clone());
+    let mut parser = Parser::new(&PostgreSqlDialect {})
+        .with_tokens_with_locations(mark_column_names(&text.tokens));
     let result = parse(&mut parser).and_then(|tree| match parser.peek_token() {
         next if next.token == Token::EOF => Ok(tree),
         next => parser.expected("end of statement", next),

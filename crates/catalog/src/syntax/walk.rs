@@ -15,6 +15,7 @@ impl NodeKind {
             InSubquery(operands, select) => return (operands.iter_mut().collect(), Some(select)),
             Not(operand)
             | IsNull(operand)
+            | NullTest(operand, _)
             | Cast(operand, _)
             | Collate(operand, _)
             | NamedArgument(_, operand) => {

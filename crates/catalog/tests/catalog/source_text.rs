@@ -6,6 +6,7 @@ use muster_plan::Catalog;
 use rand::prelude::*;
 
 use crate::support::compile_public;
+use crate::support::create_database;
 
 /// Changes the letter case of everything but string literals and definition names.
 fn convert_to_upper_case(sql: &str) -> String {
@@ -139,4 +140,29 @@ fn randomly_edited_definitions_never_panic() {
         accepted_count += usize::from(compilation.catalog.is_some());
     }
     assert!((1000..19_000).contains(&accepted_count), "{accepted_count} edits were accepted");
+}
+
+#[tokio::test]
+async fn every_keyword_that_postgres_allows_can_name_a_column() {
+    let client = create_database("").await;
+    let sql = "SELECT word FROM pg_get_keywords() WHERE catcode IN ('U', 'C') ORDER BY 1";
+    let names = Vec::from_iter(
+        client.query(sql, &[]).await.unwrap().iter().map(|row| row.get::<_, String>(0)),
+    );
+    let columns = names.join(" int, ");
+    client
+        .batch_execute(&format!("CREATE TABLE plans (id int PRIMARY KEY, {columns} int)"))
+        .await
+        .unwrap();
+    let schema = muster_catalog::load_schema(&client).await.unwrap();
+    let statements = names.iter().flat_map(|name| {
+        [
+            format!("SELECT id, {name} FROM plans WHERE {name} > 1 AND plans.{name} IS NOT NULL ORDER BY {name} DESC"),
+            format!("UPDATE plans SET {name} = {name} + 1 WHERE id = :id"),
+            format!("INSERT INTO plans (id, {name}) VALUES (:id, 1)"),
+        ]
+    });
+    let refused =
+        Vec::from_iter(statements.filter(|sql| compile_public(&schema, sql).catalog.is_none()));
+    assert!(refused.is_empty(), "{}", refused.join("\n"));
 }

@@ -178,7 +178,10 @@ impl Queries {
         let part_rows = Vec::from_iter(input_ids.iter().map(|&id| self.get_membership_rows(id)));
         let parts = || input_ids.iter().map(|id| &self.by_id[id]);
         let ordinals = parts().filter_map(|part| Some(part.confirmed.as_ref()?.checkpoint.ordinal));
+        // The result of a part does not show its undecided rows.
+        let is_decided = |rows: &Rows| rows.0.iter().all(|result| !result.is_awaiting_confirmation);
         if part_rows.len() == composed.part_rows.len()
+            && part_rows.iter().all(is_decided)
             && ordinals.eq(composed.composition.iter_ordinals())
             && part_rows.iter().zip(&composed.part_rows).all(|(new, old)| new.is_same(old))
         {
@@ -195,6 +198,7 @@ impl Queries {
                 plan: &part.get_shown_binding()?.plan,
                 result: rows.0.as_deref()?,
                 replaced_members: self.overlay.list_replaced_members(id),
+                undecided_rows: self.overlay.list_undecided_rows(id),
                 unlinked_keys: self.overlay.list_unlinked_rows(id, &input_ids),
                 ordinal: part.confirmed.as_ref()?.checkpoint.ordinal,
             })

@@ -11,7 +11,7 @@ use muster_plan::{
 use super::Result;
 use super::changes::{Counter, Index};
 use super::tuple::{Cell, Tuple};
-use crate::tables::is_unknown;
+use super::uncertainty::{Uncertainty, UncertaintyCounts};
 
 /// The inputs of a sum form a trie by the hashes of their keys, and its nodes cache their sums.
 /// Subtraction could not undo a float's rounding, a NaN, or the scale of a `numeric`.
@@ -19,7 +19,7 @@ const TRIE_DEPTH: usize = 8;
 const TRIE_DEGREE: u8 = 4;
 const LEAF_LENGTH_MAX: usize = 32;
 
-/// What one tuple contributes to an aggregate.
+/// A value that an aggregate combines with others.
 #[derive(Clone)]
 pub(super) struct Input {
     pub sort_key: Vec<u8>,
@@ -27,54 +27,117 @@ pub(super) struct Input {
     separator: Option<Box<Value>>,
 }
 
-/// Also returns whether a predicted or unknown value took part.
-pub(super) fn read_input(
+/// What one tuple contributes to an aggregate.
+#[derive(Default)]
+pub(super) struct Contribution {
+    pub input: Option<Input>,
+    /// The aggregate is at least as uncertain. A tuple is never left out for lack of a value.
+    uncertainty: Uncertainty,
+    /// The result awaits confirmation, because more than a value's estimate may be wrong.
+    is_undecided: bool,
+    /// It rests on a column's default.
+    has_default: bool,
+}
+
+pub(super) fn read_contribution(
     aggregate: &Aggregate,
     tuple: &Tuple,
     parameters: &[Value],
-) -> Result<(Option<Input>, bool)> {
+) -> Result<Contribution> {
     let evaluate =
         |expr: Option<&Expr>| expr.map(|own| tuple.evaluate(own, parameters)).transpose();
-    let condition = evaluate(aggregate.filter.as_ref())?;
-    let is_uncertain = condition.as_ref().is_some_and(Cell::is_uncertain);
-    if condition.is_some_and(|cell| cell.value != Value::Bool(true)) {
-        return Ok((None, is_uncertain));
+    let mut inputs = aggregate.arguments.iter().chain(&aggregate.filter);
+    let mut contribution = Contribution {
+        uncertainty: limit_for_list(aggregate, tuple.siblings),
+        has_default: inputs.any(|expr| tuple.reads_default(expr)),
+        ..Contribution::default()
+    };
+    if let Some(condition) = evaluate(aggregate.filter.as_ref())? {
+        contribution.add_decision(condition.get_uncertainty());
+        if condition.value != Value::Bool(true) {
+            return Ok(contribution.for_tuple(tuple));
+        }
     }
-    let cell = tuple.evaluate(&aggregate.arguments[0], parameters)?;
-    let is_uncertain = is_uncertain || cell.is_uncertain();
-    let keeps_nulls =
-        matches!(aggregate.function, AggregateFunction::Array | AggregateFunction::Json);
-    // The known inputs still show, so a child that the device cannot compute hides no other.
-    if is_unknown(&cell.value) || (cell.value == Value::Null && !keeps_nulls) {
-        return Ok((None, is_uncertain));
+    contribution.add_decision(tuple.presence);
+    let mut cell = tuple.evaluate(&aggregate.arguments[0], parameters)?;
+    match cell.get_uncertainty() {
+        Uncertainty::Unknown
+            if cell.is_new_key && aggregate.function == AggregateFunction::Count => {}
+        // The list keeps the element, unless it may be a duplicate or a LEFT JOIN's missing partner.
+        Uncertainty::Unknown
+            if is_list(aggregate) && !aggregate.is_distinct && !tuple.siblings.is_uncertain() =>
+        {
+            contribution.add_decision(Uncertainty::Predicted);
+            cell.value = Value::Null;
+        }
+        Uncertainty::Unknown => {
+            contribution.add_decision(Uncertainty::Unknown);
+            return Ok(contribution.for_tuple(tuple));
+        }
+        uncertainty => contribution.uncertainty.raise_to(uncertainty),
     }
-    let (mut sort_key, is_order_uncertain) =
-        tuple.encode_value_order(&aggregate.order, parameters)?;
+    if cell.value == Value::Null && !is_list(aggregate) {
+        return Ok(contribution.for_tuple(tuple));
+    }
+    let mut position = tuple.encode_value_order(&aggregate.order, parameters)?;
+    match position.uncertainty {
+        Uncertainty::Unknown => {
+            contribution.add_decision(limit_for_list(aggregate, Uncertainty::Unknown))
+        }
+        uncertainty => contribution.uncertainty.raise_to(uncertainty),
+    }
     // PostgreSQL finds distinct values by sorting them, and `order` cannot have a document.
     if let (Value::Json(document), true) = (&cell.value, aggregate.is_distinct) {
-        encode_jsonb_sort_key(document, &mut sort_key);
+        encode_jsonb_sort_key(document, &mut position.sort_key);
     }
-    let separator = evaluate(aggregate.arguments.get(1))?.map(|cell| cell.value.into());
-    Ok((Some(Input { sort_key, value: cell.value, separator }), is_uncertain || is_order_uncertain))
+    let separator = evaluate(aggregate.arguments.get(1))?;
+    separator.iter().for_each(|cell| contribution.add_decision(cell.get_uncertainty()));
+    let separator = separator.map(|cell| cell.value.into());
+    contribution.input = Some(Input { sort_key: position.sort_key, value: cell.value, separator });
+    Ok(contribution.for_tuple(tuple))
+}
+
+fn is_list(aggregate: &Aggregate) -> bool {
+    matches!(aggregate.function, AggregateFunction::Array | AggregateFunction::Json)
+}
+
+/// A list shows the elements that the device has, also if it may lack others or their order.
+pub(super) fn limit_for_list(aggregate: &Aggregate, uncertainty: Uncertainty) -> Uncertainty {
+    if is_list(aggregate) { uncertainty.min(Uncertainty::Predicted) } else { uncertainty }
+}
+
+impl Contribution {
+    fn add_decision(&mut self, uncertainty: Uncertainty) {
+        self.uncertainty.raise_to(uncertainty);
+        self.is_undecided |= uncertainty.is_uncertain();
+    }
+
+    /// No verdict settles a confirmed tuple's value that is unknown because it fails.
+    fn for_tuple(self, tuple: &Tuple) -> Self {
+        Self { is_undecided: self.is_undecided && tuple.is_pending, ..self }
+    }
+
+    pub fn is_undecided(&self) -> bool {
+        self.is_undecided
+    }
 }
 
 /// The state of one aggregate in one group.
 #[derive(Clone, Copy, Default)]
 pub(super) struct InputCounts {
     pub all: Counter,
-    pub uncertain: Counter,
+    uncertainties: UncertaintyCounts,
     defaults: Counter,
 }
 
 impl InputCounts {
-    /// Counts `tuple` if what it contributes rests on a column's default.
-    pub fn count_default(&mut self, aggregate: &Aggregate, tuple: &Tuple, is_added: bool) {
-        let mut inputs = aggregate.arguments.iter().chain(&aggregate.filter);
-        self.defaults.count_change(inputs.any(|own| tuple.reads_default(own)), is_added);
+    /// It leaves `all` to the caller, who knows whether the input is a duplicate.
+    pub fn count_contribution(&mut self, contribution: &Contribution, is_added: bool) {
+        self.uncertainties.count_change(contribution.uncertainty, is_added);
+        self.defaults.count_change(contribution.has_default, is_added);
     }
 
     /// `combined` is the sum of the inputs, the first or their collection, and NULL without any.
-    /// The result is predicted if an input is predicted or unknown.
     pub fn create_cell(
         self,
         aggregate: &Aggregate,
@@ -88,16 +151,15 @@ impl InputCounts {
                 .and_then(|count| create_operator(Function::Divide, result_type)(sum, count)),
             (_, combined) => combined,
         };
+        let uncertainty = self.uncertainties.get_greatest();
         let value = match result {
-            Ok(Value::Null) if self.uncertain.is_positive() => Value::Unknown,
+            Ok(Value::Null) if uncertainty.is_uncertain() => Value::Unknown,
             Err(_) if ignores_errors => Value::Unknown,
             result => result?,
         };
-        Ok(Cell {
-            is_predicted: self.uncertain.is_positive() && value != Value::Unknown,
-            has_default: self.defaults.is_positive(),
-            value,
-        })
+        let mut cell = Cell { has_default: self.defaults.is_positive(), ..value.into() };
+        cell.add_uncertainty(uncertainty);
+        Ok(cell)
     }
 }
 
@@ -109,6 +171,8 @@ pub(super) struct Accumulator {
     inputs: Index<(Value, Option<Box<Value>>)>,
     /// By group and path in the trie.
     sums: HashMap<Vec<u8>, Value>,
+    /// The tuples of all groups with [`Contribution::is_undecided`].
+    pub undecided_inputs: Counter,
 }
 
 impl Accumulator {
@@ -119,10 +183,10 @@ impl Accumulator {
         (tuple, is_added): (&Tuple, bool),
         parameters: &[Value],
     ) -> Result<()> {
-        let (input, is_uncertain) = read_input(aggregate, tuple, parameters)?;
-        counts.uncertain.count_change(is_uncertain || tuple.may_lack_siblings, is_added);
-        counts.count_default(aggregate, tuple, is_added);
-        let Some(mut input) = input else { return Ok(()) };
+        let contribution = read_contribution(aggregate, tuple, parameters)?;
+        counts.count_contribution(&contribution, is_added);
+        self.undecided_inputs.count_change(contribution.is_undecided, is_added);
+        let Some(mut input) = contribution.input else { return Ok(()) };
         match aggregate.function {
             AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::Average => {
                 let hash = foldhash::quality::FixedState::default().hash_one(&tuple.key);
@@ -131,7 +195,9 @@ impl Accumulator {
             }
             _ => input.sort_key = [&input.sort_key[..], &tuple.sort_key, &tuple.key].concat(),
         }
-        let (old, new) = match (aggregate.is_distinct, is_added) {
+        // Two documents can differ in the members that they lack.
+        let is_partial = tuple.has_partial_document && matches!(input.value, Value::Json(_));
+        let (old, new) = match (aggregate.is_distinct && !is_partial, is_added) {
             (false, false) => (Some(input), None),
             (false, true) => (None, Some(input)),
             (true, _) => {

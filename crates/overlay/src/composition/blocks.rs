@@ -8,6 +8,7 @@ use super::groups::Groups;
 use super::joins::Join;
 use super::selection::{Distinct, Pages};
 use super::tuple::Tuple;
+use super::uncertainty::Uncertainty;
 use super::windows::Partitions;
 
 /// One pass through a query's blocks.
@@ -50,9 +51,9 @@ impl InputState {
                 let sides = self.sides.get_or_insert_default();
                 let mut matched = sides[0].read_changes(matched, update)?;
                 let mut parents = sides[1].read_changes(parents, update)?;
-                let former = [matched.take_former_tuples(), parents.take_former_tuples()];
+                let markers = [matched.take_markers(), parents.take_markers()];
                 output = self.join.join_parents(matched, parents, key, parent_columns)?;
-                for (side, changes) in (2..).zip(former) {
+                for (side, changes) in (2..).zip(markers) {
                     for (mut tuple, is_added) in changes.into_tuples() {
                         tuple.key.push(side);
                         output.push_tuple(tuple, is_added);
@@ -116,21 +117,26 @@ impl BlockState {
             changes = self.mark_uncertain_keys(&window.partition, changes, parameters)?;
             changes = self.windows[index].apply_changes(window, changes, parameters)?;
         }
+        changes.take_markers();
         changes = changes.convert_tuples(|tuple, _| {
-            let (mut sort_key, is_uncertain) = tuple.encode_order(&block.order, parameters)?;
+            let position = tuple.encode_order(&block.order, parameters)?;
             // Ties keep their present order.
-            sort_key.extend_from_slice(&tuple.sort_key);
-            Ok(Some(Tuple { sort_key, is_uncertain: tuple.is_uncertain || is_uncertain, ..tuple }))
+            let sort_key = [position.sort_key, tuple.sort_key].concat();
+            let uncertainty = tuple.uncertainty.max(position.uncertainty);
+            Ok(Some(Tuple { sort_key, uncertainty, ..tuple }))
         })?;
         if !block.distinct.is_empty() {
             changes = self.mark_uncertain_keys(&block.distinct, changes, parameters)?;
-            changes = self.distinct.apply_changes(&block.distinct, changes, parameters)?;
+            changes = self.distinct.apply_changes(block, changes, parameters)?;
         }
         let range = block.get_row_range(parameters)?;
         if range != (0..usize::MAX) {
             changes = self.pages.apply_changes(&range, is_scalar, changes);
         }
-        update.is_uncertain |= self.uncertain_decisions.is_positive() || self.pages.is_uncertain();
+        update.is_uncertain |= self.uncertain_decisions.is_positive()
+            || self.groups.has_undecided_input()
+            || self.windows.iter().any(Partitions::has_undecided_member)
+            || self.pages.is_uncertain();
         Ok(changes)
     }
 
@@ -138,7 +144,8 @@ impl BlockState {
     fn read_input(&mut self, block: &Block, update: &mut Update) -> Result<Changes> {
         let mut changes =
             self.input.read_changes(&block.input, update)?.convert_tuples(|tuple, _| {
-                let is_read = !tuple.is_former || block.grouping.is_some();
+                let is_read =
+                    tuple.is_row() || block.grouping.is_some() || !block.windows.is_empty();
                 Ok(is_read.then(|| Tuple {
                     outer_key: tuple.encode_columns(&block.outer_key),
                     ignores_errors: update.ignores_errors,
@@ -173,15 +180,19 @@ impl BlockState {
         let Some(condition) = condition else { return Ok(changes) };
         changes.convert_tuples(|mut tuple, is_added| {
             let cell = tuple.evaluate(condition, parameters)?;
+            let uncertainty = cell.get_uncertainty();
             self.uncertain_decisions
-                .count_change(cell.is_uncertain() && !tuple.is_former, is_added);
-            tuple.is_uncertain |= cell.is_uncertain();
-            let is_kept = match cell.is_uncertain() {
+                .count_change(uncertainty.is_uncertain() && tuple.is_row(), is_added);
+            let is_true = cell.value == Value::Bool(true);
+            let is_kept = match uncertainty.is_uncertain() {
                 true => {
-                    !tuple.may_lack_partners || tuple.test_known_partners(condition, parameters)
+                    !tuple.partners.is_uncertain()
+                        || tuple.estimate_value(condition, parameters) == Value::Bool(true)
                 }
-                false => cell.value == Value::Bool(true),
+                false => is_true,
             };
+            // A tuple that stays against its prediction counts as neither present nor absent.
+            tuple.doubt_presence(if is_true { uncertainty } else { Uncertainty::Unknown });
             Ok(is_kept.then_some(tuple))
         })
     }
@@ -193,8 +204,11 @@ impl BlockState {
         parameters: &[Value],
     ) -> Result<Changes> {
         changes.convert_tuples(|mut tuple, is_added| {
-            tuple.is_uncertain |= tuple.is_pending && tuple.encode_key(keys, parameters)?.1;
-            self.uncertain_decisions.count_change(tuple.is_uncertain && !tuple.is_former, is_added);
+            if tuple.is_pending {
+                tuple.uncertainty.raise_to(tuple.encode_key(keys, parameters)?.1);
+            }
+            let is_uncertain = tuple.uncertainty.is_uncertain() && tuple.is_row();
+            self.uncertain_decisions.count_change(is_uncertain, is_added);
             Ok(Some(tuple))
         })
     }

@@ -35,10 +35,10 @@ impl Changes {
         }
     }
 
-    /// Removes and returns the changes of former members.
-    pub fn take_former_tuples(&mut self) -> Self {
+    /// Removes and returns the changes of the tuples that are no [rows](Tuple::is_row).
+    pub fn take_markers(&mut self) -> Self {
         let take_tuples =
-            |tuples: &mut Vec<Tuple>| tuples.extract_if(.., |own| own.is_former).collect();
+            |tuples: &mut Vec<Tuple>| tuples.extract_if(.., |tuple| !tuple.is_row()).collect();
         Self { removed: take_tuples(&mut self.removed), added: take_tuples(&mut self.added) }
     }
 

@@ -4,17 +4,22 @@ use foldhash::HashMap;
 use muster_plan::{Grouping, Value};
 
 use super::Result;
-use super::aggregates::{Accumulator, InputCounts};
+use super::aggregates::{Accumulator, InputCounts, limit_for_list};
 use super::changes::{Changes, Counter, Index};
-use super::tuple::Tuple;
+use super::tuple::{Role, Tuple};
+use super::uncertainty::{Uncertainty, UncertaintyCounts, UnknownKeys};
 
 #[derive(Default)]
 struct Group {
     /// Its members, and without GROUP BY the outer rows that read it.
     references: Counter,
     pending_members: Counter,
-    /// The members with [`Tuple::may_lack_siblings`].
-    partial_members: Counter,
+    /// That of [`Tuple::siblings`] in its members.
+    siblings: UncertaintyCounts,
+    /// The members whose keys are predicted or unknown.
+    doubtful_members: Counter,
+    /// The members that are certain to be present, with this key.
+    certain_members: Counter,
     /// By aggregate.
     counts: Vec<InputCounts>,
     row: Option<Tuple>,
@@ -27,6 +32,7 @@ pub(super) struct Groups {
     /// Empty without GROUP BY, where only aggregates read the input.
     members: Index<Tuple>,
     accumulators: Vec<Accumulator>,
+    unknown_keys: UnknownKeys,
     /// See [`super::Composition::ignores_errors`].
     pub ignores_errors: bool,
 }
@@ -40,6 +46,10 @@ impl Groups {
         }
     }
 
+    pub fn has_undecided_input(&self) -> bool {
+        self.accumulators.iter().any(|accumulator| accumulator.undecided_inputs.is_positive())
+    }
+
     pub fn apply_changes(
         &mut self,
         grouping: &Grouping,
@@ -49,14 +59,31 @@ impl Groups {
         let aggregates = &grouping.aggregates;
         self.accumulators.resize_with(aggregates.len(), Accumulator::default);
         for (tuple, is_added) in input.into_tuples() {
-            let key = tuple.encode_key(&grouping.keys, parameters)?.0;
+            let (key, uncertainty) = tuple.encode_key(&grouping.keys, parameters)?;
+            if tuple.may_join_group(&grouping.keys) {
+                self.unknown_keys.count_change((&tuple, is_added), &grouping.keys, parameters)?;
+            }
+            if matches!(tuple.role, Role::Undecided | Role::Unnamed) {
+                continue;
+            }
             let group = change_group(&mut self.unchanged, &mut self.changed, &key);
-            group.pending_members.count_change(tuple.is_pending, is_added);
-            if tuple.is_former {
+            group
+                .pending_members
+                .count_change(tuple.is_pending || tuple.presence.is_uncertain(), is_added);
+            if tuple.role == Role::Former {
                 continue;
             }
             group.references.count_change(true, is_added);
-            group.partial_members.count_change(tuple.may_lack_siblings, is_added);
+            group.siblings.count_change(tuple.siblings, is_added);
+            // A new key has a group of its own.
+            let is_doubtful = uncertainty.is_uncertain() && !tuple.has_new_key(&grouping.keys);
+            group.doubtful_members.count_change(is_doubtful, is_added);
+            group
+                .certain_members
+                .count_change(!is_doubtful && !tuple.presence.is_uncertain(), is_added);
+            if is_doubtful && uncertainty == Uncertainty::Unknown {
+                self.unknown_keys.count_change((&tuple, is_added), &grouping.keys, parameters)?;
+            }
             group.counts.resize(aggregates.len(), InputCounts::default());
             for (index, accumulator) in self.accumulators.iter_mut().enumerate() {
                 let group = (&key[..], &mut group.counts[index]);
@@ -74,6 +101,9 @@ impl Groups {
                 self.members.set_value(&key, &position, is_added.then_some(member));
             }
         }
+        if self.unknown_keys.take_change() {
+            self.changed.extend(self.unchanged.drain());
+        }
         let mut output = Changes::default();
         for (key, mut group) in std::mem::take(&mut self.changed) {
             let old = group.row.take();
@@ -82,28 +112,44 @@ impl Groups {
                 self.unchanged.extend(group.pending_members.is_positive().then_some((key, group)));
                 continue;
             }
-            group.row = Some(self.create_row(grouping, &key, &group)?);
+            group.row = Some(self.create_row(grouping, (&key, &group), parameters)?);
             output.replace_tuple(old, group.row.as_ref());
             self.unchanged.insert(key, group);
         }
         Ok(output)
     }
 
-    fn create_row(&mut self, grouping: &Grouping, key: &[u8], group: &Group) -> Result<Tuple> {
+    fn create_row(
+        &mut self,
+        grouping: &Grouping,
+        (key, group): (&[u8], &Group),
+        parameters: &[Value],
+    ) -> Result<Tuple> {
         let first = self.members.find_first(key).cloned();
         let first = first.unwrap_or_else(|| Tuple { outer_key: key.to_vec(), ..Tuple::default() });
-        let is_pending = group.pending_members.is_positive();
-        let mut row = Tuple { key: key.to_vec(), is_pending, may_lack_siblings: false, ..first };
-        row.may_lack_partners |= group.partial_members.is_positive();
+        let may_lack_members = !grouping.aggregates.is_empty()
+            && self.unknown_keys.may_join_group(&first, &grouping.keys, parameters)?;
+        let is_pending = group.pending_members.is_positive() || may_lack_members;
+        let mut row =
+            Tuple { key: key.to_vec(), is_pending, siblings: Uncertainty::Certain, ..first };
+        row.partners.raise_to(group.siblings.get_greatest());
+        if group.certain_members.is_positive() {
+            row.presence = Uncertainty::Certain;
+        } else if group.doubtful_members.is_positive() {
+            row.doubt_presence(row.encode_key(&grouping.keys, parameters)?.1);
+        }
         row.values.resize(grouping.input_column_count, Value::Null);
         for (index, aggregate) in grouping.aggregates.iter().enumerate() {
             let combined = self.accumulators[index].combine_inputs(aggregate, key);
             let counts = group.counts.get(index).copied().unwrap_or_default();
-            row.push_cell(counts.create_cell(
-                aggregate,
-                combined,
-                is_pending || self.ignores_errors,
-            )?);
+            let mut cell =
+                counts.create_cell(aggregate, combined, is_pending || self.ignores_errors)?;
+            if may_lack_members {
+                cell.add_uncertainty(limit_for_list(aggregate, Uncertainty::Unknown));
+            } else if group.doubtful_members.is_positive() {
+                cell.add_uncertainty(Uncertainty::Predicted);
+            }
+            row.push_cell(cell);
         }
         Ok(row)
     }

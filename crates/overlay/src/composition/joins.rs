@@ -6,6 +6,7 @@ use muster_plan::{EvaluationError, Subquery, Value};
 use super::Result;
 use super::changes::{Changes, Index};
 use super::tuple::Tuple;
+use super::uncertainty::Uncertainty;
 
 /// Both sides by the join's key. It has one result for each of `rows`.
 #[derive(Default)]
@@ -65,7 +66,10 @@ impl Join {
         parameters: &[Value],
     ) -> Result<Changes> {
         self.apply_changes((rows, key), results, |mut row, results| {
-            let is_pending = results.iter().flatten().any(|own| own.is_pending);
+            let is_pending = results
+                .iter()
+                .flatten()
+                .any(|result| result.is_pending || result.presence.is_uncertain());
             row.is_pending |= is_pending;
             for expr in &block.columns {
                 let mut cell = match results {
@@ -78,11 +82,15 @@ impl Join {
                         return Err(EvaluationError::InvalidArgument(message));
                     }
                 };
-                if row.may_lack_partners {
-                    cell.value =
-                        if cell.value == Value::Null { Value::Unknown } else { cell.value };
-                    cell.is_predicted = cell.value != Value::Unknown;
-                }
+                results[0].iter().for_each(|result| cell.add_uncertainty(result.presence));
+                cell.add_uncertainty(match cell.value {
+                    _ if !row.partners.is_uncertain() => Uncertainty::Certain,
+                    Value::Null => Uncertainty::Unknown,
+                    // A list shows the elements that the device has.
+                    Value::Json(_) | Value::Array(_) => Uncertainty::Predicted,
+                    _ if block.grouping.is_some() => row.partners,
+                    _ => Uncertainty::Predicted,
+                });
                 row.push_cell(cell);
             }
             Ok(row)
@@ -108,16 +116,18 @@ impl Join {
                 row.key.push(1);
                 // A write has admitted this row without its parent, whose other rows are unknown.
                 let Some(parent) = parent else {
-                    return Ok(Tuple { may_lack_siblings: row.is_pending, ..row });
+                    let siblings =
+                        if row.is_pending { Uncertainty::Unknown } else { Uncertainty::Certain };
+                    return Ok(Tuple { siblings, ..row });
                 };
                 // Ranks from two parts are not comparable.
                 for &column in
                     parent_columns.iter().filter(|&&own| parent.values[own] != Value::Unknown)
                 {
-                    row.values[column] = parent.values[column].clone();
+                    row.set_cell(column, parent.get_cell(column));
                 }
                 row.is_pending |= parent.is_pending;
-                row.may_lack_siblings |= parent.may_lack_partners;
+                row.siblings.raise_to(parent.partners);
                 Ok(row)
             })?;
         output.removed.extend(unmatched);
@@ -134,13 +144,16 @@ impl Join {
         let parents = keys.flat_map(|key| self.partners.iter_values(key));
         let create_row = |parent: &Tuple| {
             let mut row = Tuple { key: [&parent.key[..], &[0]].concat(), ..parent.clone() };
-            row.may_lack_siblings |= row.may_lack_partners;
-            for (column, value) in row.values.iter_mut().enumerate() {
-                if parent.may_lack_partners
-                    && *value == Value::Null
-                    && !parent_columns.contains(&column)
+            row.siblings.raise_to(row.partners);
+            if parent.partners.is_uncertain() {
+                let is_null = |&column: &usize| parent.values[column] == Value::Null;
+                for column in (0..row.values.len())
+                    .filter(is_null)
+                    .filter(|column| !parent_columns.contains(column))
                 {
-                    *value = Value::Unknown;
+                    let mut cell = row.get_cell(column);
+                    cell.add_uncertainty(parent.partners);
+                    row.set_cell(column, cell);
                 }
             }
             row

@@ -6,22 +6,24 @@ mod blocks;
 mod changes;
 mod groups;
 mod joins;
+mod part_rows;
 mod selection;
 mod tuple;
+mod uncertainty;
 mod windows;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use muster_plan::{
-    Collation, ComposedQuery, EvaluationError, Part, QueryPlan, SortKey, Type, Value,
-};
+use muster_plan::{Collation, ComposedQuery, EvaluationError, QueryPlan, SortKey, Type, Value};
 
 use self::blocks::{BlockState, Update};
-use self::changes::Changes;
-use self::tuple::Tuple;
-use crate::{QueryResult, Row, RowList};
+use self::changes::{Changes, Counter};
+use self::part_rows::PartReader;
+use self::tuple::{Role, Tuple};
+use self::uncertainty::Uncertainty;
+use crate::{QueryResult, Row, RowList, UndecidedRows};
 
 type Result<T> = std::result::Result<T, EvaluationError>;
 
@@ -31,8 +33,9 @@ pub struct PartInput<'a> {
     pub result: &'a QueryResult,
     /// See [`crate::Overlay::list_replaced_members`].
     pub replaced_members: RowList,
+    pub undecided_rows: UndecidedRows,
     /// See [`crate::Overlay::list_unlinked_rows`].
-    pub unlinked_keys: BTreeSet<Vec<u8>>,
+    pub unlinked_keys: BTreeMap<Vec<u8>, bool>,
     /// That of the part's membership.
     pub ordinal: u64,
 }
@@ -41,8 +44,10 @@ pub struct PartInput<'a> {
 struct PartState {
     rows: RowList,
     replaced_members: RowList,
-    /// The keys of the rows with [`Tuple::may_lack_partners`].
-    unlinked_keys: BTreeSet<Vec<u8>>,
+    /// The tuples of [`PartInput::undecided_rows`].
+    undecided_tuples: Vec<Tuple>,
+    /// [`PartInput::unlinked_keys`] while another part awaits confirmation.
+    unlinked_keys: BTreeMap<Vec<u8>, bool>,
     ordinal: u64,
 }
 
@@ -51,8 +56,10 @@ struct PartState {
 pub struct Composition {
     /// By part: the rows that `block` reflects. Empty before the first update.
     parts: Vec<PartState>,
-    /// By part: the sort keys from which the ranks in `block` were computed.
-    rank_keys: Vec<Vec<SortKey>>,
+    /// By part: what has computed the tuples in `block`.
+    readers: Vec<PartReader>,
+    /// The rows of the parts with [`Tuple::has_partial_document`].
+    partial_rows: Counter,
     /// What the store has of [`Self::encode_held_keys`]. The first update starts with those rows.
     pub stored_keys: Vec<u8>,
     /// A value that fails is unknown, as it is after a pending write. Set it before the first update.
@@ -71,12 +78,12 @@ impl Composition {
         parts: &[PartInput],
         previous: Option<&Arc<QueryResult>>,
     ) -> Option<Result<Arc<QueryResult>>> {
-        let rank_keys =
-            query.parts.iter().zip(parts).map(|(part, input)| find_rank_keys(part, input.plan));
-        let rank_keys: Vec<_> = rank_keys.collect::<Option<_>>()?;
-        if rank_keys != self.rank_keys {
+        let readers =
+            query.parts.iter().zip(parts).map(|(part, input)| PartReader::new(part, input.plan));
+        let readers: Vec<_> = readers.collect::<Option<_>>()?;
+        if readers != self.readers {
             *self = Self {
-                rank_keys,
+                readers,
                 ignores_errors: self.ignores_errors,
                 stored_keys: std::mem::take(&mut self.stored_keys),
                 ..Self::default()
@@ -91,8 +98,7 @@ impl Composition {
             let keys: Vec<Vec<u8>> = postcard::from_bytes(&self.stored_keys).unwrap_or_default();
             self.block.pages.held_keys = keys.into_iter().collect();
         }
-        let changes = (0..parts.len())
-            .map(|index| self.replace_part(index, query.parts[index].columns.len(), parts));
+        let changes = (0..parts.len()).map(|index| self.replace_part(index, parts, parameters));
         let mut update = Update {
             parts: changes.collect(),
             parameters,
@@ -119,6 +125,7 @@ impl Composition {
             is_complete: !has_flag(|result| !result.is_complete),
             has_more_rows: self.block.has_more_rows() || has_flag(|result| result.has_more_rows),
             is_awaiting_confirmation: update.is_uncertain
+                || self.partial_rows.is_positive()
                 || has_flag(|result| result.is_awaiting_confirmation),
         };
         let result = result.share_with(previous);
@@ -140,22 +147,31 @@ impl Composition {
         postcard::to_extend(&keys, Vec::new()).expect("serializing to a Vec cannot fail")
     }
 
-    fn replace_part(&mut self, index: usize, column_count: usize, parts: &[PartInput]) -> Changes {
-        let PartInput { result, replaced_members, unlinked_keys, ordinal, .. } = &parts[index];
+    fn replace_part(&mut self, index: usize, parts: &[PartInput], parameters: &[Value]) -> Changes {
+        let PartInput { result, replaced_members, undecided_rows, unlinked_keys, ordinal, .. } =
+            &parts[index];
         let mut others = parts.iter().enumerate().filter(|(own, _)| *own != index);
         let is_other_awaiting = others.any(|(_, part)| part.result.is_awaiting_confirmation);
         let new = PartState {
             rows: result.rows.clone(),
             replaced_members: replaced_members.clone(),
-            unlinked_keys: if is_other_awaiting { unlinked_keys.clone() } else { BTreeSet::new() },
+            undecided_tuples: self.readers[index].read_undecided_rows(undecided_rows, parameters),
+            unlinked_keys: if is_other_awaiting { unlinked_keys.clone() } else { BTreeMap::new() },
             ordinal: *ordinal,
         };
         let old = std::mem::replace(&mut self.parts[index], new);
         let new = &self.parts[index];
         let read_row = |row: &Row, state: &PartState| Tuple {
-            may_lack_partners: row.has_pending_writes()
-                && state.unlinked_keys.contains(row.get_key()),
-            ..Tuple::from_row(row, column_count, &self.rank_keys[index])
+            partners: match state
+                .unlinked_keys
+                .get(row.get_key())
+                .filter(|_| row.has_pending_writes())
+            {
+                None => Uncertainty::Certain,
+                Some(true) => Uncertainty::Predicted,
+                Some(false) => Uncertainty::Unknown,
+            },
+            ..self.readers[index].read_row(row, parameters)
         };
         let mut changes = Changes::default();
         for difference in RowList::iter_differences(&old.rows, &new.rows) {
@@ -164,7 +180,9 @@ impl Composition {
         }
         if old.unlinked_keys != new.unlinked_keys {
             let changed_keys = HashSet::from_iter(changes.iter_tuples().map(|own| own.key.clone()));
-            let keys = old.unlinked_keys.symmetric_difference(&new.unlinked_keys);
+            let keys = old.unlinked_keys.keys().chain(new.unlinked_keys.keys());
+            let keys =
+                keys.filter(|key| old.unlinked_keys.get(*key) != new.unlinked_keys.get(*key));
             let keys = HashSet::from_iter(
                 keys.filter(|key| !changed_keys.contains(*key)).map(Vec::as_slice),
             );
@@ -173,12 +191,17 @@ impl Composition {
                 changes.replace_tuple(Some(read_row(row, &old)), Some(&read_row(row, new)));
             }
         }
+        for (tuples, is_added) in [(&changes.removed, false), (&changes.added, true)] {
+            for tuple in tuples {
+                self.partial_rows.count_change(tuple.has_partial_document, is_added);
+            }
+        }
         let read_member = |(_, row): (_, &Arc<Row>)| {
             let tuple = read_row(row, new);
             Tuple {
                 key: [&tuple.key[..], b"former"].concat(),
                 is_pending: true,
-                is_former: true,
+                role: Role::Former,
                 ..tuple
             }
         };
@@ -186,30 +209,18 @@ impl Composition {
             changes.removed.extend(difference.old.map(read_member));
             changes.added.extend(difference.new.map(read_member));
         }
+        if old.undecided_tuples != new.undecided_tuples {
+            changes.removed.extend(old.undecided_tuples);
+            changes.added.extend(new.undecided_tuples.iter().cloned());
+        }
         changes
     }
-}
-
-/// Returns `None` unless `plan` has the columns and the ranks of `part`.
-fn find_rank_keys(part: &Part, plan: &QueryPlan) -> Option<Vec<SortKey>> {
-    let has_column = |(index, (name, value_type)): (usize, &(_, Type))| {
-        plan.fields.get(index).is_some_and(|field| {
-            let is_enum = matches!(value_type.get_scalar_type(), Type::Enum(_));
-            field.name == *name && (field.value_type == *value_type || is_enum)
-        })
-    };
-    let find_key = |&column: &usize| {
-        let key = plan.order.iter().find(|key| key.index == column)?;
-        Some(SortKey { is_descending: false, ..key.clone() })
-    };
-    let keys = part.ranked_columns.iter().map(find_key).collect::<Option<_>>();
-    keys.filter(|_| part.columns.iter().enumerate().all(has_column))
 }
 
 fn create_row(tuple: Tuple) -> Row {
     let Tuple { mut values, mut predicted_columns, key, sort_key, is_pending, .. } = tuple;
     if tuple.ignores_errors && !is_pending {
-        // Such a total lacks an input that has failed.
+        // Such a list has NULL for an element that has failed.
         predicted_columns.drain(..).for_each(|index| values[index] = Value::Unknown);
     }
     let index = values.len();

@@ -4,28 +4,52 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
-use muster_plan::{Expr, Value};
+use muster_plan::{Block, Value};
 
 use super::Result;
 use super::changes::{Changes, Index};
 use super::tuple::Tuple;
+use super::uncertainty::Uncertainty;
 
 /// Passes on the first tuple with each key.
 #[derive(Default)]
-pub(super) struct Distinct(Index<Tuple>);
+pub(super) struct Distinct {
+    input: Index<Tuple>,
+    /// The uncertainty of each tuple of `input` that has any.
+    uncertainties: Index<Uncertainty>,
+}
 
 impl Distinct {
     pub fn apply_changes(
         &mut self,
-        keys: &[Expr],
+        block: &Block,
         input: Changes,
         parameters: &[Value],
     ) -> Result<Changes> {
         let mut old_rows = HashMap::default();
-        for (tuple, is_added) in input.into_tuples() {
-            let key = tuple.encode_key(keys, parameters)?.0;
+        for (mut tuple, is_added) in input.into_tuples() {
+            let (mut key, uncertainty) = tuple.encode_key(&block.distinct, parameters)?;
+            let is_position_unknown = tuple.uncertainty == Uncertainty::Unknown
+                && tuple.encode_order(&block.order, parameters)?.uncertainty
+                    == Uncertainty::Unknown;
+            // A row that may be the first of some key is a duplicate only if the result shows no difference.
+            let is_separate = uncertainty == Uncertainty::Unknown || is_position_unknown;
+            key.push(is_separate.into());
+            if is_separate {
+                key.extend(tuple.encode_key(&block.columns, parameters)?.0);
+                tuple.doubt_presence(Uncertainty::Unknown);
+            } else if !tuple.has_new_key(&block.distinct) {
+                tuple.doubt_presence(uncertainty);
+            }
             old_rows.entry(key.clone()).or_insert_with(|| self.create_row(&key));
-            self.0.apply_change(&key, tuple, is_added);
+            if tuple.uncertainty.is_uncertain() {
+                self.uncertainties.set_value(
+                    &key,
+                    &tuple.key,
+                    is_added.then_some(tuple.uncertainty),
+                );
+            }
+            self.input.apply_change(&key, tuple, is_added);
         }
         let mut output = Changes::default();
         for (key, old) in old_rows {
@@ -35,7 +59,13 @@ impl Distinct {
     }
 
     fn create_row(&self, key: &[u8]) -> Option<Tuple> {
-        self.0.find_first(key).map(|first| Tuple { key: key.to_vec(), ..first.clone() })
+        let mut tuples = self.input.iter_values(key);
+        let mut row = Tuple { key: key.to_vec(), ..tuples.next()?.clone() };
+        // Another tuple may be the first.
+        let uncertainty =
+            self.uncertainties.iter_values(key).max().filter(|_| tuples.next().is_some());
+        row.presence.raise_to(uncertainty.copied().unwrap_or_default());
+        Some(row)
     }
 }
 
@@ -77,10 +107,10 @@ impl Pages {
         let adds_uncertain_rows = range.start == 0 && !range.is_empty() && !is_scalar;
         for (tuple, is_added) in input.into_tuples() {
             let key = tuple.outer_key.clone();
-            if tuple.is_uncertain {
+            if tuple.uncertainty.is_uncertain() {
                 self.uncertain_input.apply_change(&key, tuple.clone(), is_added);
             }
-            if !(tuple.is_uncertain && adds_uncertain_rows) {
+            if !(tuple.uncertainty.is_uncertain() && adds_uncertain_rows) {
                 self.input.apply_change(&key, tuple, is_added);
             }
         }
@@ -103,10 +133,16 @@ impl Pages {
             self.held_keys = held_rows.iter().map(|row| row.key.clone()).collect();
             rows.extend(held_rows);
             let is_cut = range.start > 0 || self.has_more_rows || rows.len() > range.len();
-            match is_cut && self.uncertain_input.find_first(&key).is_some() {
-                true => self.uncertain_keys.insert(key.clone()),
-                false => self.uncertain_keys.remove(&key),
-            };
+            let uncertainties = self.uncertain_input.iter_values(&key).map(|row| row.uncertainty);
+            if let Some(uncertainty) = uncertainties.max().filter(|_| is_cut) {
+                // A page with more rows than its limit has some that PostgreSQL does not return.
+                let uncertainty =
+                    if rows.len() > range.len() { Uncertainty::Unknown } else { uncertainty };
+                rows.iter_mut().for_each(|row| row.presence.raise_to(uncertainty));
+                self.uncertain_keys.insert(key.clone());
+            } else {
+                self.uncertain_keys.remove(&key);
+            }
             self.replace_page(key, rows, &mut output);
         }
         output

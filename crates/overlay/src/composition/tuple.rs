@@ -1,11 +1,10 @@
 //! One row between the steps of a composed query.
 
 use muster_plan::{
-    EvaluationError, Expr, OrderExpr, RowScope, SortKey, Value, encode_equality_key,
-    encode_sort_key,
+    EvaluationError, Expr, OrderExpr, RowScope, Value, encode_equality_key, encode_sort_key,
 };
 
-use crate::Row;
+use super::uncertainty::Uncertainty;
 use crate::prediction::evaluate_field;
 use crate::tables::is_unknown;
 
@@ -16,23 +15,44 @@ pub(super) struct Tuple {
     pub predicted_columns: Vec<usize>,
     /// The columns whose values rest on a default, in ascending order.
     pub default_columns: Vec<usize>,
+    /// The columns with [`Cell::is_new_key`].
+    pub new_key_columns: Vec<usize>,
+    /// The columns with a [`Cell::estimate`].
+    pub estimates: Vec<(usize, Value)>,
     /// Unique among the tuples of one step.
     pub key: Vec<u8>,
     pub sort_key: Vec<u8>,
     /// The encoded columns of the block's `outer_key`.
     pub outer_key: Vec<u8>,
     pub is_pending: bool,
-    /// A predicted or unknown value has decided its presence or its position.
-    pub is_uncertain: bool,
+    /// That of the values that have decided its presence or its position.
+    pub uncertainty: Uncertainty,
+    /// That of its presence alone.
+    pub presence: Uncertainty,
+    /// One of its predicted values is a document without its unknown members.
+    pub has_partial_document: bool,
     /// See [`super::Composition::ignores_errors`].
     pub ignores_errors: bool,
-    /// A write has admitted or relinked it, and another part awaits confirmation, so it may have
-    /// partners that the device lacks.
-    pub may_lack_partners: bool,
-    /// It is joined to such a tuple, so its group may lack members.
-    pub may_lack_siblings: bool,
-    /// It is a member that a write removes or replaces. It only marks its group as pending.
-    pub is_former: bool,
+    /// Uncertain if a write has admitted or relinked it, and another part awaits confirmation, so that
+    /// it may have partners that the device lacks. A row that a write has created rarely has any, so
+    /// what depends on its partners is predicted. For another row that is unknown.
+    pub partners: Uncertainty,
+    /// That of `partners` in the tuple to which it is joined: its group may lack members.
+    pub siblings: Uncertainty,
+    pub role: Role,
+}
+
+/// Only a `Row` reaches the result. The others end at the first grouping or window, which they mark.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Role {
+    #[default]
+    Row,
+    /// A member that a write removes or replaces. Its group is pending.
+    Former,
+    /// A row that a write may bring in. The totals of its group are unknown.
+    Undecided,
+    /// Any number of such rows, whose groups are unknown. A total without GROUP BY is unknown.
+    Unnamed,
 }
 
 #[derive(Clone, PartialEq)]
@@ -40,63 +60,112 @@ pub(super) struct Cell {
     pub value: Value,
     pub is_predicted: bool,
     pub has_default: bool,
+    /// It is the unknown primary key of an inserted row, which equals that of no other row.
+    pub is_new_key: bool,
+    /// For an unknown value, what the rows that the device has would give. No result shows it.
+    pub estimate: Option<Value>,
 }
 
 impl Cell {
-    pub fn is_uncertain(&self) -> bool {
-        self.is_predicted || is_unknown(&self.value)
+    pub fn get_uncertainty(&self) -> Uncertainty {
+        match self.is_predicted {
+            _ if is_unknown(&self.value) => Uncertainty::Unknown,
+            true => Uncertainty::Predicted,
+            false => Uncertainty::Certain,
+        }
+    }
+
+    /// That of the row's group or position by this value. A new key is predicted to sort last.
+    pub fn get_key_uncertainty(&self) -> Uncertainty {
+        if self.is_new_key { Uncertainty::Predicted } else { self.get_uncertainty() }
+    }
+
+    /// Makes the value at least as uncertain as `uncertainty`.
+    pub fn add_uncertainty(&mut self, uncertainty: Uncertainty) {
+        match uncertainty {
+            Uncertainty::Certain => {}
+            Uncertainty::Predicted => self.is_predicted = !is_unknown(&self.value),
+            Uncertainty::Unknown => {
+                let estimate = self.estimate.take().unwrap_or(self.value.clone());
+                *self = Self { estimate: Some(estimate), ..Value::Unknown.into() }
+            }
+        }
     }
 }
 
 impl From<Value> for Cell {
     fn from(value: Value) -> Self {
-        Self { value, is_predicted: false, has_default: false }
+        Self { value, is_predicted: false, has_default: false, is_new_key: false, estimate: None }
     }
 }
 
 impl Tuple {
-    /// The first `column_count` values of `row`, and then its rank under each of `rank_keys`.
-    pub fn from_row(row: &Row, column_count: usize, rank_keys: &[SortKey]) -> Self {
-        let fields = row.read_fields();
-        let mut values = Vec::with_capacity(column_count + rank_keys.len());
-        values.extend_from_slice(&fields[..column_count]);
-        let mut tuple = Self {
-            values,
-            predicted_columns: row
-                .get_predicted_columns()
-                .filter(|&own| own < column_count)
-                .collect(),
-            default_columns: row
-                .get_default_fields()
-                .iter()
-                .copied()
-                .filter(|&own| own < column_count)
-                .collect(),
-            key: row.get_key().to_vec(),
-            sort_key: row.get_sort_key().to_vec(),
-            is_pending: row.has_pending_writes(),
-            ..Self::default()
-        };
-        let mut rank = Vec::new();
-        for key in rank_keys {
-            rank.clear();
-            let value = match (
-                &fields[key.index],
-                encode_sort_key(std::slice::from_ref(key), &fields, &mut rank),
-            ) {
-                (Value::Null, _) => Value::Null,
-                (Value::Unknown, _) | (_, Err(_)) => Value::Unknown,
-                _ => Value::Bytes(rank.as_slice().into()),
-            };
-            tuple.push_cell(Cell { is_predicted: row.is_predicted(key.index), ..value.into() });
-        }
-        tuple
+    pub fn is_row(&self) -> bool {
+        self.role == Role::Row
+    }
+
+    /// Whether it stands for a row that the result lacks, and that makes its group by `keys` unknown.
+    pub fn may_join_group(&self, keys: &[Expr]) -> bool {
+        self.role == Role::Undecided || (self.role == Role::Unnamed && keys.is_empty())
     }
 
     pub fn push_cell(&mut self, cell: Cell) {
-        self.predicted_columns.extend(cell.is_predicted.then_some(self.values.len()));
-        self.default_columns.extend(cell.has_default.then_some(self.values.len()));
-        self.values.push(cell.value);
+        self.values.push(Value::Null);
+        self.set_cell(self.values.len() - 1, cell);
+    }
+
+    pub fn get_cell(&self, column: usize) -> Cell {
+        Cell {
+            value: self.values[column].clone(),
+            is_predicted: self.predicted_columns.contains(&column),
+            has_default: self.default_columns.contains(&column),
+            is_new_key: self.new_key_columns.contains(&column),
+            estimate: self
+                .estimates
+                .iter()
+                .find(|pair| pair.0 == column)
+                .map(|pair| pair.1.clone()),
+        }
+    }
+
+    pub fn set_cell(&mut self, column: usize, cell: Cell) {
+        self.values[column] = cell.value;
+        self.estimates.retain(|pair| pair.0 != column);
+        self.estimates.extend(cell.estimate.map(|estimate| (column, estimate)));
+        for (columns, is_listed) in [
+            (&mut self.predicted_columns, cell.is_predicted),
+            (&mut self.default_columns, cell.has_default),
+            (&mut self.new_key_columns, cell.is_new_key),
+        ] {
+            match (columns.binary_search(&column), is_listed) {
+                (Ok(index), false) => drop(columns.remove(index)),
+                (Err(index), true) => columns.insert(index, column),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn truncate_columns(&mut self, column_count: usize) {
+        self.values.truncate(column_count);
+        self.values.shrink_to_fit();
+        for columns in
+            [&mut self.predicted_columns, &mut self.default_columns, &mut self.new_key_columns]
+        {
+            columns.retain(|&column| column < column_count);
+        }
+    }
+
+    /// Whether one of `keys` is a column with [`Cell::is_new_key`].
+    pub fn has_new_key(&self, keys: &[Expr]) -> bool {
+        keys.iter().any(
+            |expr| matches!(expr, Expr::Column(key) if self.new_key_columns.contains(&key.column)),
+        )
+    }
+
+    /// Records that a value with `uncertainty` has decided whether the tuple is present.
+    pub fn doubt_presence(&mut self, uncertainty: Uncertainty) {
+        self.presence.raise_to(uncertainty);
+        self.uncertainty.raise_to(uncertainty);
     }
 
     /// Unique bytes that sort as the tuples do.
@@ -118,6 +187,8 @@ impl Tuple {
             values: row.values,
             predicted_columns: row.predicted_columns,
             default_columns: row.default_columns,
+            new_key_columns: row.new_key_columns,
+            estimates: row.estimates,
             ..self
         })
     }
@@ -130,19 +201,28 @@ impl Tuple {
         }
         let (value, is_predicted) =
             evaluate_field(expr, &scope, &|own| self.predicted_columns.contains(&own.column));
-        Ok(Cell { value, is_predicted, has_default: self.reads_default(expr) })
+        let is_new_key = self.has_new_key(std::slice::from_ref(expr));
+        let estimate = (is_unknown(&value) && !self.estimates.is_empty())
+            .then(|| self.estimate_value(expr, parameters));
+        Ok(Cell {
+            value,
+            is_predicted,
+            has_default: self.reads_default(expr),
+            is_new_key,
+            estimate,
+        })
     }
 
     pub fn reads_default(&self, expr: &Expr) -> bool {
         !self.default_columns.is_empty() && expr.contains(|own| matches!(own, Expr::Column(own) if self.default_columns.contains(&own.column)))
     }
 
-    /// Whether `condition` is true with the partners that the device has.
-    pub fn test_known_partners(&self, condition: &Expr, parameters: &[Value]) -> bool {
-        let replace_unknown =
-            |value: &Value| if is_unknown(value) { Value::Null } else { value.clone() };
-        let row = Vec::from_iter(self.values.iter().map(replace_unknown));
-        condition.evaluate(&RowScope { row: &row, parameters }) == Ok(Value::Bool(true))
+    /// The value of `expr` with the rows that the device has. An unknown value counts as NULL.
+    pub fn estimate_value(&self, expr: &Expr, parameters: &[Value]) -> Value {
+        let mut row = self.values.clone();
+        self.estimates.iter().for_each(|(column, estimate)| row[*column] = estimate.clone());
+        row.iter_mut().filter(|value| is_unknown(value)).for_each(|value| *value = Value::Null);
+        expr.evaluate(&RowScope { row: &row, parameters }).unwrap_or(Value::Null)
     }
 
     /// Equal for two tuples exactly if their `columns` are not distinct.
@@ -152,19 +232,23 @@ impl Tuple {
         key
     }
 
-    /// Returns `outer_key` followed by the key of `exprs`, and whether one of their values is predicted or unknown.
+    /// Returns `outer_key` followed by the key of `exprs`, and the uncertainty of their values.
     pub fn encode_key(
         &self,
         exprs: &[Expr],
         parameters: &[Value],
-    ) -> Result<(Vec<u8>, bool), EvaluationError> {
-        let (mut key, mut is_uncertain) = (self.outer_key.clone(), false);
+    ) -> Result<(Vec<u8>, Uncertainty), EvaluationError> {
+        let (mut key, mut uncertainty) = (self.outer_key.clone(), Uncertainty::Certain);
         for expr in exprs {
             let cell = self.evaluate(expr, parameters)?;
-            is_uncertain |= cell.is_uncertain();
+            uncertainty.raise_to(cell.get_key_uncertainty());
             encode_equality_key(&cell.value, &mut key);
+            if is_unknown(&cell.value) {
+                let identity: &[u8] = if cell.is_new_key { &self.key } else { &[] };
+                encode_equality_key(&Value::Bytes(identity.into()), &mut key);
+            }
         }
-        Ok((key, is_uncertain))
+        Ok((key, uncertainty))
     }
 
     /// Like [`Self::encode_order`], for an order on which a value depends.
@@ -172,24 +256,37 @@ impl Tuple {
         &self,
         order: &[OrderExpr],
         parameters: &[Value],
-    ) -> Result<(Vec<u8>, bool), EvaluationError> {
-        let (sort_key, is_uncertain) = self.encode_order(order, parameters)?;
-        Ok((sort_key, is_uncertain || (self.is_pending && order.iter().any(|own| own.is_collated))))
+    ) -> Result<Position, EvaluationError> {
+        let mut position = self.encode_order(order, parameters)?;
+        if self.is_pending && order.iter().any(|item| item.is_collated) {
+            position.uncertainty.raise_to(Uncertainty::Predicted);
+        }
+        Ok(position)
     }
 
-    /// Returns the sort key of `order`, and whether one of its values is predicted or unknown.
     pub fn encode_order(
         &self,
         order: &[OrderExpr],
         parameters: &[Value],
-    ) -> Result<(Vec<u8>, bool), EvaluationError> {
-        let (mut sort_key, mut is_uncertain) = (Vec::new(), false);
+    ) -> Result<Position, EvaluationError> {
+        let mut position = Position::default();
         for OrderExpr { expr, key, .. } in order {
             let cell = self.evaluate(expr, parameters)?;
-            is_uncertain |= cell.is_uncertain();
-            let value = if is_unknown(&cell.value) { Value::Unknown } else { cell.value };
-            encode_sort_key(std::slice::from_ref(key), &[value], &mut sort_key)?;
+            position.uncertainty.raise_to(cell.get_key_uncertainty());
+            encode_sort_key(std::slice::from_ref(key), &[cell.value], &mut position.sort_key)?;
+            if position.uncertainty != Uncertainty::Unknown {
+                position.known_length = position.sort_key.len();
+            }
         }
-        Ok((sort_key, is_uncertain))
+        Ok(position)
     }
+}
+
+/// Where a tuple is in an order.
+#[derive(Default)]
+pub(super) struct Position {
+    pub sort_key: Vec<u8>,
+    pub uncertainty: Uncertainty,
+    /// The length of the part of `sort_key` that precedes its first unknown value.
+    pub known_length: usize,
 }

@@ -8,6 +8,7 @@ mod gate;
 mod identities;
 mod retained;
 mod retention;
+pub(crate) mod undecided;
 mod unhashed;
 mod unplaced;
 mod values;

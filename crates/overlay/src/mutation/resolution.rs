@@ -63,7 +63,8 @@ pub(crate) struct BoundStatement {
 impl BoundMutation {
     pub fn new(plan: Arc<MutationPlan>, tables: &mut Tables) -> Self {
         let statements = Vec::from_iter(
-            plan.statements.iter().map(|own| BoundStatement::new(own, &plan.parameters, tables)),
+            (plan.statements.iter().map(Statement::get_device_form))
+                .map(|statement| BoundStatement::new(statement, &plan.parameters, tables)),
         );
         let unpredicted = statements.iter().filter(|own| {
             own.plan.action == Action::Call

@@ -80,8 +80,6 @@ pub fn apply_jsonb_function(function: Function, document: &str, argument: &Value
     };
     Ok(match child {
         Some(child) if function == JsonGet => child.to_value(),
-        None | Some(Jsonb::Null) => Null,
-        Some(Jsonb::String(text)) => Value::Text(text.as_str().into()),
-        Some(child) => Value::Text(child.to_string().into()),
+        _ => child.map_or(Null, Jsonb::to_text),
     })
 }

@@ -7,6 +7,10 @@ mod datetime;
 mod prediction;
 mod text;
 
+pub(crate) use self::prediction::{build_document, is_document_builder, list_format_arguments};
+pub use self::prediction::{
+    encode_interval_modifier, has_type_modifier, resolve_write_call, resolve_write_cast,
+};
 use crate::compare::{compare_values, is_equal};
 use crate::{
     CompareOperator, Comparison, EvaluationError, Expr, Function, Scope, Value, cast_value,

@@ -1,7 +1,7 @@
 //! Conversions between values and their external forms.
 
 mod binary;
-mod datetime;
+pub(crate) mod datetime;
 mod interval;
 mod json;
 pub(crate) mod raw_json;

@@ -7,4 +7,5 @@ mod expressions;
 mod forms;
 mod literals;
 mod ordering;
+mod predictions;
 mod unknown;

@@ -1,6 +1,6 @@
 //! Whether the expression that a plan has in place of a generated column gives the stored values.
 
-use muster_catalog::normalize_expression;
+use muster_catalog::{PRINT_SETTINGS_SQL, normalize_expression};
 use muster_plan::{Expr, GeneratedColumn, QualifiedName, QueryPlan, SqlCall, Type};
 use tokio_postgres::Client;
 use tokio_postgres::types::Json;
@@ -11,9 +11,12 @@ use crate::error::Error;
 const COLUMN_SQL: &str = "
     SELECT pg_get_expr(adbin, adrelid), muster.describe_type(atttypid, atttypmod),
            muster.get_generation_version(attrelid, attname) IS DISTINCT FROM generation_versions ->> attname
-    FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), muster.tables
+    FROM {settings}, pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), muster.tables
     WHERE attrelid = to_regclass(format('%I.%I', schema_name, table_name))
       AND (schema_name, table_name) = ($1, $2) AND attname = $3 AND attgenerated <> ''";
+/// A scan continues in the same transaction, and its conditions can print floats and bytes.
+const RESET_SQL: &str = "
+    SELECT set_config(name, reset_val, true) FROM pg_settings WHERE name IN ('extra_float_digits', 'bytea_output')";
 
 /// Fails if a generated column of source `index` can differ from the expression that `plan` has in
 /// its place. A change of the column or of a function reloads the table's views, and so leads here.
@@ -24,7 +27,9 @@ pub(crate) async fn check_generated_columns(
 ) -> Result<(), Error> {
     let table = &plan.sources[index].table.name;
     for column in plan.generated_columns.iter().filter(|own| own.source == index) {
-        if let Some(change) = find_change(client, table, column).await? {
+        let change = find_change(client, table, column).await?;
+        client.batch_execute(RESET_SQL).await?;
+        if let Some(change) = change {
             let problem =
                 format!("the generated column {} {change}; run muster deploy", column.name);
             return Err(Error::UnsupportedTable { table: table.to_string(), problem });
@@ -38,8 +43,12 @@ async fn find_change(
     table: &QualifiedName,
     column: &GeneratedColumn,
 ) -> Result<Option<&'static str>, Error> {
-    let row =
-        client.query_opt(COLUMN_SQL, &[&&*table.schema, &&*table.name, &&*column.name]).await?;
+    let row = client
+        .query_opt(
+            &COLUMN_SQL.replace("{settings}", PRINT_SETTINGS_SQL),
+            &[&&*table.schema, &&*table.name, &&*column.name],
+        )
+        .await?;
     let Some(row) = row else { return Ok(Some("has changed")) };
     let (definition, Json(description)): (&str, Json<TypeDescription>) =
         (row.get(0), row.try_get(1)?);

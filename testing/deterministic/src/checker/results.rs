@@ -279,6 +279,14 @@ impl World {
         let mut targets = applied.iter().chain(rejected);
         let is_root_only = targets.all(|target| !target.can_reach(plan, &[]));
         let Some(index) = index.filter(|_| is_root_only) else { return Ok(()) };
+        // A written row whose group is unknown makes the counts of the other groups unknown.
+        if shown.result.rows.iter().any(|row| row.get_values()[index] == Value::Unknown) {
+            return ensure(
+                shown.result.is_awaiting_confirmation && !applied.is_empty(),
+                Promise::P2,
+                || format!("device {device} shows {shown}; expected a known count"),
+            );
+        }
         let get_count =
             |row: &Row| if let Value::Int(count) = row.get_values()[index] { count } else { 0 };
         let total = shown.result.rows.iter().map(|row| get_count(row)).sum::<i64>() as usize;

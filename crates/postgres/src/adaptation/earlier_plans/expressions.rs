@@ -69,6 +69,9 @@ pub(super) fn format_fingerprint(plan: &QueryPlan, expr: &Expr) -> String {
 /// Removes what today's compiler adds to an expression without changing its value.
 fn remove_notation(expr: &mut Expr) {
     expr.list_operands_mut().into_iter().for_each(remove_notation);
+    if let Expr::Sql(call) = expr {
+        call.type_modifier = None;
+    }
     match expr {
         Expr::Case { branches, otherwise } if branches.is_empty() => *expr = (**otherwise).clone(),
         // It converts a varchar argument to the text that the release has passed.

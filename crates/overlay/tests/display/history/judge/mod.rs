@@ -524,7 +524,10 @@ impl Case<'_> {
         let has_equal_groups = self.result.rows.iter().all(|row| {
             let count = count_rows(&row.get_values()[1..]);
             total += count;
-            row.get_values()[0] == Value::Int(count)
+            // A row whose group is unknown can belong to any other.
+            let group = &row.get_values()[1..];
+            let may_lack_row = *group != [Value::Unknown] && count_rows(&[Value::Unknown]) > 0;
+            row.get_values()[0] == if may_lack_row { Value::Unknown } else { Value::Int(count) }
         });
         self.check(has_equal_groups && total == list.rows.len() as i64, Rule::Count, || {
             format!("the list has {}", format_result(list))

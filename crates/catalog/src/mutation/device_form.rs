@@ -1,0 +1,52 @@
+//! Compiles each statement a second time, for the values that a device predicts.
+
+use muster_plan::{MutationPlan, Statement};
+
+use super::{bind_statement, conflict};
+use crate::binder::{Binder, Mode};
+use crate::definition::ParsedDefinition;
+use crate::diagnostic::Result;
+use crate::schema::Schema;
+use crate::syntax;
+
+/// Sets [`Statement::device_form`] in the statements of `plan`, which is that of `definition`.
+pub(super) fn add_device_forms(
+    schema: &Schema,
+    definition: &ParsedDefinition,
+    subject_parameter: Option<usize>,
+    plan: &mut MutationPlan,
+) -> Result<()> {
+    let types =
+        Vec::from_iter(plan.parameters.iter().map(|parameter| Some(parameter.value_type.clone())));
+    for ((text, statement), planned) in definition.statements.iter().zip(&mut plan.statements) {
+        let mut binder = Binder::new(schema, Mode::Mutation, None, types.clone());
+        (binder.subject_parameter, binder.is_device_form) = (subject_parameter, true);
+        // A literal that a device cannot read is the server's to refuse.
+        let Ok(mut bound) = bind_statement(binder, statement) else { continue };
+        let mut form = bound.plan("", planned.row_count);
+        if let syntax::Statement::Insert { target, conflict: Some(clause), .. } = statement {
+            conflict::plan_conflict(
+                &mut bound,
+                (target, clause),
+                text,
+                definition.access_rules,
+                &mut form,
+            )?;
+        }
+        let Statement {
+            rows, assignments, predictions, default_assignments, filter, conflict, ..
+        } = form;
+        let form = Statement {
+            rows,
+            assignments,
+            predictions,
+            default_assignments,
+            filter,
+            conflict,
+            ..planned.clone()
+        };
+        planned.device_form =
+            (form != *planned).then(|| Statement { sql: String::new(), ..form }.into());
+    }
+    Ok(())
+}
