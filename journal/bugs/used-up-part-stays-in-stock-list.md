@@ -16,6 +16,17 @@ write concerns it and the list agrees with it. I first looked for a fix at the c
 That fix worked only for a set that trails the list, and the workload with 60 devices still had 13 violations. The write's image has a leading set's value with its later position,
 and a proof ignored every value that a later image supersedes. The set's own values are now exempt from that, and the workload passed with all 75,556 results checked.
 
-**Cost.** If the set is behind in exactly that column, the row leaves and returns: see `../overlay-conflicts.md`.
+**Second fix.** That proof mixed two positions: if the set was behind in exactly that column, the row left and returned. It is deleted. The compiler now adds the
+partner's column to the join's entries, if another query gives it to every token.
 
-**Tests.** `write_takes_a_row_out_by_the_values_of_a_trailing_large_set` and its twin for a leading one in `crates/overlay/tests/display`, and the workload, which CI runs with 20 devices.
+| Option | Outcome |
+|---|---|
+| Only delete the proof | The first symptom returns |
+| An annotation that sends the column | Every application has the symptom until someone finds the annotation |
+| Let `-- inputs:` cover conditions | Existing definitions would send values that they do not send today |
+| Send it if it is public | Chosen. The device has the partner's key and can read the value anyway, so nothing leaks |
+
+**Cost.** One byte for each of the list's 4,000 entries, and a patch when the flag changes. The join's id depends on the public query. For a set that a claim restricts,
+the row stays until the verdict unless the join selects the column.
+
+**Tests.** `write_takes_a_used_up_part_out_beside_a_trailing_large_set`, its twin for a leading one and `member_stays_if_its_partner_is_outdated_in_a_large_set` in `crates/overlay/tests/display`, and the workload, which CI runs with 20 devices.

@@ -134,6 +134,9 @@ impl<'a> Compiler<'a> {
         let mutations: Vec<_> = self.mutations.into_iter().map(|own| Arc::new(own.plan)).collect();
         let mut queries: Vec<_> =
             self.queries.into_iter().map(|(_, own)| Arc::new(own.plan)).collect();
+        for index in crate::query::add_public_operands(&mut queries) {
+            renew_query_id(&mut queries, index);
+        }
         for index in muster_plan::propagate_derived_orders(&mut queries) {
             renew_query_id(&mut queries, index);
         }

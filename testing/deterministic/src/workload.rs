@@ -187,7 +187,6 @@ impl World {
             Action::ChangeClaims => {
                 let user_id = self.devices[device].user_id % USER_COUNT + 1;
                 self.devices[device].user_id = user_id;
-                self.devices[device].observed.has_new_claims = true;
                 self.devices[device].observed.expect_wipe();
                 self.send_request(device, Request::SetToken(create_token(user_id)))
             }

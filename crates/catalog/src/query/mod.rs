@@ -7,6 +7,7 @@ mod index_usage;
 mod output;
 mod policies;
 mod policy_subqueries;
+mod public_operands;
 mod sources;
 mod spare_rows;
 
@@ -19,6 +20,7 @@ pub(crate) use self::hashing::plan_hashing;
 use self::output::OutputPlan;
 pub(crate) use self::output::check_name;
 pub(crate) use self::policies::apply_policies;
+pub(crate) use self::public_operands::add_public_operands;
 use self::sources::{BoundSource, SourceTree};
 pub(crate) use self::spare_rows::remove_undeclared_spare_rows;
 use crate::access::{References, Restriction, Statement, check_query_access};

@@ -288,7 +288,7 @@ impl OutputBuilder<'_, '_> {
     }
 }
 
-fn create_hidden_name(index: usize) -> Name {
+pub(super) fn create_hidden_name(index: usize) -> Name {
     format!("#{index}").into()
 }
 

@@ -7,6 +7,7 @@ mod exactness;
 mod guard_order;
 mod mutations;
 mod policies;
+mod public_operands;
 mod queries;
 mod refusals;
 mod rewrites;

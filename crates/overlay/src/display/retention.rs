@@ -10,7 +10,6 @@ use crate::Row;
 use crate::compiled::CompiledQuery;
 use crate::entry::EntryPath;
 use crate::evaluator::Evaluator;
-use crate::members::Members;
 use crate::mutation::LoggedMutation;
 use crate::proof::{
     Outcome, Prover, RecentChanges, Standard, find_newest_proven_truth, find_newest_truth,
@@ -167,8 +166,7 @@ impl<'a> Decider<'a> {
         }
         let is_disproved = outcome.after == Truth::NotTrue && outcome.is_recent
             || newer_truth == Truth::NotTrue && !is_undecided
-            || self.is_removed_by_new_write(key, previous, entry)
-            || outcome.after == Truth::Unknown && self.is_removed_by_set(key, previous, retention);
+            || self.is_removed_by_new_write(key, previous, entry);
         let may_match = outcome.after != Truth::NotTrue;
         // A newer image can have replaced the link by which a write admitted the root.
         let was_admitted = !retention.was_member
@@ -225,37 +223,6 @@ impl<'a> Decider<'a> {
         newer.map(test_root).find(|own| own.after != Truth::Unknown).is_some_and(is_removal)
             || previous.entry.is_some_and(|own| own.history.is_none())
                 && is_removal(test_root(self.get_retention_snapshot()))
-    }
-
-    /// Whether a recent write takes a member out, by the values that a large set has for its partners.
-    fn is_removed_by_set(&self, key: &Key, previous: &Previous, retention: &Retention) -> bool {
-        let (rows, query) = (self.rows, self.rows.query);
-        let is_partner_set = |own: &&Members| {
-            own.is_partial
-                && query.iter_sources(own.query.sources[0].table.id).any(|source| source > 0)
-        };
-        if rows.members.get_row(key).is_none() || !rows.memberships.iter().any(is_partner_set) {
-            return false;
-        }
-        let snapshot = self.get_current_snapshot().with_sets();
-        let mut prover = Prover::new(&snapshot, Standard::Strict).with_history(
-            query,
-            &retention.former_entry,
-            previous.recent,
-        );
-        prover.assumes_links = false;
-        let outcome = prover.test_root(key);
-        // That proof ignores the writes to hashed tables, which can give the root a witness.
-        let holds_with_hashed_writes = || {
-            let snapshot = self.get_retention_snapshot().with_sets();
-            Prover::without_assumptions(&snapshot).test_root(key).after == Truth::NotTrue
-        };
-        outcome.after == Truth::NotTrue
-            && outcome.is_recent
-            && outcome.before != Truth::NotTrue
-// A set by whose values the root would be no member is outdated.
-&& Prover::without_assumptions(&snapshot.with_set_values_only()).test_root(key).after != Truth::NotTrue && (!query.is_hashed_table_written(rows.log, rows.range.watermark)
-                || holds_with_hashed_writes())
     }
 
     /// Whether a write that has just been rejected may have brought the root in. A former member needed

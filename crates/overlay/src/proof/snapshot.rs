@@ -21,10 +21,6 @@ pub(crate) struct Snapshot<'a> {
     pub(super) range: LogRange,
     /// Values in images, and those computed from them, count if they were taken at this position.
     pub(super) uses_images: bool,
-    /// The unwritten entries of large sets at other positions count as if they were at this one.
-    assumes_sets: bool,
-    /// The judged query's entries supply values, but prove no join and no subquery.
-    ignores_entries: bool,
     cached_rows: RowCache<SnapshotRow>,
 }
 
@@ -39,8 +35,8 @@ pub(super) struct SnapshotRow {
     key: SmallVec<[(usize, Datum); 2]>,
     ordinal: u64,
     uses_images: bool,
-    /// The columns whose values a large set at another position has supplied.
-    assumed_columns: Vec<usize>,
+    /// The columns of the clock, whose values a query at another position has supplied.
+    clock_columns: Vec<usize>,
 }
 
 impl<'a> Snapshot<'a> {
@@ -49,22 +45,7 @@ impl<'a> Snapshot<'a> {
         let progress = memberships[0].progress;
         let range = rows.log.get_range(progress.watermark);
         let cached_rows = RowCache::new();
-        Self {
-            rows,
-            memberships,
-            progress,
-            range,
-            uses_images,
-            assumes_sets: false,
-            ignores_entries: false,
-            cached_rows,
-        }
-    }
-
-    /// This position, with the entries of the large sets. A set is confirmed apart from the lists, so
-    /// it is rarely at their position even if it has not changed since.
-    pub fn with_sets(&self) -> Self {
-        Self { assumes_sets: true, ..Self::new(self.rows, self.memberships, self.uses_images) }
+        Self { rows, memberships, progress, range, uses_images, cached_rows }
     }
 
     /// This position as the memberships confirm it.
@@ -74,36 +55,12 @@ impl<'a> Snapshot<'a> {
         Self { range, ..Self::new(self.rows, self.memberships, false) }
     }
 
-    /// As [`Self::with_sets`], but without the writes, and without the fact that a member matches.
-    pub fn with_set_values_only(&self) -> Self {
-        Self { assumes_sets: true, ignores_entries: true, ..self.without_writes() }
-    }
-
     pub fn get_memberships(&self) -> &'a [&'a Members] {
         self.memberships
     }
 
-    /// Adds to `image` the values of each set that agrees with it, and returns their columns.
-    fn merge_set_entries(&self, id: &RowId, image: &mut Image) -> Vec<usize> {
-        let mut columns = Vec::new();
-        for set in self.rows.memberships.iter().filter(|own| own.is_partial) {
-            let watermark = set.progress.watermark.min(self.progress.watermark);
-            let Some(mut entry) = set.get_image(id).0 else { continue };
-            let is_different = |(column, datum): (usize, &Datum)| {
-                ![&Value::Unknown, &datum.value].contains(&entry.get_value(column))
-            };
-            if self.rows.log.get_stored_write_ids(id, watermark).is_empty()
-                && !image.iter_known().any(is_different)
-            {
-                entry.set_ordinal(self.progress.ordinal);
-                image.merge_older(&entry);
-                columns.extend(entry.iter_known().map(|(column, _)| column));
-            }
-        }
-        columns
-    }
-
-    /// The same for the clock of a large set. Another query has its value, and never at the set's position.
+    /// Adds the clock of a large set to `image`, and returns its columns. Another query has its value, and
+    /// never at the set's position.
     fn merge_clock(&self, id: &RowId, image: &mut Option<Image>) -> Vec<usize> {
         let query = self.rows.query;
         let is_clock = self.rows.members.is_partial
@@ -127,8 +84,7 @@ impl<'a> Snapshot<'a> {
     }
 
     pub fn has_judged_query(&self) -> bool {
-        !self.ignores_entries
-            && self.memberships.iter().any(|members| std::ptr::eq(*members, self.rows.members))
+        self.memberships.iter().any(|members| std::ptr::eq(*members, self.rows.members))
     }
 
     /// The values that `columns` of `row` are proven to have in `phase`.
@@ -151,10 +107,7 @@ impl<'a> Snapshot<'a> {
                 None => merged = Some(image),
             }
         }
-        let mut assumed_columns = (merged.as_mut())
-            .filter(|_| self.assumes_sets && id.table != self.rows.query.sources[0].table.id)
-            .map_or_else(Vec::new, |image| self.merge_set_entries(&id, image));
-        assumed_columns.extend(self.merge_clock(&id, &mut merged));
+        let clock_columns = self.merge_clock(&id, &mut merged);
         let (estimate, query) = (self.rows.get_state(&id), self.rows.query);
         let key_columns = query
             .iter_sources(id.table)
@@ -171,7 +124,7 @@ impl<'a> Snapshot<'a> {
             holders,
             ordinal: self.progress.ordinal,
             uses_images: self.uses_images,
-            assumed_columns,
+            clock_columns,
             id: id.clone(),
         });
         self.cached_rows.insert_row(id, row.clone());
@@ -239,7 +192,7 @@ impl SnapshotRow {
         let is_computed = phase != Phase::Before && self.state.get_write_id(column) > 0;
         let is_proven = datum.ordinal == ANY_ORDINAL
             || datum.ordinal == self.ordinal
-                && (!self.is_superseded(column) || self.assumed_columns.contains(&column))
+                && (!self.is_superseded(column) || self.clock_columns.contains(&column))
                 && (self.uses_images || !self.state.is_borrowed(column) && !is_computed);
         if is_proven { datum } else { &UNKNOWN_DATUM }
     }

@@ -127,7 +127,6 @@ fn count_with_hashed_keys_keeps_a_written_row_that_is_reassigned() {
 }
 
 #[test]
-#[should_panic(expected = "the used-up part has left")]
 fn member_stays_if_its_partner_is_outdated_in_a_large_set() {
     let mut wicklow = Wicklow::new();
     wicklow.put_job(1, json!({}));
@@ -142,6 +141,25 @@ fn member_stays_if_its_partner_is_outdated_in_a_large_set() {
     );
     let part_ids = wicklow.get_column("depot_stock_by_part_name", "part_id");
     assert_eq!(part_ids, json!([1, 2]), "the used-up part has left");
+}
+
+/// The set has only one region's sites, so the join does not send `is_active`.
+#[test]
+fn member_awaits_confirmation_if_only_a_large_set_of_another_position_has_its_partner() {
+    let join = "SELECT j.id, j.site_id, j.status FROM jobs j JOIN sites s ON s.id = j.site_id \
+        WHERE j.status = 'assigned' OR s.is_active";
+    let set = "SELECT id, is_active FROM sites WHERE region_id = :auth_region_id";
+    for is_active in [true, false] {
+        let mut wicklow = create_wicklow(&[("jobs_at_sites", join), ("region_sites", set)]);
+        wicklow.put_job(2, json!({"site_id": 2, "status": "closed"}));
+        wicklow.put_row("sites", json!({"id": 1, "is_active": false}));
+        wicklow.synchronize();
+        wicklow.put_row("sites", json!({"id": 1, "is_active": is_active}));
+        wicklow.synchronize_except(&["region_sites"]);
+        wicklow.mutate("start_job", create_job_arguments(1));
+        assert_eq!(wicklow.get_ids("jobs_at_sites")[0], 1);
+        assert!(wicklow.get_result("jobs_at_sites").is_awaiting_confirmation);
+    }
 }
 
 #[test]

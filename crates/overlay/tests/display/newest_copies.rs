@@ -119,14 +119,14 @@ fn moved_member_has_the_newest_copy_of_its_partner() {
     assert_eq!(wicklow.get_column("urgent_sites", "name"), json!(["Quay"]));
 }
 
-/// Only the large set of the parts has `is_discontinued`, and it trails the list.
+/// Only the large set of the parts selects `is_discontinued`, and it trails the list.
 #[test]
-fn write_takes_a_row_out_by_the_values_of_a_trailing_large_set() {
+fn write_takes_a_used_up_part_out_beside_a_trailing_large_set() {
     assert_write_removes_used_up_part(&["parts_catalogue"]);
 }
 
 #[test]
-fn write_takes_a_row_out_by_the_values_of_a_leading_large_set() {
+fn write_takes_a_used_up_part_out_beside_a_leading_large_set() {
     let names = crate::wicklow::CATALOG.queries.iter().map(|plan| &*plan.name);
     assert_write_removes_used_up_part(&Vec::from_iter(
         names.filter(|&own| own != "parts_catalogue"),

@@ -51,6 +51,7 @@ test_scripts! {
     moved_row_stays_when_a_write_to_its_new_witness_is_rejected,
     newer_image_changes_no_root_value_of_a_hashed_query,
     outdated_image_removes_no_row_of_a_large_set,
+    outdated_large_set_removes_no_member,
     outdated_set_that_contradicts_a_member_does_not_remove_it,
     position_of_a_copy_is_proven_again_when_its_origin_is_written,
     predicted_witness_keeps_a_row_when_another_is_rejected,
@@ -149,6 +150,4 @@ test_scripts! {
 test_scripts! {
     #[should_panic(expected = "rule: Flicker")]
     row_stays_if_another_list_implies_that_a_rejected_write_was_needless,
-    #[should_panic(expected = "rule: Flicker")]
-    twin_can_have_the_values_of_an_outdated_large_set,
 }

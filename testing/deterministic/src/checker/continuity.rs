@@ -31,9 +31,6 @@ impl World {
             {
                 continue;
             }
-            if self.may_rest_on_erased_image(device, previous, shown, key) {
-                continue;
-            }
             // A query that advances can be held instead. A rollback cannot wait.
             let could_hold = previous.position != shown.position
                 && previous.reported_count == shown.reported_count
@@ -44,12 +41,7 @@ impl World {
                     && !could_hold
                     && self.is_forbidden_in_twin(device, previous, shown, key))
             {
-                let mut problem = format!("the database returns the row {key:?} throughout");
-                if previous.write_count < shown.write_count
-                    && self.is_removed_with_set_values(device, shown, key)
-                {
-                    problem += ", but a twin with a large set's values forbids it";
-                }
+                let problem = format!("the database returns the row {key:?} throughout");
                 return Err(Violation::new(Promise::NoFlicker, describe(&problem)));
             }
             let is_only_confirmed_change = previous.write_count == shown.write_count
@@ -68,25 +60,6 @@ impl World {
             )?;
         }
         Ok(())
-    }
-
-    /// Losing access erases the images of decided writes, which a query that is behind them needs.
-    fn may_rest_on_erased_image(
-        &self,
-        device: usize,
-        previous: &Shown,
-        shown: &Shown,
-        key: &[u8],
-    ) -> bool {
-        let observed = &self.devices[device].observed;
-        let commit = shown.position.and_then(|own| self.primary.get_log_until(own)?.last());
-        !previous.is_live
-            && shown.result.is_awaiting_confirmation
-            && shown.watermark < observed.highest_watermark
-            && (observed.has_new_claims || shown.watermark < observed.erased_write_count)
-            && commit.is_some_and(|own| {
-                !self.run_query(shown.plan, shown.user_id, own).entry_keys.contains(key)
-            })
     }
 
     /// A result that lacks a row which its writes bring in says that it is incomplete, or that it

@@ -73,10 +73,6 @@ pub(crate) struct Observed {
     pub unacknowledged_ids: BTreeSet<MutationId>,
     /// A revocation erases the accepted writes, so a restore of the database can lose them.
     pub was_revoked: bool,
-    /// No checkpoint has followed the last change of the claims.
-    pub has_new_claims: bool,
-    /// After a change of the claims, the device erases the images of this many writes.
-    pub(super) erased_write_count: MutationId,
     pub(super) shown: BTreeMap<Name, Shown>,
     /// Every write that the application was told is rejected, before a restore too.
     pub(super) reported_cursors: Vec<StreamCursor>,
@@ -254,9 +250,6 @@ impl World {
         let AppliedCheckpoint { position, watermark, query_ids } = checkpoint;
         let (user_id, version) = self.get_binding(device, position)?;
         let observed = &mut self.devices[device].observed;
-        if std::mem::take(&mut observed.has_new_claims) {
-            observed.erased_write_count = observed.writes.len() as MutationId;
-        }
         // A large set may be behind the other queries, but not behind itself.
         let mut previous = observed.highest_position.filter(|_| !is_set);
         let named = observed

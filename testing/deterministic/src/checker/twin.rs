@@ -1,7 +1,7 @@
 //! Shows that a promise forbids a row in a history that the device cannot tell from the real one.
 
 use muster_plan::{Output, Value, decode_row};
-use muster_reference::{Cell, Database, Edit, RowValues, TwinSearch};
+use muster_reference::{Cell, Database, Edit, TwinSearch};
 
 use super::observed::Shown;
 use super::oracle::FreshRun;
@@ -37,56 +37,6 @@ impl World {
         let mut commits =
             positions.into_iter().filter_map(|own| self.primary.get_log_until(own?)?.last());
         commits.any(|commit| self.has_twin_of(commit, device, (previous, shown), key))
-    }
-
-    /// Whether the pending writes remove the member `key` in the twin whose partner has the values of a
-    /// large set at another position. Nobody has changed it in that history, so the row must leave.
-    pub(super) fn is_removed_with_set_values(
-        &self,
-        device: usize,
-        shown: &Shown,
-        key: &[u8],
-    ) -> bool {
-        let observed = &self.devices[device].observed;
-        let get_commit = |shown: &Shown| self.primary.get_log_until(shown.position?)?.last();
-        let Some(commit) = get_commit(shown) else { return false };
-        let is_twin = |edits: Vec<Edit>| {
-            let twin = commit.tables.with_edits(&edits);
-            let mut peers =
-                observed.shown.values().chain([shown]).filter(|own| own.position == shown.position);
-            let pending =
-                observed.writes[..shown.write_count].iter().filter(|own| own.reported_at.is_none());
-            let run = FreshRun::new(
-                shown.plan,
-                shown.user_id,
-                &self.apply_writes(device, &twin, pending),
-            );
-            !run.entry_keys.contains(key)
-                && peers.all(|own| {
-                    FreshRun::new(own.plan, own.user_id, &twin).digest
-                        == self.run_query(own.plan, own.user_id, commit).digest
-                })
-        };
-        let mut sets = observed.shown.values().filter(|own| own.result.large_set.is_some());
-        self.run_query(shown.plan, shown.user_id, commit).entry_keys.contains(key)
-            && sets.any(|set| {
-                let table = &set.plan.sources[0].table.name.name;
-                let rows = get_commit(set).into_iter().flat_map(|own| own.tables.iter_rows(table));
-                let list_edits = |row: &RowValues| {
-                    Vec::from_iter(set.plan.sources[0].table.columns.iter().map(|column| {
-                        let cell = Cell {
-                            table: table.clone(),
-                            key: commit.tables.get_key(table, row),
-                            column: column.name.clone(),
-                        };
-                        Edit::Update(
-                            cell,
-                            commit.tables.get_value(table, row, &column.name).clone(),
-                        )
-                    }))
-                };
-                *table != shown.plan.sources[0].table.name.name && rows.map(list_edits).any(is_twin)
-            })
     }
 
     fn has_twin_of(
