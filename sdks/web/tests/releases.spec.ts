@@ -11,18 +11,20 @@ import { reopenClient, test } from './support/page.ts';
 
 async function installStore(page: Page, version: string): Promise<void> {
   const path = join(import.meta.dirname, 'releases', `${version}.json.gz`);
-  await page.evaluate(
-    async (json) => {
-      const root = await navigator.storage.getDirectory();
-      const directory = await root.getDirectoryHandle('muster-test', { create: true });
-      for (const [name, content] of Object.entries(JSON.parse(json) as Record<string, string>)) {
-        const file = await (await directory.getFileHandle(name, { create: true })).createWritable();
-        await file.write(Uint8Array.from(atob(content), (character) => character.charCodeAt(0)));
-        await file.close();
-      }
-    },
-    gunzipSync(readFileSync(path)).toString(),
-  );
+  await writeFiles(page, gunzipSync(readFileSync(path)).toString());
+}
+
+/** `filesJson` has the content of each file in base64, by its name. */
+async function writeFiles(page: Page, filesJson: string): Promise<void> {
+  await page.evaluate(async (json) => {
+    const root = await navigator.storage.getDirectory();
+    const directory = await root.getDirectoryHandle('muster-test', { create: true });
+    for (const [name, content] of Object.entries(JSON.parse(json) as Record<string, string>)) {
+      const file = await (await directory.getFileHandle(name, { create: true })).createWritable();
+      await file.write(Uint8Array.from(atob(content), (character) => character.charCodeAt(0)));
+      await file.close();
+    }
+  }, filesJson);
 }
 
 for (const version of ['0.2.0', '0.3.0']) {
@@ -52,3 +54,34 @@ for (const version of ['0.2.0', '0.3.0']) {
     }
   });
 }
+
+test('an upgraded store opens with its writes after a sector of any page is zeroed', async ({
+  cluster,
+  tablet,
+  pageUrl,
+}) => {
+  const page = await tablet.openTab(pageUrl);
+  await installStore(page, '0.3.0');
+  const token = cluster.createToken('owner-1', { owner_id: 1 });
+  const countWrites = async () => {
+    await page.reload();
+    await reopenClient(page, { name: 'test', urls: cluster.urls, token, isOnline: false });
+    await page.evaluate(() => window.renderList());
+    await expect(page.locator('output')).toHaveText(/^offline \w+ 3$/);
+    await page.reload();
+  };
+  // The first opening saves the copy of the schema.
+  await countWrites();
+  const bytes = await page.evaluate(async () => {
+    const root = await navigator.storage.getDirectory();
+    const file = await (await root.getDirectoryHandle('muster-test')).getFileHandle('store');
+    return [...new Uint8Array(await (await file.getFile()).arrayBuffer())];
+  });
+  for (let offset = 0; offset < bytes.length; offset += 4096) {
+    const damaged = Buffer.from(bytes).fill(0, offset, offset + 512);
+    const files = { store: damaged.toString('base64'), 'store-wal': '' };
+    // The previous worker may still hold the files.
+    await expect(() => writeFiles(page, JSON.stringify(files))).toPass();
+    await countWrites();
+  }
+});

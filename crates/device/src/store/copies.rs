@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 
 use rusqlite::types::{Assign, ValueRef};
-use rusqlite::{Connection, ToSql, params_from_iter};
+use rusqlite::{Connection, ErrorCode, ToSql, params_from_iter};
 
 use super::Queue;
+use super::damage::{check_integrity, ignore_corruption};
+use super::schema_copy::save_schema_copy;
 use crate::Error;
 
 /// Each table with its *payload*: the columns that have a checksum in place of copies.
@@ -23,8 +25,23 @@ const COPIED_TABLES: [(&str, &[&str]); 9] = [
     ("earlier_claims", &[]),
     ("rejections", &["name", "arguments", "code", "reason", "parameters"]),
 ];
+/// The tables without copies, each with the condition that an intact row meets. Losing a row costs no pending
+/// write: a decided one expires later, its replay has no receipt, or a query shows its writes anew.
+const BOOKKEEPING_TABLES: [(&str, &str); 4] = [
+    ("decisions", "typeof(decided_at_ms) = 'integer' AND decided_at_ms >= 0 AND through_id BETWEEN 0 AND (SELECT decided_id FROM device)"),
+    (
+        "receipts",
+        "typeof(first_id) || typeof(first_sequence) || typeof(last_sequence) || typeof(decided_at_us) = 'integerintegerintegerinteger'
+         AND min(first_id, first_sequence, last_sequence) >= 0 AND is_time_exact IN (0, 1)
+         AND typeof(stream_id) = 'blob' AND length(stream_id) = 16 AND typeof(proof) = 'blob'
+         AND decided_at_us <= (SELECT decided_at_us FROM device)",
+    ),
+    ("shown_writes", "(shown_id IS NULL OR typeof(shown_id) = 'integer' AND shown_id >= 0) AND was_open IN (0, 1)"),
+    ("schema_copy", "true"),
+];
 const INDEX_SUFFIXES: [&str; 2] = ["_copy", "_second_copy"];
-pub(super) const INDEX_COUNT: usize = COPIED_TABLES.len() * INDEX_SUFFIXES.len();
+/// The root pages of the indexes, and the copy of the schema.
+pub(super) const COPY_PAGE_COUNT: usize = COPIED_TABLES.len() * INDEX_SUFFIXES.len() + 1;
 
 /// Unlike [`rusqlite::types::Value`], it can hold a text that is not UTF-8.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,7 +69,7 @@ struct CopiedTable {
 }
 
 impl Queue {
-    /// Creates the indexes that are missing or lack a column. It is no migration, because a store
+    /// Creates the indexes that are missing or lack a column, and the copy of the schema. It is no migration, because a store
     /// must open on a full disk.
     pub fn create_copies(&mut self) -> Result<(), Error> {
         let result = create_indexes(&mut self.connection);
@@ -72,44 +89,44 @@ fn create_indexes(connection: &mut Connection) -> Result<(), Error> {
             }
         }
     }
+    save_schema_copy(&transaction)?;
     Ok(transaction.commit()?)
 }
 
 /// Rebuilds each damaged table. Fails if no two of its copies agree, because no push is safe then.
 pub(super) fn repair_tables(connection: &mut Connection) -> Result<(), Error> {
-    let mut has_rebuilt = false;
-    for (name, payload_names) in COPIED_TABLES {
-        if ignore_corruption(check_integrity(connection, name))?.is_none() {
-            let table = CopiedTable::load(connection, name, payload_names)?;
+    let bookkeeping = BOOKKEEPING_TABLES.map(|(name, _)| (name, None));
+    let copied = COPIED_TABLES.map(|(name, payload_names)| (name, Some(payload_names)));
+    // The copy of the schema comes first, because each replacement updates it.
+    for (name, payload_names) in bookkeeping.into_iter().rev().chain(copied) {
+        if connection.table_exists(None, name)?
+            && ignore_corruption(check_integrity(connection, Some(name)))?.is_none()
+        {
+            let table = CopiedTable::load(connection, name, payload_names.unwrap_or_default())?;
             // With this check, one damaged cell makes every row of its page unreadable.
             connection.pragma_update(None, "cell_size_check", false)?;
-            let rows = table.recover_rows(connection)?;
+            let rows = match payload_names {
+                Some(_) => table.recover_rows(connection)?,
+                None => table.salvage_rows(connection)?,
+            };
             connection.pragma_update(None, "cell_size_check", true)?;
             table.replace_rows(connection, &rows)?;
-            has_rebuilt = true;
         }
     }
-    if has_rebuilt {
-        // It only frees the pages of the replaced b-trees.
-        let _ = connection.execute_batch("VACUUM");
-    }
+    // It only frees the pages of the replaced b-trees.
+    let _ = connection.execute_batch("VACUUM").map(|()| save_schema_copy(connection));
     Ok(())
 }
 
-/// Checks the structure of a table, and compares it with its indexes.
-fn check_integrity(connection: &Connection, table_name: &str) -> Result<(), Error> {
-    let sql =
-        "SELECT min(integrity_check) FROM pragma_integrity_check(?) WHERE integrity_check <> 'ok'";
-    let problem: Option<String> = connection.query_row(sql, [table_name], |row| row.get(0))?;
-    problem.map_or(Ok(()), |problem| Err(Error::from_corruption(problem)))
-}
-
-/// Any other error, such as a failed read, may be temporary, so it must not cost a row.
-fn ignore_corruption<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
-    match result {
-        Err(Error::StoreCorrupt(_)) => Ok(None),
-        result => result.map(Some),
+/// Deletes the rows of bookkeeping whose values a reader would refuse, or that would block a replay.
+pub(super) fn delete_damaged_bookkeeping(connection: &Connection) -> Result<(), Error> {
+    for (name, condition) in BOOKKEEPING_TABLES {
+        if connection.table_exists(None, name)? {
+            connection
+                .execute(&format!("DELETE FROM {name} WHERE ({condition}) IS NOT TRUE"), [])?;
+        }
     }
+    Ok(())
 }
 
 /// The rows of `sql` that precede the first unreadable one, and whether those are all.
@@ -125,6 +142,13 @@ fn read_rows(
     };
     let mut rows = Vec::new();
     for row in statement.query_map(params_from_iter(parameters), read_row)? {
+        // SQLite refuses a cell whose damaged size exceeds 2 GB with this error, and allocates nothing.
+        if row
+            .as_ref()
+            .is_err_and(|error| error.sqlite_error_code() == Some(ErrorCode::OutOfMemory))
+        {
+            return Ok((rows, false));
+        }
         match ignore_corruption(row.map_err(Error::from))? {
             Some(row) => rows.push(row),
             None => return Ok((rows, false)),
@@ -169,6 +193,29 @@ impl CopiedTable {
     fn has_index(&self, connection: &Connection, suffix: &str) -> Result<bool, Error> {
         let mut statement = connection.prepare("SELECT 1 FROM sqlite_schema WHERE sql = ?")?;
         Ok(statement.exists([self.format_index(suffix)])?)
+    }
+
+    /// The rows of a table without copies that can be read and stored again. A damaged row ends a scan in either direction.
+    fn salvage_rows(&self, connection: &Connection) -> Result<Vec<RawRow>, Error> {
+        let Self { name, key_name, columns, .. } = self;
+        let mut rows = BTreeMap::new();
+        for direction in ["ASC", "DESC"] {
+            let sql = format!(
+                "SELECT {} FROM {name} ORDER BY {key_name} {direction}",
+                join_names(columns)
+            );
+            rows.extend(
+                read_rows(connection, &sql, &[])?.0.into_iter().map(|row| (row[0].clone(), row)),
+            );
+        }
+        let is_storable = |row: &RawRow| {
+            matches!(row[0], RawValue::Integer(_))
+                && row
+                    .iter()
+                    .zip(columns)
+                    .all(|(value, column)| column.is_nullable || *value != RawValue::Null)
+        };
+        Ok(rows.into_values().filter(is_storable).collect())
     }
 
     /// The rows that two copies have, each with its payload if the table still has that.
@@ -272,7 +319,8 @@ impl CopiedTable {
         for row in rows {
             transaction.prepare_cached(&sql)?.execute(params_from_iter(row))?;
         }
-        check_integrity(&transaction, name)?;
+        check_integrity(&transaction, Some(name))?;
+        save_schema_copy(&transaction)?;
         Ok(transaction.commit()?)
     }
 }

@@ -1,6 +1,7 @@
 //! Finds damage in the queue's file, whose pages SQLite stores without checksums.
 
 use muster_plan::Catalog;
+use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,6 +17,33 @@ pub(super) const MIGRATION: &str = "
     ALTER TABLE rejections ADD verdict_checksum INTEGER;
     ALTER TABLE rejections ADD parameters BLOB;
     ALTER TABLE rejections ADD parameters_checksum INTEGER";
+
+/// Checks the structure of a table or of the whole file, and compares the tables with their indexes.
+pub(super) fn check_integrity(
+    connection: &Connection,
+    table_name: Option<&str>,
+) -> Result<(), Error> {
+    let argument = table_name.map_or(i32::MAX.to_string(), |name| format!("'{name}'"));
+    let mut statement = connection.prepare(&format!("PRAGMA integrity_check({argument})"))?;
+    // A repair leaves unused pages if the disk has no room for its `VACUUM`.
+    let is_problem =
+        |line: &&str| *line != "ok" && !line.starts_with("***") && !line.ends_with("never used");
+    // The first problem ends the check, whose later steps would read the damaged cells.
+    for report in statement.query_map([], |row| row.get::<_, String>(0))? {
+        if let Some(problem) = report?.lines().find(is_problem) {
+            return Err(Error::from_corruption(problem));
+        }
+    }
+    Ok(())
+}
+
+/// Any other error, such as a failed read, may be temporary, so it must not cost a row.
+pub(super) fn ignore_corruption<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(Error::StoreCorrupt(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
 
 pub(super) fn hash_bytes(bytes: impl AsRef<[u8]>) -> i64 {
     xxh3_64(bytes.as_ref()).cast_signed()

@@ -4,6 +4,7 @@ use muster_overlay::MutationImages;
 
 use super::Queue;
 use super::damage::hash_bytes;
+use super::schema_copy::save_schema_copy;
 use super::wal::truncate_wal;
 use crate::{Error, MutationId};
 
@@ -25,6 +26,9 @@ impl Queue {
             }
         });
         self.connection.pragma_update(None, "secure_delete", "FAST")?;
+        // `VACUUM` moves the tables. After a failure, the next opening updates the copy.
+        let _ = save_schema_copy(&self.connection);
+        self.flush_log();
         result
     }
 

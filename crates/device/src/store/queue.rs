@@ -11,10 +11,11 @@ use muster_plan::{DefinitionId, MutationPlan, Value, decode_row};
 use muster_protocol::{DatabaseId, DeviceId, Position, PushedMutation, StreamCursor, StreamId};
 use rusqlite::{Connection, OptionalExtension};
 
-use super::copies::{INDEX_COUNT, repair_tables};
+use super::copies::{COPY_PAGE_COUNT, delete_damaged_bookkeeping, repair_tables};
 use super::damage::{hash_bytes, read_verified_bytes};
 use super::earlier_claims::RecentTokens;
-use super::{Format, Verdicts, decode_json, encode_json, open_connection, prepare_file};
+use super::schema_copy::open_repaired_file;
+use super::{Format, Verdicts, decode_json, encode_json, prepare_file};
 use crate::{Error, JsonObject, MutationId};
 
 #[derive(Clone, Copy, Debug)]
@@ -124,10 +125,13 @@ impl Queue {
         size_max: u64,
         new_device_id: DeviceId,
     ) -> Result<(Self, QueueState), Error> {
-        let mut connection = open_connection(path)?;
+        let (mut connection, is_intact) = open_repaired_file(path)?;
         prepare_file(&mut connection, &FORMAT)?;
         super::wal::truncate_wal_at_limit(&mut connection)?;
-        repair_tables(&mut connection)?;
+        if !is_intact {
+            repair_tables(&mut connection)?;
+        }
+        delete_damaged_bookkeeping(&connection)?;
         connection.execute(
             "INSERT INTO device (id, claims, decided_id, verified_id)
              SELECT ?, '{}', 0, 0 WHERE NOT EXISTS (SELECT 1 FROM device)",
@@ -254,7 +258,7 @@ impl Queue {
         let sql = "SELECT max(page_count - freelist_count - ?, 0) * page_size
                    FROM pragma_page_count, pragma_freelist_count, pragma_page_size";
         if self.size_max
-            < transaction.prepare_cached(sql)?.query_row([INDEX_COUNT], |row| row.get(0))?
+            < transaction.prepare_cached(sql)?.query_row([COPY_PAGE_COUNT], |row| row.get(0))?
         {
             return Ok(false);
         }

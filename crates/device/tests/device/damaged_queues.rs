@@ -278,13 +278,128 @@ fn a_flipped_bit_in_an_interior_page_changes_or_drops_no_write() {
     check_repairs(&mut create_queue(200), &["mutations"], |_, _| true);
 }
 
+/// `create_queue` with a receipt, moved tables and free pages.
+fn create_queue_with_bookkeeping() -> Script {
+    let mut script = create_queue(40);
+    let sql = "UPDATE device SET decided_at_us = 9;
+               INSERT INTO receipts SELECT 1, 1, id, 1, 1, 9, 1, randomblob(32) FROM streams LIMIT 1";
+    rusqlite::Connection::open(&script.config.store_path).unwrap().execute_batch(sql).unwrap();
+    // An erasure moves the tables, and the deleted row leaves free pages.
+    script.reopen(&["stock"]);
+    script.request(Request::SignOut).unwrap();
+    script.reopen(&["stock"]);
+    script.close();
+    let sql =
+        "INSERT INTO plans VALUES (x'00', zeroblob(20000), 0); DELETE FROM plans WHERE id = x'00'";
+    rusqlite::Connection::open(&script.config.store_path).unwrap().execute_batch(sql).unwrap();
+    script
+}
+
+/// Opens each of `files` as the store. It must push every write, and then save another one in an intact
+/// file. A write may go as a discard only if the file's flag allows it.
+fn check_damaged_files(script: &mut Script, files: impl Iterator<Item = (String, Vec<u8>, bool)>) {
+    let path = script.config.store_path.clone();
+    let reopen_store = |script: &mut Script, case: &str| {
+        script.events.clear();
+        assert_eq!(script.try_reopen(), Ok(()), "the store does not open: {case}");
+        let report_ids =
+            Vec::from_iter(script.get_reports().iter().map(|report| report.mutation_id));
+        let writes = list_pushed_writes(script);
+        let device_id = script.hello.as_ref().unwrap().device_id;
+        script.subscribe("stock");
+        script.take_part(1);
+        script.close();
+        let file = rusqlite::Connection::open(&path).unwrap();
+        let report: String =
+            file.query_row("PRAGMA integrity_check", [], |row| row.get(0)).unwrap();
+        assert_eq!(report, "ok", "{case}");
+        (device_id, report_ids, writes)
+    };
+    let expected = reopen_store(script, "no damage");
+    assert_eq!(expected.2.len(), 41);
+    for (case, bytes, allows_discards) in files {
+        std::fs::write(&path, bytes).unwrap();
+        let mut actual = reopen_store(script, &case);
+        for (write, original) in actual.2.iter_mut().zip(&expected.2) {
+            if allows_discards && write.2 == PushedMutation::Discard {
+                write.2 = original.2.clone();
+            }
+        }
+        assert!(actual == expected, "the writes differ: {case}");
+    }
+}
+
+/// The indexes of the pages of the table `name`.
+fn list_pages(script: &Script, name: &str) -> Vec<usize> {
+    let file = rusqlite::Connection::open(&script.config.store_path).unwrap();
+    let mut statement = file.prepare("SELECT pageno - 1 FROM dbstat WHERE name = ?").unwrap();
+    statement.query_map([name], |row| row.get(0)).unwrap().map(Result::unwrap).collect()
+}
+
 #[test]
-#[should_panic(expected = "the store does not open")]
+fn no_damaged_sector_of_any_page_keeps_a_write_from_being_pushed() {
+    const SECTOR_SIZE: usize = 512;
+    let mut script = create_queue_with_bookkeeping();
+    let (bytes, write_pages) =
+        (std::fs::read(&script.config.store_path).unwrap(), list_pages(&script, "mutations"));
+    assert_ne!(bytes[36..40], [0; 4], "the file has no free page");
+    let cases = (0..bytes.len() / PAGE_SIZE).flat_map(|page| {
+        (0..PAGE_SIZE / SECTOR_SIZE)
+            .flat_map(move |sector| [false, true].map(|is_inverted| (page, sector, is_inverted)))
+    });
+    let files = cases.map(|case @ (page, sector, is_inverted)| {
+        let mut damaged = bytes.clone();
+        let damaged_sector = &mut damaged[page * PAGE_SIZE + sector * SECTOR_SIZE..][..SECTOR_SIZE];
+        damaged_sector.iter_mut().for_each(|byte| *byte = if is_inverted { !*byte } else { 0 });
+        (format!("{case:?}"), damaged, write_pages.contains(&page))
+    });
+    check_damaged_files(&mut script, files);
+}
+
+#[test]
 fn a_flipped_bit_of_the_schema_does_not_keep_the_store_from_opening() {
-    let mut script = create_queue(2);
+    let mut script = create_queue_with_bookkeeping();
+    let bytes = std::fs::read(&script.config.store_path).unwrap();
+    // Each byte of the file's header and of the first page's, and a sample of the schema and the bookkeeping.
+    let pages = ["sqlite_schema", "decisions", "receipts", "shown_writes", "schema_copy"]
+        .map(|name| list_pages(&script, name));
+    let offsets =
+        pages.concat().into_iter().flat_map(|page| page * PAGE_SIZE..(page + 1) * PAGE_SIZE);
+    let offsets = offsets.filter(|&offset| offset > 112 && bytes[offset] != 0).step_by(61);
+    let files = (0..=112).chain(offsets).map(|offset| {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 2;
+        (format!("offset {offset}"), damaged, false)
+    });
+    check_damaged_files(&mut script, files);
+}
+
+#[test]
+fn a_repair_that_a_crash_has_interrupted_is_finished() {
+    let mut script = create_queue_with_bookkeeping();
     let mut bytes = std::fs::read(&script.config.store_path).unwrap();
-    // The type of the first page, which follows the file's header.
-    bytes[100] ^= 2;
-    std::fs::write(&script.config.store_path, bytes).unwrap();
-    assert_eq!(script.try_reopen(), Ok(()), "the store does not open");
+    // The first step of a repair leaves no free list and an empty schema.
+    bytes[32..40].fill(0);
+    bytes[100..PAGE_SIZE].fill(0);
+    (bytes[100], bytes[105]) = (13, 16);
+    check_damaged_files(&mut script, std::iter::once(("empty schema".into(), bytes, false)));
+}
+
+#[test]
+fn signing_out_erases_the_rows_in_a_repaired_store() {
+    const SECRET: &str = "a row that the write has read";
+    let mut script = create_queue(2);
+    let path = script.config.store_path.clone();
+    let sql = "UPDATE mutations SET images = CAST(? || hex(zeroblob(3000)) || ?1 AS BLOB)";
+    rusqlite::Connection::open(&path).unwrap().execute(sql, [SECRET]).unwrap();
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[..512].fill(0);
+    std::fs::write(&path, bytes).unwrap();
+    let has_secret = || String::from_utf8_lossy(&std::fs::read(&path).unwrap()).contains(SECRET);
+    script.reopen(&[]);
+    assert!(has_secret());
+    script.request(Request::SignOut).unwrap();
+    assert!(!has_secret());
+    script.reopen(&[]);
+    assert_eq!(list_pushed_writes(&mut script).len(), 3);
 }

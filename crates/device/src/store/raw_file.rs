@@ -1,0 +1,81 @@
+//! The bytes of a database, read through SQLite's VFS, because a browser offers no other access to them.
+#![allow(unsafe_code)]
+
+use std::ffi::c_int;
+use std::marker::PhantomData;
+
+use rusqlite::{Connection, ffi};
+
+use crate::Error;
+
+/// It bypasses the connection's cache and WAL.
+pub(super) struct RawFile<'a> {
+    file: *mut ffi::sqlite3_file,
+    methods: &'a ffi::sqlite3_io_methods,
+    /// It keeps the file open.
+    connection: PhantomData<&'a Connection>,
+}
+
+fn check_code(code: c_int) -> Result<(), Error> {
+    match code {
+        ffi::SQLITE_OK => Ok(()),
+        _ => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None).into()),
+    }
+}
+
+/// Calls a method of version 1, which every VFS has.
+macro_rules! call_method {
+    ($raw:ident.$method:ident($($argument:expr),*)) => {{
+        let method = $raw.methods.$method.expect("the VFS has each method of version 1");
+        // SAFETY: the file is open, and each pointer argument is valid for the size that goes with it.
+        check_code(unsafe { method($raw.file, $($argument),*) })
+    }};
+}
+
+impl<'a> RawFile<'a> {
+    pub fn new(connection: &'a Connection) -> Result<Self, Error> {
+        let mut file: *mut ffi::sqlite3_file = std::ptr::null_mut();
+        let (operation, output) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+        // SAFETY: the operation stores one pointer, which is valid until the connection closes.
+        let methods = unsafe {
+            check_code(ffi::sqlite3_file_control(
+                connection.handle(),
+                c"main".as_ptr(),
+                operation,
+                output,
+            ))?;
+            (*file).pMethods.as_ref()
+        };
+        let methods = methods.ok_or_else(|| Error::Store("the store's file is not open".into()))?;
+        Ok(Self { file, methods, connection: PhantomData })
+    }
+
+    /// Excludes other connections until this one closes. It must not have read the database.
+    pub fn lock_exclusively(&self) -> Result<(), Error> {
+        [ffi::SQLITE_LOCK_SHARED, ffi::SQLITE_LOCK_RESERVED, ffi::SQLITE_LOCK_EXCLUSIVE]
+            .into_iter()
+            .try_for_each(|level| call_method!(self.xLock(level)))
+    }
+
+    pub fn get_size(&self) -> Result<u64, Error> {
+        let mut size = 0;
+        call_method!(self.xFileSize(&raw mut size)).map(|()| size.cast_unsigned())
+    }
+
+    /// The range must be within the file.
+    pub fn read_bytes<const SIZE: usize>(&self, offset: u64) -> Result<[u8; SIZE], Error> {
+        let mut bytes = [0; SIZE];
+        call_method!(self.xRead(bytes.as_mut_ptr().cast(), SIZE as c_int, offset.cast_signed()))?;
+        Ok(bytes)
+    }
+
+    /// Returns after the fsync.
+    pub fn write_bytes(&self, bytes: &[u8], offset: u64) -> Result<(), Error> {
+        call_method!(self.xWrite(
+            bytes.as_ptr().cast(),
+            bytes.len() as c_int,
+            offset.cast_signed()
+        ))?;
+        call_method!(self.xSync(ffi::SQLITE_SYNC_FULL))
+    }
+}
