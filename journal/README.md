@@ -12,11 +12,11 @@ and "I" is a model. "By reading" means that a model inferred the statement from 
 | Figures | [Baseline](baseline.md), [roofline](roofline.md), [the storm at full scale](full-scale.md), [version 0.1.0](first-release-figures.md), [the cost of the correctness fixes](cost-of-correctness-fixes.md) |
 | SQL | [Compiler](catalog.md), [values](values.md), [JSON](exact-json.md), [collations](collations.md), [query forms](query-forms.md), [mutation forms](mutation-forms.md), [access](access.md), [declared access](declared-access.md) |
 | What a device shows | [Overlay](overlay.md), [retaining rows](overlay-retention.md), [conflicting promises](overlay-conflicts.md), [holds](holds.md), [random sweeps](overlay-sweeps.md), [refilling a window](window-refill.md), [one path for all queries](query-sources.md), [the status of a result](freshness.md), [its time](result-times.md) |
-| The device | [Store and state machine](device-sync.md), [full disks and erasure](device-storage-safety.md), [CPU and memory](device-cpu.md), [web SDK](web-sdk.md), [Kotlin SDK](kotlin-sdk.md) |
+| The device | [Store and state machine](device-sync.md), [full disks and erasure](device-storage-safety.md), [a damaged schema](schema-copy.md), [CPU and memory](device-cpu.md), [web SDK](web-sdk.md), [Kotlin SDK](kotlin-sdk.md) |
 | The network | [Transports](transports.md), [slow links](slow-links.md) |
-| The node | [Views](views.md), [warm views](warm-views.md), [cold starts](cold-start.md), [partitions](partitions.md), [isolation](isolation.md), [limits](node-limits.md), [CPU](node-cpu.md), [the storm's tail](storm-tail.md), [shards](shards.md) |
+| The node | [Views](views.md), [its records](node-records.md), [warm views](warm-views.md), [cold starts](cold-start.md), [partitions](partitions.md), [isolation](isolation.md), [limits](node-limits.md), [CPU](node-cpu.md), [the storm's tail](storm-tail.md), [shards](shards.md) |
 | Large sets | [On the device](set-storage.md), [on the node](set-transfer.md), [snapshots](set-snapshots.md), [when deltas are sent](set-rounds.md) |
-| Writes | [Throughput](push-throughput.md), [verdicts](write-verdicts.md), [epochs](epoch-fence.md), [restores](restores.md) |
+| Writes | [Throughput](push-throughput.md), [verdicts](write-verdicts.md), [epochs](epoch-fence.md), [proving a position](commit-proofs.md), [restores](restores.md) |
 | PostgreSQL | [Change stream](change-stream.md), [failover](database-failover.md), [schema changes](schema-changes.md), [rolling upgrade](rolling-upgrade.md) |
 | Test tools | [Fleet simulator](simulator.md), [many machines](many-machines.md), [seeding](seeding.md), [local clusters](local-clusters.md), [checker](checker.md), [its speed](checker-speed.md), [deterministic simulation](simulation.md), [promise check](promise-check.md), [the test run](test-run.md) |
 | Findings | [Fault tests](fault-tests.md), [stricter checks](strict-checks.md), [stricter simulation](strict-simulation.md), [what the checks may accept](check-review.md), [their exemptions](check-exemptions.md), [caveats](caveats.md), [costs that remain](remaining-costs.md), [memory under a cap](memory-under-a-cap.md), [outside check](outside-check.md), [the code against its dependencies' manuals](documentation-check.md) |

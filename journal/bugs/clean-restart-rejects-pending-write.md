@@ -42,3 +42,5 @@ results while the marks are locked or the disk is full.
 **Tests.** `clean_restart_rejects_pending_write.py`, `restart_hides_undeclared_restore.py` and
 `cold_copy_skips_check_of_reissued_key.py`. `restart_after_crash_rejects_pending_write.py` and
 `crash_with_empty_node_rejects_pending_write.py` are expected to fail.
+
+**Since then.** [A commit's time](../commit-proofs.md) has closed these cases, and their scripts pass.

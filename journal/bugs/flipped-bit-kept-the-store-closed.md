@@ -23,3 +23,5 @@ space for a second copy of it.
 
 **Tests.** In `damaged_queues.rs`: `no_flipped_bit_of_a_report_keeps_the_store_from_opening`, `two_copies_repair_any_flipped_bit_of_the_third`,
 `a_flipped_bit_in_the_row_of_a_write_costs_no_other_write` and `a_flipped_bit_in_an_interior_page_changes_or_drops_no_write`.
+
+**Since then.** [A copy of the schema](../schema-copy.md) has closed that case.

@@ -34,3 +34,5 @@ statement per second, and writes under 200 bytes without an fsync up to 50 times
 
 **Tests.** `old_primary_disk.rs`, which promotes a standby with an old disk by hand and runs no Patroni, and
 `crash_hides_undeclared_restore.py`. `an_old_disk_is_not_served_if_every_node_has_lost_its_disk` is expected to fail.
+
+**Since then.** A device that has seen the lost commits [is a witness too](../commit-proofs.md). For any other, [no design can tell](../node-records.md#what-no-design-closes).

@@ -26,3 +26,5 @@ equal. Only the row's content differs from what the device saw, and a push does 
 violation, if the dispatcher changed that row between the backup's last push and the backup.
 
 **Tests.** `commit_timestamp_admits_version_before_backup.py`. `other_program_before_backup_rejects_edit.py` is expected to fail.
+
+**Since then.** The setting is required, and [the device proves its position](../commit-proofs.md). The first script has the second one's name, and passes.

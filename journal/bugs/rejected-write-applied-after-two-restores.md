@@ -18,3 +18,10 @@ received before the restore also stays, although the write might succeed now.
 
 **Tests.** `rejected_write_stays_rejected_if_the_database_and_the_device_are_restored`.
 `rejected_write_stays_rejected_if_the_nodes_have_lost_their_disks_too` is expected to fail.
+
+**Since then.** The node [keeps every rejection](../node-records.md), and the case without any record is a condition of the guarantees.
+
+The opposite also happened: a write stayed reported as `no_row` although a second restore had brought it back. I suspected the device's conditions for a withdrawal, and the
+mutation's two statements. A table of six cases showed the cause in one: the session outlasted the restore, no list changed, and the database had no rejection of the device, so the
+node sent no checkpoint. Each new epoch now gets one. By reading, the device also had two narrow gaps, a staged rejection of the earlier epoch and a checkpoint behind the epoch of its
+pushes; both are closed without a test of their own. `second_restore_under_running_device.py` fails on 0.3.0.
