@@ -7,17 +7,19 @@ use crate::members::Members;
 use crate::tables::{Image, Presence, encode_key};
 
 /// Whether `other` holds every row that has the link values `values` and passes the filter of `source`.
+/// `has_partners` says whether a root of `other` with these values is proven to pass its joins.
 pub(crate) fn holds_every_match(
     other: &Members,
     query: &CompiledQuery,
     source: usize,
     values: &[Value],
+    has_partners: &dyn Fn() -> bool,
 ) -> bool {
     let needed = &query.sources[source];
     other.query.iter_sources(needed.table.id).any(|other_source| {
         let filter = query.get_filter_fingerprints(source);
         match other_source {
-            0 => holds_every_root(other, needed, filter, values),
+            0 => holds_every_root(other, needed, filter, values, has_partners),
             _ => holds_every_witness(other, other_source, needed, filter, values),
         }
     })
@@ -29,6 +31,7 @@ fn holds_every_root(
     needed: &CompiledSource,
     filter: &[u64],
     values: &[Value],
+    has_partners: &dyn Fn() -> bool,
 ) -> bool {
     let (query, root) = (&other.query, &other.query.sources[0]);
     let Some(columns) = root.table.find_plan_columns(&needed.link_columns) else { return false };
@@ -51,8 +54,9 @@ fn holds_every_root(
     if !other.is_exhaustive || other.is_partial || !depends_on_link_only {
         return false;
     }
-    if query.sources.len() > 1 {
-        return other.find_first_match(0, &columns, &encode_key(values)).is_some();
+    let has_joins = query.sources.len() > 1;
+    if has_joins && other.find_first_match(0, &columns, &encode_key(values)).is_some() {
+        return true;
     }
     let mut image = Image::new(Presence::Present);
     needed
@@ -63,6 +67,7 @@ fn holds_every_root(
     let scope =
         RowScope { row: &image.get_values(&root.table.columns), parameters: &query.parameters };
     evaluate_conjuncts(&extra_conjuncts, &scope).is_ok_and(|truth| truth == Truth::True)
+        && (!has_joins || has_partners())
 }
 
 /// Whether an entry has a list for the same link values under a filter that is no stricter.

@@ -223,7 +223,7 @@ impl LocalRows<'_> {
                 // No image has the effect of a write to a hashed table.
                 !self.has_ignored_copies
                     && !query.is_hashed_table_written(self.log, other.progress.watermark)
-                    && holds_every_match(other, query, source, values)
+                    && holds_every_match(other, query, source, values, &|| false)
             })
             .map(|other| other.progress.ordinal)
             .max()

@@ -39,7 +39,10 @@ impl Queries {
             query_ids.retain(|id| !held_ids.contains(id));
             self.remove_incomplete_parts(query_ids);
         }
-        named_ids.difference(query_ids).for_each(|&id| self.get_query(id).is_current = false);
+        for &id in named_ids.difference(query_ids) {
+            let query = self.get_query(id);
+            (query.is_current, query.error) = (false, None);
+        }
     }
 
     /// Whether a mutation after `watermark` may write a row of query `id` whose key is hashed. No

@@ -77,10 +77,7 @@ impl Display {
         let guesses = keys.clone().filter(is_guess).map(|key| (key.clone(), gate.was_shown(key)));
         let guesses = Vec::from_iter(guesses);
         let is_confirmed = |key: &&Key| {
-            let is_rolled_back = |rollbacks: &Arc<Rollbacks>| {
-                rollbacks.iter_rows().any(|row| *row == gate.get_root_id(key))
-            };
-            (gate.was_shown(key) || former.changes.rollbacks.iter().any(is_rolled_back))
+            (gate.was_shown(key) || gate.is_removal_rejected(key))
                 && members.get_row(key).is_some()
                 && self.is_shown(key, members)
         };
@@ -129,6 +126,14 @@ impl Gate<'_> {
 
     fn get_root_id(&self, key: &Key) -> RowId {
         RowId { table: self.rows.query.sources[0].table.id, key: key.clone() }
+    }
+
+    /// Whether the writes have removed the member `key`, and the checkpoint rejects one of those to it.
+    fn is_removal_rejected(&self, key: &Key) -> bool {
+        let (entry, root) = (self.former.entries.get(key), self.get_root_id(key));
+        let mut rows = self.former.changes.rollbacks.iter().flat_map(|own| own.iter_rows());
+        entry.is_some_and(|entry| entry.member.is_some() && entry.row.is_none())
+            && rows.any(|row| *row == root)
     }
 
     fn is_guess(&self, key: &Key) -> bool {

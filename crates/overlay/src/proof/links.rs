@@ -518,7 +518,15 @@ impl<'a> Prover<'a> {
         let (memberships, is_known) =
             (self.snapshot.memberships, !link.values.iter().any(is_unknown));
         (0..memberships.len()).filter(move |&index| {
-            is_known && holds_every_match(memberships[index], self.query, source, &link.values)
+            let has_partners = || self.has_partners(memberships[index], source, &link.values);
+            is_known
+                && holds_every_match(
+                    memberships[index],
+                    self.query,
+                    source,
+                    &link.values,
+                    &has_partners,
+                )
         })
     }
 

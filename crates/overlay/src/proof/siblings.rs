@@ -1,14 +1,17 @@
-//! What the entry of another member proves about a root with the same link or the same partner.
+//! What another member, or another list, proves about a root with the same link or the same partner.
 
 use std::ops::ControlFlow;
 
 use muster_plan::{Expr, LinkKind, RowScope, Truth, Value};
 
-use super::{Outcome, Prover};
+use super::{Outcome, Prover, Snapshot};
 use crate::compiled::Reads;
 use crate::entry::EntryPath;
+use crate::implication::keeps_every_root;
+use crate::members::Members;
 use crate::prediction::{evaluate_proven, get_truth};
-use crate::tables::encode_lookup_key;
+use crate::query_rows::QueryRows;
+use crate::tables::{encode_key, encode_lookup_key};
 
 /// Returns the source whose columns are all that `expr` reads.
 fn find_only_source(expr: &Expr) -> Option<usize> {
@@ -39,6 +42,31 @@ impl<'a> Prover<'a> {
         let columns =
             self.query.sources[0].table.find_plan_columns(&compiled.parent_link_columns)?;
         Some(self.snapshot.rows.members.find_first_match(0, &columns, &key)?.1)
+    }
+
+    /// Whether a root of `other` passes its joins if it has `values` in the link columns of `source`.
+    pub(super) fn has_partners(&self, other: &Members, source: usize, values: &[Value]) -> bool {
+        let query = &*other.query;
+        if query.unhashed.is_some()
+            || query.sources.iter().any(|own| !own.residual_reads.is_empty())
+        {
+            return false;
+        }
+        let rows = QueryRows::new(other, self.snapshot.rows.log, &[]);
+        let snapshot = Snapshot::new(&rows, self.snapshot.memberships, false).without_writes();
+        let is_partner_proven = |index: usize| {
+            let join = &query.sources[index];
+            let is_match = |key: Vec<Value>| {
+                let mut prover = Prover::without_assumptions(&snapshot);
+                prover.test_row(index, &encode_key(&key), false).after == Truth::True
+            };
+            (join.parent, join.kind) == (0, Some(LinkKind::InnerJoin))
+                && join.parent_link_columns == self.query.sources[source].link_columns
+                && join.link_columns.len() == join.table.key.len()
+                && join.table.extract_key(&join.link_columns, values).is_some_and(is_match)
+        };
+        (1..query.sources.len())
+            .all(|index| keeps_every_root(query, index, |_| false) || is_partner_proven(index))
     }
 
     /// Tests a conjunct of the root's residual.

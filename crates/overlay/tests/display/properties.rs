@@ -19,11 +19,11 @@ fn get_setting(name: &str, default: u64) -> u64 {
     })
 }
 
-/// Returns the number of retained rows, or the violation. A panic is reported like one.
-fn run_history(seed: u64) -> Result<usize, (String, String)> {
+/// Returns the numbers of retained rows and of holds, or the violation. A panic is reported like one.
+fn run_history(seed: u64) -> Result<[usize; 2], (String, String)> {
     let outcome = std::panic::catch_unwind(|| {
         let mut generator = Generator::new(seed, Faults::default());
-        generator.run().map(|()| generator.history.retention_count)
+        generator.run().map(|()| [generator.history.retention_count, generator.history.hold_count])
     });
     match outcome {
         Ok(outcome) => outcome.map_err(|Violation { rule, detail }| (format!("{rule:?}"), detail)),
@@ -79,9 +79,15 @@ fn every_rule_holds_in_random_histories() {
         steps.unwrap_or_default(),
         failures.iter().map(describe_failures).collect::<String>()
     );
-    let retention_count: usize = outcomes.into_values().flatten().sum();
-    println!("seeds {first_seed}..{end_seed} passed, with {retention_count} retained rows");
-    assert!(retention_count > 0 || end_seed - first_seed < 100, "no history retained a row");
+    let [retention_count, hold_count]: [usize; 2] =
+        [0, 1].map(|index| outcomes.values().flatten().map(|counts| counts[index]).sum());
+    println!(
+        "seeds {first_seed}..{end_seed} passed, with {retention_count} retained rows and {hold_count} holds"
+    );
+    assert!(
+        retention_count > 0 && hold_count > 0 || end_seed - first_seed < 1000,
+        "no history retained a row, or none held a query"
+    );
 }
 
 fn assert_history_passes(seed: u64, step_count: usize) {

@@ -56,6 +56,7 @@ test_scripts! {
     position_of_a_copy_is_proven_again_when_its_origin_is_written,
     predicted_witness_keeps_a_row_when_another_is_rejected,
     prediction_removes_no_row_of_a_hashed_count,
+    refilled_window_is_held_although_a_write_beyond_it_is_rejected,
     rejected_increment_of_zero_removes_no_row,
     rejected_insert_is_no_partner_of_a_confirmed_row,
     rejected_insert_leaves_although_it_has_a_pending_update,
@@ -101,6 +102,7 @@ test_scripts! {
     row_leaves_although_an_unread_column_of_a_partner_is_written,
     row_leaves_when_a_move_links_it_to_a_written_row_that_fails,
     row_stays_for_a_written_witness_that_has_moved_since_its_image,
+    row_stays_if_another_list_implies_that_a_rejected_write_was_needless,
     row_stays_if_each_row_that_can_follow_the_window_has_its_partner,
     row_stays_if_no_other_can_follow_the_window,
     row_stays_when_a_copy_is_rejected_and_a_witness_remains,
@@ -131,6 +133,7 @@ test_scripts! {
     undecided_insert_enters_when_a_later_write_stores_its_witness,
     undecided_insert_enters_when_a_write_to_another_root_stores_its_lookup,
     values_that_another_list_allows_prove_a_comparison,
+    window_is_held_although_a_needless_write_is_rejected,
     window_is_held_although_a_new_list_shows_its_written_partner,
     write_outside_the_predicate_admits_no_row_at_a_restart,
     write_reaches_a_copy_through_the_new_link_of_its_origin,
@@ -144,10 +147,4 @@ test_scripts! {
     written_row_stays_when_its_witness_is_confirmed_elsewhere,
     written_row_that_another_writer_closed_outlasts_an_unrelated_rejection,
     written_witness_with_an_assumed_link_hides_no_pending_one,
-}
-
-// These show open bugs: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
-test_scripts! {
-    #[should_panic(expected = "rule: Flicker")]
-    row_stays_if_another_list_implies_that_a_rejected_write_was_needless,
 }

@@ -73,6 +73,8 @@ pub struct History {
     trace: Option<Vec<String>>,
     /// How many times a result showed a row that its membership had lost.
     pub retention_count: usize,
+    /// How many times a checkpoint held a query.
+    pub hold_count: usize,
 }
 
 impl History {
@@ -95,6 +97,7 @@ impl History {
             is_restarted: false,
             trace: None,
             retention_count: 0,
+            hold_count: 0,
         }
     }
 

@@ -75,6 +75,7 @@ impl History {
                 let ids = Vec::from_iter(ids.filter(|id| !lagging_ids.contains(id)));
                 self.checkpoint_versions.push(self.versions.len() - 1);
                 self.device.apply_checkpoint(&self.server, &ids);
+                self.hold_count += self.device.queries.values().filter(|own| own.is_held).count();
                 self.record_line(|History { device, .. }| {
                     let held = device.queries.values().filter(|query| query.is_held);
                     format!(

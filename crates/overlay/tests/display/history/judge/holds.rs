@@ -2,6 +2,9 @@
 //!
 //! The other rules judge its rows at its old position, as they do for a query that lags.
 
+use muster_overlay::RowList;
+use muster_plan::Output;
+
 use super::{Case, Rule, Violation, get_limit};
 
 impl Case<'_> {
@@ -13,6 +16,19 @@ impl Case<'_> {
         let has_undecided_write =
             self.targets.iter().any(|(_, id)| *id > history.device.decided_id);
         self.check(has_undecided_write, Rule::EndlessHold, || "it is held".to_owned())?;
+
+        // A count with hashed keys loses the other lists as evidence when they advance.
+        if let Some(previous) = self.previous.filter(|previous| {
+            self.has_one_writer()
+                && previous.writes == *self.writes
+                && previous.version == self.version
+                && matches!(plan.output, Output::Groups { .. })
+        }) {
+            let list_values =
+                |rows: &RowList| Vec::from_iter(rows.iter().map(|row| row.get_values().to_vec()));
+            let is_unchanged = list_values(&previous.result.rows) == list_values(&self.result.rows);
+            self.check(is_unchanged, Rule::Count, || "it has changed while it is held".to_owned())?;
+        }
 
         let version = history.checkpoint_versions[history.device.ordinal as usize];
         let (entries, is_exhaustive) =
