@@ -31,7 +31,7 @@ def check(cluster, has_trigger):
     device.set_online(True)
     device.wait_until_settled()
     codes = list_rejection_codes(device)
-    require_promise(codes == [("edit_order", "superseded")], f"the edit matched another writer's version; rejections: {codes}")
+    require_promise(codes == [("add_line", "superseded"), ("edit_order", "superseded")], f"the edit matched another writer's version; rejections: {codes}")
 
 
-run_reproducer(check, known_failure="matched another writer's version")
+run_reproducer(check)

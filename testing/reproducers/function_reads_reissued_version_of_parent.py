@@ -1,4 +1,4 @@
-"""After a restore, a pending call is applied although its function compares another writer's version, in a row that it does not change.
+"""After a restore, a pending call is not applied if its function compares another writer's version, in a row that it does not change.
 
 Control: the function also changes that row.
 """
@@ -25,4 +25,4 @@ def check(cluster, has_trigger):
     require_promise(not cluster.run_sql("TABLE approvals"), "the device has approved a revision that it never saw")
 
 
-run_reproducer(check, known_failure="approved a revision that it never saw")
+run_reproducer(check)

@@ -6,4 +6,4 @@ Control: there are no earlier writes.
 from earlier_pending_write_hides_reissued_version import check
 from harness import run_reproducer
 
-run_reproducer(lambda cluster, has_trigger: check(cluster, has_trigger, 200), known_failure="overwrote texts that their device never saw")
+run_reproducer(lambda cluster, has_trigger: check(cluster, has_trigger, 200))

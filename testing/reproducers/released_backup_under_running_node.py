@@ -1,6 +1,6 @@
 """A backup of the last release is restored under an upgraded node. The device says why it waits, and its deletes then return.
 
-The last release has confirmed those. Control: the node restarts.
+That release has confirmed those, and recorded no effects, so the delete that finds no row is reported. Control: the node restarts.
 """
 
 import os
@@ -17,7 +17,7 @@ from harness import (
     start_process,
     wait_until,
 )
-from operator_support import create_base_backup, list_rejection_codes, restore_base_backup, run_muster, wait_for_database
+from operator_support import create_base_backup, restore_base_backup, run_muster, wait_for_database
 from release_support import ReleasedDevice
 
 MUTATIONS = {**TICKET_MUTATIONS, "delete_later": "DELETE FROM tickets WHERE id > :id AND owner_id = :auth_owner_id",
@@ -64,8 +64,8 @@ def check(cluster, has_trigger, uses_dump=False):
     cluster.deploy_application()
     run_muster(cluster, "restore", "--no-revocations")
     wait_for_database(cluster, device)
-    require_promise(device.get_ids("all_tickets") == list(range(3, 59)) and not device.get_rejections(),
-                    f"uncontested deletes are rejected: {list_rejection_codes(device)}")
+    reports = [(report["args"]["id"], report["code"]) for report in device.get_rejections()]
+    require_promise(device.get_ids("all_tickets") == list(range(3, 59)) and reports == [(99, "superseded")], f"the rejections are {reports}")
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
-"""A replay overwrites a later write that has assigned the backup's value.
+"""A replay does not overwrite a later write that has assigned the backup's value.
 
 Trigger: after a restore, a replay of another column reads the row. The office then pauses the job and opens it again. The
-status has the backup's value, so an older replay closes the job, and nothing is reported.
+status has the backup's value, but an older replay must not close the job.
 Control: no replay reads the row before the office writes it, and the older replay is `superseded`.
 """
 
@@ -34,4 +34,4 @@ def check(cluster, has_trigger):
                     f"rejections: {list_rejection_codes(device)}")
 
 
-run_reproducer(check, known_failure="although the job was opened after the restore")
+run_reproducer(check)

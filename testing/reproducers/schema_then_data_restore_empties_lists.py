@@ -1,7 +1,7 @@
 """While a dump is loaded with `pg_restore --schema-only` and then `--data-only`, lists keep their rows and writes wait.
 
 No restore has been declared yet. A check that takes 20 s stands for the load of a large table.
-Control: one `pg_restore` loads both.
+Such a load leaves the age of its rows unknown, so the mutation relies on its guard. Control: one `pg_restore` loads both.
 """
 
 import subprocess
@@ -19,7 +19,7 @@ INSERT INTO archive VALUES (1);
 INSERT INTO jobs VALUES (1, 1, 'old'), (2, 1, 'old');
 """
 QUERIES = {"my_jobs": "SELECT id, title FROM jobs WHERE owner_id = :auth_owner_id ORDER BY id"}
-MUTATIONS = {"rename_job": "UPDATE jobs SET title = :title WHERE id = :id AND owner_id = :auth_owner_id"}
+MUTATIONS = {"rename_job": "-- after restore: apply\nUPDATE jobs SET title = :title WHERE id = :id AND owner_id = :auth_owner_id"}
 
 
 def check(cluster, has_trigger):

@@ -1,11 +1,11 @@
 """A pending write does not change the row that got its generated key after a restore, also if its shard key has moved since.
 
-Control: the key does not move.
+The move makes every row newer, so the write to the backup's row is reported too. Control: the key does not move.
 """
 
 from access_support import wait_for_verdicts
 from harness import require_promise, run_reproducer
-from operator_support import ShardSet, create_base_backup, restore_base_backup
+from operator_support import ShardSet, create_base_backup, list_rejection_codes, restore_base_backup
 
 SCHEMA = "CREATE TABLE invoices (id bigserial PRIMARY KEY, owner_id int NOT NULL, customer text NOT NULL, paid int NOT NULL DEFAULT 0)"
 QUERIES = {"my_invoices": "SELECT id, customer, paid FROM invoices WHERE owner_id = :auth_owner_id ORDER BY id"}
@@ -36,7 +36,8 @@ def check(cluster, has_trigger):
     device.set_online(True)
     wait_for_verdicts(device)
     paid = (target if has_trigger else source).run_sql("SELECT paid FROM invoices WHERE id <= 2 ORDER BY id").split()
-    require_promise(paid == ["50", "0"], f"the backup's invoice and another customer's have the payments {paid}")
+    require_promise(paid == ["0" if has_trigger else "50", "0"], f"the backup's invoice and another customer's have the payments {paid}")
+    assert list_rejection_codes(device) == [("add_payment", "superseded")] * (1 + has_trigger), device.get_rejections()
 
 
 run_reproducer(check)

@@ -24,6 +24,7 @@ pub(crate) const INPUTS: &str = "inputs";
 /// Before a file's first definition, it makes an annotation apply to all of them.
 const DEFAULT_PREFIX: &str = "default ";
 pub(crate) const SPARE_ROWS: &str = "spare rows";
+pub(crate) const AFTER_RESTORE: &str = "after restore";
 pub(crate) const UNRESTRICTED: &str = "unrestricted";
 pub(crate) const REPLACES_POLICIES: &str = "replaces policies";
 
@@ -44,6 +45,8 @@ pub(crate) struct Annotations {
     pub role: Option<String>,
     /// How many rows after the query's LIMIT a device may have.
     pub spare_count: Option<u32>,
+    /// The line of `-- after restore: apply`, which says that a mutation's guard suffices for a lost write.
+    pub after_restore_line: Option<usize>,
     /// The line of each `-- rows:`, and how many rows the statement after it may affect.
     pub row_counts: Vec<(usize, DeclaredRows)>,
 }
@@ -175,6 +178,16 @@ impl Annotations {
                     let fix = "write \"-- access: public\", or reword the comment";
                     return Err(Problem::new(line, message, fix));
                 }
+                AFTER_RESTORE if value.eq_ignore_ascii_case("apply") => {
+                    annotations.after_restore_line = Some(line);
+                    continue;
+                }
+                AFTER_RESTORE => {
+                    let message =
+                        format!("\"{}\" is not an action after a restore", value.escape_debug());
+                    let fix = "write \"-- after restore: apply\", or reword the comment";
+                    return Err(Problem::new(line, message, fix));
+                }
                 ROLE => {
                     let names = parse_names(value).filter(|_| annotations.role.is_none());
                     let parts = names.unwrap_or_default().concat();
@@ -271,8 +284,18 @@ impl Comment {
 
     /// Returns the key and the value of an annotation, and `None` for an ordinary comment.
     fn parse(&self) -> Result<Option<(&'static str, &str)>> {
-        let keys =
-            [NAME, ACCESS, KEYS, INPUTS, UNRESTRICTED, REPLACES_POLICIES, ROLE, SPARE_ROWS, ROWS];
+        let keys = [
+            NAME,
+            ACCESS,
+            KEYS,
+            INPUTS,
+            UNRESTRICTED,
+            REPLACES_POLICIES,
+            ROLE,
+            SPARE_ROWS,
+            ROWS,
+            AFTER_RESTORE,
+        ];
         if let Some((word, value)) = self.text.split_once(':').filter(|_| !self.is_block)
             && let Some(key) = keys.into_iter().find(|key| word.trim().eq_ignore_ascii_case(key))
         {
@@ -299,6 +322,7 @@ impl Comment {
                 NAME => !value.contains(is_separator),
                 ACCESS => strsim::osa_distance(value, "public") <= 1,
                 ROWS => ROW_COUNTS.iter().any(|(own, _)| *own == value),
+                AFTER_RESTORE => strsim::osa_distance(value, "apply") <= 1,
                 SPARE_ROWS => value.parse::<u64>().is_ok(),
                 _ => parse_names(value).is_some(),
             };

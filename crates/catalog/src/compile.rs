@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::access::{AccessDeclarations, ClaimKeys, References};
-use crate::annotations::Annotations;
+use crate::annotations::{AFTER_RESTORE, Annotations};
 use crate::composition::{
     compile_composed_query, has_converted_using_column, may_need_composition, qualify_names,
 };
@@ -148,6 +148,9 @@ impl<'a> Compiler<'a> {
                 Vec::from_iter(plan.statements.iter().flat_map(|own| &own.predictions));
             if !predictions.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, predictions)).to_string().as_bytes()));
+            }
+            if plan.applies_after_restore {
+                ids.push(hash_bytes(json!((plan.id, AFTER_RESTORE)).to_string().as_bytes()));
             }
             let defaults =
                 Vec::from_iter(plan.statements.iter().flat_map(|own| &own.default_assignments));
@@ -379,6 +382,7 @@ impl<'a> Compiler<'a> {
         // The fields that are cleared here do not change what the SQL does, so the id omits them.
         compute_id(&mutation.plan, source.line)?;
         let mut identity = mutation.plan.clone();
+        identity.applies_after_restore = false;
         for statement in &mut identity.statements {
             statement.predictions.clear();
             statement.default_assignments.clear();

@@ -132,8 +132,14 @@ pub(crate) fn compile_mutation<'a>(
     let tables =
         BTreeSet::from_iter(secured.map(|own| own.table.name.clone())).into_iter().collect();
     let policy_role = definition.annotations.role.clone().map(|name| PolicyRole { name, tables });
-    let mut plan =
-        MutationPlan { id: DefinitionId::default(), name, parameters, statements, policy_role };
+    let mut plan = MutationPlan {
+        id: DefinitionId::default(),
+        name,
+        parameters,
+        statements,
+        policy_role,
+        applies_after_restore: definition.annotations.after_restore_line.is_some(),
+    };
     device_form::add_device_forms(schema, definition, subject_parameter, &mut plan)?;
     Ok(CompiledMutation { plan, free_values })
 }

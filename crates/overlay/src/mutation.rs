@@ -376,15 +376,6 @@ impl LoggedMutation {
         writes.next().filter(|_| writes.next().is_none())
     }
 
-    pub fn inserts_row(&self, table: &muster_plan::Table, key: &[Value]) -> bool {
-        self.plan.plan.statements.iter().any(|own| {
-            own.action == muster_plan::Action::Insert
-                && own.conflict.is_none()
-                && own.get_table().is_some_and(|own| own.name == table.name)
-                && own.evaluate_key(&self.parameters).is_some_and(|own| own == key)
-        })
-    }
-
     pub fn iter_written_rows(&self) -> impl Iterator<Item = &RowId> {
         self.writes.iter().map(|write| &write.row)
     }

@@ -249,16 +249,6 @@ impl Overlay {
         Some(row.get_entry().into_owned())
     }
 
-    /// Whether a mutation after `watermark` inserts the row of `table` with `key`, without ON CONFLICT.
-    pub fn is_inserted_after(
-        &self,
-        watermark: MutationId,
-        table: &muster_plan::Table,
-        key: &[muster_plan::Value],
-    ) -> bool {
-        self.log.iter_after(watermark).any(|own| own.inserts_row(table, key))
-    }
-
     fn bind_mutation(&mut self, plan: &Arc<MutationPlan>) -> Arc<BoundMutation> {
         match self.mutation_plans.get(&plan.id) {
             Some(bound) if Arc::ptr_eq(&bound.plan, plan) || bound.plan == *plan => bound.clone(),

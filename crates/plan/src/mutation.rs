@@ -12,6 +12,10 @@ pub struct MutationPlan {
     pub statements: Vec<Statement>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub policy_role: Option<PolicyRole>,
+    /// Its guard suffices for a write from a lost history. The id does not cover it, so that it also
+    /// counts for the writes that are older than the annotation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub applies_after_restore: bool,
 }
 
 /// The database role under which a mutation runs.

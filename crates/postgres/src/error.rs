@@ -67,6 +67,15 @@ impl Error {
         self.get_code().is_some_and(|state| state.code() == "MU103")
     }
 
+    /// The pushes, counted from 1, that `muster.apply_pushes` has refused for a write from a lost history.
+    pub(crate) fn list_lost_pushes(&self) -> Vec<usize> {
+        let Self::Postgres(error) = self else { return Vec::new() };
+        let refusal = (error.as_db_error())
+            .filter(|error| error.code().code() == "MU104" && error.constraint().is_none());
+        let detail = refusal.and_then(|error| error.detail()).unwrap_or_default();
+        detail.split(' ').filter_map(|number| number.parse().ok()).collect()
+    }
+
     /// The value of `muster.raised_errors` for an error of a push that `muster.is_own_error` could not decide.
     pub(crate) fn describe_raised_error(&self) -> Option<String> {
         let Self::Postgres(error) = self else { return None };

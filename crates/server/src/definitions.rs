@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use muster_plan::{
-    Action, Catalog, DefinitionId, MutationPlan, Name, Parameter, QualifiedName, QueryPlan,
-    Statement, Type, Value, bind_parameters, decode_row,
+    Catalog, DefinitionId, MutationPlan, Name, Parameter, QueryPlan, Type, Value, bind_parameters,
+    decode_row,
 };
 use muster_postgres::{Adaptations, DefinitionStates, Mutation};
 use muster_protocol::{
@@ -34,10 +34,6 @@ pub(crate) struct Definitions {
     mutation_claims: Vec<Parameter>,
     /// Whether the database records the effect of some mutation.
     pub has_recorded_effects: bool,
-    /// The columns of the primary key of each table into which a mutation inserts a row by its key.
-    pub inserted_keys: HashMap<QualifiedName, Vec<Name>>,
-    /// Those of each table that a query reads. A function or a trigger may insert into it.
-    pub queried_keys: HashMap<QualifiedName, Vec<Name>>,
     /// By deployed id: what devices get, and its JSON once one has needed that.
     catalogs: HashMap<DefinitionId, (Arc<Catalog>, OnceLock<Bytes>)>,
     /// By deployed and by adapted id: whether every definition of the catalog is served.
@@ -88,19 +84,12 @@ impl Definitions {
                     Arc::make_mut(known).add_derived_orders(plan.derived_orders.clone());
                 }
                 add_claims(&plan.parameters, &mut definitions.query_claims);
-                definitions
-                    .queried_keys
-                    .extend(plan.sources.iter().map(|own| get_key_entry(&own.table)));
             }
             for plan in &catalog.mutations {
                 definitions.retired_ids.remove(&plan.id);
                 definitions.mutations.insert(plan.id, plan.clone());
                 add_claims(&plan.parameters, &mut definitions.mutation_claims);
                 definitions.has_recorded_effects |= crate::effects::has_recorded_effect(plan);
-                let inserts = plan.statements.iter().filter(|own| is_keyed_insert(own));
-                definitions
-                    .inserted_keys
-                    .extend(inserts.filter_map(Statement::get_table).map(get_key_entry));
             }
         }
         let entries = active.iter().map(|&own| (own.id, (own.clone(), OnceLock::new())));
@@ -285,14 +274,6 @@ impl Definitions {
         let message = format!("definition {} {state}", format_definition_id(id));
         create_error(ErrorCode::UnknownDefinition, message)
     }
-}
-
-fn get_key_entry(table: &muster_plan::Table) -> (QualifiedName, Vec<Name>) {
-    (table.name.clone(), table.key.iter().map(|&index| table.columns[index].name.clone()).collect())
-}
-
-fn is_keyed_insert(statement: &Statement) -> bool {
-    statement.action == Action::Insert && statement.has_key()
 }
 
 fn add_claims(parameters: &[Parameter], claims: &mut Vec<Parameter>) {

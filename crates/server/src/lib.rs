@@ -23,7 +23,6 @@ mod file_limits;
 mod frame_store;
 mod huge_pages;
 mod jwks;
-mod later_deletions;
 mod lifecycle;
 mod listener;
 mod metrics;

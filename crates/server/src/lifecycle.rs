@@ -17,7 +17,6 @@ use crate::control::retry_until_available;
 use crate::data_directory::DataDirectory;
 use crate::dedicated_runtime::DedicatedRuntime;
 use crate::earlier_rejections::save_rejections;
-use crate::later_deletions::record_deletions;
 use crate::listener::{accept_connections, bind_listener};
 use crate::node::Node;
 use crate::placement::{exchange_censuses, update_routes};
@@ -81,7 +80,6 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
             stream_runtime.spawn(node.partitions.follow_stream(events, move |event| {
                 close_outdated_sessions(&own_node, event);
                 if let muster_stream::StreamEvent::Transaction(transaction) = event {
-                    own_node.later_deletions.add_transaction(&own_node, transaction);
                     own_node.earlier_rejections.add_transaction(transaction);
                 }
                 if own_node.shards.is_some() {
@@ -97,7 +95,6 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         tasks.spawn(supervise_sessions(node.clone()));
         tasks.spawn(save_history_periodically(node.clone()));
         tasks.spawn(save_rejections(node.clone()));
-        tasks.spawn(record_deletions(node.clone()));
         tasks.spawn(run_sets(node.clone()));
         tasks.spawn(supervise_memory(node.clone()));
         tasks.spawn(exchange_censuses(node.clone()));

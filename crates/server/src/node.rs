@@ -21,7 +21,6 @@ use crate::earlier_rejections::EarlierRejections;
 use crate::effects::split_receipt;
 use crate::error::{Refusal, create_delayed_error, create_error};
 use crate::frame_store::FrameStore;
-use crate::later_deletions::LaterDeletions;
 use crate::metrics::Metrics;
 use crate::partitions::Partitions;
 use crate::placement::{Directory, Router};
@@ -68,7 +67,6 @@ pub(crate) struct Node {
     pub receipt_key: ArcSwap<ReceiptKey>,
     /// A loaded dump and a detected restore count too.
     pub has_declared_restore: AtomicBool,
-    pub later_deletions: LaterDeletions,
     pub earlier_rejections: EarlierRejections,
     pub router: Mutex<Router>,
     pub shards: Option<Shards>,
@@ -140,7 +138,6 @@ impl Node {
             database_ids: ArcSwap::default(),
             receipt_key: ArcSwap::default(),
             has_declared_restore: false.into(),
-            later_deletions: LaterDeletions::default(),
             earlier_rejections: EarlierRejections::new(&data_directory),
             router: Router::new(url.clone()).into(),
             shards: routing.shard_claim.is_some().then(create_shards),
@@ -349,7 +346,7 @@ impl Node {
         }
     }
 
-    pub fn sign_receipts(&self, session: &Session, receipts: &mut Vec<Receipt>) {
+    pub fn sign_receipts(&self, session: &Session, epoch: u64, receipts: &mut Vec<Receipt>) {
         for receipt in std::mem::take(receipts) {
             let (token, definitions) = (session.token.load(), self.definitions.load());
             let (claims, key) = (definitions.get_mutation_claims(), self.receipt_key.load());
@@ -358,7 +355,7 @@ impl Node {
                 lock(&session.decision_claims).get(&receipt.decided_at_us).cloned();
             let identity = (&*token.subject, earlier_claims.as_ref().unwrap_or(&token.claims));
             for (mut part, effects) in split_receipt(receipt, effects) {
-                key.sign_receipt(&mut part, identity, session.device_id, claims, &effects);
+                key.sign_receipt(&mut part, identity, session.device_id, claims, (epoch, &effects));
                 receipts.push(part);
             }
         }

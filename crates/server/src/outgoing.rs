@@ -163,7 +163,7 @@ fn build_message(node: &Node, session: &Session, message: PendingMessage) -> Ser
         ServerMessage::Checkpoint(checkpoint) => {
             session.unacknowledged_count.fetch_add(1, Ordering::Relaxed);
             node.metrics.checkpoints.inc();
-            node.sign_receipts(session, &mut checkpoint.receipts);
+            node.sign_receipts(session, checkpoint.position.epoch, &mut checkpoint.receipts);
         }
         ServerMessage::SetData(piece) => {
             session.unacknowledged_set_bytes.fetch_add(piece.len() as u64, Ordering::Relaxed);

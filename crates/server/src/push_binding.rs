@@ -14,6 +14,7 @@ use crate::claims::{apply_claims, format_database_claims};
 use crate::effects::has_recorded_effect;
 use crate::error::create_error;
 use crate::node::Node;
+use crate::receipts::ProvenClaims;
 use crate::session::{Session, lock};
 
 /// Binds the mutations before the first one that must be retried, and returns that one's error.
@@ -108,7 +109,7 @@ pub(crate) fn bind_push(
             || known_state.is_some()
         {
             let first_decision =
-                push.replay.as_ref().map(|_| receipt.map(get_decision_time).unwrap_or_default());
+                push.replay.as_ref().map(|_| get_decision_time(receipt, proven.as_ref()));
             let mut known_commits = match known_state {
                 Some(KnownState::Position(position) | KnownState::BeforeOlderWrite(position)) => {
                     session.history.list_commits_from(position)
@@ -236,9 +237,13 @@ pub(crate) fn find_receipt(push: &Push, sequence: u64) -> Option<&Receipt> {
     (receipt.stream_id == push.stream_id && sequences.contains(&sequence)).then_some(receipt)
 }
 
-fn get_decision_time(receipt: &Receipt) -> DecisionTime {
-    let earliest_us = if receipt.is_time_exact { receipt.decided_at_us } else { 0 };
-    DecisionTime { earliest_us, latest_us: receipt.decided_at_us }
+fn get_decision_time(receipt: Option<&Receipt>, proven: Option<&ProvenClaims>) -> DecisionTime {
+    let Some(receipt) = receipt else { return DecisionTime::default() };
+    DecisionTime {
+        earliest_us: if receipt.is_time_exact { receipt.decided_at_us } else { 0 },
+        latest_us: receipt.decided_at_us,
+        epoch: proven.and_then(ProvenClaims::get_epoch),
+    }
 }
 
 /// An array takes many times more memory when it is decoded than the push was charged for.

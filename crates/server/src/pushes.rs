@@ -159,17 +159,11 @@ async fn submit_push<'a>(
     let mutation_count = push.mutations.len();
     let mut bound = bind_push(node, session, &push, &mut node_permit);
     if let Ok((request, _)) = &mut bound
+        && push.replay.is_none()
         && node.has_known_restore()
+        && let Err(error) = node.earlier_rejections.repeat_rejections(request)
     {
-        if push.replay.is_none() {
-            if let Err(error) = node.earlier_rejections.repeat_rejections(request) {
-                bound = Err(error);
-            }
-        } else if let Err(error) =
-            Box::pin(node.later_deletions.wait_until_recorded(node, request)).await
-        {
-            bound = Err(error);
-        }
+        bound = Err(error);
     }
     if let Ok((request, _)) = &mut bound {
         request.lost_after_us = request.lost_after_us.max(session.history.get_hold_time(node));

@@ -3,6 +3,7 @@
 //!
 //! A proof is a signature of the receipt and of one digest per claim and of all together, followed by those digests. It
 //! covers only sequences that were decided, so it lets a device run nothing but a write that is lost.
+//! A marker and the epoch in which the device got the receipt are two more digests to earlier versions.
 //! A separator and the JSON of the effects may follow, which earlier versions take for more digests.
 //! That JSON is encrypted, because it has keys that no query may select.
 
@@ -14,6 +15,7 @@ use muster_protocol::{DeviceId, Receipt};
 use crate::effects::Effects;
 
 const DIGEST_SIZE: usize = 8;
+const EPOCH_MARKER: [u8; DIGEST_SIZE] = *b"epoch\0\0\0";
 const EFFECTS_SEPARATOR: [u8; DIGEST_SIZE] = *b"effects\0";
 
 /// Equal on every node of a shard, and in every backup.
@@ -39,13 +41,16 @@ impl ReceiptKey {
         (subject, values): (&str, &JsonObject),
         device_id: DeviceId,
         claims: &[Parameter],
-        effects: &Effects,
+        (epoch, effects): (u64, &Effects),
     ) {
         let digests = claims.iter().filter_map(|claim| {
             let value = Value::from_claim(&claim.value_type, values.get(&*claim.name)?).ok()?;
             Some(self.hash_claim(claim, &value))
         });
-        let mut digests: Vec<u8> = digests.chain([self.hash_claim_set(values)]).flatten().collect();
+        let mut digests: Vec<u8> = digests
+            .chain([self.hash_claim_set(values), EPOCH_MARKER, epoch.to_be_bytes()])
+            .flatten()
+            .collect();
         let effects_start = digests.len() + DIGEST_SIZE;
         if !effects.is_empty() {
             digests.extend(EFFECTS_SEPARATOR);
@@ -125,6 +130,12 @@ impl ReceiptKey {
 }
 
 impl ProvenClaims<'_> {
+    /// The receipts of version 0.3.0 have none.
+    pub fn get_epoch(&self) -> Option<u64> {
+        let [.., marker, epoch] = self.digests.as_chunks().0 else { return None };
+        (*marker == EPOCH_MARKER).then(|| u64::from_be_bytes(*epoch))
+    }
+
     pub fn contains(&self, claim: &Parameter, value: &Value) -> bool {
         self.digests.as_chunks().0.contains(&self.key.hash_claim(claim, value))
     }

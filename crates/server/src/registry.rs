@@ -145,13 +145,11 @@ impl<'a> Registry<'a> {
             ARRAY(SELECT id FROM muster.database_ids), (SELECT secret FROM muster.hash_secret),
             (SELECT md5(concat(string_agg(own::text, '' ORDER BY id))) FROM muster.definitions AS own),
             EXISTS (SELECT FROM muster.restores) OR EXISTS (SELECT FROM muster.detected_restores)
-                OR EXISTS (SELECT FROM muster.clock_marks WHERE NOT xmin = own_xid),
-            EXISTS (SELECT FROM muster.restores WHERE declared_at > now() - interval '30 days')");
+                OR EXISTS (SELECT FROM muster.clock_marks WHERE NOT xmin = own_xid)");
         let started_at = Instant::now();
         let state = control.query(&sql, &[]).await?.remove(0);
         self.node.receipt_key.store(ReceiptKey::new(state.try_get(3)?).into());
         self.node.has_declared_restore.store(state.get(5), Ordering::Relaxed);
-        self.node.later_deletions.has_recent_restore.store(state.get(6), Ordering::Relaxed);
         let revocation_version = state.get(0);
         if revocation_version != self.revocation_version {
             let revocations = self.node.revocations.load_full().reload(control).await?;

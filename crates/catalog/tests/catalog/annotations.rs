@@ -47,6 +47,10 @@ fn misspelled_or_misplaced_annotation_is_refused_at_its_line() {
         ("-- acess: public", "misspelled \"-- access:\""),
         ("-- access: pubic", "not a kind of access"),
         ("-- access:", "not a kind of access"),
+        ("-- after restore: skip", "not an action after a restore"),
+        ("-- after restore apply", "misspelled \"-- after restore:\""),
+        ("-- after_restore: apply", "misspelled \"-- after restore:\""),
+        ("-- after restore: apply", "no effect on a query"),
         ("-- key: jobs", "misspelled \"-- keys:\""),
         ("-- keys jobs", "misspelled \"-- keys:\""),
         ("-- keys: job", "names \"job\""),
@@ -93,4 +97,19 @@ fn ordinary_comments_and_the_form_of_an_annotation_change_nothing() {
     for line in ["--KEYS:Jobs", "\n\t-- keys : public.\"jobs\" \r\n", "-- keys: ALL"] {
         assert_eq!(compile_id(line), declared_id, "{line}");
     }
+}
+
+/// The writes that a restore has lost have the mutation's id, so a later annotation must not change it.
+#[test]
+fn after_restore_changes_the_id_of_the_catalog_and_not_of_the_mutation() {
+    let schema = get_wicklow_schema();
+    let [plain, annotated] = ["", "-- After restore: Apply\r\n"].map(|line| {
+        expect_catalog(compile(&schema, "", &format!("-- name: a\n{line}{DELETE}")), line)
+    });
+    assert_eq!(
+        [&plain, &annotated].map(|own| own.mutations[0].applies_after_restore),
+        [false, true]
+    );
+    assert_eq!(plain.mutations[0].id, annotated.mutations[0].id);
+    assert_ne!(plain.id, annotated.id);
 }

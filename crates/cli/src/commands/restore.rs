@@ -45,6 +45,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             ),
         }
     }
+    for name in declaration.unwatched_tables {
+        eprintln!(
+            "warning: table {name} is in use or has another owner, so its deletions are not recorded, and \
+             replayed inserts into it will be reported as superseded"
+        );
+    }
     for own in declaration.undone_retirements {
         println!(
             "not retired again, because the backup has deployed it since: {} {}",

@@ -20,6 +20,7 @@ UPDATE cells SET a = :value WHERE id = :id;
 UPDATE cells SET b = coalesce(:value, b) WHERE id = :id;
 -- name: add_one
 -- access: public
+-- after restore: apply
 UPDATE cells SET total = total + 1 WHERE id = :id;
 -- name: delete_cell
 -- access: public
@@ -37,7 +38,7 @@ fn start_with_backup<const COUNT: usize>() -> (Cluster, [DeviceProcess; COUNT]) 
     (cluster, devices)
 }
 
-/// A row that changed after the node's last mark would count as changed after the restore.
+/// A dump has no commit times, so its rows are as old as its last mark.
 pub fn save_backup(cluster: &mut Cluster) {
     let xid = cluster.run_sql("SELECT pg_current_xact_id()");
     cluster.wait_for_sql(&format!("SELECT max(next_xid) > {xid} FROM muster.clock_marks"), "t");
@@ -104,13 +105,17 @@ fn later_write_wins_a_replay_in_either_order_and_the_earlier_one_is_reported() {
     restore_while_offline(&mut cluster, &mut devices);
     cluster.declare_restore();
     devices.iter_mut().rev().for_each(|device| reconnect(&cluster, device));
-    assert_eq!(cluster.run_sql(VALUES_SQL), "newer newer older first");
+    assert_eq!(cluster.run_sql(VALUES_SQL), "newer newer first first");
     assert_eq!(cluster.run_sql("SELECT b FROM cells WHERE id = 2"), "newer");
-    assert_eq!(devices.each_mut().map(list_rejections), [vec!["0 superseded"], vec![]]);
+    assert_eq!(
+        devices.each_mut().map(list_rejections),
+        [vec!["0 superseded", "2 superseded"], vec![]]
+    );
 }
 
 #[test]
-fn replay_keeps_edits_that_were_made_after_the_restore_and_adds_increments() {
+fn replay_keeps_edits_that_were_made_after_the_restore_and_adds_an_increment_whose_guard_suffices()
+{
     let (mut cluster, mut devices) = start_with_backup::<1>();
     for (name, id, value) in [
         ("set_a", 0, "lost"),
@@ -319,7 +324,7 @@ struct Write {
 
 /// Devices and the office write, the database is saved and restored, and some devices stay away
 /// through several restores. In the end each value is that of its last write that is neither lost
-/// nor reported, every increment counts once, and only a write with a later one on its row is reported.
+/// nor reported, every increment counts once, and only a write whose row has another writer is reported.
 fn check_history(seed: u64) -> usize {
     let mut random = StdRng::seed_from_u64(seed);
     let (mut cluster, mut devices) = start_with_backup::<3>();
@@ -361,9 +366,12 @@ fn check_history(seed: u64) -> usize {
             .origin
             .and_then(|(index, id)| rejections[index].iter().find(|own| own["mutation_id"] == id));
         if let Some(rejection) = rejection {
-            let has_later_write = writes[time + 1..].iter().any(|later| later.row == write.row);
+            let get_writer = |write: &Write| write.origin.map(|(index, _)| index);
+            let has_other_writer = writes
+                .iter()
+                .any(|other| other.row == write.row && get_writer(other) != get_writer(write));
             let is_justified =
-                rejection["code"] == "superseded" && write.column != "total" && has_later_write;
+                rejection["code"] == "superseded" && write.column != "total" && has_other_writer;
             assert!(is_justified, "seed {seed}: {rejection}");
         } else if write.column == "total" {
             totals[write.row] += 1;

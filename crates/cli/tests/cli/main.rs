@@ -37,7 +37,6 @@ mod non_interference;
 mod old_primary_disk;
 mod query_form_benchmark;
 mod release_upgrade;
-mod replay_deletions;
 mod replay_effects;
 mod replay_histories;
 mod replay_limits;

@@ -1,6 +1,6 @@
 //! Seeded histories of restores with generated keys, upserts, deletions and writes without an effect.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rand::prelude::*;
 
@@ -40,22 +40,18 @@ fn read_state(cluster: &Cluster) -> State {
     pairs.map(|(name, value)| (name.to_owned(), value.to_owned())).collect()
 }
 
-/// A mutation, its arguments, the office's SQL for it, and its group. If `is_restored`, an option is
-/// not inserted again once it was deleted: the node may miss that deletion, which is an open bug.
+/// A mutation, its arguments, the office's SQL for it, and its group.
 fn choose_write(
     cluster: &Cluster,
     random: &mut StdRng,
     label: String,
-    is_restored: bool,
-    deleted_ids: &mut BTreeSet<u32>,
 ) -> (&'static str, Json, String, String) {
     let id: u32 = random.random_range(0..4);
     let kind = random.random_range(0..10);
     // Options 0 to 3 are in the first backup, and 8 to 11 are not.
     let is_new = random.random_bool(0.4);
-    let option_id = if is_new || is_restored && deleted_ids.contains(&id) { id + 8 } else { id };
-    let (arguments, group) =
-        (json!({"id": option_id, "label": label}), format!("option {option_id}"));
+    let option_id = if is_new { id + 8 } else { id };
+    let (arguments, group) = (json!({"id": option_id, "label": label}), "options".to_owned());
     let insert_sql =
         format!("INSERT INTO options VALUES ({option_id}, '{label}') ON CONFLICT (id)");
     match kind {
@@ -76,10 +72,9 @@ fn choose_write(
             group,
         ),
         5 => ("add_option", arguments, format!("{insert_sql} DO NOTHING"), group),
-        6 | 7 if !is_restored || !deleted_ids.contains(&id) => {
-            deleted_ids.insert(id);
+        6 | 7 => {
             let sql = format!("DELETE FROM options WHERE id = {id}");
-            ("remove_option", json!({"id": id}), sql, format!("option {id}"))
+            ("remove_option", json!({"id": id}), sql, group)
         }
         8 => {
             let is_open =
@@ -96,26 +91,22 @@ fn choose_write(
 
 /// Three restores, from a disk or a dump, with devices that return in any order. In the end the
 /// database has the first effect of each write that is neither lost nor reported, in their order.
-/// With `has_reinsertions`, nobody writes before the node follows the restored database.
 /// Returns the number of reported writes.
-fn check_history(seed: u64, has_reinsertions: bool, reissues_keys: bool) -> usize {
+fn check_history(seed: u64, reissues_keys: bool) -> usize {
     let mut random = StdRng::seed_from_u64(seed);
     let (mut cluster, mut devices) = start_with_backup::<3>();
     let mut expected = read_state(&cluster);
     let uses_dumps = seed % 2 == 1;
     let mut dump = uses_dumps.then(|| dump_database(&cluster));
     let (mut writes, mut saved_count, mut is_online) = (Vec::<Write>::new(), 0, [true; 3]);
-    let mut deleted_ids = BTreeSet::new();
     // The number of writes before each restore, and before its backup.
     let mut restores = Vec::new();
     for round in 0..3 {
         // A step is random, or a writer's index and its mutation of option 20.
         let mut steps = vec![None; random.random_range(8..16i32) as usize];
         match round {
-            0 if has_reinsertions => steps.push(Some((0, "put_option"))),
-            1 if has_reinsertions => {
-                _ = steps.splice(0..0, [Some((3, "put_option")), Some((3, "remove_option"))])
-            }
+            0 => steps.push(Some((0, "put_option"))),
+            1 => _ = steps.splice(0..0, [Some((3, "put_option")), Some((3, "remove_option"))]),
             _ => {}
         }
         for step in steps {
@@ -129,15 +120,9 @@ fn check_history(seed: u64, has_reinsertions: bool, reissues_keys: bool) -> usiz
                         "put_option" => "INSERT INTO options VALUES (20, 'office')",
                         _ => "DELETE FROM options WHERE id = 20",
                     };
-                    (name, json!({"id": 20, "label": "lost"}), sql.into(), "option 20".into())
+                    (name, json!({"id": 20, "label": "lost"}), sql.into(), "options".into())
                 }
-                None => choose_write(
-                    &cluster,
-                    &mut random,
-                    writes.len().to_string(),
-                    round > 0 && !has_reinsertions,
-                    &mut deleted_ids,
-                ),
+                None => choose_write(&cluster, &mut random, writes.len().to_string()),
             };
             let old = read_state(&cluster);
             let origin = match devices.get_mut(index) {
@@ -165,9 +150,6 @@ fn check_history(seed: u64, has_reinsertions: bool, reissues_keys: bool) -> usiz
             declare_and_reissue_keys(&cluster);
         } else {
             cluster.declare_restore();
-        }
-        if has_reinsertions {
-            cluster.nodes[0].restart_empty();
         }
         restores.push((writes.len(), saved_count));
         is_online = [false; 3];
@@ -209,21 +191,16 @@ fn check_history(seed: u64, has_reinsertions: bool, reissues_keys: bool) -> usiz
 
 #[test]
 fn each_confirmed_write_has_its_first_effect_or_is_reported() {
-    check_histories(false, true);
+    check_histories(true);
 }
 
 #[test]
 fn each_confirmed_write_has_its_first_effect_or_is_reported_if_no_key_is_reissued() {
-    check_histories(false, false);
-}
-
-#[test]
-fn no_replay_undoes_a_deletion_if_rows_are_inserted_and_deleted_repeatedly() {
-    check_histories(true, true);
+    check_histories(false);
 }
 
 /// `MUSTER_HISTORY_COUNT` sets the number of seeds, and `MUSTER_HISTORY_SEED` the first.
-fn check_histories(has_reinsertions: bool, reissues_keys: bool) {
+fn check_histories(reissues_keys: bool) {
     let read_number =
         |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let first_seed = read_number("MUSTER_HISTORY_SEED", 0);
@@ -231,11 +208,7 @@ fn check_histories(has_reinsertions: bool, reissues_keys: bool) {
     let report_count: usize = std::thread::scope(|scope| {
         let check_seeds = |index| {
             let seeds = seeds.clone().skip(index).step_by(THREAD_COUNT);
-            scope.spawn(move || {
-                seeds
-                    .map(|seed| check_history(seed, has_reinsertions, reissues_keys))
-                    .sum::<usize>()
-            })
+            scope.spawn(move || seeds.map(|seed| check_history(seed, reissues_keys)).sum::<usize>())
         };
         let threads = Vec::from_iter((0..THREAD_COUNT).map(check_seeds));
         threads.into_iter().map(|thread| thread.join().unwrap()).sum()

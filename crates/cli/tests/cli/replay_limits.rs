@@ -1,4 +1,4 @@
-//! The limits of what a restore can know about generated keys. Each `should_panic` is an open bug.
+//! The limits of what a restore can know about generated keys.
 
 use crate::device_replays::{
     dump_database, load_dump, reconnect, restore_while_offline, save_backup,
@@ -32,39 +32,20 @@ fn assert_no_rejection(cluster: &Cluster, device: &mut DeviceProcess) {
 }
 
 #[test]
-fn writes_name_a_replayed_row_although_postgres_restarted_after_its_insert() {
+fn writes_change_a_replayed_row_although_postgres_restarted_after_its_insert() {
     let (mut cluster, mut device) = start_with_list();
-    write(&cluster, &mut device, "create_order", json!({"label": "a"}));
-    for _ in 0..2 {
+    write(&cluster, &mut device, "put_option", json!({"id": 8, "label": "a"}));
+    for label in ["b", "c"] {
         cluster.database.restart();
-        for id in ["1", "2"] {
-            write(&cluster, &mut device, "count_order", json!({"id": id}));
-        }
+        write(&cluster, &mut device, "count_order", json!({"id": "1"}));
+        write(&cluster, &mut device, "put_option", json!({"id": 8, "label": label}));
     }
     device.set_online(false);
-    device.mutate("count_order", json!({"id": "2"}));
+    device.mutate("put_option", json!({"id": 8, "label": "pending"}));
     restore_and_declare(&mut cluster, &mut device);
     assert_no_rejection(&cluster, &mut device);
-    assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 2, 2 a 3");
-}
-
-#[test]
-#[should_panic(expected = "an uncontested write was rejected")]
-fn rows_get_their_first_keys_if_another_writer_took_a_value_between_them() {
-    let (mut cluster, mut device) = start_with_list();
-    let insert_sql = "INSERT INTO lines (order_id, label) VALUES ($1, $2)";
-    replace_insert_line(&cluster, &format!("{insert_sql}; {insert_sql}"));
-    save_backup(&mut cluster);
-    // Every attempt waits for another writer's value.
-    let wait_sql = "WHILE pg_sequence_last_value('lines_id_seq') = currval('lines_id_seq') LOOP PERFORM pg_sleep(0.01); END LOOP";
-    replace_insert_line(&cluster, &format!("{insert_sql}; {wait_sql}; {insert_sql}"));
-    device.mutate("call_line", json!({"id": "1", "label": "a"}));
-    cluster.wait_for_sql("SELECT nextval('lines_id_seq') > 0, count(*) FROM lines", "t|2");
-    cluster.wait_until_settled(&mut device);
-    let id: u32 = cluster.run_sql("SELECT max(id) FROM lines").parse().unwrap();
-    write(&cluster, &mut device, "rename_line", json!({"id": id, "label": "b"}));
-    restore_and_declare(&mut cluster, &mut device);
-    assert_no_rejection(&cluster, &mut device);
+    assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 2");
+    assert_eq!(cluster.run_sql("SELECT label FROM options WHERE id = 8"), "pending");
 }
 
 fn check_insert_in_exception_block(has_other_writer: bool) {
@@ -95,17 +76,7 @@ fn write_to_a_row_from_an_exception_block_comes_back_beside_another_writer() {
     check_insert_in_exception_block(true);
 }
 
-/// Restores the backup, and runs `sql` before or after the declaration.
-fn restore_with_office(
-    cluster: &mut Cluster,
-    device: &mut DeviceProcess,
-    is_declared: bool,
-    sql: &str,
-) {
-    restore_while_offline(cluster, std::slice::from_mut(device));
-    declare_with_office(cluster, is_declared, sql);
-}
-
+/// Runs `sql` before or after the declaration.
 fn declare_with_office(cluster: &Cluster, is_declared: bool, sql: &str) {
     if is_declared {
         cluster.declare_restore();
@@ -114,34 +85,6 @@ fn declare_with_office(cluster: &Cluster, is_declared: bool, sql: &str) {
         cluster.run_sql(sql);
         cluster.declare_restore();
     }
-}
-
-fn check_last_row_of_counter(is_declared: bool) {
-    let (mut cluster, mut device) = start_with_list();
-    cluster.run_sql(
-        "CREATE FUNCTION get_order_id() RETURNS bigint LANGUAGE sql AS 'SELECT max(id) + 1 FROM orders';
-         ALTER TABLE orders ALTER id DROP IDENTITY, ALTER id SET DEFAULT get_order_id()",
-    );
-    save_backup(&mut cluster);
-    write(&cluster, &mut device, "count_order", json!({"id": "1"}));
-    restore_with_office(
-        &mut cluster,
-        &mut device,
-        is_declared,
-        "UPDATE orders SET label = 'office'",
-    );
-    assert_no_rejection(&cluster, &mut device);
-}
-
-#[test]
-fn increment_of_the_last_row_of_a_counter_comes_back_after_another_edit() {
-    check_last_row_of_counter(true);
-}
-
-#[test]
-#[should_panic(expected = "an uncontested write was rejected")]
-fn increment_of_the_last_row_of_a_counter_comes_back_after_an_edit_before_the_declaration() {
-    check_last_row_of_counter(false);
 }
 
 fn assert_office_order_is_unchanged(cluster: &Cluster, device: &mut DeviceProcess) {
@@ -212,7 +155,6 @@ fn key_that_another_program_takes_from_a_sequence_does_not_name_another_row() {
 }
 
 #[test]
-#[should_panic(expected = "a write has used a reissued key")]
 fn key_that_another_program_takes_before_the_declaration_does_not_name_another_row() {
     check_sequence_of_another_program(false);
 }
@@ -238,6 +180,21 @@ fn key_in_a_column_without_a_foreign_key_does_not_name_another_row() {
     check_confirmed_write("", "DEFAULT", ("add_option", json!({"id": 8, "label": "gift"})), true);
 }
 
+/// Nothing shows that the number is a key, as docs/guarantees.md states.
+#[test]
+fn reissued_key_that_a_write_stores_without_reading_its_row_is_stored() {
+    let (mut cluster, mut device, dump) = start_with_dump("");
+    cluster.run_sql("INSERT INTO orders (label) VALUES ('lost')");
+    write(&cluster, &mut device, "add_option", json!({"id": 8, "label": "gift"}));
+    device.set_online(false);
+    load_dump(&mut cluster, &dump);
+    declare_with_office(&cluster, false, "INSERT INTO orders (label) VALUES ('office')");
+    cluster.nodes[0].restart_empty();
+    assert_no_rejection(&cluster, &mut device);
+    let sql = "SELECT orders.label, options.label FROM orders JOIN options USING (id) WHERE id = 8";
+    assert_eq!(cluster.run_sql(sql), "office|gift");
+}
+
 #[test]
 fn declaration_advances_only_the_sequences_of_keys_and_leaves_them_room() {
     let cluster = Cluster::start(0);
@@ -260,7 +217,7 @@ fn declaration_advances_only_the_sequences_of_keys_and_leaves_them_room() {
     assert_eq!(cluster.run_sql(sql), "e_id_seq 2147482647");
     let output = cluster.run_command(&["restore", "--no-revocations", "--skip-keys", "200000"]);
     assert_contains(&output, "sequence \"Own\".c_id_seq skipped 500 values");
-    let expected = "a_id_seq 3276, b_id_seq -399999, c_id_seq 500, d_id_seq 3276, e_id_seq 2147482747, f_id_seq 9999, unused 9999951";
+    let expected = "a_id_seq 3276, b_id_seq -399999, c_id_seq 500, d_id_seq 3276, e_id_seq 2147482747, f_id_seq 9999";
     assert_eq!(cluster.run_sql(sql), expected);
 }
 

@@ -83,8 +83,8 @@ pub(crate) struct Queries {
     next_query_id: QueryId,
     /// The keys of the queries that have closed, and that the store still has as open.
     closed_keys: Vec<String>,
-    /// The keys, last results and plans of the queries that have closed last, newest first.
-    closed_results: Vec<(String, Arc<crate::QueryResult>, Option<Arc<muster_plan::QueryPlan>>)>,
+    /// The keys and last results of the queries that have closed last, newest first.
+    closed_results: Vec<(String, Arc<crate::QueryResult>)>,
     /// By the key of the closed query.
     evidence: BTreeMap<String, Evidence>,
     /// A query has opened, closed or advanced since `evidence` was chosen.

@@ -7,6 +7,8 @@
 -- of that stream. If a mutation must wait, the error names the constraint `muster_wait`. If it needs a
 -- transaction of its own and has none, the error is MU102, its detail lists the ids of all such, and its
 -- hint the leading ones. If it has one, `statuses` ends with the further element `exclusive` or `leading`.
+-- If a mutation is from a lost history and is not alone in a SERIALIZABLE transaction, the error is MU104, and its
+-- detail lists the indexes of such pushes.
 CREATE OR REPLACE FUNCTION muster.apply_pushes(
     subjects text[], device_ids uuid[], stream_ids uuid[], previous_stream_ids uuid[],
     previous_sequences bigint[], first_sequences bigint[], mutation_counts integer[],
@@ -59,6 +61,8 @@ DECLARE
     own_checks jsonb;
     known_position jsonb;
     known_at_us bigint;
+    lost_push_indexes integer[];
+    is_serializable boolean := current_setting('transaction_isolation') = 'serializable';
     node_role text := current_setting('role');
     lock_deadline timestamptz := clock_timestamp() + nullif(current_setting('lock_timeout'), '0')::interval;
 BEGIN
@@ -198,10 +202,6 @@ BEGIN
                 IF known_position IS DISTINCT FROM jsonb_build_array(own_checks -> 'known_epoch', own_checks -> 'known_lsn', own_checks -> 'known_commits') THEN
                     known_position := jsonb_build_array(own_checks -> 'known_epoch', own_checks -> 'known_lsn', own_checks -> 'known_commits');
                     known_at_us := muster.find_known_time(own_checks);
-                    -- Sets ignore `known_epoch`, which is most often that before a restart or a failover.
-                    IF known_at_us IS NOT NULL THEN
-                        set_lengths := array_fill(1, ARRAY[mutation_count]);
-                    END IF;
                 END IF;
                 IF known_at_us IS NOT NULL THEN
                     checks[index] := own_checks || jsonb_build_object('known_at_us', known_at_us);
@@ -209,17 +209,14 @@ BEGIN
                     checks[index] := nullif(own_checks - '{known_epoch, known_lsn, known_commits, is_current}'::text[], '{}');
                 END IF;
             END IF;
-            -- Before any trigger of this transaction changes a row that a later replay writes.
-            IF checks[index]::jsonb ? 'latest_us' AND mutation_ids[index] IS NOT NULL THEN
-                BEGIN
-                    PERFORM muster.record_targets(
-                        muster.list_targets(mutation_ids[index], checks[index]::jsonb -> 'keys'),
-                        (checks[index]::jsonb -> 'latest_us')::bigint);
-                EXCEPTION WHEN OTHERS THEN
-                    EXIT;  -- The mutation's own turn reports the error.
-                END;
+            IF checks[index]::jsonb ?| '{latest_us,known_at_us}' AND mutation_ids[index] IS NOT NULL AND codes[index] IS NULL THEN
+                lost_push_indexes := lost_push_indexes || push_indexes[index];
             END IF;
         END LOOP;
+    END IF;
+    IF lost_push_indexes IS NOT NULL AND NOT (is_serializable AND mutation_count = 1) THEN
+        RAISE 'a write is from before a restore, and the node will repeat the push with muster.push_serializable'
+        USING ERRCODE = 'MU104', DETAIL = array_to_string(lost_push_indexes, ' ');
     END IF;
 
     -- A step is one mutation or one set, and a run of steps shares a savepoint. After a failure, the
@@ -365,7 +362,10 @@ BEGIN
         RAISE lock_not_available USING MESSAGE = 'the write waits for a lock, or exceeds the time limit',
             CONSTRAINT = 'muster_wait', COLUMN = 'muster_lock_timeout';
     END IF;
-    PERFORM muster.mark_push();
+    -- Each write from a lost history reads the marks, so a new one would conflict with all of them.
+    IF NOT is_serializable THEN
+        PERFORM muster.mark_push();
+    END IF;
 
     -- A statement may have waited for DDL that the first check could not see yet. A write that is alone may run DDL itself.
     FOR index IN 1 .. cardinality(checked_ids) LOOP
@@ -391,4 +391,24 @@ BEGIN
     FROM muster.apply_pushes($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16,
                              $17, $18, $19, $20, $21, $22, $23, $24);
     COMMIT;
+END $$;
+
+-- For one write from a lost history. Its predicate locks must name no more rows than it needs, so it is planned
+-- anew, and with index scans where those are possible. Planning a merge join reads an index without a predicate lock.
+CREATE OR REPLACE PROCEDURE muster.push_serializable(
+    text[], uuid[], uuid[], uuid[], bigint[], bigint[], integer[], bigint[], integer[], bigint[],
+    bigint[], integer[], integer[], text[], text[], text[], text[], integer[], uuid[], bigint[],
+    bigint[], bigint[], integer, text[], OUT statuses text[], OUT sequences bigint[])
+LANGUAGE plpgsql AS $$
+BEGIN
+    COMMIT;
+    SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;
+    SET LOCAL plan_cache_mode = force_custom_plan;
+    SET LOCAL enable_seqscan = off;
+    SET LOCAL enable_indexonlyscan = off;
+    SET LOCAL enable_mergejoin = off;
+    SET LOCAL max_parallel_workers_per_gather = 0;
+    SET LOCAL jit = off;
+    CALL muster.push($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16,
+                     $17, $18, $19, $20, $21, $22, $23, $24, statuses, sequences);
 END $$;

@@ -111,7 +111,6 @@ DECLARE
     failed_number integer;
     returns_rows boolean;
     key_names name[];
-    inserted_keys jsonb;
     row_hash bigint;
 BEGIN
     SELECT name, statements,
@@ -135,18 +134,12 @@ BEGIN
         IF key_names IS NOT NULL THEN
             EXECUTE (SELECT format(
                 'WITH muster_rows AS (%s RETURNING %s) SELECT count(*), jsonb_agg(muster_rows.*) FILTER (WHERE $1),
-                     bit_xor(hashtextextended(ROW(%s)::text COLLATE "C", 0)),
-                     (SELECT jsonb_agg(jsonb_build_object(%s)) FROM (TABLE muster_rows LIMIT 16) AS own) FROM muster_rows',
+                     bit_xor(hashtextextended(ROW(%s)::text COLLATE "C", 0)) FROM muster_rows',
                 mutation.texts[position],
                 CASE WHEN returns_rows THEN format('%I.*', statement ->> 'alias') ELSE string_agg(format('%I.%I', statement ->> 'alias', own), ', ') END,
-                string_agg(quote_ident(own), ', '), string_agg(format('%L, %1$I::text', own), ', ')) FROM unnest(key_names) AS own)
-            INTO row_count, written_rows, row_hash, inserted_keys USING returns_rows;
-            IF statement ->> 'action' = 'Insert' THEN
-                PERFORM set_config('muster.inserted_keys', (jsonb_build_object(position - 1, inserted_keys)
-                    || coalesce(nullif(current_setting('muster.inserted_keys', true), ''), '{}')::jsonb)::text, true);
-            ELSE
-                PERFORM set_config('muster.row_hashes', concat(current_setting('muster.row_hashes', true), to_hex(row_hash), ' '), true);
-            END IF;
+                string_agg(quote_ident(own), ', ')) FROM unnest(key_names) AS own)
+            INTO row_count, written_rows, row_hash USING returns_rows;
+            PERFORM set_config('muster.row_hashes', concat(current_setting('muster.row_hashes', true), to_hex(row_hash), ' '), true);
         ELSIF returns_rows THEN
             EXECUTE format(
                 'WITH %s muster_rows AS (%s RETURNING %I.*)

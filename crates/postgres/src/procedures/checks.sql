@@ -4,6 +4,7 @@
 --   recorded_claims     the text of `request.jwt.claims` that the device recorded, if the token has another
 --   lacks_claim_proof   no node has seen those claims
 --   latest_us           it is a replay, first decided at some time from earliest_us to this one
+--   first_epoch         null, or the epoch of that decision or a later one
 --   first_claims        the text of `request.jwt.claims` for that replay, if it is not the token's
 --   cursor              its effect is recorded under this subject, stream_id and sequence
 --   device_id           the device of that cursor, for a mutation that has trials
@@ -41,7 +42,7 @@ BEGIN
         SELECT coalesce(jsonb_object_agg(concat(number, ' ', v.name), hash), '{}')
             || current_setting('muster.effects')::jsonb
         FROM jsonb_array_elements(muster.list_targets(mutation_id, keys)) WITH ORDINALITY AS t (target, number),
-             muster.read_target(target, false), jsonb_each(value_hashes) AS v (name, hash));
+             jsonb_each(muster.hash_target(target)) AS v (name, hash));
 END $$;
 
 -- What the mutation would write, or NULL if it would fail.
@@ -140,7 +141,7 @@ BEGIN
     RAISE 'the write rests on a value of an earlier write that was rejected' USING ERRCODE = 'MU004';
 END $$;
 
--- Has the result of muster.run_mutation, for a mutation that is no replay.
+-- Has the result of muster.run_mutation, without the rule of restores.
 CREATE OR REPLACE FUNCTION muster.run_new_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
 RETURNS text LANGUAGE plpgsql AS $$
@@ -159,26 +160,9 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.run_checked_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
 RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-    doubtful_keys jsonb;
-    no_row_reason text;
 BEGIN
-    IF checks ? 'latest_us' THEN
-        checks['known_at_us'] := to_jsonb(coalesce(
-            nullif((checks -> 'latest_us')::bigint, 0), muster.get_microseconds(muster.find_backup_time()), 0));
+    IF checks ?| '{latest_us,known_at_us}' THEN
+        RETURN muster.run_unless_superseded(mutation_id, arguments, argument_offset, checks, device);
     END IF;
-    IF checks ? 'known_at_us' AND NOT checks ? 'is_current' THEN
-        doubtful_keys := muster.check_key_arguments(mutation_id, arguments, argument_offset, checks);
-    END IF;
-    IF checks ? 'latest_us' THEN
-        no_row_reason := muster.run_replay(mutation_id, arguments, argument_offset, checks, device);
-    ELSIF checks ? 'known_at_us' THEN
-        no_row_reason := muster.run_with_known_versions(mutation_id, arguments, argument_offset, checks, device);
-    ELSE
-        no_row_reason := muster.run_new_mutation(mutation_id, arguments, argument_offset, checks, device);
-    END IF;
-    IF no_row_reason IS NULL AND doubtful_keys <> '[]' THEN
-        PERFORM muster.check_key_usage(mutation_id, doubtful_keys, checks);
-    END IF;
-    RETURN no_row_reason;
+    RETURN muster.run_new_mutation(mutation_id, arguments, argument_offset, checks, device);
 END $$;

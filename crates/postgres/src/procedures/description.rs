@@ -70,8 +70,6 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "role": plan.policy_role.as_ref().map(describe_role),
         "key": key,
         "has_unknown_targets": !statement.iter_branches().all(Statement::has_key),
-        "needs_lock": statement.changes_existing_rows(),
-        "is_required": statement.row_count.is_none(),
         "row_count": statement.row_count,
         "has_conflict_clause": statement.conflict.is_some(),
         "action": statement.action,
@@ -79,7 +77,6 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "unlisted_count": outline.omitted_list.map(|(_, count)| count),
         "written": Vec::from_iter(written.chain(&statement.generated_columns)),
         "updated": outline.updated_columns,
-        "incremented": outline.incremented_columns,
         "columns": Vec::from_iter(columns().map(|own| &own.name)),
         "required": Vec::from_iter(columns().filter(|own| !own.is_nullable).map(|own| &own.name)),
     });
@@ -106,15 +103,14 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         })
         .map(|(name, index)| (&**name, index + 1))
         .collect();
-    let equalities =
-        outline.comparisons.iter().filter(|own| own.result_if_different == Some(false));
-    let operands =
-        equalities.flat_map(|own| &own.operands).filter(|own| own.relations.contains(&0));
-    description["equated"] = operands.map(|own| &*own.name).collect();
-    let operands = outline.comparisons.iter().flat_map(|own| &own.operands);
-    description["compared"] =
-        operands.filter(|own| own.relations.contains(&0)).map(|own| &*own.name).collect();
-    description["guarded_relations"] = describe_guarded_relations(statement, &outline);
+    let constants = statement.assignments.iter().filter_map(|(column, expr)| match expr {
+        Expr::Literal(value, value_type) if !matches!(value, Value::Unknown) => {
+            Some((&*table?.columns[*column].name, value.to_postgres_text(value_type)))
+        }
+        _ => None,
+    });
+    description["inserted_constants"] =
+        constants.filter(|_| statement.action == Action::Insert).collect();
     description["returned_key"] = json!(list_returned_columns(plan, statement));
     description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);
@@ -122,32 +118,6 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         description[key] = texts[key].take();
     }
     description
-}
-
-/// What `known_versions.sql` needs to find the rows of the relations other than the target.
-fn describe_guarded_relations(statement: &Statement, outline: &StatementOutline) -> Json {
-    let describe_relation = |index: usize| {
-        let relation = &outline.relations[index];
-        let equalities = relation.equalities.iter().map(|(name, index)| (&**name, index + 1));
-        json!({"table": relation.table_sql, "exact_equalities": Json::from_iter(equalities)})
-    };
-    let first_index = usize::from(statement.action != Action::Call);
-    let indexes = (first_index..outline.relations.len())
-        .filter(|&own| !outline.relations[own].equalities.is_empty());
-    Json::from_iter(indexes.map(|index| {
-        let mut description = describe_relation(index);
-        let names =
-            Json::from_iter(outline.relations[index].equalities.iter().map(|(own, _)| &**own));
-        (description["equated"], description["compared"]) = (names.clone(), names);
-        description["joins"] = Json::from_iter(outline.relations[index].joins.iter().map(
-            |(column, other, other_column)| {
-                let mut join = describe_relation(*other);
-                (join["column"], join["other_column"]) = (json!(column), json!(other_column));
-                join
-            },
-        ));
-        description
-    }))
 }
 
 /// For each column whose value an insert determines, the number of its parameter if it has one.

@@ -2,9 +2,6 @@
 -- An effect is a JSON object with:
 --   counts     per table, the number of rows inserted and the number of all rows changed, unless
 --              each statement changes exactly one
---   keys       by the index of an insert without a key, the primary keys of its rows
---   sequences  per sequence that it used, the next value before it ran, and the last that it got
---   epoch      the epoch of those keys and values
 --   rows       a hash of the keys of the rows that statements without a key have updated or deleted
 -- Recording reads no table of the application, and the search of the catalogs is part of the cached state.
 
@@ -39,41 +36,30 @@ BEGIN
 END $$;
 
 -- What muster.measure_mutation reads for `statements`, or NULL if they have no recorded effect:
---   counted_ids            the tables whose rows it counts, unless it `counts_every_table`
---   has_members            one of those can have partitions or children
---   inserted_ids           the tables in which the mutation can generate keys
---   sequence_ids           the sequences of those keys
---   indirect_sequence_ids  those from whose values a key is computed
---   names                  those of all these relations
+--   counted_ids  the tables whose rows it counts, unless it `counts_every_table`
+--   has_members  one of those can have partitions or children
+--   names        those of these tables
 CREATE OR REPLACE FUNCTION muster.describe_effect_scope(statements jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
     code text;
     counted_ids oid[];
-    inserted_ids oid[];
-    sequences record;
 BEGIN
     IF statements @> '[{"action": "Call"}]' THEN
         code := muster.read_reachable_code(statements);
         counted_ids := muster.filter_by_schema(muster.list_named_relations(code, '{r, p}'), code);
-        inserted_ids := counted_ids;
     ELSE
-        SELECT CASE WHEN bool_or(own -> 'row_count' <> 'null' OR own -> 'has_conflict_clause' = 'true') THEN array_agg(DISTINCT id) END,
-               array_agg(DISTINCT id) FILTER (WHERE own ->> 'action' = 'Insert')
-        INTO counted_ids, inserted_ids
+        SELECT CASE WHEN bool_or(own -> 'row_count' <> 'null' OR own -> 'has_conflict_clause' = 'true') THEN array_agg(DISTINCT id) END
+        INTO counted_ids
         FROM jsonb_array_elements(statements) AS own, CAST(to_regclass(own ->> 'table') AS oid) AS id WHERE id IS NOT NULL;
         IF counted_ids IS NULL AND NOT statements @> '[{"key": null}]' THEN
             RETURN NULL;
         END IF;
     END IF;
-    SELECT array_agg(DISTINCT sequence_id) AS ids, array_agg(DISTINCT sequence_id) FILTER (WHERE NOT is_direct) AS indirect_ids
-    INTO sequences FROM unnest(inserted_ids) AS id, muster.list_generated_keys(id) WHERE sequence_id IS NOT NULL;
     RETURN (
         SELECT jsonb_build_object(
             'counted_ids', counted_ids::text, 'counts_every_table', muster.has_dynamic_sql(code),
-            'has_members', bool_or(relkind = 'p' OR relhassubclass), 'inserted_ids', inserted_ids::text,
-            'sequence_ids', sequences.ids::text, 'indirect_sequence_ids', sequences.indirect_ids::text,
-            'names', array_agg(relname ORDER BY relname)::text)
-        FROM pg_class WHERE oid = ANY (counted_ids || inserted_ids || sequences.ids));
+            'has_members', bool_or(relkind = 'p' OR relhassubclass), 'names', array_agg(relname ORDER BY relname)::text)
+        FROM pg_class WHERE oid = ANY (counted_ids));
 END $$;
 
 -- For each table in turn, the number of rows that the session has inserted, and of all that it has changed.
@@ -91,24 +77,6 @@ BEGIN
     RETURN counters;
 END $$;
 
--- For each sequence in turn, the last value of any session and that of this one, or NULL.
-CREATE OR REPLACE FUNCTION muster.read_sequences(sequence_ids oid[]) RETURNS bigint[] LANGUAGE plpgsql STRICT
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    sequence_values bigint[] := array_fill(NULL::bigint, ARRAY[2 * cardinality(sequence_ids)]);
-BEGIN
-    PERFORM muster.check_node_role();
-    FOR index IN 1 .. cardinality(sequence_ids) LOOP
-        BEGIN
-            sequence_values[2 * index - 1] := pg_sequence_last_value(sequence_ids[index]);
-            sequence_values[2 * index] := currval(sequence_ids[index]);
-        EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN
-            NULL;
-        END;
-    END LOOP;
-    RETURN sequence_values;
-END $$;
-
 -- Runs the mutation once, without its trials. Its `effect` is NULL unless `checks` records or compares it.
 CREATE OR REPLACE FUNCTION muster.measure_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, OUT no_row_reason text, OUT effect jsonb)
@@ -117,9 +85,7 @@ DECLARE
     scope jsonb := muster.get_cached_state(mutation_id) -> 'effect_scope';
     root_ids oid[] := scope ->> 'counted_ids';
     member_ids oid[] := root_ids;
-    sequence_ids oid[] := scope ->> 'sequence_ids';
     old_counters bigint[];
-    old_values bigint[];
     present bigint[];
     name text;
     unused text;
@@ -138,15 +104,13 @@ BEGIN
         SELECT array_agg(root_id), array_agg(member_id) INTO root_ids, member_ids FROM members;
     END IF;
     old_counters := muster.read_effect_counters(member_ids);
-    old_values := muster.read_sequences(sequence_ids);
-    unused := set_config('muster.row_hashes', '', true) || set_config('muster.inserted_keys', '', true);
+    unused := set_config('muster.row_hashes', '', true);
     no_row_reason := muster.run_statements(mutation_id, arguments, argument_offset, checks);
     IF no_row_reason IS NOT NULL THEN
         RETURN;
     END IF;
     effect := jsonb_strip_nulls(jsonb_build_object(
-        'counts', CASE WHEN root_ids IS NOT NULL THEN '{}'::jsonb END, 'rows', nullif(current_setting('muster.row_hashes'), ''),
-        'keys', nullif(current_setting('muster.inserted_keys'), '')::jsonb));
+        'counts', CASE WHEN root_ids IS NOT NULL THEN '{}'::jsonb END, 'rows', nullif(current_setting('muster.row_hashes'), '')));
     present := muster.read_effect_counters(member_ids);
     FOR index IN 1 .. coalesce(cardinality(member_ids), 0) LOOP
         CONTINUE WHEN present[2 * index] = old_counters[2 * index];
@@ -154,13 +118,6 @@ BEGIN
         effect['counts'][name] := to_jsonb(ARRAY[
             coalesce((effect -> 'counts' -> name -> 0)::bigint, 0) + present[2 * index - 1] - old_counters[2 * index - 1],
             coalesce((effect -> 'counts' -> name -> 1)::bigint, 0) + present[2 * index] - old_counters[2 * index]]);
-    END LOOP;
-    present := muster.read_sequences(sequence_ids);
-    FOR index IN 1 .. coalesce(cardinality(sequence_ids), 0) LOOP
-        CONTINUE WHEN present[2 * index] IS NULL OR present[2 * index] = old_values[2 * index];
-        effect['sequences'][muster.format_relation(sequence_ids[index])] := (
-            SELECT to_jsonb(ARRAY[coalesce(old_values[2 * index - 1]::numeric + seqincrement, seqstart), present[2 * index]])
-            FROM pg_sequence WHERE seqrelid = sequence_ids[index]);
     END LOOP;
 END $$;
 
@@ -172,15 +129,7 @@ DECLARE
     result record := muster.measure_mutation(mutation_id, arguments, argument_offset, checks);
     own_subject text := checks #>> '{cursor,subject}';
 BEGIN
-    IF result.effect IS NOT NULL THEN
-        -- The effects of a replayed push must fit a frame.
-        IF octet_length(result.effect ->> 'keys') > 4096 THEN
-            result.effect := result.effect - 'keys';
-        END IF;
-        IF result.effect ?| '{keys, sequences}' THEN
-            result.effect := result.effect || jsonb_build_object(
-                'epoch', (SELECT max(epoch) FROM muster.epochs WHERE started_at = pg_postmaster_start_time()));
-        END IF;
+    IF result.effect <> '{}' THEN
         -- One write in 64 expires the device's effects.
         IF random() * 64 < 1 THEN
             DELETE FROM muster.write_effects
@@ -196,14 +145,12 @@ END $$;
 -- An upsert may update a row that it first inserted: the deletion between is then superseded. It may
 -- not insert one that it first updated, because another writer may have deleted that since the restore.
 -- `first_effect` is JSON's null if the receipt has none.
-CREATE OR REPLACE FUNCTION muster.check_effect(mutation_id bigint, first_effect jsonb, effect jsonb)
+CREATE OR REPLACE FUNCTION muster.check_effect(first_effect jsonb, effect jsonb)
 RETURNS void LANGUAGE plpgsql STRICT AS $$
 BEGIN
     IF (CASE
         -- An older replay may yet change the rows that it would have changed.
-        WHEN first_effect = 'null' THEN effect -> 'counts' = '{}' AND EXISTS (
-            SELECT FROM muster.mutations, jsonb_array_elements(statements) AS own
-            WHERE id = mutation_id AND (own ->> 'action' = 'Update' OR own -> 'key' = 'null'))
+        WHEN first_effect = 'null' THEN effect -> 'counts' = '{}'
         ELSE first_effect -> 'rows' <> effect -> 'rows' OR EXISTS (
             SELECT FROM jsonb_each(first_effect -> 'counts') AS first FULL JOIN jsonb_each(effect -> 'counts') AS own USING (key)
             WHERE own.value -> 1 IS DISTINCT FROM first.value -> 1 OR own.value -> 0 > first.value -> 0)

@@ -17,7 +17,7 @@ BEGIN
                WHERE conrelid = id AND contype = 'p') IS NOT TRUE
            OR EXISTS (SELECT FROM pg_inherits WHERE id IN (inhrelid, inhparent))
            -- The only harmless triggers check a foreign key to or from a table that is not written.
-           OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = id AND tgtype & event <> 0
+           OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = id AND tgtype & event <> 0 AND tgfoid <> 'muster.record_deletion'::regproc
                       AND (NOT tgisinternal OR event = 8 OR tgconstrrelid = ANY (targets)))
            -- One update could take a unique value that a later one gives up.
            OR event = 16 AND EXISTS (SELECT FROM pg_index WHERE indrelid = id

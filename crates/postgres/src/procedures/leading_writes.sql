@@ -87,6 +87,7 @@ BEGIN
         FOR own_trigger IN
             SELECT tgtype, tgqual, prosrc, lanname FROM pg_trigger JOIN pg_proc AS p ON p.oid = tgfoid JOIN pg_language AS l ON l.oid = prolang
             WHERE tgrelid = table_id AND NOT muster.is_checking_trigger(tgisinternal, proname)
+              AND tgfoid <> 'muster.record_deletion'::regproc
         LOOP
             code := muster.strip_code(own_trigger.prosrc);
             IF statement IS NOT NULL AND own_trigger.tgtype & 19 = 19 THEN  -- BEFORE UPDATE FOR EACH ROW

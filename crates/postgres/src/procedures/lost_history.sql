@@ -67,3 +67,12 @@ BEGIN
     END IF;
     RETURN CASE WHEN is_lost THEN muster.find_backup_end(marked_at_us, (checks #>> '{known_commits,0,time_us}')::bigint) END;
 END $$;
+
+-- The rows of muster.moved_epochs that another shard needs when rows move there: the epochs that a restore of the last 30 days has ended.
+CREATE OR REPLACE FUNCTION muster.list_restored_epochs() RETURNS TABLE (epoch bigint, known_at_us bigint) LANGUAGE sql AS $$
+    SELECT epoch, muster.get_microseconds(marked_at) FROM muster.clock_marks
+    WHERE NOT is_start AND EXISTS (SELECT FROM muster.restores WHERE declared_at > greatest(marked_at, now() - interval '30 days'))
+      AND epoch NOT IN (SELECT epoch FROM muster.epochs WHERE started_at = pg_postmaster_start_time()
+                        AND 'muster.epochs'::regclass = ANY (object_ids))
+    UNION ALL SELECT epoch, known_at_us FROM muster.moved_epochs
+$$;

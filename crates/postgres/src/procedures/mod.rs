@@ -15,7 +15,7 @@ use self::description::{
     create_counted_select, create_key_count_sql, describe_role, describe_statement,
     find_counted_source,
 };
-use self::returned_keys::{create_hashing_sql, create_key_preparation};
+use self::returned_keys::create_hashing_sql;
 pub(crate) use self::upgrade::{create_push_upgrade_sql, create_row_count_sql};
 use crate::sql::join;
 
@@ -53,11 +53,15 @@ enum PlanOrigin<'a> {
 
 /// The SQL that creates the functions of `plan`, and its row in `muster.mutations`.
 fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
-    let (column_lists, undecided_numbers) = match origin {
-        PlanOrigin::Compiled => ("excluded.column_lists", &[][..]),
-        PlanOrigin::Stored { undecided_numbers } => {
-            ("coalesce(mutations.column_lists, excluded.column_lists)", undecided_numbers)
-        }
+    let (assignments, undecided_numbers) = match origin {
+        PlanOrigin::Compiled => (
+            "column_lists = excluded.column_lists, applies_after_restore = excluded.applies_after_restore",
+            &[][..],
+        ),
+        PlanOrigin::Stored { undecided_numbers } => (
+            "column_lists = coalesce(mutations.column_lists, excluded.column_lists)",
+            undecided_numbers,
+        ),
     };
     let id = get_mutation_id(plan);
     let statements = (0..plan.statements.len()).map(|index| {
@@ -94,14 +98,15 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
         sql = format!("DO {};\n", quote_literal(&block));
     }
     format!(
-        "{sql}INSERT INTO muster.mutations (id, name, parameter_names, call_sql, statements, column_lists)\n\
-         SELECT '{id}', {}, ARRAY[{names}]::text[], {}, own, muster.format_column_lists(own)\n\
+        "{sql}INSERT INTO muster.mutations (id, name, parameter_names, call_sql, statements, column_lists, applies_after_restore)\n\
+         SELECT '{id}', {}, ARRAY[{names}]::text[], {}, own, muster.format_column_lists(own), {}\n\
          FROM CAST({statements} AS jsonb) AS own\n\
          ON CONFLICT (id) DO UPDATE \
          SET call_sql = excluded.call_sql, statements = excluded.statements, \
-         column_lists = {column_lists};\n\n",
+         {assignments};\n\n",
         quote_literal(&plan.name),
         quote_literal(&format!("{function_name}({arguments})")),
+        plan.applies_after_restore,
     )
 }
 
@@ -115,14 +120,13 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("argument_types.sql")
         + include_str!("targets.sql")
         + include_str!("effects.sql")
-        + include_str!("key_sources.sql")
+        + include_str!("reachable_code.sql")
         + include_str!("lost_history.sql")
-        + include_str!("generated_keys.sql")
-        + include_str!("first_keys.sql")
-        + include_str!("replays.sql")
-        + include_str!("later_deletions.sql")
-        + include_str!("declarations.sql")
-        + include_str!("known_versions.sql")
+        + include_str!("unique_keys.sql")
+        + include_str!("sequences.sql")
+        + include_str!("deletions.sql")
+        + include_str!("version_ages.sql")
+        + include_str!("restore_rule.sql")
         + include_str!("checks.sql")
         + include_str!("sharing.sql")
         + include_str!("leading_writes.sql")
@@ -133,6 +137,7 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
             "CALL muster.bind_mutations('{{{}}}');\n",
             join(compiled_ids, |id| id.to_string())
         )
+        + "CALL muster.expire_restore_records();\n"
         + include_str!("dispatch.sql")
         + include_str!("apply_pushes.sql")
 }
@@ -169,9 +174,8 @@ fn create_mutation_function(
     key_counts: &[Option<String>],
 ) -> String {
     let mut body =
-        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_key_count bigint; muster_hash bigint; muster_keys jsonb; muster_role text := current_setting('role');\nBEGIN\n".to_owned();
+        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_key_count bigint; muster_hash bigint; muster_role text := current_setting('role');\nBEGIN\n".to_owned();
     if let Some(role) = &plan.policy_role {
-        body += &create_key_preparation(plan, &role.name);
         body += &format!(
             "muster_role := muster.assume_role({});\n",
             quote_literal(&describe_role(role).to_string())
@@ -179,7 +183,7 @@ fn create_mutation_function(
     }
     for (statement, number) in plan.statements.iter().zip(1..) {
         let counting_sql = create_counting_sql(statement, &plan.parameters);
-        body += &match create_hashing_sql(plan, number - 1) {
+        body += &match create_hashing_sql(plan, statement) {
             Some(branch_sql) => format!("{branch_sql}ELSE\n{counting_sql}END IF;\n"),
             None => counting_sql,
         };

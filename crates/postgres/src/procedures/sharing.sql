@@ -94,7 +94,8 @@ BEGIN
     RETURN muster.is_shareable_expression(muster.list_table_expressions(statement, '{}'))
         AND NOT EXISTS (
             SELECT FROM pg_trigger JOIN pg_proc AS p ON p.oid = tgfoid
-            WHERE tgrelid = table_id AND tgtype & muster.get_events(statement) <> 0 AND NOT muster.is_checking_trigger(tgisinternal, proname))
+            WHERE tgrelid = table_id AND tgtype & muster.get_events(statement) <> 0 AND NOT muster.is_checking_trigger(tgisinternal, proname)
+              AND tgfoid <> 'muster.record_deletion'::regproc)
         AND (statement ->> 'action' = 'Delete' OR NOT muster.has_complex_column(table_id));
 END $$;
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use foldhash::HashSet;
 use muster_protocol::{StreamCursor, StreamId, Wait};
+use tokio_postgres::error::SqlState;
 use tokio_postgres::types::ToSql;
 use uuid::Uuid;
 
@@ -20,6 +21,8 @@ use crate::sql::escape_nul;
 
 /// The failure of one call makes its whole set run again singly.
 const SET_LENGTH_MAX: usize = 64;
+/// A serialization failure means that a concurrent write has committed, so the next attempt need not wait.
+const SERIALIZATION_RETRY_COUNT_MAX: usize = 32;
 const UNDECLARED_RESTORE_REASON: &str =
     "the database lacks a write that was confirmed, and no operator has declared a restore";
 const PARAMETERS_SQL: &str = "$1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, \
@@ -53,6 +56,8 @@ pub(super) struct Batch {
     savepoint_interval: i32,
     claims: Vec<String>,
     has_leading_write: bool,
+    /// Its only mutation may be from a lost history.
+    is_serializable: bool,
     #[cfg(feature = "test-faults")]
     faults: crate::Faults,
 }
@@ -70,6 +75,7 @@ impl Batch {
             lock_keys: group.lock_keys.iter().copied().collect(),
             savepoint_interval: options.push_savepoint_interval.clamp(1, 1 << 16) as i32,
             has_leading_write: group.has_leading_write,
+            is_serializable: group.jobs.iter().any(Job::needs_serializable_transaction),
             #[cfg(feature = "test-faults")]
             faults: options.faults,
             ..Self::default()
@@ -202,6 +208,22 @@ impl Batch {
 
     /// Commits the batch and returns the outcome of each push.
     pub async fn apply(&self, session: &mut DatabaseSession) -> Result<BatchOutcome, Error> {
+        let mut retry_count = if self.is_serializable { SERIALIZATION_RETRY_COUNT_MAX } else { 0 };
+        loop {
+            match self.apply_once(session).await {
+                Err(error)
+                    if error.get_code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE)
+                        && retry_count > 0
+                        && session.is_reusable =>
+                {
+                    retry_count -= 1;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn apply_once(&self, session: &mut DatabaseSession) -> Result<BatchOutcome, Error> {
         let parameters: [&(dyn ToSql + Sync); 24] = [
             &self.subjects,
             &self.device_ids,
@@ -232,7 +254,8 @@ impl Batch {
         if self.faults.skip_deduplication {
             return self.apply_without_deduplication(session, &parameters).await;
         }
-        let sql = format!("CALL muster.push({PARAMETERS_SQL}, NULL, NULL)");
+        let procedure = if self.is_serializable { "push_serializable" } else { "push" };
+        let sql = format!("CALL muster.{procedure}({PARAMETERS_SQL}, NULL, NULL)");
         session.record_column_version().await?;
         let statement = session.prepare(&sql).await?;
         // An exclusive mutation is alone or leading. The reset is sent with the call, so that a

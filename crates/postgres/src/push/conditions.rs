@@ -25,7 +25,7 @@ pub struct Conditions {
     pub first_decision: Option<DecisionTime>,
     /// Present if the arguments do not determine the rows that the mutation changes.
     pub effect: Option<EffectCheck>,
-    /// The mutation was pending at a restore, which may have issued its keys again.
+    /// The mutation may have been pending at a restore.
     pub known_state: Option<KnownState>,
     /// If the database has all of these, it has the position of `known_state` and all that the device has seen since.
     pub known_commits: Vec<Commit>,
@@ -56,10 +56,12 @@ pub enum EffectCheck {
 pub struct DecisionTime {
     pub earliest_us: i64,
     pub latest_us: i64,
+    /// The epoch of the decision, or a later one.
+    pub epoch: Option<u64>,
 }
 
 impl Conditions {
-    /// `muster.apply_pushes` runs no set if it finds that a restore has ended a known epoch.
+    /// `muster.apply_pushes` refuses the whole push if it finds that a restore has ended a known epoch.
     pub(super) fn can_run_in_set(&self) -> bool {
         self.recorded_parameters.is_none()
             && self.first_decision.is_none()
@@ -103,7 +105,8 @@ impl Conditions {
         if let Some(claims) = &self.first_claims {
             checks["first_claims"] = claims.as_str().into();
         }
-        if let Some(DecisionTime { earliest_us, latest_us }) = self.first_decision {
+        if let Some(DecisionTime { earliest_us, latest_us, epoch }) = self.first_decision {
+            checks["first_epoch"] = epoch.map(u64::cast_signed).into();
             (checks["earliest_us"], checks["latest_us"]) = (earliest_us.into(), latest_us.into());
         }
         match &self.effect {

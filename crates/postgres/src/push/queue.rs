@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use super::batch::BatchOutcome;
 use super::exclusion::{ExclusiveMutations, Sharing};
 use super::locks::{LockKey, LockSet};
-use super::request::{PushOutcome, PushRequest};
+use super::request::{Mutation, PushOutcome, PushRequest};
 use crate::error::Error;
 
 /// A device with no more queued mutations than this goes before those with a backlog.
@@ -65,6 +65,8 @@ pub(super) struct Job {
     pub range: Range<usize>,
     /// The first of them is a leading write.
     pub is_leading: bool,
+    /// The database has found a write from a lost history in the push, so each call runs alone.
+    has_lost_write: bool,
     /// `Isolated` or `Slow` if the last transaction failed.
     retry_class: Option<Class>,
     /// How often it has had to wait for a key since its last transaction.
@@ -83,6 +85,7 @@ impl Job {
             arrival,
             borrowed_arrival: None,
             is_leading: false,
+            has_lost_write: false,
             range: 0..0,
             retry_class,
             key_wait_count: 0,
@@ -94,8 +97,22 @@ impl Job {
         self.range = self.locks.limit_range(start..end, limits.key_count_max);
     }
 
+    fn is_call(&self, index: usize) -> bool {
+        matches!(self.request.mutations.get(index), Some(Mutation::Run { .. }))
+    }
+
+    pub fn needs_serializable_transaction(&self) -> bool {
+        self.has_lost_write && self.is_call(self.range.start)
+    }
+
     /// Limits the range to what one transaction can hold, and returns how that can be shared.
     fn split_range(&mut self, exclusive_mutations: &ExclusiveMutations) -> Sharing {
+        if self.has_lost_write {
+            let length = self.range.clone().position(|index| self.is_call(index));
+            self.range.end =
+                length.map_or(self.range.end, |length| self.range.start + length.max(1));
+            return Sharing::Exclusive;
+        }
         let sharing;
         (self.range, sharing) = exclusive_mutations.limit_range(&self.request, self.range.clone());
         sharing
@@ -365,7 +382,7 @@ impl Queue {
     }
 
     /// Records the result of a group's transaction, and answers the jobs that it ends.
-    pub fn finish_group(&mut self, group: Group, result: Result<BatchOutcome, Error>) {
+    pub fn finish_group(&mut self, mut group: Group, result: Result<BatchOutcome, Error>) {
         self.running_counts[group.class as usize] -= 1;
         self.long_mutation_count -= group.count_long_mutations();
         for key in group.lock_keys {
@@ -374,8 +391,14 @@ impl Queue {
             }
         }
         let is_shared = group.jobs.len() > 1;
-        let must_split =
+        let lost_indexes = result.as_ref().err().map(Error::list_lost_pushes).unwrap_or_default();
+        let mut must_split =
             result.as_ref().is_err_and(|error| self.exclusive_mutations.record_refusal(error));
+        for (job, number) in group.jobs.iter_mut().zip(1..) {
+            if lost_indexes.contains(&number) && !job.has_lost_write {
+                (job.has_lost_write, must_split) = (true, true);
+            }
+        }
         if is_shared
             && group.has_leading_write
             && !must_split
@@ -487,7 +510,6 @@ mod tests {
     use muster_protocol::StreamId;
 
     use super::*;
-    use crate::Mutation;
 
     fn create_queue(group_count_max: usize) -> Queue {
         Queue::new(GroupLimits { group_count_max, size_max: 50, key_count_max: 192 })

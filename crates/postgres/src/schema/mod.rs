@@ -43,6 +43,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/12_results.sql"),
     include_str!("migrations/13_first_release_objects.sql"),
     include_str!("migrations/14_commits.sql"),
+    include_str!("migrations/15_restore_rule.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the
@@ -221,13 +222,10 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT UPDATE ON muster.clock TO {role}"),
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.write_effects, muster.stream_origins, \
-             muster.waits, muster.backlog_transactions, muster.backlog_versions TO {role}"
+             muster.waits TO {role}"
         ),
         format!("GRANT INSERT ON muster.rejections, muster.lost_revocations TO {role}"),
-        format!(
-            "GRANT INSERT, UPDATE ON muster.replayed_rows, \
-             muster.replayed_assignments, muster.replayed_transactions, muster.later_deletions TO {role}"
-        ),
+        format!("GRANT INSERT ON muster.recovered_versions, muster.deletions TO {role}"),
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.nodes, muster.view_hints, muster.censuses TO {role}"
         ),

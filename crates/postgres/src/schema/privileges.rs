@@ -9,18 +9,12 @@ use super::DefinitionStates;
 use crate::error::Error;
 use crate::procedures::get_mutation_id;
 
-/// The tables and views that the statements of the mutations `$1` name. For the mutations `$2`, those in
-/// which a guard may compare a version: after a restore, `known_versions.sql` reads it without a policy role.
+/// The tables and views that the statements of the mutations `$1` name.
 const BOUND_TABLES_SQL: &str = "
     SELECT DISTINCT nspname::text, relname::text
     FROM muster.mutations AS own, jsonb_path_query(to_jsonb(own), '$.bindings[*].tables[*].identity') AS identity,
          pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace
-    WHERE id = ANY ($2) AND c.oid = to_regclass(identity #>> '{}') AND c.oid >= 16384 AND (id = ANY ($1) OR EXISTS (
-        SELECT FROM pg_attribute WHERE attrelid = c.oid AND relkind IN ('r', 'p')
-        AND jsonb_path_query_array(to_jsonb(own), '$.statements[*].guarded_relations[*].compared[*]') ? attname
-        AND (attname ~* 'version|revision|(^|_)rev($|_)' OR EXISTS (
-            SELECT FROM muster.mutations AS other
-            WHERE jsonb_path_query_array(to_jsonb(other), '$.statements[*].incremented[*]') ? attname))))";
+    WHERE id = ANY ($1) AND c.oid = to_regclass(identity #>> '{}') AND c.oid >= 16384";
 
 /// The schemas in which a query's functions resolve names, and those of the functions, operators and
 /// types of some mutations. A search path skips one without USAGE.
@@ -48,8 +42,7 @@ pub(super) async fn list_application_grants(
     let ids = Vec::from_iter(
         mutations.iter().filter(|own| own.policy_role.is_none()).map(|own| get_mutation_id(own)),
     );
-    let all_ids = Vec::from_iter(mutations.iter().map(|own| get_mutation_id(own)));
-    let rows = client.query(BOUND_TABLES_SQL, &[&ids, &all_ids]).await?;
+    let rows = client.query(BOUND_TABLES_SQL, &[&ids]).await?;
     let bound = rows.iter().map(|row| QualifiedName {
         schema: row.get::<_, &str>(0).into(),
         name: row.get::<_, &str>(1).into(),
@@ -64,8 +57,7 @@ pub(super) async fn list_application_grants(
             Action::Insert if statement.changes_existing_rows() => &["INSERT", "UPDATE"],
             Action::Insert => &["INSERT"][..],
             Action::Update => &["UPDATE"],
-            // A replay locks the row first, which takes the UPDATE privilege.
-            Action::Delete => &["DELETE", "UPDATE"],
+            Action::Delete => &["DELETE"],
         });
     }
     let mut grants = Vec::new();

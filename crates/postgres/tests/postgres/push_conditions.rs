@@ -236,7 +236,8 @@ async fn replay_needs_only_the_printed_privileges_and_orders_deletes_and_inserts
     // The device with the lower number made its writes first.
     let replay = |number: u8, mutations: Vec<Mutation>| {
         let time_us = first_us + i64::from(number);
-        let first_decision = Some(DecisionTime { earliest_us: time_us, latest_us: time_us });
+        let first_decision =
+            Some(DecisionTime { earliest_us: time_us, latest_us: time_us, epoch: None });
         let conditions = (0..mutations.len())
             .map(|index| (index, Conditions { first_decision, ..Conditions::default() }));
         let (conditions, lost_after_us) = (conditions.collect(), Some(time_us));
@@ -251,6 +252,9 @@ async fn replay_needs_only_the_printed_privileges_and_orders_deletes_and_inserts
     assert!(
         matches!(later().await, PushOutcome::Waiting { wait, .. } if wait.code == "restore_not_declared")
     );
+    fixture.run_sql(
+        "SELECT muster.watch_deletions(table_id, column_names) FROM muster.list_unwatched_tables()",
+    );
     fixture.run_sql("SELECT muster.declare_restore()");
     assert_eq!(later().await, PushOutcome::Committed(create_cursor(2, 3)));
     let earlier = replay(
@@ -258,8 +262,8 @@ async fn replay_needs_only_the_printed_privileges_and_orders_deletes_and_inserts
         vec![call("remove", 1), call("add_item", 1), call("remove", 2), call("add_item", 3)],
     );
     assert_eq!(earlier.await, PushOutcome::Committed(create_cursor(1, 4)));
-    assert_eq!(fixture.run_sql(VERDICTS_SQL), "1:no_row 2:superseded 3:superseded");
-    assert_eq!(fixture.run_sql("SELECT id, quantity FROM items ORDER BY id"), "2|7\n3|7");
+    assert_eq!(fixture.run_sql(VERDICTS_SQL), "1:no_row 2:superseded 3:superseded 4:superseded");
+    assert_eq!(fixture.run_sql("SELECT id, quantity FROM items ORDER BY id"), "2|7");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,8 +1,6 @@
 //! Replays whose triggers and cascades change rows other than the statements' targets.
 
-use muster_postgres::{
-    Conditions, DecisionTime, EffectCheck, Options, PushOutcome, PushRequest, create_grant_sql,
-};
+use muster_postgres::{Conditions, DecisionTime, PushOutcome, PushRequest};
 
 use crate::support::*;
 
@@ -14,6 +12,9 @@ const TABLES: &str = "
     CREATE TABLE all_replies PARTITION OF replies DEFAULT;
     CREATE TABLE summaries (id integer PRIMARY KEY, last_item integer);
     CREATE TABLE keyless (id integer, last_item integer);
+    CREATE INDEX ON notes (item);
+    CREATE INDEX ON replies (note);
+    CREATE INDEX ON keyless (id);
     ALTER TABLE items ADD FOREIGN KEY (owner) REFERENCES owners;
     INSERT INTO owners (id) VALUES (1), (2);
     INSERT INTO items (id, owner) VALUES (1, 1), (2, 2), (3, 1), (4, 1);
@@ -26,6 +27,10 @@ const MUTATIONS: &str = "
 -- name: count
 -- access: public
 UPDATE items SET quantity = quantity + 1 WHERE id = :id;
+-- name: count_always
+-- access: public
+-- after restore: apply
+UPDATE items SET quantity = 1 + quantity WHERE id = :id;
 -- name: clear_notes
 -- access: public
 UPDATE notes SET body = '' WHERE item = :id;
@@ -56,6 +61,7 @@ impl Restored {
         fixture.run_sql("SELECT muster.mark_clock()");
         fixture.run_sql("UPDATE muster.clock_marks SET epoch = 0, own_xid = DEFAULT");
         let backup_us = fixture.run_sql("SELECT muster.get_microseconds(now())").parse().unwrap();
+        fixture.run_sql("SELECT muster.watch_deletions(table_id, column_names) FROM muster.list_unwatched_tables()");
         fixture.run_sql("SELECT muster.declare_restore()");
         Self { node: fixture.start_node().await, fixture, backup_us }
     }
@@ -63,7 +69,8 @@ impl Restored {
     /// Returns the verdict on the only write of a device. A higher `number` made its write later.
     async fn replay(&self, number: u8, name: &str, id: i64) -> String {
         let time_us = self.backup_us + i64::from(number);
-        let first_decision = Some(DecisionTime { earliest_us: time_us, latest_us: time_us });
+        let first_decision =
+            Some(DecisionTime { earliest_us: time_us, latest_us: time_us, epoch: None });
         let mutation = create_mutation(&self.fixture.catalog, name, &[("id", id)]);
         let request = PushRequest {
             conditions: [(0, Conditions { first_decision, ..Conditions::default() })].into(),
@@ -76,38 +83,6 @@ impl Restored {
             "SELECT coalesce(min(code), 'applied') FROM muster.rejections WHERE subject = 'subject''s {number}'"
         ))
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn node_with_the_printed_privileges_records_a_generated_key_and_replays_it() {
-    let schema = format!(
-        "{SCHEMA} CREATE TABLE orders (id integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY, item integer)"
-    );
-    let mutations =
-        "-- name: create_order\n-- access: public\nINSERT INTO orders (item) VALUES (:id);";
-    let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
-    let grants = create_grant_sql(&fixture.connect().await, "node").await.unwrap();
-    fixture.run_sql(&format!("CREATE ROLE node LOGIN PASSWORD 'node'; {grants}"));
-    let url = format!("postgresql://node:node@127.0.0.1:{}/postgres", fixture.server.get_port());
-    let node = Node::start(Options::new(&url)).await;
-    let push = async |number: u8, conditions: Conditions| {
-        let mutation = create_mutation(&fixture.catalog, "create_order", &[("id", 7)]);
-        let conditions = [(0, conditions)].into();
-        let request = PushRequest { conditions, ..create_push(number, 1, vec![mutation]) };
-        assert_eq!(
-            node.database.push(request).await,
-            PushOutcome::Committed(create_cursor(number, 1))
-        );
-    };
-    let effect = Some(EffectCheck::Record("subject".into(), create_cursor(1, 1)));
-    push(1, Conditions { effect, ..Conditions::default() }).await;
-    let effect =
-        serde_json::from_str(&fixture.run_sql("SELECT effect FROM muster.write_effects")).unwrap();
-    fixture.run_sql("DELETE FROM orders; SELECT setval('orders_id_seq', 40)");
-    let (effect, first_decision) =
-        (Some(EffectCheck::Compare(Some(effect))), Some(DecisionTime::default()));
-    push(2, Conditions { effect, first_decision, ..Conditions::default() }).await;
-    assert_eq!(fixture.run_sql("SELECT id, nextval('orders_id_seq') FROM orders"), "1|41");
 }
 
 const AFTER_UPDATE: &str = "TRIGGER follow AFTER UPDATE ON items";
@@ -153,49 +128,17 @@ async fn trigger_of_a_replay_keeps_later_values_of_its_own_row_and_of_a_table_wi
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn trigger_of_a_replay_adds_to_a_later_count_and_sets_the_time() {
+async fn trigger_of_a_replay_adds_to_a_later_count_only_if_the_guard_suffices() {
     let body = "UPDATE owners SET total = total + 1, touched_at = now() WHERE id = NEW.owner";
     let database = Restored::start(AFTER_UPDATE, body).await;
     database.fixture.run_sql("UPDATE owners SET total = 10, touched_at = now()");
     // The lock makes the xmax of the owner's row a MultiXact.
     let reader = database.fixture.connect().await;
     reader.batch_execute("BEGIN; SELECT FROM owners FOR KEY SHARE").await.unwrap();
-    assert_eq!(database.replay(2, "count", 1).await, "applied");
-    assert_eq!(database.replay(1, "count", 3).await, "applied");
+    assert_eq!(database.replay(3, "count", 4).await, "superseded");
+    assert_eq!(database.replay(2, "count_always", 1).await, "applied");
+    assert_eq!(database.replay(1, "count_always", 3).await, "applied");
     assert_eq!(database.fixture.run_sql("SELECT total FROM owners WHERE id = 1"), "12");
-    let sql = "SELECT count(*) FROM muster.replayed_assignments WHERE column_name = 'total'";
-    assert_eq!(database.fixture.run_sql(sql), "2");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn replay_tells_an_increment_from_a_replacement_by_its_effect() {
-    let database = Restored::start(AFTER_UPDATE, "NULL").await;
-    database
-        .fixture
-        .run_sql("ALTER TABLE owners ADD CHECK (total >= 0); CREATE SEQUENCE numbers START 11");
-    let cases = [
-        ("UPDATE owners SET total = 1 + total", 10, "applied 11"),
-        ("UPDATE owners SET (total) = ROW(total - 2)", 2, "applied 0"),
-        ("EXECUTE format('UPDATE owners SET %I = %1$I + 1', 'tot' || 'al')", 0, "applied 1"),
-        (
-            "UPDATE owners SET total = total + 1; EXECUTE 'UPDATE owners SET tot' || 'al = 11'",
-            10,
-            "superseded 10",
-        ),
-        ("UPDATE owners SET total = total - total + 5", 10, "superseded 10"),
-        ("UPDATE owners SET total = total + total", 10, "superseded 10"),
-        ("UPDATE owners SET total = greatest(total, 50)", 10, "superseded 10"),
-        ("UPDATE owners SET total = nextval('numbers')", 10, "superseded 10"),
-    ];
-    for (number, (body, later_total, expected)) in (1..).zip(cases) {
-        database.fixture.run_sql(&format!(
-            "CREATE OR REPLACE FUNCTION follow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN NEW; END $$;
-             UPDATE owners SET total = {later_total}"
-        ));
-        let verdict = database.replay(number, "count", 1).await;
-        let total = database.fixture.run_sql("SELECT total FROM owners WHERE id = 1");
-        assert_eq!(format!("{verdict} {total}"), expected, "{body}");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

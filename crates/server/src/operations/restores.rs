@@ -71,6 +71,21 @@ pub struct Declaration {
     pub undone_retirements: Vec<Retirement>,
     /// By sequence, the number of values that were skipped, or `None` if the role may not advance it.
     pub skipped_counts: BTreeMap<String, Option<i64>>,
+    /// The tables that did not get the trigger which records deletions, and so take no replayed insert.
+    pub unwatched_tables: Vec<String>,
+}
+
+/// Returns the tables that did not get the trigger. Each has its own transaction, so none stays locked during the
+/// wait for another.
+async fn watch_deletions(client: &Client) -> Result<Vec<String>, ServerError> {
+    let mut unwatched_tables = Vec::new();
+    for row in client.query("SELECT * FROM muster.list_unwatched_tables()", &[]).await? {
+        let (table_id, column_names): (u32, Option<Vec<&str>>) = (row.get(0), row.get(1));
+        let sql = "SELECT muster.format_relation($1) WHERE NOT muster.watch_deletions($1, $2)";
+        let failure = client.query_opt(sql, &[&table_id, &column_names]).await?;
+        unwatched_tables.extend(failure.map(|row| row.get::<_, String>(0)));
+    }
+    Ok(unwatched_tables)
 }
 
 /// Makes each sequence of keys skip `key_count` values, or else an estimate of those that the lost rows had.
@@ -133,6 +148,7 @@ pub async fn declare_restore(
         )));
     }
     let skipped_counts = advance_sequences(client, skipped_key_count).await?;
+    let unwatched_tables = watch_deletions(client).await?;
     let transaction = client.transaction().await?;
     // The new time tells the nodes that a revocation which they saw undone is meant.
     let sql = "INSERT INTO muster.revocations SELECT DISTINCT * FROM unnest($1::text[], $2::uuid[])
@@ -160,7 +176,5 @@ pub async fn declare_restore(
         }
     }
     transaction.commit().await?;
-    let sql = "SET LOCAL lock_timeout = '1s'; SELECT muster.record_backup_keys()";
-    client.batch_execute(sql).await?;
-    Ok(Declaration { added_count, undone_retirements, skipped_counts })
+    Ok(Declaration { added_count, undone_retirements, skipped_counts, unwatched_tables })
 }

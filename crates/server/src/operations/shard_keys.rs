@@ -96,8 +96,8 @@ async fn copy_revocations(clients: &[Client], target: &Client) -> Result<(), Ser
     Ok(())
 }
 
-/// Tells `target` which generated keys a restore may have issued twice on the shard that has `key`.
-async fn copy_doubtful_keys(
+/// Tells `target` which epochs a restore has ended on the shard that has `key`.
+async fn copy_restored_epochs(
     clients: &[Client],
     target: &Client,
     key: &str,
@@ -107,9 +107,11 @@ async fn copy_doubtful_keys(
         let sql = "SELECT FROM muster.shard_keys WHERE shard_key = $1
             AND EXISTS (SELECT FROM muster.restores UNION ALL SELECT FROM muster.moved_epochs)";
         if client.query_opt(sql, &[&key]).await?.is_some() {
-            let content: serde_json::Value =
-                client.query_one("SELECT muster.export_doubtful_keys()", &[]).await?.get(0);
-            target.execute("SELECT muster.import_doubtful_keys($1)", &[&content]).await?;
+            for row in client.query("SELECT * FROM muster.list_restored_epochs()", &[]).await? {
+                let sql = "INSERT INTO muster.moved_epochs SELECT $1::bigint, $2::bigint
+                    WHERE $1 NOT IN (SELECT epoch FROM muster.clock_marks) ON CONFLICT DO NOTHING";
+                target.execute(sql, &[&row.get::<_, i64>(0), &row.get::<_, i64>(1)]).await?;
+            }
         }
     }
     Ok(())
@@ -186,7 +188,7 @@ pub async fn assign_shard_key(
     require_distinct_ids(&clients).await?;
     share_database_ids(&clients).await?;
     copy_revocations(&clients, target).await?;
-    copy_doubtful_keys(&clients, target, key).await?;
+    copy_restored_epochs(&clients, target, key).await?;
     let sql = "CREATE OR REPLACE TRIGGER check_device_owner
         BEFORE INSERT OR UPDATE ON muster.write_streams
         FOR EACH ROW EXECUTE FUNCTION muster.check_device_owner()";

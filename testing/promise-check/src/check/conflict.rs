@@ -11,12 +11,12 @@ use crate::record::{Change, DatabaseRecord, Row, get_text};
 /// A commit becomes visible after its record is written, so later commits can be visible before it.
 const VISIBILITY_LAG_COMMIT_COUNT: usize = 100;
 
-/// From the log index `restored_notes_index` on, edits expect revisions of the restored database.
+/// From the log index `restored_index` on, the device shows only lists of the restored database.
 pub fn check_conflicts(
     writes: &[Write],
     oracle: &Oracle,
     technician_id: i64,
-    restored_notes_index: Option<usize>,
+    restored_index: Option<usize>,
     report: &mut Report,
 ) {
     let database = &oracle.database;
@@ -45,8 +45,8 @@ pub fn check_conflicts(
             changes_by_key.get(write.get_key()).and_then(|changes| {
                 let commit_indexes = find_commit_range(writes, index, database)?;
                 if write.is_superseded
-                    && restored_notes_index.is_none_or(|index| index > write.sent_index)
-                    && is_revision_reissued(write, changes, database)
+                    && restored_index.is_none_or(|index| index > write.sent_index)
+                    && is_note_newer(write, &writes[..index], changes, database)
                 {
                     return Some(true);
                 }
@@ -57,49 +57,28 @@ pub fn check_conflicts(
         };
         report.add_count("rejections_checked", usize::from(has_conflict.is_some()));
         if has_conflict == Some(false) {
-            if write.is_superseded
-                && write.mutation == "edit_note"
-                && write.original_commit_index.is_none()
-                && is_changed_after_last_push(write.get_key(), database)
-            {
-                report.add_count("known_false_rejections", 1);
-                continue;
-            }
             let text = format!("write {}, {}, had no conflict", write.id, write.mutation);
             report.add_violation(Promise::Rejection, write.sent_index, text);
         }
     }
 }
 
-/// Whether the revision that `write` expects includes an edit that the dispatcher has made since the
-/// restore, which has lost another edit of that note. `changes` has those that are not lost.
-fn is_revision_reissued(write: &Write, changes: &[&Change], database: &DatabaseRecord) -> bool {
-    let expected_revision = write.arguments["expected_revision"].as_u64();
-    let mut lost_rows =
-        database.changes.iter().filter(|change| change.is_lost).flat_map(|change| &change.new);
-    lost_rows.any(|row| get_text(row, "id") == write.get_key())
-        && changes.iter().any(|change| {
-            change.is_dispatcher
-                && database
-                    .restore
-                    .is_some_and(|restore| change.commit_index > restore.commit_index)
-                && (change.new.as_ref().and_then(|row| row.get("revision")?.as_u64()))
-                    .is_some_and(|revision| Some(revision) <= expected_revision)
-        })
-}
-
-/// Whether the backup has a change of row `key` whose xid follows those of all its pushes. That is the
-/// known issue of `other_program_before_backup_rejects_edit.py`.
-pub fn is_changed_after_last_push(key: &str, database: &DatabaseRecord) -> bool {
-    let restore_index = database.restore.map_or(0, |restore| restore.commit_index);
-    let mut changes =
-        database.changes.iter().filter(|own| !own.is_lost && own.commit_index < restore_index);
-    let push_xid =
-        changes.clone().filter(|own| !own.is_dispatcher).map(|own| own.transaction.xid).max();
-    changes.any(|own| {
-        Some(own.transaction.xid) > push_xid
-            && own.new.as_ref().is_some_and(|row| get_text(row, "id") == key)
-    })
+/// Whether `write` has no `-- after restore: apply`, and its note was written since the restore by the dispatcher,
+/// or by a write of `earlier` that is newer than the restore. `changes` has those that are not lost.
+fn is_note_newer(
+    write: &Write,
+    earlier: &[Write],
+    changes: &[&Change],
+    database: &DatabaseRecord,
+) -> bool {
+    let Some(restore) = database.restore else { return false };
+    ["edit_note", "touch_note"].contains(&write.mutation.as_str())
+        && (changes.iter().any(|own| own.is_dispatcher && own.commit_index > restore.commit_index)
+            || earlier.iter().any(|other| {
+                other.get_key() == write.get_key()
+                    && other.commit_index.is_some()
+                    && other.sent_time_ms > restore.time_ms
+            }))
 }
 
 /// The writes of `earlier` that raised the revision which `write` expects, and were rejected.

@@ -16,7 +16,7 @@ use super::writes::{
 };
 use super::{Promise, Report, Shown, agreement, visibility};
 use crate::oracle::Oracle;
-use crate::queries::{PARENT_NAMES, RECENT_NOTES};
+use crate::queries::PARENT_NAMES;
 use crate::record::{Entry, Row, SetDifference, get_number, get_row_key};
 
 pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> Report {
@@ -49,7 +49,8 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
         confirmed_id: 0,
         status_watermark: 0,
         new_rejection_id: 0,
-        restored_notes_index: None,
+        restored_index: None,
+        older_queries: HashSet::new(),
         separated_queries: HashSet::new(),
         connection_commit_index: 0,
         rejection_count: 0,
@@ -60,7 +61,7 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
         &writes,
         oracle,
         device.technician.id,
-        checker.restored_notes_index,
+        checker.restored_index,
         &mut checker.report,
     );
     checker.check_convergence(entries.len().saturating_sub(1));
@@ -83,8 +84,10 @@ struct DeviceChecker<'a> {
     status_watermark: usize,
     /// The last rejection that was reported since the last reply, or 0.
     new_rejection_id: usize,
-    /// The log index of the first result of `RECENT_NOTES` that only the restored database explains.
-    restored_notes_index: Option<usize>,
+    /// The log index from which only the restored database explains the last result of each query.
+    restored_index: Option<usize>,
+    /// The queries whose last result may be from before the restore.
+    older_queries: HashSet<&'a str>,
     separated_queries: HashSet<&'static str>,
     /// A commit that was acknowledged before the current connection began.
     connection_commit_index: usize,
@@ -475,8 +478,14 @@ impl<'a> DeviceChecker<'a> {
         let restore = self.explainer.oracle.database.restore;
         let is_after_restore = restore.is_some_and(|restore| commit_index >= restore.commit_index);
         self.report.add_count("results_after_restore", usize::from(is_after_restore));
-        if is_after_restore && query == RECENT_NOTES {
-            self.restored_notes_index.get_or_insert(shown.index);
+        if !is_after_restore {
+            self.older_queries.insert(query);
+            self.restored_index = None;
+        } else {
+            self.older_queries.remove(query);
+            if self.older_queries.is_empty() {
+                self.restored_index.get_or_insert(shown.index);
+            }
         }
         Ok(commit_index)
     }

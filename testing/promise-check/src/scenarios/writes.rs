@@ -94,8 +94,6 @@ fn change_schema_under_queued_write(deployment: &mut Deployment) -> Result<()> {
 fn replay_only_after_declared_restore(deployment: &mut Deployment) -> Result<()> {
     const CHARTS_SQL: &str = "SELECT array_agg(chart ORDER BY id) FROM patients WHERE id <= 2";
     let mut device = deployment.start_device(1)?;
-    // A replay rejects a write to a row that changed in the last half second before the backup.
-    deployment.run_sql("SELECT pg_sleep(2)")?;
     deployment.database.save_disk(0)?;
     (1..=2).try_for_each(|id| device.save_write("set_chart", json!({"id": id, "chart": 1})))?;
     deployment.wait_until_settled(&mut device)?;

@@ -386,15 +386,15 @@ fn start_time_is_the_confirmed_one_or_the_argument_of_a_start() {
     }
 }
 
-/// Note n gets revision 2 in the lost commit 1, and again in commit 3, after the restore. The edit that
-/// expects it follows two accepted writes.
+/// Note n gets revision 2 in the lost commit 1, and again in commit 3, after the restore, from the dispatcher
+/// or from a replay. The edit that expects it follows two accepted writes.
 #[test]
-fn edit_is_superseded_only_if_it_expects_a_revision_from_before_the_restore() {
-    for (shown_body, code, lost_id, expected) in [
-        ("lost", "superseded", "n", vec![]),
-        ("lost", "superseded", "other", vec![Promise::Rejection]),
-        ("lost", "no_row", "n", vec![Promise::Rejection]),
-        ("new", "superseded", "n", vec![Promise::Rejection]),
+fn edit_is_superseded_only_if_it_is_older_than_the_restore_and_its_note_is_newer() {
+    for (shown_body, code, is_dispatcher, expected) in [
+        ("lost", "superseded", true, vec![]),
+        ("lost", "superseded", false, vec![Promise::Rejection]),
+        ("lost", "no_row", true, vec![Promise::Rejection]),
+        ("new", "superseded", true, vec![Promise::Rejection]),
     ] {
         let create_notes = |body| json!([{"id": "n", "body": body}]);
         let members = json!({"query": RECENT_NOTES, "rows": create_notes(shown_body)});
@@ -408,9 +408,8 @@ fn edit_is_superseded_only_if_it_expects_a_revision_from_before_the_restore() {
         let violations = list_early_violations(&[SEEDED], entries, |oracle| {
             let new = json!({"id": "n", "author_id": 1, "revision": 2}).as_object().cloned();
             let edit =
-                Change { table: "notes".into(), is_dispatcher: true, new, ..create_change(3, "n") };
-            let lost_edit =
-                Change { is_lost: true, is_dispatcher: true, ..create_change(1, lost_id) };
+                Change { table: "notes".into(), is_dispatcher, new, ..create_change(3, "n") };
+            let lost_edit = Change { is_lost: true, is_dispatcher: true, ..create_change(1, "n") };
             oracle.database.changes =
                 vec![lost_edit, edit, create_change(200, "a"), create_change(201, "b")];
             oracle.database.acknowledgements.clear();

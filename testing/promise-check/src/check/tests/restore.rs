@@ -78,17 +78,3 @@ fn write_that_disappears_during_the_replay_fails() {
 fn replay_without_a_restore_fails() {
     assert_eq!(insert_entry(PENDING_INDEX, create_replay()), [Promise::Durable]);
 }
-
-#[test]
-fn known_issue_covers_only_a_change_between_the_last_push_and_the_backup() {
-    for (commit_index, is_lost, expected) in
-        [(1, false, false), (3, false, true), (3, true, false), (5, false, false)]
-    {
-        let mut database = create_record().0.database;
-        database.changes =
-            vec![create_change(2, "a"), Change { is_lost, ..create_change(commit_index, "c") }];
-        database.restore = Some(Restore { commit_index: 4, time_ms: 150 });
-        let is_changed = |key| crate::check::conflict::is_changed_after_last_push(key, &database);
-        assert_eq!([is_changed("a"), is_changed("c")], [false, expected]);
-    }
-}

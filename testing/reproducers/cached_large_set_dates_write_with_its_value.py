@@ -1,6 +1,6 @@
-"""Regression test: an edit of a version from after a restore is rejected while an older large set of another table is open.
+"""An edit of a row from after a restore is reported while an older large set is open whose JSON has one of its arguments.
 
-An edit whose text is in that set's JSON is still in doubt. Control: the device does not open the set.
+Control: the device does not open the set.
 """
 
 from harness import require_promise, run_reproducer
@@ -9,7 +9,7 @@ from version_support import MUTATIONS, NOTE_ID, QUERIES, SCHEMA
 
 ASSET_SCHEMA = """ALTER TABLE notes ADD body text;
 CREATE TABLE assets (id int PRIMARY KEY, owner_id int NOT NULL, attributes jsonb NOT NULL);
-INSERT INTO assets SELECT id, 1, jsonb_build_object('code', 'A' || id) FROM generate_series(1, 1500) AS id"""
+INSERT INTO assets SELECT id, 1, jsonb_build_object('code', 'A' || translate(id::text, '23', 'bc')) FROM generate_series(1001, 2500) AS id"""
 ASSETS_SQL = "SELECT id, attributes FROM assets WHERE owner_id = :auth_owner_id ORDER BY id"
 
 

@@ -1,0 +1,89 @@
+-- Whether a row version is older than a write from a lost history: the backup has it, or an earlier replay or an earlier write
+-- of the same device has made it. restore_rule.sql describes `lost_write`.
+
+-- Whether `row_xid` was assigned before `next_xid`. A frozen row keeps its xid through wraparounds,
+-- so only the xids from `next_xid` to the present, with this transaction's own, count as later.
+CREATE OR REPLACE FUNCTION muster.is_xid_before(row_xid xid, next_xid bigint) RETURNS boolean
+LANGUAGE sql STABLE RETURN (row_xid::text::bigint - next_xid) & 4294967295
+    > ((pg_snapshot_xmax(pg_current_snapshot())::text::bigint - next_xid) & 4294967295) + 1000000;
+
+-- The age of a loaded dump for a write that is as old as `known_at_us`. If the dump has a restore since then, that is its last
+-- mark. Otherwise it continues the write's own history, and counts as older.
+CREATE OR REPLACE FUNCTION muster.find_dump_time(known_at_us bigint) RETURNS timestamptz LANGUAGE sql STABLE AS $$
+    SELECT coalesce(max(marked_at), 'epoch') FROM muster.clock_marks WHERE NOT xmin = own_xid AND (
+        EXISTS (SELECT FROM muster.detected_restores AS detected WHERE detected.known_at_us >= find_dump_time.known_at_us)
+        OR EXISTS (SELECT FROM muster.restores WHERE muster.get_microseconds(declared_at) BETWEEN known_at_us AND (
+            SELECT min(muster.get_epoch_time(epoch)) FROM muster.clock_marks WHERE xmin = own_xid)))
+$$;
+
+-- The versions of `table_id` with an xid before the result existed by `known_at_us`. It stands in for the commit times that
+-- PostgreSQL lacks: those of a loaded dump, of frozen rows, and from before track_commit_timestamp was on.
+CREATE OR REPLACE FUNCTION muster.find_backup_xid(table_id oid, known_at_us bigint) RETURNS bigint LANGUAGE sql STABLE AS $$
+    SELECT max(next_xid) FROM (
+        SELECT marked_at, next_xid FROM muster.clock_marks WHERE xmin = own_xid
+        UNION ALL SELECT marked_at, next_xid FROM muster.push_marks WHERE xmin = own_xid
+        UNION ALL SELECT muster.find_dump_time(known_at_us), next_xid FROM muster.load_marks
+        WHERE load_marks.table_id = find_backup_xid.table_id AND xmin = own_xid) AS marks
+    WHERE muster.get_microseconds(marked_at) <= known_at_us AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - next_xid < 2147483648
+$$;
+
+-- The 64-bit form of a recent xid.
+CREATE OR REPLACE FUNCTION muster.extend_xid(id xid) RETURNS bigint LANGUAGE sql STRICT
+RETURN pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - age(id);
+
+CREATE OR REPLACE FUNCTION muster.describe_lost_write(checks jsonb, device uuid) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    -- A device has no time for the writes that version 0.1.0 confirmed.
+    decided_us bigint := nullif((checks -> 'latest_us')::bigint, 0);
+    earliest_us bigint := coalesce(checks -> 'earliest_us', checks -> 'known_at_us');
+BEGIN
+    RETURN jsonb_build_object(
+        'device', device, 'decided_us', decided_us, 'earliest_us', earliest_us,
+        'start_us', greatest(0, muster.get_epoch_time(coalesce(checks ->> 'first_epoch', checks ->> 'known_epoch')::bigint), (
+            SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores WHERE muster.get_microseconds(declared_at) < earliest_us)),
+        'known_at_us', CASE WHEN checks ? 'latest_us' THEN coalesce(decided_us, muster.get_microseconds(muster.find_backup_time()), 0)
+                            ELSE earliest_us END);
+END $$;
+
+CREATE OR REPLACE FUNCTION muster.find_commit_time(id xid) RETURNS timestamptz LANGUAGE sql
+RETURN CASE WHEN current_setting('track_commit_timestamp')::boolean THEN pg_xact_commit_timestamp(id) END;
+
+-- `backup_xid` is the result of muster.find_backup_xid.
+CREATE OR REPLACE FUNCTION muster.is_older_version(row_xid xid, table_id oid, lost_write jsonb, backup_xid bigint) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    IF muster.is_xid_before(row_xid, backup_xid)
+        OR muster.get_microseconds(muster.find_commit_time(row_xid)) <= (lost_write -> 'known_at_us')::bigint
+    THEN
+        RETURN true;
+    END IF;
+    RETURN EXISTS (
+        SELECT FROM muster.recovered_versions
+        WHERE id = (SELECT muster.extend_xid(row_xid)) AND table_id = ANY (table_ids)
+          -- A subtransaction has the commit time of its transaction.
+          AND (xmin = row_xid OR muster.find_commit_time(xmin) = muster.find_commit_time(row_xid))
+          AND (device_id = (lost_write ->> 'device')::uuid
+               OR decided_at_us >= (lost_write -> 'start_us')::bigint AND decided_at_us < (lost_write -> 'earliest_us')::bigint));
+END $$;
+
+-- Records that the versions which this transaction has made in `table_ids` are as old as `lost_write`. Its
+-- subtransactions are among the running xids from its own to a new one.
+CREATE OR REPLACE FUNCTION muster.record_versions(lost_write jsonb, table_ids oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    last_xid xid;
+BEGIN
+    IF table_ids = '{}' THEN
+        RETURN;
+    END IF;
+    BEGIN
+        INSERT INTO muster.recovered_versions (id, device_id, table_ids) VALUES (0, (lost_write ->> 'device')::uuid, '{}')
+        RETURNING xmin INTO last_xid;
+        RAISE USING ERRCODE = 'MU100';
+    EXCEPTION WHEN SQLSTATE 'MU100' THEN
+        NULL;
+    END;
+    INSERT INTO muster.recovered_versions (id, device_id, decided_at_us, table_ids)
+    SELECT id, (lost_write ->> 'device')::uuid, (lost_write ->> 'decided_us')::bigint, table_ids
+    FROM generate_series(pg_current_xact_id()::text::bigint + 1, muster.extend_xid(last_xid)) AS id
+    WHERE pg_xact_status(id::text::xid8) = 'in progress';
+END $$;
