@@ -97,9 +97,10 @@ END $$;
 
 -- The effect that the mutation would have, or NULL if it would fail. `claims` is what its SQL reads, and NULL if no
 -- claim that SQL can read has changed. The device no longer has its recorded claims, so nothing of a trial is reported.
-CREATE OR REPLACE FUNCTION muster.run_claims_trial(mutation muster.mutations, arguments text[], keys jsonb, claims text)
+CREATE OR REPLACE FUNCTION muster.run_claims_trial(mutation_id bigint, arguments text[], keys jsonb, claims text)
 RETURNS jsonb LANGUAGE plpgsql SET extra_float_digits = 1 AS $$
 DECLARE
+    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
     old_counts jsonb := CASE WHEN claims IS NOT NULL THEN muster.count_session_changes() END;
     node_role text := current_setting('role');
     target record;
@@ -111,11 +112,11 @@ BEGIN
         PERFORM muster.set_claims(current_setting('request.jwt.claims', true), true);
         PERFORM muster.set_claims(claims, false);
     END IF;
-    IF muster.run_mutation_dynamically(mutation.id, arguments, true, NULL) IS NULL THEN
+    IF muster.run_mutation_dynamically(mutation_id, arguments, true, NULL) IS NULL THEN
         SET CONSTRAINTS ALL IMMEDIATE;
         PERFORM set_config('role', node_role, true);
         effect := current_setting('muster.effects');
-        FOR target IN SELECT value, ordinality FROM jsonb_array_elements(muster.list_targets(mutation.id, keys)) WITH ORDINALITY LOOP
+        FOR target IN SELECT value, ordinality FROM jsonb_array_elements(muster.list_targets(mutation_id, keys)) WITH ORDINALITY LOOP
             EXECUTE format('SELECT jsonb_agg(target.*) FROM %s AS target WHERE %s',
                            (target.value ->> 'table')::regclass, muster.format_condition(target.value -> 'key')) INTO content;
             effect := effect || muster.group_by_column('target ' || target.ordinality, content);
@@ -173,8 +174,8 @@ BEGIN
     ELSIF recorded_claims IS NULL THEN
         RETURN 'same';
     END IF;
-    earlier := muster.run_claims_trial(mutation, recorded_arguments, checks -> 'keys', recorded_claims);
-    effect := muster.run_claims_trial(mutation, arguments, checks -> 'keys', claims);
+    earlier := muster.run_claims_trial(mutation_id, recorded_arguments, checks -> 'keys', recorded_claims);
+    effect := muster.run_claims_trial(mutation_id, arguments, checks -> 'keys', claims);
     IF earlier IS NULL OR effect IS NULL THEN
         RETURN CASE WHEN coalesce(earlier, effect) IS NULL THEN 'fails' ELSE 'different' END;
     ELSIF (earlier || effect) ? 'is_unknown' THEN
@@ -183,7 +184,7 @@ BEGIN
     ELSIF earlier = effect THEN
         RETURN 'same';
     END IF;
-    later := muster.run_claims_trial(mutation, recorded_arguments, checks -> 'keys', recorded_claims);
+    later := muster.run_claims_trial(mutation_id, recorded_arguments, checks -> 'keys', recorded_claims);
     RETURN CASE WHEN later IS NOT NULL AND NOT EXISTS (
         SELECT FROM unnest(muster.list_differences(earlier, effect)) AS name
         WHERE NOT muster.is_between_values(earlier -> name, effect -> name, later -> name)

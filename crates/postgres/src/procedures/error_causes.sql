@@ -68,7 +68,7 @@ END $$;
 
 -- Runs the mutation and rolls it back. `state` is NULL without an error, and `change_count` is the number of rows that it has changed.
 CREATE OR REPLACE FUNCTION muster.try_mutation(
-    mutation muster.mutations, arguments text[], OUT state text, OUT message text, OUT detail text, OUT change_count bigint)
+    mutation_id bigint, arguments text[], OUT state text, OUT message text, OUT detail text, OUT change_count bigint)
 LANGUAGE plpgsql AS $$
 DECLARE
     count_sql CONSTANT text := 'SELECT coalesce(sum((value -> ''written'')::bigint + (value -> ''deleted'')::bigint), 0)
@@ -77,7 +77,7 @@ DECLARE
 BEGIN
     EXECUTE count_sql INTO old_count;
     BEGIN
-        IF muster.run_mutation_dynamically(mutation.id, arguments, false, NULL) IS NOT NULL THEN
+        IF muster.run_mutation_dynamically(mutation_id, arguments, false, NULL) IS NOT NULL THEN
             RAISE USING ERRCODE = 'MU000';
         END IF;
         SET CONSTRAINTS ALL IMMEDIATE;
@@ -92,19 +92,20 @@ BEGIN
 END $$;
 
 -- Whether two further attempts fail with the same error for the same values.
-CREATE OR REPLACE FUNCTION muster.has_repeatable_error(mutation muster.mutations, arguments text[]) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION muster.has_repeatable_error(mutation_id bigint, arguments text[]) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    attempt record := muster.try_mutation(mutation, arguments);
+    attempt record := muster.try_mutation(mutation_id, arguments);
 BEGIN
-    RETURN attempt.state IS NOT NULL AND attempt = muster.try_mutation(mutation, arguments);
+    RETURN attempt.state IS NOT NULL AND attempt = muster.try_mutation(mutation_id, arguments);
 END $$;
 
 -- Whether the arguments cause the error with `state`: it recurs with them, and with trivial values in their place the mutation succeeds
 -- and changes no fewer rows. A claim is never replaced, so these are writes that the device could have made.
-CREATE OR REPLACE FUNCTION muster.has_failing_argument(mutation muster.mutations, arguments text[], state text, replaces_only_nulls boolean)
+CREATE OR REPLACE FUNCTION muster.has_failing_argument(mutation_id bigint, arguments text[], state text, replaces_only_nulls boolean)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    failure record := muster.try_mutation(mutation, arguments);
+    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+    failure record := muster.try_mutation(mutation_id, arguments);
     attempt record;
     substitute text;
     changed_arguments text[];
@@ -114,7 +115,7 @@ BEGIN
         changed_arguments := arguments;
         FOREACH substitute IN ARRAY ARRAY['0', '1', '{}', 'epoch', '00000000-0000-0000-0000-000000000000', NULL] LOOP
             changed_arguments[index] := substitute;
-            attempt := muster.try_mutation(mutation, changed_arguments);
+            attempt := muster.try_mutation(mutation_id, changed_arguments);
             IF attempt.state IS NULL AND attempt.change_count >= greatest(failure.change_count, 1) THEN
                 RETURN true;
             ELSIF attempt.state = state THEN
@@ -128,10 +129,12 @@ BEGIN
 END $$;
 
 -- Whether the error with `message` goes away if the arguments that it quotes have another value.
-CREATE OR REPLACE FUNCTION muster.has_other_error_without(mutation muster.mutations, arguments text[], message text) RETURNS boolean
+CREATE OR REPLACE FUNCTION muster.has_other_error_without(mutation_id bigint, arguments text[], message text) RETURNS boolean
 LANGUAGE plpgsql AS $$
+DECLARE
+    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
 BEGIN
-    RETURN message IS DISTINCT FROM (muster.try_mutation(mutation, ARRAY(
+    RETURN message IS DISTINCT FROM (muster.try_mutation(mutation_id, ARRAY(
         SELECT CASE WHEN muster.has_quoted_name(message, argument) AND NOT starts_with(name, 'auth_') THEN '0' ELSE argument END
         FROM unnest(arguments, mutation.parameter_names) AS parameters (argument, name)))).message;
 END $$;

@@ -17,10 +17,11 @@ RETURNS text LANGUAGE sql RETURN format('statement %s of %s affected %s rows for
 -- Whether the mutation supplied the values that violate a constraint. If it gave none of them, the
 -- schema has changed under it, or the row violated the constraint before.
 CREATE OR REPLACE FUNCTION muster.has_caused_violation(
-    mutation muster.mutations, arguments text[], schema_record jsonb, state text, context text, failed_schema text,
+    mutation_id bigint, arguments text[], schema_record jsonb, state text, context text, failed_schema text,
     failed_table text, failed_column text, failed_constraint text)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
+    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
     statements jsonb := mutation.statements;
     failed record;
     statement jsonb;
@@ -52,7 +53,7 @@ BEGIN
         THEN
             RETURN false;
         -- So does one that a function draws, and the next attempt then has another key.
-        ELSIF muster.get_cached_state(mutation.id) -> 'is_exclusive' = 'true' AND NOT muster.has_repeatable_error(mutation, arguments) THEN
+        ELSIF muster.get_cached_state(mutation_id) -> 'is_exclusive' = 'true' AND NOT muster.has_repeatable_error(mutation_id, arguments) THEN
             RETURN false;
         END IF;
     ELSIF state <> '23502' THEN
@@ -66,9 +67,9 @@ BEGIN
             -- Code that omitted the column would have got its default, or would have failed at the deployment too.
             WHEN state = '23502' THEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = failed.oid AND attname = failed_column::name AND atthasdef)
                 OR muster.list_needed_columns(schema_record, failed.root_name) ? failed_column
-                OR muster.has_failing_argument(mutation, arguments, state, true)
+                OR muster.has_failing_argument(mutation_id, arguments, state, true)
             -- The row may be older than a constraint that is not validated.
-            ELSE is_validated IS NOT FALSE OR muster.has_failing_argument(mutation, arguments, state, false) END;
+            ELSE is_validated IS NOT FALSE OR muster.has_failing_argument(mutation_id, arguments, state, false) END;
     END IF;
     SELECT array_agg(attname::text) AS names, bool_or(attgenerated <> '') AS is_generated,
            array_agg(attname::text) FILTER (WHERE attidentity <> '' OR EXISTS (
@@ -160,7 +161,7 @@ BEGIN
             -- These are also the codes of a broken function, a damaged table, and exhausted transaction ids.
             WHEN state IN ('54000', '54001', 'XX000') AND NOT muster.is_own_error(state, context) THEN
                 state = '54000' AND failed_constraint <> '' OR state = 'XX000' AND muster.has_unreadable_argument(state, message, arguments)
-                OR muster.has_failing_argument(mutation, arguments, state, false)
+                OR muster.has_failing_argument(mutation_id, arguments, state, false)
             WHEN state = '42601' AND NOT muster.is_own_error(state, context) AND muster.has_unreadable_argument(state, message, arguments) THEN true
             -- These codes ask for another attempt, whoever raises them.
             WHEN class IN ('08', '40', '53', '57', '58', 'XX') OR state IN ('25006', '55006', '55P03', 'MU101')
@@ -177,7 +178,7 @@ BEGIN
             WHEN class IN ('22', '23') AND failed_table = ''
                 AND muster.has_failing_default(statements, schema_record, muster.is_in_application_code(context), state, message) THEN false
             WHEN state IN ('23502', '23503', '23505', '23514') THEN muster.has_caused_violation(
-                mutation, arguments, schema_record, state, context, failed_schema, failed_table, failed_column, failed_constraint)
+                mutation_id, arguments, schema_record, state, context, failed_schema, failed_table, failed_column, failed_constraint)
             -- A missing privilege has this code too, and its message does not quote the table's name.
             WHEN state = '42501' THEN message LIKE '%violates row-level security policy%'
                 OR statements #> '{0,role}' <> 'null' AND message !~ '^(permission denied|query would be affected)' AND EXISTS (
@@ -198,7 +199,7 @@ BEGIN
             WHEN state IN ('0A000', '3F000', '42601', '42704', '42883', '42P01') THEN EXISTS (
                 SELECT FROM unnest(arguments) AS argument
                 WHERE muster.has_quoted_name(message, argument) AND (state = '42P01' AND schema_record -> 'required' ? lower(argument)) IS NOT TRUE)
-                AND (state = '0A000' OR muster.has_other_error_without(mutation, arguments, message))
+                AND (state = '0A000' OR muster.has_other_error_without(mutation_id, arguments, message))
             -- CASE without a branch (20), cardinality (21), data (22), constraints (23, 44), PL/pgSQL (P0)
             -- and extensions' classes.
             ELSE class NOT IN (

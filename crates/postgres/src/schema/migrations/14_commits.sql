@@ -58,3 +58,18 @@ END $$;
 
 DROP TABLE muster.backlog_epochs;
 DROP FUNCTION IF EXISTS muster.find_backup_end(bigint), muster.find_known_time(bigint, numeric, boolean);
+
+-- The searches of source text that trials have replaced. The push functions are created again after the migrations.
+DO $$
+DECLARE
+    routine text;
+BEGIN
+    FOREACH routine IN ARRAY ARRAY(
+        SELECT oid::regprocedure::text FROM pg_proc WHERE pronamespace = 'muster'::regnamespace AND proname = ANY ('{
+            calls_nextval, find_claim_readers, find_failed_source, has_caused_violation, has_changed_input, has_failing_default,
+            list_computed_tables, list_implied_functions, list_reachable_code, may_hide_types, may_read_claims,
+            refuse_timeout_handlers}'))
+    LOOP
+        EXECUTE format('DROP FUNCTION IF EXISTS %s CASCADE', routine);
+    END LOOP;
+END $$;
