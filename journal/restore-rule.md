@@ -52,8 +52,3 @@ a machine that others were loading, so the times only show that nothing became s
 - **A small table is read whole.** The planner scans it, and a cached plan ignores `enable_seqscan`, so these writes are planned anew.
 
 `restore_histories.py` finds writes of 0.3.0 that changed what they had not seen, and none now.
-
-## What remains
-
-The counts of a call's effect, and the choice of the tables that get the trigger, still come from a search of the source text. A
-table that the first search misses is checked only by the rule, and one that the second misses takes no replayed insert.

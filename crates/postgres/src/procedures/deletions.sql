@@ -20,19 +20,31 @@ CREATE OR REPLACE FUNCTION muster.list_ancestors(table_id oid) RETURNS SETOF oid
     TABLE ancestors
 $$;
 
--- The tables that need the trigger, with its columns. A table that the search of the mutations misses takes no replayed insert.
+-- The tables that need the trigger, with its columns: the targets of the mutations' inserts, or every table of the role if a
+-- mutation can run a function, a trigger or a rule. A table without the trigger takes no replayed insert.
 CREATE OR REPLACE FUNCTION muster.list_unwatched_tables() RETURNS TABLE (table_id oid, column_names name[])
-LANGUAGE sql STABLE SET jit = off AS $$
-    WITH RECURSIVE members (id) AS (
-        SELECT unnest(muster.list_reachable_tables(muster.read_reachable_code(jsonb_agg(statement))))
-        FROM muster.mutations, jsonb_array_elements(statements) AS statement WHERE NOT applies_after_restore HAVING count(*) > 0
+LANGUAGE plpgsql STABLE SET jit = off AS $$
+BEGIN
+    RETURN QUERY
+    WITH RECURSIVE targets AS MATERIALIZED (
+        SELECT to_regclass(statement ->> 'table')::oid AS id, statement ->> 'action' AS action
+        FROM muster.mutations, jsonb_array_elements(statements) AS statement WHERE NOT applies_after_restore),
+    members (id) AS (
+        SELECT id FROM targets WHERE action = 'Insert'
+        UNION SELECT oid FROM pg_class
+        WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace
+          AND pg_has_role(relowner, 'USAGE')
+          AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, pg_class.oid, 'e'))
+          AND EXISTS (SELECT FROM targets WHERE action = 'Call' OR NOT muster.is_plain_table(id) OR EXISTS (
+              SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE tgrelid = id
+              AND NOT muster.is_checking_trigger(tgisinternal, proname) AND tgfoid <> 'muster.record_deletion'::regproc))
         UNION SELECT inhrelid FROM members JOIN pg_inherits ON inhparent = id)
     SELECT ancestor_id, array_agg(DISTINCT attname) FILTER (WHERE attname IS NOT NULL)
     FROM members, muster.list_natural_key_columns(id) AS names, muster.list_ancestors(id) AS ancestor_id
     LEFT JOIN LATERAL (SELECT attname FROM pg_attribute WHERE attrelid = ancestor_id AND attname = ANY (names)) AS columns ON true
     WHERE names IS NOT NULL AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ancestor_id AND tgname = 'muster_deletion')
-    GROUP BY ancestor_id ORDER BY ancestor_id
-$$;
+    GROUP BY ancestor_id ORDER BY ancestor_id;
+END $$;
 
 -- Adds the trigger to a row of muster.list_unwatched_tables. Returns false if the role may not, or if the table is in use.
 CREATE OR REPLACE FUNCTION muster.watch_deletions(table_id oid, column_names name[]) RETURNS boolean

@@ -45,16 +45,6 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.has_dynamic_sql(code text) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN code ~* '\mexecute\M';
 
--- The tables that `code` can read or write.
-CREATE OR REPLACE FUNCTION muster.list_reachable_tables(code text) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    IF muster.has_dynamic_sql(code) THEN
-        RETURN ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p') AND NOT relispartition
-                     AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace ORDER BY 1);
-    END IF;
-    RETURN muster.list_named_relations(code, '{r, p}');
-END $$;
-
 -- `code` and the bodies of the application's functions that it calls, at any depth.
 CREATE OR REPLACE FUNCTION muster.append_called_code(code text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$

@@ -110,7 +110,7 @@ BEGIN
             format_equalities, get_root_id, get_row_id, has_natural_key, has_table_column, hash_values, import_doubtful_keys,
             is_guarded_version, is_own_version, is_version_name, list_candidates, list_changed_numbers, list_deleted_targets,
             list_doubtful_keys, list_generated_keys, list_guarded_relations, list_key_arguments, list_key_rows,
-            list_linked_searches, list_own_xids, list_primary_keys, list_version_columns, list_written_columns, lock_sequence,
+            list_linked_searches, list_own_xids, list_primary_keys, list_reachable_tables, list_version_columns, list_written_columns, lock_sequence,
             may_guard_version, probe_increments, probe_ranges, read_change_counters, read_key_source, read_key_usage,
             read_row_usage, read_sequences, read_table_counters, read_target, record_backlog_transactions, record_backup_keys,
             record_deletions, record_existence, record_inserted_row, record_key, record_targets, record_transactions,
