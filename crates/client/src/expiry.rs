@@ -26,22 +26,39 @@ impl ExpiringOutputs {
         expirations: BTreeMap<QueryId, Expiration>,
         now: Duration,
     ) {
-        self.expirations.extend(&expirations);
-        for mut output in outputs {
+        let outputs = Vec::from_iter(outputs);
+        let mut last_indexes = BTreeMap::new();
+        for (index, output) in outputs.iter().enumerate() {
+            if let Output::Event(Event::Notification(changes)) = output {
+                last_indexes.extend(changes.iter().map(|change| (change.result.query_id, index)));
+            }
+        }
+        for (index, mut output) in outputs.into_iter().enumerate() {
+            let expire_result = |result: &mut Arc<QueryResult>| {
+                // The time in `expirations` is wrong for rows that a later output replaces.
+                let is_latest = last_indexes.get(&result.query_id) <= Some(&index);
+                let latest = expirations.get(&result.query_id).filter(|_| is_latest);
+                if let Some(expiration) = latest.copied().or(result.expiration)
+                    && result.status == QueryStatus::Current
+                    && expiration.deadline <= now
+                {
+                    apply_expiration(result, expiration, now);
+                }
+            };
             match &mut output {
                 Output::Event(Event::Notification(changes)) => {
                     for ResultChange { result, previous } in changes {
                         let shown = self.results.remove(&result.query_id);
                         if result.status == QueryStatus::Current {
-                            self.expire_result(result, now);
+                            expire_result(result);
                             self.results.insert(result.query_id, result.clone());
                         }
-                        *previous = previous.take().map(|own| shown.unwrap_or(own));
+                        *previous = previous.take().map(|result| shown.unwrap_or(result));
                     }
                 }
                 Output::Response(Ok(
                     Response::Subscribed { result, .. } | Response::Rows(RowPage { result, .. }),
-                )) => self.expire_result(result, now),
+                )) => expire_result(result),
                 _ => {}
             }
             self.outputs.push_back(output);
@@ -51,26 +68,14 @@ impl ExpiringOutputs {
         self.update_statuses(now);
     }
 
-    fn expire_result(&self, result: &mut Arc<QueryResult>, now: Duration) {
-        if let Some(expiration) = self.expirations.get(&result.query_id)
-            && result.status == QueryStatus::Current
-            && expiration.deadline <= now
-        {
-            Arc::make_mut(result).status = expiration.get_status(now);
-        }
-    }
-
     /// Also restores `Current` if a confirmation arrived before the device noticed the deadline.
     pub fn update_statuses(&mut self, now: Duration) {
         let mut changes = Vec::new();
         for (id, result) in &mut self.results {
             let expiration = self.expirations[id];
-            let status = expiration.get_status(now);
-            if result.status != status {
+            if result.status != expiration.get_status(now) {
                 let previous = Some(result.clone());
-                let own = Arc::make_mut(result);
-                own.status = status;
-                (own.position, own.watermark) = (Some(expiration.position), expiration.watermark);
+                apply_expiration(result, expiration, now);
                 changes.push(ResultChange { result: result.clone(), previous });
             }
         }
@@ -90,21 +95,27 @@ impl ExpiringOutputs {
     }
 }
 
+/// `expiration` must be of the rows of `result`.
+fn apply_expiration(result: &mut Arc<QueryResult>, expiration: Expiration, now: Duration) {
+    let result = Arc::make_mut(result);
+    result.status = expiration.get_status(now);
+    (result.position, result.watermark) = (Some(expiration.position), expiration.watermark);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Position;
 
-    #[test]
-    fn a_restored_result_has_the_position_of_the_checkpoint_that_confirmed_it() {
-        let create_expirations = |number| {
-            let (deadline, position) =
-                (Duration::from_secs(number), Position { epoch: 1, lsn: number });
-            BTreeMap::from([(
-                1,
-                Expiration { deadline, confirmed_at_ms: 0, position, watermark: number },
-            )])
-        };
+    /// The checkpoint at the LSN `number`, which expires after as many seconds.
+    fn create_expiration(number: u64) -> Expiration {
+        let (deadline, position) =
+            (Duration::from_secs(number), Position { epoch: 1, lsn: number });
+        Expiration { deadline, confirmed_at_ms: number, position, watermark: number }
+    }
+
+    fn create_notification(number: u64) -> Output {
+        let expiration = create_expiration(number);
         let result = Arc::new(QueryResult {
             query_id: 1,
             name: "jobs".into(),
@@ -117,24 +128,44 @@ mod tests {
             rows: Default::default(),
             row_count: 0,
             large_set: None,
-            position: Some(Position { epoch: 1, lsn: 1 }),
-            watermark: 1,
+            position: Some(expiration.position),
+            watermark: expiration.watermark,
+            expiration: Some(expiration),
         });
-        let event = Event::Notification(vec![ResultChange { result, previous: None }]);
-        let (mut outputs, now) = (ExpiringOutputs::default(), Duration::from_secs(2));
-        outputs.add_outputs([Output::Event(event)].into_iter(), create_expirations(1), now);
-        outputs.add_outputs(std::iter::empty(), create_expirations(3), now);
-        let states = std::iter::from_fn(|| match outputs.poll_output()? {
-            Output::Event(Event::Notification(changes)) => {
-                let result = &changes[0].result;
-                Some((
-                    result.status == QueryStatus::Current,
-                    result.position?.lsn,
-                    result.watermark,
-                ))
+        Output::Event(Event::Notification(vec![ResultChange { result, previous: None }]))
+    }
+
+    /// Each step has the checkpoints that changed the rows, and its last checkpoint. Returns each
+    /// result's `confirmed_at_ms` if it is stale, and its LSN.
+    fn run_steps(steps: &[(&[u64], u64)], now_s: u64) -> Vec<(Option<u64>, u64)> {
+        let mut outputs = ExpiringOutputs::default();
+        for &(numbers, last_number) in steps {
+            let expirations = BTreeMap::from([(1, create_expiration(last_number))]);
+            let notifications = numbers.iter().copied().map(create_notification);
+            outputs.add_outputs(notifications, expirations, Duration::from_secs(now_s));
+        }
+        Vec::from_iter(std::iter::from_fn(|| {
+            let Output::Event(Event::Notification(changes)) = outputs.poll_output()? else {
+                panic!("expected a notification")
+            };
+            let QueryResult { ref status, position, watermark, .. } = *changes[0].result;
+            assert_eq!(position?.lsn, watermark);
+            match *status {
+                QueryStatus::Stale { confirmed_at_ms } => Some((Some(confirmed_at_ms), watermark)),
+                _ => Some((None, watermark)),
             }
-            _ => None,
-        });
-        assert_eq!(Vec::from_iter(states), [(false, 1, 1), (true, 3, 3)]);
+        }))
+    }
+
+    #[test]
+    fn a_restored_result_has_the_position_of_the_checkpoint_that_confirmed_it() {
+        assert_eq!(run_steps(&[(&[1], 1), (&[], 3)], 2), [(Some(1), 1), (None, 3)]);
+    }
+
+    #[test]
+    fn each_result_of_a_slow_step_expires_by_the_time_of_its_rows() {
+        assert_eq!(run_steps(&[(&[1, 3], 3)], 4), [(Some(1), 1), (Some(3), 3)]);
+        assert_eq!(run_steps(&[(&[1, 3], 3)], 2), [(Some(1), 1), (None, 3)]);
+        assert_eq!(run_steps(&[(&[1], 3)], 4), [(Some(3), 3)]);
     }
 }

@@ -61,6 +61,9 @@ pub struct QueryResult {
     pub position: Option<Position>,
     /// The last mutation that the membership reflects.
     pub watermark: MutationId,
+    /// For a driver: the expiration of these rows when the result was created.
+    #[doc(hidden)]
+    pub expiration: Option<Expiration>,
 }
 
 /// Describes a result whose rows stay in the store.

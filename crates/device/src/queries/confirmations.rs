@@ -18,35 +18,29 @@ use crate::{AppliedCheckpoint, Event, Expiration, MutationId, QueryId, QueryStat
 impl Queries {
     /// When a node last confirmed each subscribed query that is current.
     pub fn list_expirations(&mut self) -> BTreeMap<QueryId, Expiration> {
-        let is_current = |status: &QueryStatus| *status == QueryStatus::Current;
         // A result can expire and be confirmed again between two notifications.
-        let shown = self
-            .by_id
-            .iter()
-            .filter(|(_, query)| query.shown.as_ref().is_some_and(|own| is_current(&own.status)));
-        let ids = Vec::from_iter(
-            shown.map(|(&id, query)| (id, is_current(&self.get_query_status(query)))),
-        );
+        let shown = self.by_id.iter().filter(|(_, query)| {
+            query.shown.as_ref().is_some_and(|result| result.status == QueryStatus::Current)
+        });
+        let ids = Vec::from_iter(shown.map(|(&id, _)| id));
+        ids.into_iter().filter_map(|id| Some((id, self.find_expiration(id)?))).collect()
+    }
+
+    /// The expiration of the rows that the query `id` has now. `None` if it has no membership.
+    pub(super) fn find_expiration(&mut self, id: QueryId) -> Option<Expiration> {
+        let is_current = self.get_query_status(&self.by_id[&id]) == QueryStatus::Current;
         // The time is that of the status that the query has once it expires.
         let now = std::mem::replace(&mut self.now.monotonic, Duration::MAX);
-        let get_time = |(id, is_current)| match self.get_query_status(&self.by_id[&id]) {
-            QueryStatus::Stale { confirmed_at_ms } => {
-                let source_ids = self
-                    .get_shown_version(&self.by_id[&id])
-                    .list_input_ids()
-                    .into_iter()
-                    .chain([id]);
-                let deadline = source_ids.filter_map(|own| self.by_id[&own].current_until).min();
-                let deadline = deadline.filter(|_| is_current).unwrap_or_default();
-                let checkpoint = self.get_source(&self.by_id[&id]).confirmed.as_ref()?.checkpoint;
-                let (position, watermark) = (checkpoint.position, checkpoint.watermark);
-                Some((id, Expiration { deadline, confirmed_at_ms, position, watermark }))
-            }
-            _ => None,
-        };
-        let times = ids.into_iter().filter_map(get_time).collect();
+        let expired_status = self.get_query_status(&self.by_id[&id]);
         self.now.monotonic = now;
-        times
+        let QueryStatus::Stale { confirmed_at_ms } = expired_status else { return None };
+        let query = &self.by_id[&id];
+        let source_ids = self.get_shown_version(query).list_input_ids().into_iter().chain([id]);
+        let deadline = source_ids.filter_map(|source| self.by_id[&source].current_until).min();
+        let deadline = deadline.filter(|_| is_current).unwrap_or_default();
+        let CheckpointRecord { position, watermark, .. } =
+            self.get_source(query).confirmed.as_ref()?.checkpoint;
+        Some(Expiration { deadline, confirmed_at_ms, position, watermark })
     }
 
     /// Among the memberships that are current, in Unix milliseconds.

@@ -195,7 +195,8 @@ impl Queries {
     }
 
     pub fn create_result(&mut self, id: QueryId) -> Arc<QueryResult> {
-        let (rows, query) = (self.get_rows(id), &self.by_id[&id]);
+        let (rows, expiration) = (self.get_rows(id), self.find_expiration(id));
+        let query = &self.by_id[&id];
         let source = self.get_source(query);
         let checkpoint = source
             .confirmed
@@ -221,6 +222,7 @@ impl Queries {
             rows,
             position: checkpoint.map(|checkpoint| checkpoint.position),
             watermark: checkpoint.map_or(0, |checkpoint| checkpoint.watermark),
+            expiration,
         })
     }
 }
