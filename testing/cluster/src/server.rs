@@ -74,6 +74,8 @@ pub(crate) fn get_common_settings() -> Settings {
 pub(crate) struct Server {
     pub(crate) process: SupervisedProcess,
     pub(crate) psql: Psql,
+    /// The port at which its standbys reach it.
+    pub(crate) replication_port: u16,
     pub(crate) installation: Installation,
     pub(crate) data_directory: PathBuf,
 }
@@ -110,8 +112,7 @@ impl Server {
             cpu_affinity,
             data_directory: Some(data_directory.to_owned()),
         };
-        Self {
-            process: SupervisedProcess::new(options, ProcessKind::Postgres),
+        Self { replication_port: psql.port, process: SupervisedProcess::new(options, ProcessKind::Postgres),
             psql,
             installation: installation.clone(),
             data_directory: data_directory.to_owned(),

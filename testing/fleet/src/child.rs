@@ -116,9 +116,12 @@ impl ChildRole {
         Ok(self.process.kill().await?)
     }
 
+    pub fn get_process_id(&self) -> Result<u32> {
+        self.process.id().with_context(|| format!("{} has ended", self.name))
+    }
+
     pub fn send_signal(&self, signal: Signal) -> Result<()> {
-        let process_id = self.process.id().with_context(|| format!("{} has ended", self.name))?;
-        Ok(kill(Pid::from_raw(process_id.cast_signed()), signal)?)
+        Ok(kill(Pid::from_raw(self.get_process_id()?.cast_signed()), signal)?)
     }
 }
 

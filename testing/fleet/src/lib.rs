@@ -7,6 +7,7 @@ mod link;
 mod matrix;
 mod metrics;
 mod plot;
+mod process_faults;
 mod random;
 mod report;
 mod reservations;

@@ -10,6 +10,8 @@ use crate::link::Network;
 
 /// Up to this fleet size, each device is full, has its own process and logs its rows.
 pub const SMALL_FLEET_SIZE: u32 = 1_000;
+/// The limit of PostgreSQL's `commit_delay`.
+const FLUSH_MS_MAX: f64 = 100.0;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct WorkloadArguments {
@@ -74,6 +76,8 @@ pub struct Server {
     pub nodes: u32,
     pub shards: u32,
     pub standbys: Option<u32>,
+    /// Between a primary and each of its standbys.
+    pub standby_round_trip_ms: f64,
     pub views: Views,
     /// The nodes of a shard share one replication slot.
     pub has_relay: bool,
@@ -89,6 +93,7 @@ impl Default for Server {
             nodes: 1,
             shards: 1,
             standbys: None,
+            standby_round_trip_ms: 0.0,
             views: Views::Warm,
             has_relay: muster_server::Limits::default().relay,
             limits: toml::Table::new(),
@@ -198,9 +203,51 @@ pub struct Fault {
     pub shard: u32,
     /// The table that a `lock` takes, as SQL.
     pub table: Option<String>,
+    /// The share of the time in which the target of `slow_cpu` runs.
+    #[serde(default)]
+    pub cpu_fraction: f64,
+    /// What `slow_link` adds to the round trip.
+    #[serde(default)]
+    pub round_trip_ms: f64,
+    /// The rate of each direction under `slow_link`.
+    #[serde(default)]
+    pub kbit_per_s: f64,
+    /// What `slow_disk` adds to each flush of the WAL.
+    #[serde(default)]
+    pub flush_ms: f64,
 }
 
 impl Fault {
+    /// `name` is the fault's key in the workload.
+    fn validate_slowdown(&self, name: &str) -> Result<()> {
+        let Self { action, target, cpu_fraction, round_trip_ms, kbit_per_s, flush_ms, .. } = *self;
+        for (slowdown, action_name, keys, is_set) in [
+            (Action::SlowCpu, "slow_cpu", "cpu_fraction", cpu_fraction > 0.0),
+            (
+                Action::SlowLink,
+                "slow_link",
+                "round_trip_ms or kbit_per_s",
+                round_trip_ms + kbit_per_s > 0.0,
+            ),
+            (Action::SlowDisk, "slow_disk", "flush_ms", flush_ms > 0.0),
+        ] {
+            ensure!(
+                (action == slowdown) == is_set,
+                "{name} needs {keys} above 0 if action = {action_name:?}, and only then"
+            );
+        }
+        ensure!(
+            action != Action::SlowLink || target.is_node() || target == Target::DatabaseStandby,
+            "{name}.target must be a node or \"database_standby\" if action = \"slow_link\""
+        );
+        ensure!(
+            action != Action::SlowDisk || target == Target::DatabasePrimary,
+            "{name}.target must be \"database_primary\" if action = \"slow_disk\""
+        );
+        ensure!(flush_ms <= FLUSH_MS_MAX, "{name}.flush_ms = {flush_ms} is above {FLUSH_MS_MAX}");
+        Ok(())
+    }
+
     /// Each device injects such a fault into its own link.
     pub fn is_on_device_links(&self) -> bool {
         self.target == Target::Devices
@@ -231,9 +278,19 @@ pub enum Action {
     /// That thread blocks until the end of the run.
     HangPartition,
     PanicSetTracker,
+    /// The target's processes are stopped for most of every 100 ms, as under a CPU quota.
+    SlowCpu,
+    /// A node's link to its database, or the primary's link to its standbys.
+    SlowLink,
+    /// The primary's flushes of its WAL.
+    SlowDisk,
 }
 
 impl Action {
+    pub fn is_slowdown(self) -> bool {
+        matches!(self, Self::SlowCpu | Self::SlowLink | Self::SlowDisk)
+    }
+
     pub fn is_thread_fault(self) -> bool {
         matches!(
             self,
@@ -334,6 +391,7 @@ impl Workload {
         );
         for (index, fault) in self.faults.iter().enumerate() {
             ensure!(fault.shard < shards, "faults.{index}.shard must be below server.shards");
+            fault.validate_slowdown(&format!("faults.{index}"))?;
             ensure!(
                 (fault.target == Target::Devices) == (fault.fraction > 0.0),
                 "faults.{index}.fraction must be above 0 if target = \"devices\", and only then"
@@ -364,8 +422,15 @@ impl Workload {
         Ok(())
     }
 
-    pub fn has_database_fault(&self) -> bool {
-        self.faults.iter().any(|fault| fault.target.is_database())
+    /// Whether a fault may need a failover.
+    pub fn has_database_failure(&self) -> bool {
+        self.faults.iter().any(|fault| fault.target.is_database() && !fault.action.is_slowdown())
+    }
+
+    pub fn needs_standby_link(&self) -> bool {
+        let is_slow_link =
+            |fault: &Fault| fault.action == Action::SlowLink && fault.target.is_database();
+        self.server.standby_round_trip_ms > 0.0 || self.faults.iter().any(is_slow_link)
     }
 
     /// Whether an `add` fault starts the node at `index` of `shard`.
@@ -375,7 +440,7 @@ impl Workload {
     }
 
     pub fn get_standby_count(&self) -> u32 {
-        self.server.standbys.unwrap_or(if self.has_database_fault() { 2 } else { 1 })
+        self.server.standbys.unwrap_or(if self.has_database_failure() { 2 } else { 1 })
     }
 
     pub fn get_region_count(&self) -> u32 {
@@ -481,5 +546,15 @@ mod tests {
         assert!(get_error(MINIMAL, "outage.device_fraction=2").contains("outage.device_fraction"));
         assert!(get_error(MINIMAL, "backlog.mean=nan").contains("backlog.mean"));
         assert!(get_error(MINIMAL, "seed.value=1").contains("seed"));
+        for (fault, expected) in [
+            ("action = 'slow_cpu', target = 'node'", "faults.0 needs cpu_fraction"),
+            ("action = 'kill', target = 'node', kbit_per_s = 8", "faults.0 needs round_trip_ms"),
+            ("action = 'slow_disk', target = 'node', flush_ms = 8", "faults.0.target"),
+            ("action = 'slow_disk', target = 'database_primary', flush_ms = 101", "above 100"),
+            ("action = 'slow_link', target = 'database_primary', kbit_per_s = 8", "faults.0.target"),
+        ] {
+            let error = get_error(MINIMAL, &format!("faults=[{{{fault}}}]"));
+            assert!(error.contains(expected), "{error}");
+        }
     }
 }

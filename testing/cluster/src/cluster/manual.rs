@@ -39,8 +39,10 @@ impl ManualTopology {
     }
 
     fn write_settings(&self, index: usize) -> Result<()> {
-        let primary = &self.servers[self.primary].psql;
-        let settings = create_replication_settings(index, self.servers.len(), primary);
+        let Server { psql, replication_port, .. } = &self.servers[self.primary];
+        let mut primary = psql.clone();
+        primary.port = *replication_port;
+        let settings = create_replication_settings(index, self.servers.len(), &primary);
         self.servers[index].write_settings(&[settings, self.settings.clone()].concat())
     }
 

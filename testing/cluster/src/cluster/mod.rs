@@ -117,6 +117,16 @@ impl DatabaseCluster {
 
     /// Starts every member from a copy of `seeded`, or empty, and waits until all standbys stream.
     pub fn start(options: ClusterOptions, seeded: Option<&SeededDatabase>) -> Result<Self> {
+        Self::start_with_proxies(options, seeded, Ok)
+    }
+
+    /// As [`Self::start`]. `add_proxy` gets the port of each member, and returns the port at which
+    /// the other members reach it.
+    pub fn start_with_proxies(
+        options: ClusterOptions,
+        seeded: Option<&SeededDatabase>,
+        mut add_proxy: impl FnMut(u16) -> std::io::Result<u16>,
+    ) -> Result<Self> {
         if options.standby_count > STANDBY_COUNT_MAX {
             return Err(Error::InvalidRequest(format!(
                 "the standby count is {}, but the maximum is {STANDBY_COUNT_MAX}",
@@ -165,6 +175,11 @@ impl DatabaseCluster {
                 Server::new(&installation, path, psql.clone(), options.cpu_affinity.clone())
             })
             .collect();
+        for server in &mut servers {
+            let port = server.psql.port;
+            server.replication_port =
+                add_proxy(port).with_action(|| format!("start a proxy for port {port}"))?;
+        }
         if is_new {
             servers[1..].iter_mut().try_for_each(|server| server.write_standby_signal())?;
         }

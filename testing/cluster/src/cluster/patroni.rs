@@ -110,7 +110,7 @@ impl PatroniOptions<'_> {
             }},
             "postgresql": {
                 "listen": address,
-                "connect_address": address,
+                "connect_address": format!("{}:{}", server.psql.host, server.replication_port),
                 "data_dir": format_path(&server.data_directory),
                 "bin_dir": format_path(server.installation.get_directory()),
                 "config_dir": format_path(directory),

@@ -2,6 +2,7 @@
 
 mod datagram;
 mod network;
+mod proxy;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -17,11 +18,12 @@ use futures_util::stream::{BoxStream, unfold};
 use muster_checker::log::LinkEvent;
 use muster_client::{ByteStream, Connector, DatagramSocket};
 pub use network::{Network, OutageKind};
+pub use proxy::Proxies;
 use rand::Rng;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::random::Random;
+use crate::random::{Random, create_random};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LinkState {
@@ -32,9 +34,19 @@ pub enum LinkState {
     Down,
 }
 
+/// What a `slow_link` fault does to a link. The default changes nothing.
+#[derive(Clone, Copy, Default)]
+pub struct Slowdown {
+    /// Added to the link's round trip.
+    pub round_trip_ms: f64,
+    /// Replaces the link's rate, unless it is 0.
+    pub kbit_per_s: f64,
+}
+
 #[derive(Clone, Copy)]
 struct Conditions {
     state: LinkState,
+    slowdown: Slowdown,
     /// Bytes wait, as TCP would retransmit them, and dialling blocks.
     partition_count: u32,
     /// The same, but bytes still reach the device.
@@ -85,6 +97,7 @@ impl Link {
     ) -> Self {
         let conditions = Conditions {
             state,
+            slowdown: Slowdown::default(),
             partition_count: 0,
             uplink_stall_count: 0,
             cut_count: 0,
@@ -100,6 +113,16 @@ impl Link {
             random: Mutex::new(random),
             handle_event: Box::new(handle_event),
         }))
+    }
+
+    /// A link that has no rate limit and loses nothing.
+    pub fn between_servers(round_trip_ms: f64) -> Self {
+        let network = Network { round_trip_ms, ..Network::default() };
+        Self::new(network, LinkState::Limited, create_random(0, "server link", 0), |_| {})
+    }
+
+    pub fn set_slowdown(&self, slowdown: Slowdown) {
+        self.0.conditions.send_modify(|conditions| conditions.slowdown = slowdown);
     }
 
     pub fn set_state(&self, state: LinkState) {
@@ -167,15 +190,21 @@ impl Shared {
 
     /// The one-way delay that the link adds now.
     fn get_delay(&self) -> Duration {
-        match self.is_limited() && !self.network.is_external {
-            true => Duration::from_secs_f64(self.network.round_trip_ms / 2_000.0),
+        let Conditions { state, slowdown, .. } = *self.conditions.borrow();
+        let round_trip_ms = self.network.round_trip_ms + slowdown.round_trip_ms;
+        match state == LinkState::Limited && !self.network.is_external {
+            true => Duration::from_secs_f64(round_trip_ms / 2_000.0),
             false => Duration::ZERO,
         }
     }
 
     fn get_bytes_per_s(&self, is_downstream: bool) -> Option<f64> {
-        let kbit_per_s = self.network.get_kbit_per_s(is_downstream);
-        (self.is_limited() && kbit_per_s > 0.0).then_some(kbit_per_s * 125.0)
+        let Conditions { state, slowdown, .. } = *self.conditions.borrow();
+        let kbit_per_s = match slowdown.kbit_per_s {
+            0.0 => self.network.get_kbit_per_s(is_downstream),
+            kbit_per_s => kbit_per_s,
+        };
+        (state == LinkState::Limited && kbit_per_s > 0.0).then_some(kbit_per_s * 125.0)
     }
 
     fn lock_idle_time(&self, is_downstream: bool) -> MutexGuard<'_, Instant> {

@@ -17,6 +17,7 @@ use crate::child::{ChildRole, Progress};
 use crate::device::ProcessConfig;
 use crate::fleet::{DevicePlan, load_fleet};
 use crate::metrics::{HostMetric, Metric, MetricsWriter};
+use crate::process_faults::throttle_processes;
 use crate::random::create_random;
 use crate::reservations::{Backlog, store_backlogs};
 use crate::schedule::{ScheduleReceiver, add_seconds, sleep_until};
@@ -245,6 +246,10 @@ impl DeviceProcess {
                 child.send_signal(Signal::SIGSTOP)?;
                 sleep_until(end_us).await;
                 child.send_signal(Signal::SIGCONT)?;
+                continue;
+            }
+            if fault.action == Action::SlowCpu {
+                throttle_processes(child.get_process_id()?, fault.cpu_fraction, end_us).await;
                 continue;
             }
             child.kill().await?;

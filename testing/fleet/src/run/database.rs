@@ -11,6 +11,7 @@ use muster_plan::quote_identifier;
 use tokio::task::spawn_blocking;
 
 use super::blocking::Blocking;
+use crate::link::{Link, Proxies};
 use crate::metrics::{Metric, MetricsWriter, Role, Usage};
 use crate::script::Simulation;
 use crate::workload::{Workload, WorkloadArguments};
@@ -30,6 +31,9 @@ pub struct Database {
     pub servers: Blocking<DatabaseCluster>,
     pub shard: u32,
     pub url: String,
+    /// Carries the replication to all standbys, if [`Workload::needs_standby_link`].
+    pub standby_link: Link,
+    _proxies: Proxies,
 }
 
 pub async fn run_seed(arguments: SeedArguments) -> Result<()> {
@@ -81,7 +85,7 @@ impl Database {
         let options = ClusterOptions {
             standby_count: workload.get_standby_count() as usize,
             settings: workload.server.database_settings.clone().into_iter().collect(),
-            failover: if workload.has_database_fault() {
+            failover: if workload.has_database_failure() {
                 Failover::Automatic
             } else {
                 Failover::Manual
@@ -90,7 +94,7 @@ impl Database {
         };
         let database = Self::start_from_seed(workload, app_directory, shard, options).await?;
         deploy_application(&database.url, app_directory, metrics).await?;
-        if workload.has_database_fault() {
+        if workload.has_database_failure() {
             let copy = |servers: &mut _| Ok(muster_checker::copy_recording_to_standbys(servers));
             database.servers.control(copy).await??;
         }
@@ -104,9 +108,19 @@ impl Database {
         options: ClusterOptions,
     ) -> Result<Self> {
         let seeded = seed_shard(workload, app_directory, shard).await?;
-        let cluster =
-            spawn_blocking(move || DatabaseCluster::start(options, Some(&seeded))).await??;
-        Ok(Self { url: cluster.get_url(), shard, servers: Blocking::new(cluster) })
+        let standby_link = Link::between_servers(workload.server.standby_round_trip_ms);
+        let link = (options.standby_count > 0 && workload.needs_standby_link())
+            .then(|| standby_link.clone());
+        let start_cluster = move || {
+            let (mut proxies, address) = (Proxies::default(), options.listen_address);
+            let add_proxy =
+                |port| link.as_ref().map_or(Ok(port), |link| proxies.add_proxy(link, address, port));
+            DatabaseCluster::start_with_proxies(options, Some(&seeded), add_proxy)
+                .map(|cluster| (cluster, proxies))
+        };
+        let (cluster, _proxies) = spawn_blocking(start_cluster).await??;
+        let (url, servers) = (cluster.get_url(), Blocking::new(cluster));
+        Ok(Self { url, shard, servers, standby_link, _proxies })
     }
 
     /// Records the CPU time of all servers, standbys included. Returns only on failure.

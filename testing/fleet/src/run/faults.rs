@@ -1,15 +1,12 @@
 //! Injects the faults that target nodes and database servers. Device hosts inject the others.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use muster_checker::log::get_time_us;
-use muster_cluster::SupervisedProcess;
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use muster_cluster::{Psql, SupervisedProcess};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +15,9 @@ use super::member::promote_standby;
 use super::nodes::Node;
 use super::servers::Servers;
 use super::{Machine, print_progress};
+use crate::link::{Link, Slowdown};
 use crate::metrics::Metric;
+use crate::process_faults::{FrozenProcesses, list_children, throttle_processes};
 use crate::random::{Random, create_random};
 use crate::schedule::{add_seconds, sleep_until};
 use crate::sql::Connection;
@@ -188,6 +187,7 @@ impl<'a> Injection<'a> {
     async fn fail_node(&mut self) -> Result<()> {
         let Some(node) = self.choose_node().await? else { return Ok(()) };
         self.record(&node.name)?;
+        let links = [&node.device_link, &node.database_link];
         match self.fault.action {
             Action::Kill => node.process.control(SupervisedProcess::kill).await?,
             Action::Drain => node.process.control(SupervisedProcess::stop).await?,
@@ -196,7 +196,11 @@ impl<'a> Injection<'a> {
                 node.process.control(SupervisedProcess::restore_old_disk).await?
             }
             Action::Pause => node.inspect(SupervisedProcess::pause).await?,
-            Action::Partition => node.link.begin_partition(false),
+            Action::Partition => links.iter().for_each(|link| link.begin_partition(false)),
+            Action::SlowLink => return self.slow_link(&node.database_link).await,
+            Action::SlowCpu => {
+                return self.slow_cpu(node.inspect(SupervisedProcess::get_process_id).await?).await;
+            }
             action @ (Action::PanicPartition
             | Action::OverflowPartition
             | Action::HangPartition
@@ -205,17 +209,45 @@ impl<'a> Injection<'a> {
                 let log_path = self.machine.output_directory.join(format!("{}.log", node.name));
                 return fail_thread(action, &data_directory, &log_path, self.end_us).await;
             }
-            Action::StallUplink | Action::Lock | Action::RollingRestart | Action::Add => {
+            Action::StallUplink | Action::Lock | Action::RollingRestart | Action::Add | Action::SlowDisk => {
                 unreachable!("the action does not apply to a chosen node")
             }
         }
         sleep_until(self.end_us).await;
         match self.fault.action {
             Action::Pause => node.inspect(SupervisedProcess::resume).await?,
-            Action::Partition => node.link.end_partition(false),
+            Action::Partition => links.iter().for_each(|link| link.end_partition(false)),
             _ => node.process.control(SupervisedProcess::restart).await?,
         }
         Ok(())
+    }
+
+    async fn slow_cpu(&self, process_id: Option<u32>) -> Result<()> {
+        let process_id = process_id.context("the target is not running")?;
+        throttle_processes(process_id, self.fault.cpu_fraction, self.end_us).await;
+        Ok(())
+    }
+
+    async fn slow_link(&self, link: &Link) -> Result<()> {
+        let &Fault { round_trip_ms, kbit_per_s, .. } = self.fault;
+        link.set_slowdown(Slowdown { round_trip_ms, kbit_per_s });
+        sleep_until(self.end_us).await;
+        link.set_slowdown(Slowdown::default());
+        Ok(())
+    }
+
+    /// PostgreSQL sleeps for `commit_delay` before each flush, with the lock that the flush takes.
+    async fn slow_disk(&self, primary: Psql) -> Result<()> {
+        let delay_us = (self.fault.flush_ms * 1e3).round();
+        let run_sql = async |sql: String| {
+            let (primary, sql) = (primary.clone(), sql + "SELECT pg_reload_conf()");
+            anyhow::Ok(tokio::task::spawn_blocking(move || primary.run_sql(&sql)).await??)
+        };
+        let sql = "ALTER SYSTEM SET commit_siblings = 0; ALTER SYSTEM SET commit_delay";
+        run_sql(format!("{sql} = {delay_us};")).await?;
+        sleep_until(self.end_us).await;
+        let sql = "ALTER SYSTEM RESET commit_siblings; ALTER SYSTEM RESET commit_delay;";
+        run_sql(sql.to_owned()).await.map(drop)
     }
 
     async fn lock_table(&self) -> Result<()> {
@@ -242,6 +274,10 @@ impl<'a> Injection<'a> {
     }
 
     async fn fail_database(&mut self, database: &Database) -> Result<()> {
+        if self.fault.action == Action::SlowLink {
+            self.record(&format!("the standbys of shard {}", self.fault.shard))?;
+            return self.slow_link(&database.standby_link).await;
+        }
         let find_primary = async {
             loop {
                 if let Some(primary) =
@@ -269,8 +305,15 @@ impl<'a> Injection<'a> {
         };
         self.record(&format!("the {role} (member{index} of shard {})", self.fault.shard))?;
         let action = self.fault.action;
-        if action == Action::Partition {
-            return isolate_member(database, index, self.end_us).await;
+        let inspect_member = move |servers: &mut muster_cluster::DatabaseCluster| {
+            Ok((servers.get_process_id(index), servers.get_psql(index).clone()))
+        };
+        let (root_id, psql) = database.servers.control(inspect_member).await?;
+        match action {
+            Action::Partition => return isolate_member(root_id, psql, self.end_us).await,
+            Action::SlowCpu => return self.slow_cpu(root_id).await,
+            Action::SlowDisk => return self.slow_disk(psql).await,
+            _ => {}
         }
         database
             .servers
@@ -294,16 +337,10 @@ impl<'a> Injection<'a> {
 /// Cuts a member off from the other members and from etcd until `end_us`, by freezing its Patroni
 /// and its physical replication processes. Nodes and dispatchers still reach it, and it does not
 /// demote itself, which is the worst side of a partition to be on.
-async fn isolate_member(database: &Database, index: usize, end_us: u64) -> Result<()> {
+async fn isolate_member(root_id: Option<u32>, psql: Psql, end_us: u64) -> Result<()> {
     const SQL: &str = "SELECT pid FROM pg_stat_activity
         WHERE backend_type = 'walreceiver' OR (backend_type = 'walsender' AND datid IS NULL)";
     let mut frozen = FrozenProcesses::default();
-    let (root_id, psql) = database
-        .servers
-        .control(move |servers| {
-            Ok((servers.get_process_id(index), servers.get_psql(index).clone()))
-        })
-        .await?;
     frozen.add_process(find_patroni(root_id.context("the member is not running")?)?);
     while get_time_us() < end_us {
         let psql = psql.clone();
@@ -316,34 +353,10 @@ async fn isolate_member(database: &Database, index: usize, end_us: u64) -> Resul
 }
 
 /// Patroni is one child of a member's root process, and the postmaster is another.
-fn find_patroni(root_id: u32) -> Result<i32> {
-    let children = std::fs::read_to_string(format!("/proc/{root_id}/task/{root_id}/children"))?;
-    let is_patroni = |id: &&str| {
+fn find_patroni(root_id: u32) -> Result<u32> {
+    let is_patroni = |id: &u32| {
         std::fs::read_to_string(format!("/proc/{id}/cmdline"))
             .is_ok_and(|text| text.contains("patroni.yaml"))
     };
-    Ok(children
-        .split_whitespace()
-        .find(is_patroni)
-        .context("the member has no Patroni")?
-        .parse()?)
-}
-
-/// Invariant: the processes continue when this is dropped.
-#[derive(Default)]
-struct FrozenProcesses(BTreeSet<Pid>);
-
-impl FrozenProcesses {
-    fn add_process(&mut self, process_id: i32) {
-        if self.0.insert(Pid::from_raw(process_id)) {
-            // The process may have just exited.
-            let _ = kill(Pid::from_raw(process_id), Signal::SIGSTOP);
-        }
-    }
-}
-
-impl Drop for FrozenProcesses {
-    fn drop(&mut self) {
-        self.0.iter().for_each(|&process_id| _ = kill(process_id, Signal::SIGCONT));
-    }
+    list_children(root_id).into_iter().find(is_patroni).context("the member has no Patroni")
 }

@@ -61,7 +61,7 @@ impl SeparateServer {
             let prefixes = &[muster_checker::RECORDING_NAME];
             return machine.publish_directory("recording", slots_directory, prefixes).await;
         }
-        if machine.workload.has_database_fault() {
+        if machine.workload.has_database_failure() {
             let primary = machine.find_primary_machine();
             machine.fetch_directory(primary, "recording", slots_directory).await?;
             self.member.control(Member::restart).await?;

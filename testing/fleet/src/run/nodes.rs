@@ -5,14 +5,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use muster_cluster::{PortReservation, ProcessOptions, SupervisedProcess};
-use tokio::net::TcpListener;
-use tokio::task::JoinSet;
 
 use super::Machine;
 use super::blocking::Blocking;
 use crate::child::get_executable_path;
-use crate::link::{Link, LinkState, Network};
-use crate::random::create_random;
+use crate::link::{Link, Proxies};
 use crate::roles::DatabaseUrls;
 use crate::workload::Action;
 
@@ -24,12 +21,14 @@ pub struct Node {
     /// Within its shard.
     pub index: u32,
     pub url: String,
-    pub link: Link,
+    /// The connections go through these links only if a fault of the workload needs that.
+    pub device_link: Link,
+    pub database_link: Link,
     pub relay_address: SocketAddr,
     pub process: Blocking<SupervisedProcess>,
     admin_port: PortReservation,
-    _ports: Vec<PortReservation>,
-    _proxies: JoinSet<()>,
+    _ports: [PortReservation; 2],
+    _proxies: Proxies,
 }
 
 impl Node {
@@ -43,33 +42,23 @@ impl Node {
         let address = machine.get_host();
         let (port, admin_port) = (PortReservation::reserve()?, PortReservation::reserve()?);
         let listen_port = port.get_port();
-        let link = Link::new(
-            Network::default(),
-            LinkState::Unlimited,
-            create_random(0, "node", 0),
-            |_| {},
-        );
+        let [device_link, database_link] = [0.0; 2].map(Link::between_servers);
         let relay_reservation = PortReservation::reserve()?;
         let relay_port = relay_reservation.get_port();
-        let mut ports = vec![port, relay_reservation];
-        let mut proxies = JoinSet::new();
+        let mut proxies = Proxies::default();
         let mut public_port = listen_port;
         let mut database_urls = database_urls.to_vec();
-        let mut faults = machine.workload.faults.iter();
-        // Only then do its connections, to devices and to its database, go through its link.
-        if faults.any(|fault| fault.action == Action::Partition && fault.target.is_node()) {
-            let mut add_proxy = async |target_port: u16| {
-                let port = PortReservation::reserve()?;
-                let proxy_port = port.get_port();
-                let listener = TcpListener::bind((address, proxy_port)).await?;
-                proxies.spawn(forward_connections(listener, link.clone(), address, target_port));
-                ports.push(port);
-                anyhow::Ok(proxy_port)
-            };
-            public_port = add_proxy(listen_port).await?;
+        let has_fault = |action| {
+            (machine.workload.faults.iter())
+                .any(|fault| fault.action == action && fault.target.is_node())
+        };
+        if has_fault(Action::Partition) {
+            public_port = proxies.add_proxy(&device_link, address, listen_port)?;
+        }
+        if has_fault(Action::Partition) || has_fault(Action::SlowLink) {
             let url = &mut database_urls[shard as usize];
             for &port in url.parse::<tokio_postgres::Config>()?.get_ports() {
-                let proxy_port = add_proxy(port).await?;
+                let proxy_port = proxies.add_proxy(&database_link, address, port)?;
                 *url =
                     url.replace(&format!("{address}:{port}"), &format!("{address}:{proxy_port}"));
             }
@@ -103,11 +92,12 @@ impl Node {
             shard,
             index,
             url,
-            link,
+            device_link,
+            database_link,
             relay_address: (address, relay_port).into(),
             process,
             admin_port,
-            _ports: ports,
+            _ports: [port, relay_reservation],
             _proxies: proxies,
         })
     }
@@ -134,20 +124,5 @@ impl Node {
     pub async fn wait_until_ready(&self) -> Result<()> {
         let address = (Ipv4Addr::LOCALHOST, self.admin_port.get_port()).into();
         self.process.control(move |process| process.wait_until_ready(address, READY_TIMEOUT)).await
-    }
-}
-
-async fn forward_connections(
-    listener: TcpListener,
-    link: Link,
-    address: Ipv4Addr,
-    target_port: u16,
-) {
-    while let Ok((stream, _)) = listener.accept().await {
-        let link = link.clone();
-        tokio::spawn(async move {
-            stream.set_nodelay(true)?;
-            link.attach(stream, &address.to_string(), target_port).await
-        });
     }
 }

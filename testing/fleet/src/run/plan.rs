@@ -122,6 +122,10 @@ impl Plan {
     }
 
     fn validate_faults(&self, workload: &Workload) -> Result<()> {
+        ensure!(
+            !self.has_separate_servers() || workload.server.standby_round_trip_ms == 0.0,
+            "server.standby_round_trip_ms needs all database_servers on one machine"
+        );
         let mut failed_shards = std::collections::HashSet::new();
         for (index, fault) in workload.faults.iter().enumerate() {
             ensure!(
