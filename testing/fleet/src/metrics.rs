@@ -14,7 +14,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,6 +31,11 @@ pub enum Metric {
         write_count: u64,
     },
     Settled(Settled),
+    /// A node has accepted the device since the start of the window.
+    Connected {
+        device: u32,
+        time_us: u64,
+    },
     /// A connection was lost while the link was up.
     Disconnected {
         device: u32,
@@ -46,6 +51,11 @@ pub enum Metric {
         device: u32,
         time_us: u64,
         key: u64,
+    },
+    /// The [`Self::Commit`] with these values returned an error.
+    CommitFailed {
+        device: u32,
+        time_us: u64,
     },
     /// A checkpoint changed the shown rows with these keys.
     Changed {

@@ -124,6 +124,7 @@ impl<'a> LoggedClient<'a> {
             clock_offset_ms: self.clock_offset_ms,
             subscription,
             is_large_set,
+            is_observed: !is_large_set && self.context.simulation.is_observed(name),
             is_sampled: self.plan.is_sampled
                 && (!is_large_set || self.context.config.workload.check.set_row_count_max > 0),
             is_full: self.plan.is_full,
@@ -261,6 +262,10 @@ impl<'a> LoggedClient<'a> {
     async fn handle_connection_status(&mut self, status: ConnectionStatus) -> Result<()> {
         let is_connected = status == ConnectionStatus::Connected;
         let is_lost = std::mem::replace(&mut self.is_connected, is_connected) && !is_connected;
+        if is_connected && self.context.schedule.has_started() {
+            let (device, time_us) = (self.plan.index, get_time_us());
+            self.context.metrics.append(&Metric::Connected { device, time_us })?;
+        }
         // A device whose lists have not settled is already being timed, from an earlier start.
         let is_timed = self.settlings.iter().any(|settling| !settling.have_lists_settled);
         if is_lost && !is_timed && !self.link.is_down() && self.context.schedule.has_started() {

@@ -8,9 +8,6 @@ use muster_plan::{JsonObject, Name, Type, Value};
 
 use crate::metrics::hash_key;
 
-/// A result that changes more rows than this gives no freshness sample.
-const CHANGED_KEY_COUNT_MAX: usize = 1_000;
-
 /// Invariant: `row_hashes` describes the rows of `result`, the last one that was logged.
 pub struct TrackedQuery {
     pub id: SubscriptionId,
@@ -22,6 +19,8 @@ pub struct TrackedQuery {
     /// How far the device's wall clock is ahead of the host's.
     pub clock_offset_ms: i64,
     pub is_large_set: bool,
+    /// Its changes end the times of freshness.
+    pub is_observed: bool,
     pub is_sampled: bool,
     /// The device stores the rows of large sets.
     pub is_full: bool,
@@ -82,7 +81,7 @@ impl TrackedQuery {
 
         changed_rows.extend(delta.removed.iter().map(|&index| last_rows[index as usize]));
         let was_confirmed = last.as_ref().is_some_and(|last| last.position.is_some());
-        if was_confirmed && !self.is_large_set && changed_rows.len() <= CHANGED_KEY_COUNT_MAX {
+        if was_confirmed && self.is_observed {
             let keys = changed_rows.iter().map(|row| hash_key(&get_json_value(&result, row, 0)));
             changed_keys.extend(keys);
         }

@@ -1,5 +1,6 @@
 //! The report of a run, computed from the metrics of all roles and the checker's verdict.
 
+mod freshness;
 mod latency;
 mod set_change;
 mod summary;
@@ -8,6 +9,7 @@ mod usage;
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
+use freshness::measure_freshness;
 pub use latency::{CURVE_PERCENTS, Percentiles};
 use latency::{Stage, count_transports, measure_stages};
 use muster_checker::{CheckReport, Promise, Rule, Violation};
@@ -139,10 +141,6 @@ struct Collected<'a> {
     frame_bytes: u64,
     change_bytes: u64,
     finished: HashMap<u32, &'a Finished>,
-    /// The times at which each device showed a change to each key.
-    changes: HashMap<(u32, u64), Vec<u64>>,
-    /// Device, time and key.
-    commits: Vec<(u32, u64, u64)>,
     /// Device and write count.
     backlogs: Vec<(u32, u64)>,
     mutations: Mutations,
@@ -178,12 +176,6 @@ impl<'a> Collected<'a> {
                     finished.decided_count.saturating_sub(finished.rejected_count);
                 self.mutations.rejected += finished.rejected_count;
             }
-            Metric::Changed { device, time_us, keys } => {
-                keys.iter().for_each(|&key| {
-                    self.changes.entry((*device, key)).or_default().push(*time_us)
-                });
-            }
-            &Metric::Commit { device, time_us, key } => self.commits.push((device, time_us, key)),
             &Metric::Backlog { device, write_count } => {
                 self.mutations.in_backlogs += write_count;
                 self.backlogs.push((device, write_count));
@@ -201,6 +193,10 @@ impl<'a> Collected<'a> {
             }
             Metric::FormatVersion(_)
             | Metric::Usage(_)
+            | Metric::Connected { .. }
+            | Metric::Commit { .. }
+            | Metric::CommitFailed { .. }
+            | Metric::Changed { .. }
             | Metric::SetChanging { .. }
             | Metric::SetConfirmed(_) => {}
         }
@@ -224,25 +220,6 @@ impl<'a> Collected<'a> {
         Percentiles::new(self.recoveries.iter().map(|(&(_, start_us), ends_us)| {
             let end_us = ends_us[usize::from(is_all)];
             end_us.map_or(f64::INFINITY, |end_us| end_us.saturating_sub(start_us) as f64 / 1e3)
-        }))
-    }
-
-    /// A commit counts if its device was online throughout or had settled, and showed the change.
-    fn measure_freshness(
-        &self,
-        reconnecting: &[u32],
-        get_link_delay_ms: impl Fn(u32) -> f64,
-    ) -> Percentiles {
-        Percentiles::new(self.commits.iter().filter_map(|&(device, commit_us, key)| {
-            if reconnecting.binary_search(&device).is_ok() {
-                self.settled
-                    .get(&(device, false))
-                    .filter(|settled| settled.time_us <= commit_us)?;
-            }
-            let times_us = self.changes.get(&(device, key))?;
-            let delay_us =
-                times_us.iter().filter_map(|time_us| time_us.checked_sub(commit_us)).min()?;
-            Some((delay_us as f64 / 1e3 - get_link_delay_ms(device)).max(0.0))
         }))
     }
 
@@ -349,7 +326,7 @@ impl Report {
                 &workload.network,
             ),
             transports: count_transports(list_settled(false).copied()),
-            freshness_ms: collected.measure_freshness(&reconnecting, |device| {
+            freshness_ms: measure_freshness(metrics, &reconnecting, |device| {
                 classes[get_class(device)].round_trip_ms / 2.0
             }),
             set_change: workload.set_change.as_ref().map(|_| {

@@ -425,15 +425,18 @@ impl Dispatcher {
             let (shard, lsn) = (transaction.device.shard, row.get::<_, PgLsn>(0).into());
             self.metrics.append(&Metric::SetChanging { shard, time_us, lsn })?;
         }
-        connection.client.batch_execute("COMMIT").await?;
-        if let Some(generator) = transaction.observe.filter(|_| row_count > 0) {
+        let observe = transaction.observe.filter(|_| row_count > 0);
+        let device = transaction.device.index;
+        // A COMMIT that outlasts the timeout still takes effect, and its change is the latest.
+        if let Some(generator) = observe {
             let key = hash_key(&generator.generate(&script.variables, state)?);
-            self.metrics.append(&Metric::Commit {
-                device: transaction.device.index,
-                time_us,
-                key,
-            })?;
+            self.metrics.append(&Metric::Commit { device, time_us, key })?;
         }
+        let outcome = connection.client.batch_execute("COMMIT").await;
+        if observe.is_some() && outcome.is_err() {
+            self.metrics.append(&Metric::CommitFailed { device, time_us })?;
+        }
+        outcome?;
         Ok(row_count > 0)
     }
 }

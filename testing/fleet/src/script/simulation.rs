@@ -31,6 +31,8 @@ pub struct Simulation {
     pub queries: Option<Vec<String>>,
     #[serde(default)]
     pub large_sets: Vec<String>,
+    /// The lists in which the rows of `observe` are looked for. Defaults to all.
+    observed_queries: Option<Vec<String>>,
     /// Generate a parameter for which there is no variable.
     #[serde(default)]
     pub defaults: BTreeMap<String, Generator>,
@@ -135,9 +137,14 @@ impl Simulation {
     }
 
     /// Finds the mistakes that would otherwise show only when a rare step runs.
+    pub fn is_observed(&self, query: &str) -> bool {
+        self.observed_queries.as_ref().is_none_or(|names| names.iter().any(|name| name == query))
+    }
+
     pub fn validate(&self, catalog: &Catalog) -> Result<()> {
         let queries = self.list_queries(catalog);
-        for name in queries.iter().chain(&self.large_sets) {
+        let observed = self.observed_queries.iter().flatten();
+        for name in queries.iter().chain(&self.large_sets).chain(observed) {
             ensure!(catalog.has_query(name), "queries.sql has no query {name}");
         }
         let tables = [

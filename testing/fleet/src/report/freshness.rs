@@ -1,0 +1,81 @@
+//! The time from a dispatcher's commit until its device shows the change.
+
+use std::collections::{HashMap, HashSet};
+
+use super::Percentiles;
+use crate::metrics::Metric;
+
+/// A commit counts if its device was online from the start, or has connected since its link returned.
+/// If its change was never shown, it is infinite on a device that did not converge. On any other, it
+/// changed no list. `reconnecting` ascends.
+pub fn measure_freshness(
+    metrics: &[Metric],
+    reconnecting: &[u32],
+    get_link_delay_ms: impl Fn(u32) -> f64,
+) -> Percentiles {
+    let (mut connected_us, mut converged) = (HashMap::<u32, u64>::new(), HashSet::new());
+    let (mut commits, mut failed_commits) = (Vec::new(), HashSet::new());
+    let mut changes = HashMap::<_, Vec<u64>>::new();
+    for metric in metrics {
+        match *metric {
+            Metric::Connected { device, time_us } => {
+                let first_us = connected_us.entry(device).or_insert(time_us);
+                *first_us = time_us.min(*first_us);
+            }
+            Metric::Commit { device, time_us, key } => commits.push((device, time_us, key)),
+            Metric::CommitFailed { device, time_us } => {
+                failed_commits.insert((device, time_us));
+            }
+            Metric::Changed { device, time_us, ref keys } => {
+                keys.iter().for_each(|&key| changes.entry((device, key)).or_default().push(time_us))
+            }
+            Metric::Finished(ref finished) if finished.problem.is_none() => {
+                converged.insert(finished.device);
+            }
+            _ => {}
+        }
+    }
+    commits.retain(|&(device, commit_us, _)| {
+        let is_connected = reconnecting.binary_search(&device).is_err()
+            || connected_us.get(&device).is_some_and(|&time_us| time_us <= commit_us);
+        is_connected && !failed_commits.contains(&(device, commit_us))
+    });
+    Percentiles::new(commits.into_iter().filter_map(|(device, commit_us, key)| {
+        let times_us = changes.get(&(device, key)).into_iter().flatten();
+        match times_us.filter_map(|time_us| time_us.checked_sub(commit_us)).min() {
+            Some(delay_us) => Some((delay_us as f64 / 1e3 - get_link_delay_ms(device)).max(0.0)),
+            None => (!converged.contains(&device)).then_some(f64::INFINITY),
+        }
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::metrics::Finished;
+
+    #[test]
+    fn a_stalled_change_counts_on_every_connected_device() {
+        let commit = Metric::Commit { device: 0, time_us: 1_000_000, key: 7 };
+        let change = || Metric::Changed { device: 0, time_us: 9_000_000, keys: vec![7] };
+        let connect_at = |time_us| Metric::Connected { device: 0, time_us };
+        let failure = Metric::CommitFailed { device: 0, time_us: 1_000_000 };
+        let convergence = Metric::Finished(Finished {
+            device: 0,
+            problem: None,
+            saved_count: 0,
+            decided_count: 0,
+            rejected_count: 0,
+        });
+        for (name, mut metrics, expected) in [
+            ("not settled", vec![connect_at(500_000), change()], Some(7_960.0)),
+            ("not connected", vec![connect_at(2_000_000), change()], None),
+            ("not committed", vec![connect_at(500_000), change(), failure], None),
+            ("never shown", vec![connect_at(500_000)], Some(f64::INFINITY)),
+            ("no list changed", vec![connect_at(500_000), convergence], None),
+        ] {
+            metrics.push(commit.clone());
+            assert_eq!(measure_freshness(&metrics, &[0], |_| 40.0).max, expected, "{name}");
+        }
+    }
+}
