@@ -32,6 +32,8 @@ pub struct Driver {
     /// `None` exactly while `task` has it.
     device: Option<Box<Device>>,
     task: Option<DeviceTask>,
+    /// The store of a simulator's light device never blocks, so its calls need no `task`.
+    is_light: bool,
     device_id: DeviceId,
     /// The requests that have arrived during `task`.
     queued_requests: VecDeque<Request>,
@@ -95,6 +97,7 @@ impl Driver {
             device_id: device.get_device_id(),
             device: Some(device),
             task: None,
+            is_light: faults.is_light(),
             queued_requests: VecDeque::new(),
             outputs: ExpiringOutputs::default(),
             clock,
@@ -264,14 +267,18 @@ impl Driver {
     async fn run_device(&mut self, handle: impl FnOnce(&mut Device, Time) + Send + 'static) {
         let (mut device, clock) =
             (self.device.take().expect("a method of Driver was cancelled"), self.clock);
-        let handle = spawn_blocking(move || {
+        let run_step = move || {
             handle(&mut device, clock.get_time());
             let actions: Vec<_> =
                 std::iter::from_fn(|| device.poll_action(clock.get_time())).collect();
             let expirations = device.list_expirations();
             (device, actions, expirations)
-        });
-        self.task = Some(DeviceTask { handle, started_at: Instant::now() });
+        };
+        if self.is_light {
+            return self.finish_task(run_step());
+        }
+        self.task =
+            Some(DeviceTask { handle: spawn_blocking(run_step), started_at: Instant::now() });
         self.wait_for_task().await;
     }
 
@@ -285,10 +292,14 @@ impl Driver {
             }
             None => Some(join_task(handle).await),
         };
+        match result {
+            Some(result) => self.finish_task(result),
+            None => self.outputs.update_statuses(self.clock.start.elapsed()),
+        }
+    }
+
+    fn finish_task(&mut self, (mut device, actions, expirations): TaskResult) {
         let now = self.clock.start.elapsed();
-        let Some((mut device, actions, expirations)) = result else {
-            return self.outputs.update_statuses(now);
-        };
         self.outputs.add_outputs(std::iter::from_fn(|| device.poll_output()), expirations, now);
         (self.device, self.task) = (Some(device), None);
         self.perform_actions(actions);

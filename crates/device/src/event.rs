@@ -129,6 +129,19 @@ impl Rows {
         self.0.iter().flat_map(|result| result.rows.iter())
     }
 
+    /// For a simulator: the rows that are not the same allocation in `previous`, in order.
+    #[cfg(feature = "simulator")]
+    pub fn list_differences<'a>(
+        &'a self,
+        previous: &'a Rows,
+    ) -> Vec<muster_overlay::RowDifference<'a>> {
+        static NO_ROWS: std::sync::LazyLock<muster_overlay::RowList> =
+            std::sync::LazyLock::new(Default::default);
+        let [old, new] =
+            [previous, self].map(|rows| rows.0.as_ref().map_or(&*NO_ROWS, |result| &result.rows));
+        muster_overlay::RowList::iter_differences(old, new).collect()
+    }
+
     /// Whether both are the same allocation, which implies equal rows.
     pub fn is_same(&self, other: &Rows) -> bool {
         self.0.as_ref().map(Arc::as_ptr) == other.0.as_ref().map(Arc::as_ptr)

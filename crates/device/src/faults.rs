@@ -33,6 +33,11 @@ pub struct Faults {
     /// Gives each large set a [`crate::LargeSet::checksum`]. Every opening must agree on this.
     #[cfg(feature = "simulator")]
     pub hash_set_row: Option<RowHash>,
+    #[cfg(feature = "simulator")]
+    pub decode_shared_row: Option<muster_overlay::SharedRowDecoder>,
+    /// The confirmed data gets no WAL, so it does not survive a crash.
+    #[cfg(feature = "simulator")]
+    pub skips_confirmed_wal: bool,
 }
 
 impl Faults {
@@ -43,7 +48,8 @@ impl Faults {
         0
     }
 
-    pub(crate) fn is_light(&self) -> bool {
+    /// A light device has its store in memory, and no rows of large sets.
+    pub fn is_light(&self) -> bool {
         #[cfg(feature = "simulator")]
         return self.light_sets.is_some();
         #[cfg(not(feature = "simulator"))]
@@ -60,6 +66,10 @@ impl Faults {
     pub(crate) fn get_overlay_options(&self) -> muster_overlay::OverlayOptions {
         #[allow(unused_mut)]
         let mut options = muster_overlay::OverlayOptions::default();
+        #[cfg(feature = "simulator")]
+        {
+            options.decode_shared_row = self.decode_shared_row;
+        }
         #[cfg(feature = "test-faults")]
         {
             options.faults.skip_hold = self.skip_hold || self.retire_on_ack;

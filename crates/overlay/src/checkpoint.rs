@@ -34,7 +34,11 @@ pub(crate) fn decode_entries(
     query: &CompiledQuery,
     entries: &[Bytes],
 ) -> Result<Vec<Arc<Row>>, OverlayError> {
-    entries.iter().map(|entry| Row::from_entry(&query.plan, entry).map(Arc::new)).collect()
+    let decode_entry = |entry: &Bytes| {
+        let shared = query.decode_shared_row.and_then(|decode| decode(&query.plan, entry));
+        shared.map_or_else(|| Row::from_entry(&query.plan, entry).map(Arc::new), Ok)
+    };
+    entries.iter().map(decode_entry).collect()
 }
 
 pub(crate) fn decode_puts(

@@ -20,6 +20,7 @@ use crate::tables::{BoundTable, Presence, TableId, Tables, encode_key, is_unknow
 use crate::{MutationId, OverlayError};
 
 pub(crate) struct CompiledQuery {
+    pub decode_shared_row: Option<crate::SharedRowDecoder>,
     pub plan: Arc<QueryPlan>,
     pub parameters: Vec<Value>,
     pub sources: Vec<CompiledSource>,
@@ -186,7 +187,15 @@ impl CompiledQuery {
             plan.list_hashed_tables().iter().map(|name| tables.intern_table(name)).collect();
         let compile = |plan| Self::new(Arc::new(plan), parameters.clone(), tables).map(Arc::new);
         let unhashed = plan.restore_hashed_tables().map(compile).transpose()?;
-        Ok(Self { plan, parameters, sources, field_reads, hashed_tables, unhashed })
+        Ok(Self {
+            decode_shared_row: None,
+            plan,
+            parameters,
+            sources,
+            field_reads,
+            hashed_tables,
+            unhashed,
+        })
     }
 
     /// The root's real table, if the entries have only hashes of its keys.

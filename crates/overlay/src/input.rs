@@ -12,8 +12,13 @@ pub type MutationId = u64;
 /// Chosen by the caller; names one query with bound parameters.
 pub type QueryId = u64;
 
+/// Returns [`crate::Row::from_entry`] of its arguments, or `None` if that fails.
+pub type SharedRowDecoder = fn(&muster_plan::QueryPlan, &[u8]) -> Option<Arc<crate::Row>>;
+
 #[derive(Clone, Debug, Default)]
 pub struct OverlayOptions {
+    /// Lets a simulator keep one copy of a confirmed row for many devices.
+    pub decode_shared_row: Option<SharedRowDecoder>,
     #[cfg(feature = "test-faults")]
     pub faults: crate::Faults,
 }

@@ -83,6 +83,8 @@ impl Members {
     ) -> Self {
         rows.sort_unstable_by(|left, right| left.get_sort_key().cmp(right.get_sort_key()));
         rows.dedup_by(|left, right| left.get_sort_key() == right.get_sort_key());
+        // A vector that was collected in place has the capacity of its larger source elements.
+        rows.shrink_to_fit();
         Self {
             query,
             order: (0..rows.len() as u32).collect(),

@@ -51,12 +51,14 @@ pub struct Overlay {
     published_results: HashMap<QueryId, Arc<QueryResult>>,
     mutation_plans: HashMap<DefinitionId, Arc<BoundMutation>>,
     pub(crate) tables: Tables,
+    decode_shared_row: Option<crate::SharedRowDecoder>,
 }
 
 impl Overlay {
     pub fn new(options: OverlayOptions) -> Self {
         let mut overlay = Self { faults: options.get_faults(), ..Self::default() };
         overlay.log.skips_rebase = overlay.faults.skip_rebase;
+        overlay.decode_shared_row = options.decode_shared_row;
         overlay
     }
 
@@ -70,7 +72,8 @@ impl Overlay {
         plan: Arc<QueryPlan>,
         parameters: Vec<Value>,
     ) -> Result<(), OverlayError> {
-        let query = Arc::new(CompiledQuery::new(plan, parameters, &mut self.tables)?);
+        let query = CompiledQuery::new(plan, parameters, &mut self.tables)?;
+        let query = Arc::new(CompiledQuery { decode_shared_row: self.decode_shared_row, ..query });
         let retained = self.queries.get(&id).map(|old| old.convert_shown_rows(&self.log, &query));
         self.remove_query(id);
         self.queries.insert(id, RegisteredQuery::new(query, retained.unwrap_or_default()));

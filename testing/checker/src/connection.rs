@@ -121,7 +121,7 @@ impl Connection {
         while let Some(row) = stream.try_next().await? {
             hashes.push(hash_row(&prepared.parse_row(row.get(0))?));
         }
-        Ok(ResultDigest::from_row_hashes(hashes))
+        Ok(ResultDigest::from_row_hashes(&hashes))
     }
 
     async fn prepare(&mut self, sql: &str, returns_rows: bool) -> Result<Arc<Prepared>> {

@@ -16,7 +16,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub const FORMAT_VERSION: u32 = 2;
 
@@ -233,16 +233,13 @@ impl Row {
 
 impl ResultDigest {
     /// `row_hashes` has the [`hash_row`] of each row, in result order.
-    pub fn from_row_hashes(row_hashes: impl IntoIterator<Item = u64>) -> Self {
-        let mut digest = Self::default();
-        let mut hasher = Xxh3Default::new();
-        for hash in row_hashes {
-            digest.row_count += 1;
-            digest.unordered = digest.unordered.wrapping_add(hash);
-            hasher.update(&hash.to_le_bytes());
+    pub fn from_row_hashes(row_hashes: &[u64]) -> Self {
+        let bytes = Vec::from_iter(row_hashes.iter().map(|hash| hash.to_le_bytes()));
+        Self {
+            row_count: row_hashes.len() as u64,
+            unordered: row_hashes.iter().fold(0, |sum, &hash| hash.wrapping_add(sum)),
+            ordered: xxh3_64(bytes.as_flattened()),
         }
-        digest.ordered = hasher.digest();
-        digest
     }
 }
 

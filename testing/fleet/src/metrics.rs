@@ -99,7 +99,8 @@ pub struct HostMetric {
 pub enum Role {
     Node,
     Database,
-    Devices,
+    FullDevices,
+    LightDevices,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

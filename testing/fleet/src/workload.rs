@@ -427,6 +427,14 @@ impl Workload {
         self.faults.iter().any(|fault| fault.target.is_database() && !fault.action.is_slowdown())
     }
 
+    /// Whether a device may open a store that it has not closed.
+    pub fn has_device_crash(&self) -> bool {
+        self.faults.iter().any(|fault| {
+            fault.target == Target::Devices
+                && matches!(fault.action, Action::Kill | Action::RestoreOldDisk)
+        })
+    }
+
     pub fn needs_standby_link(&self) -> bool {
         let is_slow_link =
             |fault: &Fault| fault.action == Action::SlowLink && fault.target.is_database();
@@ -551,7 +559,10 @@ mod tests {
             ("action = 'kill', target = 'node', kbit_per_s = 8", "faults.0 needs round_trip_ms"),
             ("action = 'slow_disk', target = 'node', flush_ms = 8", "faults.0.target"),
             ("action = 'slow_disk', target = 'database_primary', flush_ms = 101", "above 100"),
-            ("action = 'slow_link', target = 'database_primary', kbit_per_s = 8", "faults.0.target"),
+            (
+                "action = 'slow_link', target = 'database_primary', kbit_per_s = 8",
+                "faults.0.target",
+            ),
         ] {
             let error = get_error(MINIMAL, &format!("faults=[{{{fault}}}]"));
             assert!(error.contains(expected), "{error}");

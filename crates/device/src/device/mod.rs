@@ -111,6 +111,10 @@ impl Device {
             state.device_id,
             state.verdicts.decided_id,
         )?;
+        #[cfg(feature = "simulator")]
+        if config.faults.skips_confirmed_wal {
+            confirmed.disable_wal()?;
+        }
         let node_urls = confirmed.load_node_urls(dialer.get_configured_urls());
         dialer.prefer_urls(node_urls.unwrap_or_default());
         // A catalog that this build cannot read is downloaded again.

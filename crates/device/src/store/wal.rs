@@ -59,6 +59,11 @@ impl ConfirmedStore {
         truncate_wal(&self.connection)
     }
 
+    #[cfg(feature = "simulator")]
+    pub fn disable_wal(&self) -> Result<(), Error> {
+        Ok(self.connection.pragma_update(None, "journal_mode", "MEMORY")?)
+    }
+
     /// A store without a reserve may be short of resources, so its WAL and its cache stay small.
     pub fn adapt_wal_size(&self, reserved_size: u64) -> Result<(), Error> {
         let size = reserved_size.saturating_mul(2).clamp(SHORT_WAL_SIZE, LONG_WAL_SIZE);

@@ -256,7 +256,7 @@ impl RowLookup for StoredRows<'_> {
 
 impl TestDevice {
     pub fn new(faults: Faults) -> Self {
-        let options = OverlayOptions { faults };
+        let options = OverlayOptions { faults, ..OverlayOptions::default() };
         Self { overlay: Overlay::new(options.clone()), options, ..Self::default() }
     }
 

@@ -235,7 +235,7 @@ impl Run {
     pub fn show_marked_rows(&mut self, rows: Vec<Row>) {
         let last_count = self.result.digest.map_or(0, |digest| digest.row_count as u32);
         let hashes = rows.iter().map(|row| hash_row(&row.values));
-        self.result.digest = Some(ResultDigest::from_row_hashes(hashes));
+        self.result.digest = Some(ResultDigest::from_row_hashes(&Vec::from_iter(hashes)));
         let added = (0..).zip(rows).collect();
         let delta = self.is_sampled.then(|| RowDelta { removed: (0..last_count).collect(), added });
         self.log(Event::Notification(vec![ShownResult { delta, ..self.result.clone() }]));

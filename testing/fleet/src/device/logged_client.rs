@@ -131,6 +131,7 @@ impl<'a> LoggedClient<'a> {
             confirmed_watermark: None,
             result: None,
             row_hashes: Vec::new(),
+            row_digest: log::ResultDigest::from_row_hashes(&[]),
         });
         Ok(())
     }

@@ -4,6 +4,7 @@ mod changes;
 mod logged_client;
 mod results;
 mod settling;
+mod shared_rows;
 mod user;
 
 use std::path::{Path, PathBuf};
@@ -152,9 +153,13 @@ impl<'a> Device<'a> {
             options.faults.skip_hold = config.test_faults.contains(&TestFault::SkipHold);
             options.faults.skip_admission = config.test_faults.contains(&TestFault::SkipAdmission);
         }
-        options.faults.light_sets = (!plan.is_full).then_some(&LIGHT_SETS);
-        options.storage.reserved_size *= u64::from(plan.is_full);
-        options.faults.hash_set_row = Some(results::hash_set_row);
+        if !plan.is_full {
+            options.faults.light_sets = Some(&LIGHT_SETS);
+            options.faults.decode_shared_row = Some(shared_rows::decode_shared_row);
+            options.faults.skips_confirmed_wal = !workload.has_device_crash();
+            options.storage.reserved_size = 0;
+        }
+        options.faults.hash_set_row = Some(results::hash_values);
         options.storage.result_row_count_max = workload.check.set_row_count_max;
         options.faults.clock_offset_ms = clock_error_us / 1_000;
         let (client, events) = Client::open_with_events(options).await?;

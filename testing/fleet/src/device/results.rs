@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use muster_checker::log::{self, ResultDigest, RowDelta, ShownResult, Status, SubscriptionId};
-use muster_client::{MutationId, Position, QueryId, QueryResult, QueryStatus, Row, Subscription};
+use muster_client::{
+    MutationId, Position, QueryId, QueryResult, QueryStatus, Row, Rows, Subscription,
+};
 use muster_plan::{JsonObject, Name, Type, Value};
 
+use super::shared_rows::get_logged_hash;
 use crate::metrics::hash_key;
 
-/// Invariant: `row_hashes` describes the rows of `result`, the last one that was logged.
+/// Invariant: `row_hashes` and `row_digest` describe the rows of `result`, the last one that was logged.
 pub struct TrackedQuery {
     pub id: SubscriptionId,
     pub name: String,
@@ -28,6 +31,7 @@ pub struct TrackedQuery {
     pub confirmed_watermark: Option<MutationId>,
     pub result: Option<Arc<QueryResult>>,
     pub row_hashes: Vec<u64>,
+    pub row_digest: ResultDigest,
 }
 
 impl TrackedQuery {
@@ -39,7 +43,7 @@ impl TrackedQuery {
     pub fn get_digest(&self) -> Option<ResultDigest> {
         let partial = self.result.as_ref().filter(|result| !has_every_row(result));
         match partial.and_then(|result| Some((result.row_count, result.large_set?))) {
-            None => Some(ResultDigest::from_row_hashes(self.row_hashes.iter().copied())),
+            None => Some(self.row_digest),
             Some((row_count, set)) => self.is_full.then_some(ResultDigest {
                 row_count,
                 unordered: set.checksum,
@@ -55,35 +59,39 @@ impl TrackedQuery {
         changed_keys: &mut Vec<u64>,
     ) -> ShownResult {
         let last = self.result.replace(result.clone());
-        let last_rows = last.as_ref().map_or_else(Vec::new, |last| list_logged_rows(last));
-        let rows = list_logged_rows(&result);
-        let mut delta = RowDelta::default();
-        let mut changed_rows = Vec::new();
-        let mut row_hashes = Vec::with_capacity(rows.len());
-        let mut next_index = 0;
-        let matches = match_rows(&last_rows, &rows);
-        for ((index, row), last_index) in (0..).zip(rows).zip(matches) {
-            if let Some(last_index) = last_index {
-                delta.removed.extend(next_index as u32..last_index as u32);
-                next_index = last_index + 1;
-                row_hashes.push(self.row_hashes[last_index]);
+        let last_rows = last.as_deref().map(get_logged_rows).unwrap_or_default();
+        let (rows, mut delta) = (get_logged_rows(&result), RowDelta::default());
+        let is_observed =
+            self.is_observed && last.as_ref().is_some_and(|last| last.position.is_some());
+        let differences = rows.list_differences(&last_rows);
+        let mut added_hashes = Vec::with_capacity(differences.len());
+        for difference in differences {
+            let hash_row = |row: &Arc<Row>| {
+                get_logged_hash(row, || hash_values(&result.columns, &row.read_values()))
+            };
+            let (old, new) =
+                (difference.old, difference.new.map(|(i, row)| (i, row, hash_row(row))));
+            if let (Some((old_index, old)), Some((_, new, hash))) = (old, new)
+                && self.row_hashes[old_index] == hash
+                && are_logged_alike(old, new)
+            {
                 continue;
             }
-            let logged = to_logged_row(&result, row);
-            row_hashes.push(log::hash_row(&logged.values));
-            changed_rows.push(row);
-            if self.is_sampled {
-                delta.added.push((index, logged));
+            delta.removed.extend(old.map(|(index, _)| index as u32));
+            if let Some((index, row, hash)) = new {
+                added_hashes.push((index, hash));
+                delta
+                    .added
+                    .extend(self.is_sampled.then(|| (index as u32, to_logged_row(&result, row))));
+            }
+            if is_observed {
+                let rows = old.map(|(_, row)| row).into_iter().chain(new.map(|(_, row, _)| row));
+                changed_keys.extend(rows.map(|row| hash_key(&get_json_value(&result, row, 0))));
             }
         }
-        delta.removed.extend(next_index as u32..last_rows.len() as u32);
-        self.row_hashes = row_hashes;
-
-        changed_rows.extend(delta.removed.iter().map(|&index| last_rows[index as usize]));
-        let was_confirmed = last.as_ref().is_some_and(|last| last.position.is_some());
-        if was_confirmed && self.is_observed {
-            let keys = changed_rows.iter().map(|row| hash_key(&get_json_value(&result, row, 0)));
-            changed_keys.extend(keys);
+        if !delta.removed.is_empty() || !added_hashes.is_empty() {
+            self.row_hashes = replace_elements(&self.row_hashes, &delta.removed, &added_hashes);
+            self.row_digest = ResultDigest::from_row_hashes(&self.row_hashes);
         }
         ShownResult {
             subscription: self.id,
@@ -116,35 +124,33 @@ fn has_every_row(result: &QueryResult) -> bool {
         || (result.row_count > 0 && result.rows.len() as u64 == result.row_count)
 }
 
-fn list_logged_rows(result: &QueryResult) -> Vec<&Row> {
-    let mut rows = Vec::new();
-    if has_every_row(result) {
-        rows.reserve(result.rows.len());
-        result.rows.iter_rows().for_each(|row| rows.push(&**row));
-    }
-    rows
+fn get_logged_rows(result: &QueryResult) -> Rows {
+    if has_every_row(result) { result.rows.clone() } else { Rows::default() }
 }
 
-/// For each new row, the index of an equal old row. The indexes ascend.
-fn match_rows(old_rows: &[&Row], new_rows: &[&Row]) -> Vec<Option<usize>> {
-    let mut next_index = 0;
-    let find_match = |&row: &&Row| {
-        // Comparing the pointers first avoids a cache miss for each unchanged row.
-        let is_same = |old: &Row| std::ptr::eq(old, row);
-        let is_before = |old: &&&Row| !is_same(old) && old.get_sort_key() < row.get_sort_key();
-        next_index += old_rows[next_index..].iter().take_while(is_before).count();
-        let old = *old_rows.get(next_index)?;
-        let is_equal = is_same(old)
-            || old.get_key() == row.get_key()
-                && old.has_pending_writes() == row.has_pending_writes()
-                && old.get_predicted_columns().eq(row.get_predicted_columns())
-                && old.read_values() == row.read_values();
-        is_equal.then(|| {
-            next_index += 1;
-            next_index - 1
-        })
-    };
-    new_rows.iter().map(find_match).collect()
+fn are_logged_alike(old: &Row, new: &Row) -> bool {
+    old.get_key() == new.get_key()
+        && old.has_pending_writes() == new.has_pending_writes()
+        && old.get_predicted_columns().eq(new.get_predicted_columns())
+        && old.read_values() == new.read_values()
+}
+
+/// `removed` has ascending indexes into `elements`, and `added` into the result.
+fn replace_elements(elements: &[u64], removed: &[u32], added: &[(usize, u64)]) -> Vec<u64> {
+    let (mut kept, mut start) = (Vec::with_capacity(elements.len()), 0);
+    for end in removed.iter().map(|&index| index as usize).chain([elements.len()]) {
+        kept.extend_from_slice(&elements[start..end]);
+        start = end + 1;
+    }
+    let (mut result, mut kept) = (Vec::with_capacity(kept.len() + added.len()), &kept[..]);
+    for &(index, element) in added {
+        let (before, after) = kept.split_at(index - result.len());
+        result.extend_from_slice(before);
+        result.push(element);
+        kept = after;
+    }
+    result.extend_from_slice(kept);
+    result
 }
 
 pub fn get_json_value(result: &QueryResult, row: &Row, column: usize) -> serde_json::Value {
@@ -152,7 +158,7 @@ pub fn get_json_value(result: &QueryResult, row: &Row, column: usize) -> serde_j
 }
 
 /// The checker's hash of a row, which the SDK sums over a large set as it stores it.
-pub fn hash_set_row(columns: &[(Name, Type)], values: &[Value]) -> u64 {
+pub fn hash_values(columns: &[(Name, Type)], values: &[Value]) -> u64 {
     let values = values.iter().zip(columns);
     log::hash_row(
         &values.map(|(value, (_, value_type))| value.to_json(value_type)).collect::<Vec<_>>(),

@@ -18,7 +18,12 @@ pub struct Proxies {
 
 impl Proxies {
     /// Returns a port of `address` whose connections reach `target_port` through `link`.
-    pub fn add_proxy(&mut self, link: &Link, address: Ipv4Addr, target_port: u16) -> io::Result<u16> {
+    pub fn add_proxy(
+        &mut self,
+        link: &Link,
+        address: Ipv4Addr,
+        target_port: u16,
+    ) -> io::Result<u16> {
         let reservation = PortReservation::reserve().map_err(io::Error::other)?;
         let port = reservation.get_port();
         let socket = tokio::net::TcpSocket::new_v4()?;

@@ -110,11 +110,12 @@ struct CpuSeconds {
     devices: f64,
 }
 
-/// The largest of any one node, and of any device process divided by its devices.
+/// The largest of any one node, and of any process of full or of light devices divided by its devices.
 #[derive(Debug, Serialize)]
 struct PeakRss {
     node: f64,
     device: f64,
+    light_device: f64,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -284,12 +285,14 @@ impl Report {
         };
         let end_us = find_recovered_us(true).max(get_stop_us(workload, start_us));
         let to_seconds = |time_us: u64| (time_us as f64 - start_us as f64) / 1e6;
-        let [nodes, database, devices] = [Role::Node, Role::Database, Role::Devices]
-            .map(|role| measure_usage(metrics, role, start_us, end_us));
+        let [nodes, database, full_devices, light_devices] =
+            [Role::Node, Role::Database, Role::FullDevices, Role::LightDevices]
+                .map(|role| measure_usage(metrics, role, start_us, end_us));
+        let device_cpu_s = full_devices.cpu_s + light_devices.cpu_s;
         let settled_count = list_settled(true).count().max(1) as u64;
         let device_count = sum_hosts(|host| host.device_count);
         let core_count = sum_hosts(|host| host.core_count);
-        let device_cpu_fraction = devices.cpu_s / (to_seconds(end_us) * core_count as f64);
+        let device_cpu_fraction = device_cpu_s / (to_seconds(end_us) * core_count as f64);
         let promises = [Promise::P1, Promise::P2, Promise::P3, Promise::P4, Promise::P5];
         let mut by_promise = BTreeMap::from(promises.map(|promise| (promise, 0)));
         for (rule, count) in &check.violation_counts {
@@ -355,11 +358,12 @@ impl Report {
             cpu_s: CpuSeconds {
                 nodes: round(nodes.cpu_s),
                 database: round(database.cpu_s),
-                devices: round(devices.cpu_s),
+                devices: round(device_cpu_s),
             },
             peak_rss_mb: PeakRss {
                 node: round(nodes.peak_rss_bytes / 1e6),
-                device: round(devices.peak_rss_bytes / 1e6),
+                device: round(full_devices.peak_rss_bytes / 1e6),
+                light_device: round(light_devices.peak_rss_bytes / 1e6),
             },
             node_cpu_ms_per_device: round(nodes.cpu_s * 1e3 / settled_count as f64),
             node_rss_kb_per_device: round(nodes.peak_total_rss_bytes / 1e3 / device_count as f64),

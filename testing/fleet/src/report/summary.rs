@@ -126,8 +126,11 @@ impl Report {
         write_line(
             "Peak memory",
             format!(
-                "node {:.0} MB (all nodes: {:.0} kB per device), device {:.1} MB",
-                self.peak_rss_mb.node, self.node_rss_kb_per_device, self.peak_rss_mb.device,
+                "node {:.0} MB (all nodes: {:.0} kB per device), full device {:.1} MB, light device {:.1} MB",
+                self.peak_rss_mb.node,
+                self.node_rss_kb_per_device,
+                self.peak_rss_mb.device,
+                self.peak_rss_mb.light_device,
             ),
         )?;
         if !self.is_timing_valid {

@@ -25,7 +25,7 @@ use crate::script::Simulation;
 use crate::workload::{Action, Fault, SMALL_FLEET_SIZE, Target, Workload};
 
 /// Above [`SMALL_FLEET_SIZE`].
-const LARGE_FLEET_DEVICES_PER_PROCESS: usize = 100;
+const LARGE_FLEET_DEVICES_PER_PROCESS: usize = 250;
 /// The stores of light devices are here, on tmpfs.
 const MEMORY_DIRECTORY: &str = "/dev/shm";
 
@@ -64,7 +64,7 @@ pub struct DeviceShare {
 
 impl DeviceShare {
     /// The devices of each of the host's processes. Consecutive devices share their large sets,
-    /// which each process downloads once.
+    /// which each process downloads once. Full and light devices are in separate processes.
     pub fn assign_processes<'a>(&self, fleet: &'a [DevicePlan]) -> Vec<Vec<&'a DevicePlan>> {
         let process_size = match self.devices_per_process {
             Some(count) => count.get() as usize,
@@ -72,8 +72,9 @@ impl DeviceShare {
             None => LARGE_FLEET_DEVICES_PER_PROCESS,
         };
         let plans = fleet.iter().filter(|plan| self.shard.is_none_or(|shard| shard == plan.shard));
-        let plans = Vec::from_iter(plans);
-        let processes = plans.chunks(process_size).skip(self.host_index).step_by(self.host_count);
+        let (full, light): (Vec<_>, Vec<_>) = plans.partition(|plan| plan.is_full);
+        let processes = light.chunks(process_size).chain(full.chunks(process_size));
+        let processes = processes.skip(self.host_index).step_by(self.host_count);
         processes.map(Vec::from).collect()
     }
 

@@ -16,14 +16,23 @@ use crate::metrics::{MetricsWriter, Role};
 use crate::schedule::ScheduleReceiver;
 use crate::script::Simulation;
 
-const DEVICES_PER_THREAD: usize = 16;
-/// The SDK does its work, fsync included, on the blocking pool.
-const BLOCKING_THREADS_PER_THREAD: usize = 4;
+const DEVICES_PER_THREAD: usize = 32;
+/// A full device does its work, fsync included, on the blocking pool.
+const BLOCKING_THREADS_PER_THREAD: usize = DEVICES_PER_THREAD;
+/// SQLite keeps cached pages only within this mean. Its statements take about 400 kB of it, and the
+/// pages are on tmpfs.
+const LIGHT_SQLITE_BYTES: usize = 480_000;
 const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn run_device_process(config_path: &Path) -> Result<()> {
     let config: ProcessConfig = serde_json::from_slice(&std::fs::read(config_path)?)?;
     let device_count = config.devices.len();
+    let is_full = config.devices.iter().any(|(plan, _)| plan.is_full);
+    let role = if is_full { Role::FullDevices } else { Role::LightDevices };
+    if !is_full {
+        let size = i64::try_from(LIGHT_SQLITE_BYTES * device_count + (2 << 20))?;
+        rusqlite::Connection::open_in_memory()?.pragma_update(None, "soft_heap_limit", size)?;
+    }
     let credentials = DevelopmentCredentials::load(&config.credentials_directory)?;
     let context = Arc::new(DeviceContext {
         simulation: Simulation::load(&config.app_directory)?,
@@ -38,7 +47,7 @@ pub fn run_device_process(config_path: &Path) -> Result<()> {
     let thread_count = device_count.div_ceil(DEVICES_PER_THREAD).min(core_count);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count)
-        .max_blocking_threads(BLOCKING_THREADS_PER_THREAD * thread_count)
+        .max_blocking_threads(if is_full { BLOCKING_THREADS_PER_THREAD } else { 1 } * thread_count)
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {
@@ -55,7 +64,7 @@ pub fn run_device_process(config_path: &Path) -> Result<()> {
             let lead_us = USAGE_INTERVAL.as_micros() as u64;
             let start_us = context.schedule.wait_for_time(|schedule| schedule.start_us).await;
             crate::schedule::sleep_until(start_us.saturating_sub(lead_us)).await;
-            context.metrics.sample_own_usage(Role::Devices, device_count, USAGE_INTERVAL);
+            context.metrics.sample_own_usage(role, device_count, USAGE_INTERVAL);
             Ok(())
         });
         while let Some(result) = tasks.join_next().await {

@@ -113,8 +113,9 @@ impl Database {
             .then(|| standby_link.clone());
         let start_cluster = move || {
             let (mut proxies, address) = (Proxies::default(), options.listen_address);
-            let add_proxy =
-                |port| link.as_ref().map_or(Ok(port), |link| proxies.add_proxy(link, address, port));
+            let add_proxy = |port| {
+                link.as_ref().map_or(Ok(port), |link| proxies.add_proxy(link, address, port))
+            };
             DatabaseCluster::start_with_proxies(options, Some(&seeded), add_proxy)
                 .map(|cluster| (cluster, proxies))
         };

@@ -209,7 +209,11 @@ impl<'a> Injection<'a> {
                 let log_path = self.machine.output_directory.join(format!("{}.log", node.name));
                 return fail_thread(action, &data_directory, &log_path, self.end_us).await;
             }
-            Action::StallUplink | Action::Lock | Action::RollingRestart | Action::Add | Action::SlowDisk => {
+            Action::StallUplink
+            | Action::Lock
+            | Action::RollingRestart
+            | Action::Add
+            | Action::SlowDisk => {
                 unreachable!("the action does not apply to a chosen node")
             }
         }

@@ -57,7 +57,7 @@ pub struct RunOptions {
 pub struct RunArguments {
     #[command(flatten)]
     options: RunOptions,
-    /// Defaults to 1 up to 1,000 devices, and to 100 beyond.
+    /// Defaults to 1 up to 1,000 devices, and to 250 beyond.
     #[arg(long)]
     devices_per_process: Option<NonZeroU32>,
     /// Pins all nodes to these CPUs, such as `0-3,8`.
