@@ -22,9 +22,9 @@ use crate::shard::{Shard, View};
 use crate::verdicts::{Batch, check_batches};
 use crate::workers::{count_workers, resume_panic, run_workers, split_evenly};
 
-const WORKER_COUNT_MAX: usize = 12;
+const WORKER_COUNT_MAX: usize = 32;
 /// The estimated time to check a write, and a result or a claim.
-const WRITE_US: usize = 250;
+const WRITE_US: usize = 600;
 const RESULT_US: usize = 500;
 
 /// What one device needs a replay database for.
@@ -143,7 +143,7 @@ async fn check_shard(
     let work_us =
         sampled.iter().map(weigh_device).chain(batches.iter().map(weigh_batch)).sum::<usize>();
     let count_max = count_workers(shard, work_us).min(get_worker_count_max());
-    let names = copy_database(&shard.input.replay_database_url, count_max).await?;
+    let names = copy_database(&shard.input, count_max).await?;
     let helper_count = get_worker_count_max() / names.len() - 1;
     let replays = names.iter().map(|name| Replay::open(shard.clone(), name, helper_count));
     let replays = try_join_all(replays).await?;

@@ -40,6 +40,8 @@ pub struct ShardInput {
     pub database_url: String,
     /// A private copy of the database as it was before the run. The checker may change it.
     pub replay_database_url: String,
+    /// The space that further copies of that database may take on its server.
+    pub copy_byte_count_max: u64,
     /// The transactions that were committed during the run.
     pub history_path: PathBuf,
 }

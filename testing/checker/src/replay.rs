@@ -10,11 +10,10 @@ use crate::connection::Connection;
 use crate::database::{Tuple, connect, format_tuples, quote_identifier};
 use crate::error::Result;
 use crate::history::{State, Table, TableDifference};
+use crate::interface::ShardInput;
 use crate::log::JsonObject;
 use crate::shard::Shard;
 
-/// The disk space that the additional copies of a replay database may take.
-const COPY_BYTE_COUNT_MAX: i64 = 4 << 30;
 /// The rows that one statement of a seek changes.
 const CHUNK_ROW_COUNT: usize = 1_000;
 
@@ -23,6 +22,8 @@ const CHUNK_ROW_COUNT: usize = 1_000;
 pub(crate) struct Replay {
     pub shard: Arc<Shard>,
     states: Vec<State>,
+    /// The argument of the last seek.
+    pub sought_state: State,
     /// Never has an open transaction, and fires no triggers.
     pub committed: Connection,
     /// Like `committed`. They share the statements of a seek with it.
@@ -32,11 +33,12 @@ pub(crate) struct Replay {
 }
 
 /// Copies the replay database until there are `count_max`, or fewer if it is large. Returns the names.
-pub(crate) async fn copy_database(url: &str, count_max: usize) -> Result<Vec<String>> {
+pub(crate) async fn copy_database(input: &ShardInput, count_max: usize) -> Result<Vec<String>> {
+    let url = &input.replay_database_url;
     let sql = "SELECT current_database()::text, pg_database_size(current_database())";
     let row = connect(url, None).await?.query_one(sql, &[]).await?;
     let (original, byte_count): (String, i64) = (row.get(0), row.get(1));
-    let count = count_max.min(1 + (COPY_BYTE_COUNT_MAX / byte_count) as usize);
+    let count = count_max.min(1 + (input.copy_byte_count_max / byte_count as u64) as usize);
     let template = &quote_identifier(&original);
     let copies = (1..count).map(|index| async move {
         let name = format!("checker_{index}");
@@ -70,7 +72,11 @@ impl Replay {
         .await?;
         let (committed, states) = (helpers.remove(0), vec![0; shard.history.tables.len()]);
         let trial = Connection::open(url, Some(database_name)).await?;
-        Ok(Self { shard, states, committed, helpers, trial })
+        // A statement on one row would otherwise be planned at every execution.
+        for connection in helpers.iter().chain([&committed, &trial]) {
+            connection.client.batch_execute("SET plan_cache_mode = force_generic_plan").await?;
+        }
+        Ok(Self { shard, states, sought_state: 0, committed, helpers, trial })
     }
 
     pub async fn seek(&mut self, state: State) -> Result<()> {
@@ -80,6 +86,7 @@ impl Replay {
     /// Applies the net difference between the current state of each of `tables` and `state`.
     pub async fn seek_tables(&mut self, tables: BTreeSet<usize>, state: State) -> Result<()> {
         let shard = self.shard.clone();
+        self.sought_state = state;
         let (mut steps, mut insertions) = (Vec::new(), Vec::new());
         for index in tables {
             let from = std::mem::replace(&mut self.states[index], state);

@@ -2,7 +2,7 @@
 //! constraints, and compares the verdicts and the changed rows with the recorded ones (P1).
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use futures_util::future::try_join_all;
 
@@ -104,9 +104,10 @@ async fn check_batch(replay: &mut Replay, batch: &Batch, report: &mut CheckRepor
     let history = &shard.history;
     let transaction = &history.transactions[batch.state - 1];
     let recorded = list_changed_rows(history, &transaction.changes);
-    let window = history.transactions[batch.earliest_state..batch.state - 1].iter().rev();
-    let distance_max =
-        window.take_while(|t| t.time_us + CONCURRENCY_WINDOW_US > transaction.time_us).count();
+    let distance_max = LazyLock::new(|| {
+        let window = history.transactions[batch.earliest_state..batch.state - 1].iter().rev();
+        window.take_while(|t| t.time_us + CONCURRENCY_WINDOW_US > transaction.time_us).count()
+    });
 
     let mut wrong_writes = BTreeSet::from_iter(0..batch.writes.len());
     let mut extra_rows = BTreeSet::from_iter(0..recorded.len());
@@ -127,10 +128,10 @@ async fn check_batch(replay: &mut Replay, batch: &Batch, report: &mut CheckRepor
         first_trial.get_or_insert(trial);
         let is_explained =
             wrong_writes.is_empty() && extra_rows.is_empty() && has_lost_rows != Some(true);
-        if is_explained || distance == distance_max {
+        if is_explained || distance == *distance_max {
             break;
         }
-        distance = (distance * 2).clamp(1, distance_max);
+        distance = (distance * 2).clamp(1, *distance_max);
     }
 
     let position = format!("the transaction that ends at LSN {:#x}", transaction.lsn);

@@ -25,7 +25,9 @@ mod tools;
 mod watchdog;
 
 pub use cache::{CACHE_DIRECTORY_VARIABLE, get_cache_directory, lock_file, try_lock_file};
-pub use cluster::{ClusterOptions, DatabaseCluster, Failover, Member, MemberOptions};
+pub use cluster::{
+    ClusterOptions, DatabaseCluster, Failover, Member, MemberOptions, get_memory_size,
+};
 pub use command::wait_until;
 pub use directory::{TemporaryDirectory, copy_directory};
 pub use error::{Error, Result};

@@ -112,7 +112,9 @@ impl Server {
             cpu_affinity,
             data_directory: Some(data_directory.to_owned()),
         };
-        Self { replication_port: psql.port, process: SupervisedProcess::new(options, ProcessKind::Postgres),
+        Self {
+            replication_port: psql.port,
+            process: SupervisedProcess::new(options, ProcessKind::Postgres),
             psql,
             installation: installation.clone(),
             data_directory: data_directory.to_owned(),

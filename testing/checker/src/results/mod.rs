@@ -52,20 +52,23 @@ pub(crate) async fn check_results(
     mut claims: Vec<Claim>,
     report: &mut CheckReport,
 ) -> Result<()> {
-    let oracles = try_join_all(replays.into_iter().map(Oracle::new)).await?;
+    let mut oracles = try_join_all(replays.into_iter().map(Oracle::new)).await?;
     let list_keys =
         |claim: &Claim| claim.states.map(|state| (claim.view.get_version(state), claim.view.id));
-    let views = claims.iter().flat_map(|claim| list_keys(claim).map(|key| (key, &claim.view)));
-    let digests = BTreeMap::from_iter(views).into_iter();
-    let digests = digests.map(|((version, _), view)| Task::Digest(version, view.clone()));
-    let mut tasks = Vec::from_iter(observations.into_iter().map(Task::Compare).chain(digests));
-    // The verdicts left the databases at late states, and `check_unexplained` starts at early ones.
+    let keys = claims.iter().flat_map(|claim| list_keys(claim).map(|key| (key, &claim.view)));
+    let tasks = observations.into_iter().map(Task::Compare).chain(list_digest_tasks(keys));
+    let mut tasks = Vec::from_iter(tasks);
     // The sort is stable, so each device's list of pending writes only grows.
     tasks.sort_by_key(|task| match task {
-        Task::Compare(own) => (Reverse(own.result.state), own.device, own.result.watermark),
+        Task::Compare(observation) => {
+            let Observation { device, ref result, .. } = *observation;
+            (Reverse(result.state), device, result.watermark)
+        }
         Task::Digest(state, _) => (Reverse(*state), u32::MAX, 0),
     });
-    let (oracles, outputs) = run_workers(shard, oracles, tasks, weigh_task, run_tasks).await?;
+    // The verdicts left each database at the end of its part of the history.
+    oracles.sort_by_key(|oracle| Reverse(oracle.get_sought_state()));
+    let (mut oracles, outputs) = run_workers(shard, oracles, tasks, weigh_task, run_tasks).await?;
     let (mut unexplained, mut digests) = (Vec::new(), HashMap::new());
     for output in outputs {
         report.merge(output.report);
@@ -76,11 +79,13 @@ pub(crate) async fn check_results(
         let [from, to] = list_keys(claim);
         digests[&from] != digests[&to]
     });
-    let tasks = claims.iter().flat_map(|claim| {
-        claim.list_later_versions().into_iter().map(|own| Task::Digest(own, claim.view.clone()))
+    let keys = claims.iter().flat_map(|claim| {
+        let versions = claim.list_later_versions().into_iter();
+        versions.map(|version| ((version, claim.view.id), &claim.view))
     });
-    let (oracles, outputs) =
-        run_workers(shard, oracles, tasks.collect(), weigh_task, run_tasks).await?;
+    let tasks = list_digest_tasks(keys.filter(|(key, _)| !digests.contains_key(key))).collect();
+    oracles.sort_by_key(Oracle::get_sought_state);
+    let (oracles, outputs) = run_workers(shard, oracles, tasks, weigh_task, run_tasks).await?;
     digests.extend(outputs.into_iter().flat_map(|output| output.digests));
     for claim in claims {
         let [from, _] = list_keys(&claim);
@@ -90,6 +95,14 @@ pub(crate) async fn check_results(
         }
     }
     check_unexplained(shard, oracles, unexplained, report).await
+}
+
+/// One task for each distinct key, in the order of the history.
+fn list_digest_tasks<'a>(
+    keys: impl Iterator<Item = (DigestKey, &'a Arc<View>)>,
+) -> impl Iterator<Item = Task> {
+    let views = BTreeMap::from_iter(keys).into_iter();
+    views.map(|((version, _), view)| Task::Digest(version, view.clone()))
 }
 
 /// The estimated time of a task, in microseconds.

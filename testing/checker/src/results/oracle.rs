@@ -233,6 +233,10 @@ impl Oracle {
         Ok(rows.fold(0, |sum, row| row.hash.wrapping_add(sum)))
     }
 
+    pub fn get_sought_state(&self) -> State {
+        self.replay.sought_state
+    }
+
     pub fn get_table(&self, index: usize) -> &Table {
         &self.replay.shard.history.tables[index]
     }

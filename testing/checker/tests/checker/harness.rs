@@ -254,6 +254,7 @@ impl Run {
         let shard = ShardInput {
             database_url: self.database.get_url(),
             replay_database_url: replay_database.get_url(),
+            copy_byte_count_max: 1 << 30,
             history_path: path.join("history.jsonl"),
         };
         muster_checker::save_history(&shard.database_url, &shard.history_path).await.unwrap();

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub use member::{Member, MemberOptions};
+pub use settings::get_memory_size;
 
 use crate::account::DatabaseDirectory;
 use crate::cache::try_lock_file;

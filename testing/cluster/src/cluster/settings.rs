@@ -15,14 +15,18 @@ const MEGABYTE: u64 = 1 << 20;
 /// The first version that synchronizes logical slots to standbys.
 const FAILOVER_SLOTS_VERSION: u32 = 17;
 
+/// The machine's physical memory in bytes.
+pub fn get_memory_size() -> u64 {
+    let get_value = |name| sysconf(name).ok().flatten().unwrap_or(0).unsigned_abs();
+    get_value(SysconfVar::_PHYS_PAGES) * get_value(SysconfVar::PAGE_SIZE)
+}
+
 pub(super) fn get_cluster_settings(
     installation: &Installation,
     options: &ClusterOptions,
     data_directory: &Path,
 ) -> Settings {
-    let get_value = |name| sysconf(name).ok().flatten().unwrap_or(0).unsigned_abs();
-    let memory_mb =
-        get_value(SysconfVar::_PHYS_PAGES) * get_value(SysconfVar::PAGE_SIZE) / MEGABYTE;
+    let memory_mb = get_memory_size() / MEGABYTE;
     let data_mb = get_tree_size(&data_directory.join("base")) / MEGABYTE;
     // The members share a quarter of the memory. A buffer takes memory only once it is used.
     let member_count = options.standby_count as u64 + 1;

@@ -27,7 +27,7 @@ use crate::workload::{Action, Fault, SMALL_FLEET_SIZE, Target, Workload};
 /// Above [`SMALL_FLEET_SIZE`].
 const LARGE_FLEET_DEVICES_PER_PROCESS: usize = 250;
 /// The stores of light devices are here, on tmpfs.
-const MEMORY_DIRECTORY: &str = "/dev/shm";
+pub const MEMORY_DIRECTORY: &str = "/dev/shm";
 
 #[derive(Debug, clap::Args)]
 pub struct DeviceHostArguments {

@@ -8,13 +8,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use muster_checker::{CheckInput, CheckReport, Part, ShardInput};
-use muster_cluster::{ClusterOptions, MemberOptions, PortReservation};
+use muster_cluster::{
+    ClusterOptions, MemberOptions, PortReservation, TemporaryDirectory, get_memory_size,
+};
+use nix::sys::statvfs::statvfs;
 
 use super::database::Database;
 use super::member::start_member;
 use super::{Machine, print_progress};
 use crate::metrics::{Metric, read_metrics};
 use crate::report::Report;
+use crate::roles::MEMORY_DIRECTORY;
+use crate::workload::SMALL_FLEET_SIZE;
 
 /// The replay database is disposable.
 const REPLAY_SETTINGS: [(&str, &str); 4] = [
@@ -75,14 +80,22 @@ impl Machine {
     async fn check_part(&self, database_urls: &[String]) -> Result<Option<CheckReport>> {
         let Some(index) = self.get_roles().device_host else { return Ok(None) };
         let own_shards = self.get_roles().shards.clone();
-        let replays = try_join_all(own_shards.clone().map(|shard| self.start_replay(shard)));
+        let directory = TemporaryDirectory::create_in(self.get_replay_parent())?;
+        let replays =
+            own_shards.clone().map(|shard| self.start_replay(shard, directory.get_path()));
+        let replays = try_join_all(replays);
         let (replays, log_directories) =
             tokio::try_join!(replays, self.collect_logs(database_urls))?;
+        let file_system = statvfs(directory.get_path())?;
+        let free_byte_count = file_system.blocks_available() * file_system.fragment_size();
+        // The rest is for the growth of the copies, their WAL and the checker's own memory.
+        let copy_byte_count_max = free_byte_count.min(get_memory_size()) / 2 / replays.len() as u64;
         let mut shards = vec![None; database_urls.len()];
         for (shard, (replay_database_url, _)) in own_shards.zip(&replays) {
             shards[shard as usize] = Some(ShardInput {
                 database_url: database_urls[shard as usize].clone(),
                 replay_database_url: replay_database_url.clone(),
+                copy_byte_count_max,
                 history_path: get_history_path(&log_directories[0], shard),
             });
         }
@@ -91,6 +104,15 @@ impl Machine {
         let app_directory = self.app_directory.clone();
         let input = CheckInput { app_directory, log_directories, shards, part };
         Ok(Some(muster_checker::check(&input).await?))
+    }
+
+    /// A large fleet has just freed the tmpfs of its light devices, where a copy is fastest.
+    fn get_replay_parent(&self) -> &Path {
+        let is_large = self.workload.dataset.devices > SMALL_FLEET_SIZE;
+        match is_large && self.plan.machines.len() == 1 {
+            true => Path::new(MEMORY_DIRECTORY),
+            false => self.get_data_directory(),
+        }
     }
 
     /// Returns a directory with the logs of each device host. The first also has the histories.
@@ -114,8 +136,8 @@ impl Machine {
     }
 
     /// Returns the URL of a new copy of the seed, and its server, which stops on drop.
-    async fn start_replay(&self, shard: u32) -> Result<(String, Box<dyn Any>)> {
-        let directory = self.get_data_directory().join(format!("replay-{shard}"));
+    async fn start_replay(&self, shard: u32, parent: &Path) -> Result<(String, Box<dyn Any>)> {
+        let directory = parent.join(format!("replay-{shard}"));
         let settings = REPLAY_SETTINGS.map(|(name, value)| (name.into(), value.into())).into();
         if self.plan.has_separate_servers() {
             let port = PortReservation::reserve()?;

@@ -17,7 +17,7 @@ use crate::child::ResultSummary;
 use crate::fleet::DevicePlan;
 use crate::sql::Connection;
 
-const CONNECTION_COUNT: usize = 8;
+const CONNECTION_COUNT: usize = 16;
 
 /// A shard, a query, and the values of its parameters as JSON.
 type ViewKey = (u32, String, JsonObject);
