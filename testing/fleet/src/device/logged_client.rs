@@ -455,6 +455,8 @@ impl<'a> LoggedClient<'a> {
             decided_count: status.watermark,
             rejected_count: status.rejection_count,
         }))?;
+        // A device that waits behind hundreds of closing stores gets no confirmation, and is stale.
+        self.context.finish_barrier.wait().await;
         self.client.close().await;
         Ok(())
     }

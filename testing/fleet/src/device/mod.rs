@@ -72,6 +72,8 @@ pub struct DeviceContext {
     pub certificate: CertificateDer<'static>,
     pub metrics: MetricsWriter,
     pub schedule: ScheduleReceiver,
+    /// Each device waits here once it has logged its final results.
+    pub finish_barrier: tokio::sync::Barrier,
 }
 
 struct Device<'a> {

@@ -41,6 +41,7 @@ pub fn run_device_process(config_path: &Path) -> Result<()> {
         credentials,
         metrics: MetricsWriter::create(&config.output_directory, "devices")?,
         schedule: ScheduleReceiver::read_standard_input(),
+        finish_barrier: tokio::sync::Barrier::new(device_count),
         config,
     });
     let core_count = std::thread::available_parallelism()?.get();
