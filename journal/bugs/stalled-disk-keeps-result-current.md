@@ -20,7 +20,14 @@ notification, which the checker reported as a step back. And a result that expir
 left the driver's list, so it stayed `stale` after the next confirmation. The device now lists every result that it has last
 published as `current`, with its newest position.
 
+**A later result's time.** One overloaded run of the simulator had 135 `stale` large sets that lacked a change from before their
+`confirmed_at_ms`. One call can publish several results of a query: a step stores up to eight confirmations of a set. If the call
+returned after the last one's deadline, the driver marked all of them `stale` with the last one's time. Each result now carries its own
+expiration, and only a query's last result gets the newer one. This was found by reading, after the node's times, the set tracker's
+reports and the device's clock had been ruled out. The run's logs are lost, so it is not proven that this was their only cause.
+
 **Cost.** Two more evaluations of each query's status per call. No time was measured.
 
-**Tests.** `stalled_disk_keeps_result_current.py`, `a_restored_result_has_the_position_of_the_checkpoint_that_confirmed_it`
+**Tests.** `stalled_disk_keeps_result_current.py`, `a_restored_result_has_the_position_of_the_checkpoint_that_confirmed_it`,
+`each_result_of_a_slow_step_expires_by_the_time_of_its_rows`
 and `a_result_that_has_expired_without_a_notification_keeps_its_expiration`.

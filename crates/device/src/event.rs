@@ -209,6 +209,9 @@ pub struct AppliedCheckpoint {
     pub watermark: MutationId,
     /// The queries that are now at `position` and `watermark`.
     pub query_ids: Vec<QueryId>,
+    /// For a checker: the queries that the node has named, and that the device holds.
+    #[doc(hidden)]
+    pub held_query_ids: Vec<QueryId>,
 }
 
 #[derive(Clone, Debug)]

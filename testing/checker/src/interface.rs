@@ -79,6 +79,7 @@ pub enum Rule {
     Watermark,
     Convergence,
     Progress,
+    Hold,
     Freshness,
 }
 
@@ -89,7 +90,7 @@ impl Rule {
             Self::Membership | Self::Ghost | Self::Flags => Promise::P2,
             Self::Visibility | Self::Flicker | Self::Watermark => Promise::P3,
             Self::Convergence => Promise::P4,
-            Self::Progress | Self::Freshness => Promise::P5,
+            Self::Progress | Self::Hold | Self::Freshness => Promise::P5,
         }
     }
 }

@@ -74,6 +74,9 @@ pub enum Event {
         position: Position,
         watermark: LocalId,
         subscriptions: Vec<SubscriptionId>,
+        /// The node named these too, and the device keeps them at their earlier positions.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        held: Vec<SubscriptionId>,
     },
     /// The results that changed together.
     Notification(Vec<ShownResult>),

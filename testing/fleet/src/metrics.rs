@@ -31,8 +31,8 @@ pub enum Metric {
         write_count: u64,
     },
     Settled(Settled),
-    /// A node has accepted the device since the start of the window.
-    Connected {
+    /// The device's outage has ended.
+    LinkReturned {
         device: u32,
         time_us: u64,
     },

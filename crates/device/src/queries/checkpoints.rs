@@ -251,9 +251,10 @@ impl Queries {
             |query: &Query| query.subscription.as_ref().is_some_and(|own| own.base.is_some());
         query_ids.retain(|id| self.by_id.get(id).is_some_and(has_base));
         self.remove_incomplete_parts(&mut query_ids);
-        if !is_replay {
-            self.remove_held_queries(&mut query_ids, (position, watermark), &rejected_ids);
-        }
+        let held_ids = match is_replay {
+            true => Vec::new(),
+            false => self.remove_held_queries(&mut query_ids, (position, watermark), &rejected_ids),
+        };
         let mut set_ids = Vec::new();
         // Until a replay is complete, a membership would hide writes that were confirmed before.
         let result = match is_replay {
@@ -261,7 +262,7 @@ impl Queries {
             false => self.advance_lists(
                 log,
                 (position, self.convert_time(time_ms), watermark),
-                Vec::from_iter(query_ids),
+                [Vec::from_iter(query_ids), held_ids],
                 &rejected_ids,
                 &mut set_ids,
             ),
@@ -284,7 +285,7 @@ impl Queries {
         &mut self,
         log: &mut WriteLog,
         (position, confirmed_at, watermark): (Position, Time, MutationId),
-        mut query_ids: Vec<QueryId>,
+        [mut query_ids, held_query_ids]: [Vec<QueryId>; 2],
         rejected_ids: &[MutationId],
         set_ids: &mut Vec<QueryId>,
     ) -> Result<(), Error> {
@@ -309,7 +310,12 @@ impl Queries {
         self.commit_memberships(log, &query_ids, result)?;
         query_ids.iter().for_each(|&id| self.get_query(id).mark_current(confirmed_at.monotonic));
         self.add_composed_ids(&mut query_ids);
-        self.emit_event(Event::Checkpoint(AppliedCheckpoint { position, watermark, query_ids }));
+        self.emit_event(Event::Checkpoint(AppliedCheckpoint {
+            position,
+            watermark,
+            query_ids,
+            held_query_ids,
+        }));
         Ok(())
     }
 

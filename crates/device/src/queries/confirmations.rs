@@ -205,7 +205,12 @@ impl Queries {
         }
         let mut query_ids = vec![id];
         self.add_composed_ids(&mut query_ids);
-        self.emit_event(Event::Checkpoint(AppliedCheckpoint { position, watermark, query_ids }));
+        self.emit_event(Event::Checkpoint(AppliedCheckpoint {
+            position,
+            watermark,
+            query_ids,
+            held_query_ids: Vec::new(),
+        }));
         Ok(())
     }
 }

@@ -22,13 +22,13 @@ impl Queries {
     }
 
     /// Removes from `query_ids` those that the checkpoint at `position` must not advance, and makes
-    /// them `stale`. The verdicts up to `watermark` must be stored.
+    /// them `stale`. The verdicts up to `watermark` must be stored. Returns the removed ones.
     pub(super) fn remove_held_queries(
         &mut self,
         query_ids: &mut BTreeSet<QueryId>,
         (position, watermark): (Position, MutationId),
         rejected_ids: &[MutationId],
-    ) {
+    ) -> Vec<QueryId> {
         let named_ids = query_ids.clone();
         query_ids
             .retain(|&id| !self.by_id[&id].is_rebinding() || !self.has_hashed_write(id, watermark));
@@ -39,10 +39,12 @@ impl Queries {
             query_ids.retain(|id| !held_ids.contains(id));
             self.remove_incomplete_parts(query_ids);
         }
-        for &id in named_ids.difference(query_ids) {
+        let held_ids = Vec::from_iter(named_ids.difference(query_ids).copied());
+        for &id in &held_ids {
             let query = self.get_query(id);
             (query.is_current, query.error) = (false, None);
         }
+        held_ids
     }
 
     /// Whether a mutation after `watermark` may write a row of query `id` whose key is hashed. No

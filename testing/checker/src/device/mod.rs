@@ -2,6 +2,7 @@
 //! lists the results and the claims that PostgreSQL must confirm.
 
 mod freshness;
+mod holds;
 mod observation;
 mod observer;
 mod writes;
@@ -205,7 +206,8 @@ impl Reader<'_> {
                     self.store.confirmed_view_ids.remove(&subscription.view.id);
                 }
             }
-            Event::Checkpoint { position, watermark, subscriptions } => {
+            Event::Checkpoint { position, watermark, subscriptions, held } => {
+                held.into_iter().for_each(|id| self.check_hold(id, watermark));
                 self.handle_checkpoint(position, watermark, subscriptions);
             }
             Event::Notification(results) => {

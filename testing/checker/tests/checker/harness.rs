@@ -213,6 +213,7 @@ impl Run {
             position,
             watermark,
             subscriptions: vec![self.result.subscription],
+            held: Vec::new(),
         });
     }
 

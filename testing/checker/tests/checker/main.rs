@@ -29,6 +29,30 @@ async fn correct_run_has_no_violation() {
 }
 
 #[tokio::test]
+async fn only_a_query_that_an_undecided_write_leaves_in_doubt_may_be_held() {
+    for (query, is_decided, expected) in [
+        ("my_items_with_parts", false, None),
+        ("my_items_with_parts", true, Some("no write to its tables is undecided")),
+        ("my_items", false, Some("it has one table and no limit")),
+    ] {
+        let mut run = Run::start_with_query(query).await;
+        run.show_checkpoint(0, &[(1, 5), (2, 5)]);
+        run.save_write(1);
+        run.show_rows(&[(1, 4), (2, 5)]);
+        let undecided_lsn = run.lsn;
+        run.decide_write(DECREMENT_SQL, false);
+        let (lsn, watermark) = if is_decided { (run.lsn, 1) } else { (undecided_lsn, 0) };
+        let position = Position { epoch: 1, lsn };
+        run.log(Event::Checkpoint { position, watermark, subscriptions: vec![], held: vec![0] });
+        run.show_checkpoint(1, &[(1, 4), (2, 5)]);
+        match expected {
+            Some(text) => run.assert_violation(Rule::Hold, text).await,
+            None => assert_eq!(run.check().await.count_violations(), 0),
+        }
+    }
+}
+
+#[tokio::test]
 async fn rejection_of_a_valid_write_is_reported() {
     let mut run = start_with_pending_write().await;
     run.decide_write("", true);
@@ -171,7 +195,12 @@ async fn final_result_without_a_digest_needs_a_checkpoint_after_the_last_change(
         run.run_sql(&format!("UPDATE items SET quantity = {quantity}"));
         if has_checkpoint {
             let position = Position { epoch: 1, lsn: run.lsn };
-            run.log(Event::Checkpoint { position, watermark: 0, subscriptions: vec![0] });
+            run.log(Event::Checkpoint {
+                position,
+                watermark: 0,
+                subscriptions: vec![0],
+                held: Vec::new(),
+            });
         }
         match is_violation {
             true => run.assert_violation(Rule::Convergence, "lacks a change").await,

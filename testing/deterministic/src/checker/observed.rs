@@ -247,7 +247,7 @@ impl World {
         names: &mut BTreeSet<Name>,
     ) -> Step {
         self.trace(format_args!("device {device} applies {checkpoint:?}"));
-        let AppliedCheckpoint { position, watermark, query_ids } = checkpoint;
+        let AppliedCheckpoint { position, watermark, query_ids, .. } = checkpoint;
         let (user_id, version) = self.get_binding(device, position)?;
         let observed = &mut self.devices[device].observed;
         // A large set may be behind the other queries, but not behind itself.

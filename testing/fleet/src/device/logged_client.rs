@@ -263,10 +263,6 @@ impl<'a> LoggedClient<'a> {
     async fn handle_connection_status(&mut self, status: ConnectionStatus) -> Result<()> {
         let is_connected = status == ConnectionStatus::Connected;
         let is_lost = std::mem::replace(&mut self.is_connected, is_connected) && !is_connected;
-        if is_connected && self.context.schedule.has_started() {
-            let (device, time_us) = (self.plan.index, get_time_us());
-            self.context.metrics.append(&Metric::Connected { device, time_us })?;
-        }
         // A device whose lists have not settled is already being timed, from an earlier start.
         let is_timed = self.settlings.iter().any(|settling| !settling.have_lists_settled);
         if is_lost && !is_timed && !self.link.is_down() && self.context.schedule.has_started() {
@@ -332,7 +328,7 @@ impl<'a> LoggedClient<'a> {
 
     async fn handle_checkpoint(&mut self, checkpoint: AppliedCheckpoint) -> Result<()> {
         let time_us = get_time_us();
-        let AppliedCheckpoint { position, watermark, query_ids } = checkpoint;
+        let AppliedCheckpoint { position, watermark, query_ids, held_query_ids } = checkpoint;
         // A large set may be confirmed at an earlier watermark than the lists.
         (self.watermark, self.follows_checkpoint) = (self.watermark.max(watermark), true);
         let mut subscriptions = Vec::new();
@@ -353,8 +349,10 @@ impl<'a> LoggedClient<'a> {
                 SetConfirmed { device, shard, is_full, time_us, lsn, subscribed_us, frame_bytes };
             self.context.metrics.append(&Metric::SetConfirmed(confirmed))?;
         }
+        let held_queries = held_query_ids.into_iter();
+        let held = held_queries.filter_map(|id| Some(self.find_query(id)?.id)).collect();
         let position = to_logged_position(position);
-        self.log.append(log::Event::Checkpoint { position, watermark, subscriptions })?;
+        self.log.append(log::Event::Checkpoint { position, watermark, subscriptions, held })?;
         self.measure_settling(time_us).await
     }
 

@@ -259,6 +259,8 @@ impl<'a> Device<'a> {
             self.logged_client.wait_for(sleep_until(arrival_us)).await?;
             self.logged_client.begin_settling(Cause::LinkReturned, arrival_us).await?;
             self.set_link(LinkState::Limited).await?;
+            let (device, time_us) = (self.plan.index, arrival_us);
+            self.context.metrics.append(&Metric::LinkReturned { device, time_us })?;
         }
         if let Some(change) = self.context.simulation.find_set_change(self.workload)? {
             self.logged_client.wait_for(sleep_until(start_us)).await?;

@@ -5,23 +5,19 @@ use std::collections::{HashMap, HashSet};
 use super::Percentiles;
 use crate::metrics::Metric;
 
-/// A commit counts if its device was online from the start, or has connected since its link returned.
-/// If its change was never shown, it is infinite on a device that did not converge. On any other, it
-/// changed no list. `reconnecting` ascends.
+/// A commit counts unless its device is still in the outage: a stalled stream also keeps devices from
+/// connecting and settling. If its change was never shown, it is infinite on a device that did not
+/// converge. On any other, it changed no list.
 pub fn measure_freshness(
     metrics: &[Metric],
-    reconnecting: &[u32],
     get_link_delay_ms: impl Fn(u32) -> f64,
 ) -> Percentiles {
-    let (mut connected_us, mut converged) = (HashMap::<u32, u64>::new(), HashSet::new());
+    let (mut online_us, mut converged) = (HashMap::new(), HashSet::new());
     let (mut commits, mut failed_commits) = (Vec::new(), HashSet::new());
     let mut changes = HashMap::<_, Vec<u64>>::new();
     for metric in metrics {
         match *metric {
-            Metric::Connected { device, time_us } => {
-                let first_us = connected_us.entry(device).or_insert(time_us);
-                *first_us = time_us.min(*first_us);
-            }
+            Metric::LinkReturned { device, time_us } => _ = online_us.insert(device, time_us),
             Metric::Commit { device, time_us, key } => commits.push((device, time_us, key)),
             Metric::CommitFailed { device, time_us } => {
                 failed_commits.insert((device, time_us));
@@ -36,9 +32,8 @@ pub fn measure_freshness(
         }
     }
     commits.retain(|&(device, commit_us, _)| {
-        let is_connected = reconnecting.binary_search(&device).is_err()
-            || connected_us.get(&device).is_some_and(|&time_us| time_us <= commit_us);
-        is_connected && !failed_commits.contains(&(device, commit_us))
+        online_us.get(&device).is_none_or(|&time_us| time_us <= commit_us)
+            && !failed_commits.contains(&(device, commit_us))
     });
     Percentiles::new(commits.into_iter().filter_map(|(device, commit_us, key)| {
         let times_us = changes.get(&(device, key)).into_iter().flatten();
@@ -55,10 +50,10 @@ mod tests {
     use crate::metrics::Finished;
 
     #[test]
-    fn a_stalled_change_counts_on_every_connected_device() {
+    fn a_stalled_change_counts_on_every_device_that_is_online() {
         let commit = Metric::Commit { device: 0, time_us: 1_000_000, key: 7 };
         let change = || Metric::Changed { device: 0, time_us: 9_000_000, keys: vec![7] };
-        let connect_at = |time_us| Metric::Connected { device: 0, time_us };
+        let return_at = |time_us| Metric::LinkReturned { device: 0, time_us };
         let failure = Metric::CommitFailed { device: 0, time_us: 1_000_000 };
         let convergence = Metric::Finished(Finished {
             device: 0,
@@ -68,14 +63,14 @@ mod tests {
             rejected_count: 0,
         });
         for (name, mut metrics, expected) in [
-            ("not settled", vec![connect_at(500_000), change()], Some(7_960.0)),
-            ("not connected", vec![connect_at(2_000_000), change()], None),
-            ("not committed", vec![connect_at(500_000), change(), failure], None),
-            ("never shown", vec![connect_at(500_000)], Some(f64::INFINITY)),
-            ("no list changed", vec![connect_at(500_000), convergence], None),
+            ("not settled", vec![return_at(500_000), change()], Some(7_960.0)),
+            ("in the outage", vec![return_at(2_000_000), change()], None),
+            ("not committed", vec![return_at(500_000), change(), failure], None),
+            ("never shown", vec![return_at(500_000)], Some(f64::INFINITY)),
+            ("no list changed", vec![return_at(500_000), convergence], None),
         ] {
             metrics.push(commit.clone());
-            assert_eq!(measure_freshness(&metrics, &[0], |_| 40.0).max, expected, "{name}");
+            assert_eq!(measure_freshness(&metrics, |_| 40.0).max, expected, "{name}");
         }
     }
 }

@@ -194,7 +194,7 @@ impl<'a> Collected<'a> {
             }
             Metric::FormatVersion(_)
             | Metric::Usage(_)
-            | Metric::Connected { .. }
+            | Metric::LinkReturned { .. }
             | Metric::Commit { .. }
             | Metric::CommitFailed { .. }
             | Metric::Changed { .. }
@@ -329,7 +329,7 @@ impl Report {
                 &workload.network,
             ),
             transports: count_transports(list_settled(false).copied()),
-            freshness_ms: measure_freshness(metrics, &reconnecting, |device| {
+            freshness_ms: measure_freshness(metrics, |device| {
                 classes[get_class(device)].round_trip_ms / 2.0
             }),
             set_change: workload.set_change.as_ref().map(|_| {

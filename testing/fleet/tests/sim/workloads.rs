@@ -107,6 +107,18 @@ fn storm_survives_devices_restored_from_old_disks() {
     run_fault("devices_restore_old_disk", 1);
 }
 
+/// Each commit waits for the standby's round trip, and some for longer than the dispatcher's timeout.
+#[test]
+fn freshness_counts_a_distant_standby_and_its_stall() {
+    let options = "--set=server.standby_round_trip_ms=100 --set=outage.dispatcher_writes=50 \
+                   --set=outage.tail_s=10 --set=faults.0.round_trip_ms=8000 --set=faults.0.kbit_per_s=0";
+    let outcome = run_workload("faults/database_standby_slow_link", options);
+    outcome.assert_passed();
+    let freshness_ms = &outcome.report["freshness_ms"];
+    assert!(freshness_ms["curve"][0].as_f64() >= Some(100.0), "{freshness_ms}");
+    assert!(freshness_ms["max"].as_f64() >= Some(5_000.0), "{freshness_ms}");
+}
+
 #[test]
 fn storm_survives_lost_replies() {
     run_fault("lost_replies", 0);
