@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use muster_plan::Catalog;
 use muster_server::DevelopmentCredentials;
+use rusqlite::ffi;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::task::JoinSet;
@@ -16,12 +17,9 @@ use crate::metrics::{MetricsWriter, Role};
 use crate::schedule::ScheduleReceiver;
 use crate::script::Simulation;
 
-const DEVICES_PER_THREAD: usize = 32;
+const DEVICES_PER_THREAD: usize = 64;
 /// A full device does its work, fsync included, on the blocking pool.
-const BLOCKING_THREADS_PER_THREAD: usize = DEVICES_PER_THREAD;
-/// SQLite keeps cached pages only within this mean. Its statements take about 400 kB of it, and the
-/// pages are on tmpfs.
-const LIGHT_SQLITE_BYTES: usize = 480_000;
+const BLOCKING_THREADS_PER_THREAD: usize = 32;
 const USAGE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn run_device_process(config_path: &Path) -> Result<()> {
@@ -30,8 +28,7 @@ pub fn run_device_process(config_path: &Path) -> Result<()> {
     let is_full = config.devices.iter().any(|(plan, _)| plan.is_full);
     let role = if is_full { Role::FullDevices } else { Role::LightDevices };
     if !is_full {
-        let size = i64::try_from(LIGHT_SQLITE_BYTES * device_count + (2 << 20))?;
-        rusqlite::Connection::open_in_memory()?.pragma_update(None, "soft_heap_limit", size)?;
+        configure_light_sqlite()?;
     }
     let credentials = DevelopmentCredentials::load(&config.credentials_directory)?;
     let context = Arc::new(DeviceContext {
@@ -75,4 +72,21 @@ pub fn run_device_process(config_path: &Path) -> Result<()> {
     });
     runtime.shutdown_background();
     result
+}
+
+/// Removes the lock that every allocation of SQLite takes for its statistics, and the memory that each
+/// connection allocates in advance. Call it before the process starts a thread.
+#[allow(unsafe_code)]
+fn configure_light_sqlite() -> Result<()> {
+    let (slot_size, slot_count) = (256, 32);
+    // SAFETY: no other thread uses SQLite, and each option gets the C types that it documents.
+    let codes = unsafe {
+        [
+            ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0),
+            ffi::sqlite3_config(ffi::SQLITE_CONFIG_PAGECACHE, std::ptr::null_mut::<u8>(), 0, 0),
+            ffi::sqlite3_config(ffi::SQLITE_CONFIG_LOOKASIDE, slot_size, slot_count),
+        ]
+    };
+    ensure!(codes == [ffi::SQLITE_OK; 3], "sqlite3_config returned {codes:?}");
+    Ok(())
 }
