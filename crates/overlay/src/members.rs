@@ -7,6 +7,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use muster_plan::Value;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::compiled::CompiledQuery;
@@ -273,14 +274,12 @@ impl Members {
         if let Some((slot, row)) = slot.zip(row.as_ref())
             && self.get_slot(slot).get_sort_key() == row.get_sort_key()
         {
-            self.update_indexes(slot, false);
-            let previous = self.slots[slot as usize].replace(row.clone());
-            self.update_indexes(slot, true);
-            return previous;
+            self.update_indexes(slot, [Some(self.get_slot(slot)), Some(row)]);
+            return self.slots[slot as usize].replace(row.clone());
         }
         let previous = slot.and_then(|slot| {
             self.order.remove(self.get_position(self.get_slot(slot)));
-            self.update_indexes(slot, false);
+            self.update_indexes(slot, [Some(self.get_slot(slot)), None]);
             self.free_slots.push(slot);
             self.slots[slot as usize].take()
         });
@@ -290,8 +289,8 @@ impl Members {
                 self.slots.len() as u32 - 1
             });
             self.order.insert(self.get_position(&row), slot);
+            self.update_indexes(slot, [None, Some(&row)]);
             self.slots[slot as usize] = Some(row);
-            self.update_indexes(slot, true);
         }
         previous
     }
@@ -301,16 +300,22 @@ impl Members {
         self.order.partition_point(|&slot| self.get_slot(slot).get_sort_key() < row.get_sort_key())
     }
 
-    fn update_indexes(&self, slot: u32, is_insertion: bool) {
-        let (row, fields) = (self.get_slot(slot), OnceCell::new());
+    /// `rows` are the old and the new row of `slot`. An index whose hashes are the same is not touched.
+    fn update_indexes(&self, slot: u32, rows: [Option<&Arc<Row>>; 2]) {
+        let fields = [OnceCell::new(), OnceCell::new()];
         for Index { source, columns, postings } in self.indexes.borrow_mut().iter_mut() {
-            visit_hashes(&self.query, (*source, columns), row, &fields, |hash| {
-                if is_insertion {
-                    postings.insert((hash, slot));
-                } else {
-                    postings.remove(&(hash, slot));
+            let [old, new] = [0, 1].map(|side| {
+                let mut hashes = SmallVec::<[u32; 4]>::new();
+                if let Some(row) = rows[side] {
+                    let add_hash = |hash| hashes.push(hash);
+                    visit_hashes(&self.query, (*source, columns), row, &fields[side], add_hash);
                 }
+                hashes
             });
+            if old != new {
+                old.into_iter().for_each(|hash| _ = postings.remove(&(hash, slot)));
+                postings.extend(new.into_iter().map(|hash| (hash, slot)));
+            }
         }
     }
 }
