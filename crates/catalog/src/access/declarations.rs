@@ -64,7 +64,8 @@ impl AccessDeclarations {
     pub fn parse(schema: &Schema, text: &str) -> Result<Self, Vec<Diagnostic>> {
         let (mut declarations, mut errors) = (Self::default(), Vec::new());
         for (index, text) in normalize_file(text).lines().enumerate() {
-            let problem = declarations.add_line(schema, text.trim(), index + 1).err();
+            let problem =
+                declarations.add_line(schema, strip_comment(text).trim(), index + 1).err();
             errors.extend(problem.map(|it| it.into_diagnostic(Severity::Error, ACCESS_FILE, None)));
         }
         if errors.is_empty() { Ok(declarations) } else { Err(errors) }
@@ -111,7 +112,7 @@ impl AccessDeclarations {
     }
 
     fn add_line(&mut self, schema: &Schema, text: &str, line: usize) -> Result<()> {
-        if text.is_empty() || text.starts_with('#') {
+        if text.is_empty() {
             return Ok(());
         }
         let (key, value) = text.split_once(':').unwrap_or_default();
@@ -158,6 +159,12 @@ impl AccessDeclarations {
         let is_end = value.parser.peek_token() == Token::EOF;
         value.require(is_end)
     }
+}
+
+/// A `#` outside a quoted name starts a comment.
+fn strip_comment(line: &str) -> &str {
+    let mut prefixes = line.match_indices('#').map(|(index, _)| &line[..index]);
+    prefixes.find(|prefix| prefix.matches('"').count() % 2 == 0).unwrap_or(line)
 }
 
 /// Parses the text after a line's key. Names are quoted and folded as in SQL.

@@ -225,6 +225,8 @@ fn file_reads_the_same_as_people_save_it() {
         text.replace(' ', " \t").replace(':', " :"),
         text.replace(" -> ", "->").replace(", ", ","),
         text.to_uppercase(),
+        text.replace('\n', " # it's \"reviewed\n"),
+        text.replace(' ', "\u{a0}"),
         text.trim_end().to_owned(),
         format!("\u{feff}{text}"),
     ] {
