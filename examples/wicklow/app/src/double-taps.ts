@@ -8,6 +8,8 @@ const DISTANCE_PX = 24;
 export function ignoreDoubleTaps(): void {
   let previous: MouseEvent | undefined;
   const filterClick = (event: MouseEvent): void => {
+    // A click by the keyboard has no position.
+    if (event.detail === 0) return;
     const isRepeated =
       previous &&
       event.timeStamp - previous.timeStamp < INTERVAL_MS &&

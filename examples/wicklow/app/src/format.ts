@@ -51,6 +51,10 @@ export function formatAmount(quantity: string | undefined, unit = ''): string {
   return `${formatQuantity(quantity)} ${UNIT_SYMBOLS[unit] ?? unit}`.trim();
 }
 
+export function formatUnitPrice(price: string, unit = 'unit'): string {
+  return `€${price} ${unit === 'each' ? unit : `per ${UNIT_SYMBOLS[unit] ?? unit}`}`;
+}
+
 export function formatCount(count: number, noun: string): string {
   return `${count.toLocaleString('en-IE')} ${noun}${count === 1 ? '' : 's'}`;
 }

@@ -13,6 +13,7 @@ export interface RejectedWrite {
   label: string;
   /** What the technician typed; it can be empty. */
   text: string;
+  isCustomerVisible: boolean;
   explanation: string;
 }
 
@@ -89,6 +90,7 @@ export function useRejectedWork(): RejectedWork[] {
       mutationId,
       label: target.itemLabel ?? formatLabel(mutation),
       text: lines.join('\n'),
+      isCustomerVisible: Boolean(values.is_customer_visible),
       explanation: explainRejection(rejection),
     });
   }

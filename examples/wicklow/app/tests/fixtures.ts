@@ -18,7 +18,9 @@ export interface Office {
   readonly url: string;
 }
 
-export const test = base.extend<{ recorder: Recorder }, { office: Office }>({
+export const test = base.extend<{ recorder: Recorder }, { office: Office; officeName: string }>({
+  // A file that sets another name gets a worker, and so a database, of its own.
+  officeName: ['shared', { scope: 'worker', option: true }],
   office: [
     async ({}, provide) => {
       const cluster = await Cluster.start(join(APP_DIRECTORY, 'sync'), {
@@ -83,6 +85,10 @@ export async function reassignToColleague(office: Office, jobId: string): Promis
     COLLEAGUE_ID,
     jobId,
   );
+}
+
+export function findButton(page: Page, name: string) {
+  return page.getByRole('button', { name, exact: true }).first();
 }
 
 export async function openJob(page: Page, jobId: string, tab = 'Checklist'): Promise<void> {

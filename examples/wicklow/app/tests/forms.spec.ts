@@ -1,8 +1,9 @@
-import { expect, type Page } from '@playwright/test';
+import { expect } from '@playwright/test';
 
 import {
   addNote,
   completeChecklist,
+  findButton,
   finishJob,
   listAssignedJobs,
   openJob,
@@ -12,10 +13,6 @@ import {
   test,
   waitUntilSynced,
 } from './fixtures.ts';
-
-function findButton(page: Page, name: string) {
-  return page.getByRole('button', { name, exact: true }).first();
-}
 
 test('a double tap acts once, and a deletion can be undone', async ({ tablet, office }) => {
   const page = await signIn(tablet, office, 11);
@@ -105,6 +102,7 @@ test('blank text and a form of a changed job or note are refused', async ({ tabl
 
   const second = await tablet.openTab(page.url());
   await expect(second.getByLabel('Reason for the hold')).toHaveValue('No key');
+  second.once('dialog', (dialog) => void dialog.accept());
   await findButton(second, 'Cancel').click();
   await expect(reason).toHaveCount(0);
 });

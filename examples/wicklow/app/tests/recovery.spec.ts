@@ -4,6 +4,7 @@ import { expect, type Page } from '@playwright/test';
 
 import {
   addNote,
+  findButton,
   finishJob,
   listAssignedJobs,
   openJob,
@@ -13,10 +14,6 @@ import {
   test,
   waitUntilSynced,
 } from './fixtures.ts';
-
-function findButton(page: Page, name: string) {
-  return page.getByRole('button', { name, exact: true }).first();
-}
 
 test('undo returns the dismissed work after other work is saved', async ({ tablet, office }) => {
   const page = await signIn(tablet, office, 25);

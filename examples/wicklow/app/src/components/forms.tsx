@@ -1,6 +1,8 @@
 import { Search } from 'lucide-react';
 import { type ComponentProps, type ReactNode, useRef } from 'react';
 
+import { parseDecimal } from '../decimals.ts';
+
 export type Fields = Record<string, string | undefined>;
 
 export const TEXT_LENGTH_MAX = 20_000;
@@ -51,6 +53,57 @@ export function RequiredText(props: ComponentProps<'textarea'> & { value: string
       ref={(element) => element?.setCustomValidity(problem)}
       {...props}
     />
+  );
+}
+
+/** A text input, because one of the type `number` drops a typed comma, and reads `1,5` as 15. */
+export function DecimalInput(props: {
+  label: string;
+  value: string;
+  integerDigitCountMax: number;
+  /** The number is required, and must be above zero. */
+  isPositive?: boolean;
+  onChange: (text: string) => void;
+}): ReactNode {
+  const { label, value, isPositive } = props;
+  const parsed = parseDecimal(value, props.integerDigitCountMax);
+  const signProblem = isPositive && Number(parsed.value) <= 0 ? 'Enter a number above 0.' : '';
+  const problem = value.trim() || isPositive ? (parsed.problem ?? signProblem) : '';
+  return (
+    <input
+      className="decimal"
+      // The decimal keyboard of a tablet can lack a minus sign.
+      inputMode={isPositive ? 'decimal' : 'text'}
+      autoComplete="off"
+      aria-label={label}
+      placeholder={label}
+      value={value}
+      ref={(element) => element?.setCustomValidity(problem)}
+      onChange={({ target }) => props.onChange(target.value)}
+    />
+  );
+}
+
+/** Asks first if it would delete typed text. */
+export function DiscardButton(props: {
+  hasText: boolean;
+  onDiscard: () => void;
+  children: ReactNode;
+}): ReactNode {
+  const discard = () => (!props.hasText || confirm('Delete what you typed?')) && props.onDiscard();
+  return (
+    <button type="button" onClick={discard}>
+      {props.children}
+    </button>
+  );
+}
+
+export function VisibilityCheckbox(props: ComponentProps<'input'>): ReactNode {
+  return (
+    <label className="row">
+      <input type="checkbox" {...props} />
+      Visible to the customer
+    </label>
   );
 }
 

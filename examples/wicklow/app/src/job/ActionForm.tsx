@@ -1,10 +1,12 @@
 import { useQuery } from '@muster/web/react';
 import type { ReactNode } from 'react';
 
-import { Form, RequiredText, TEXT_LENGTH_MAX } from '../components/forms.tsx';
+import { DiscardButton, Form, RequiredText, TEXT_LENGTH_MAX } from '../components/forms.tsx';
 import { formatLabel } from '../format.ts';
 import { mutations, queries } from '../generated.ts';
+import { formatDraft } from './drafts.ts';
 import { type Job, useJobWrite } from './job.ts';
+import { SaveAsNoteButton } from './SaveAsNoteButton.tsx';
 
 const OUTCOMES = ['completed', 'temporary_repair', 'no_fault_found', 'no_access'] as const;
 const FORMS = {
@@ -44,8 +46,9 @@ export function ActionForm(props: {
     (task) => task.job_id === job.id && task.is_required && !task.completed_at,
   );
   const needsTasks = action === 'close' && hasIncompleteTasks && outcome !== 'no_access';
+  const [jobRefusal, hasText] = [findRefusal(draft, job), text.trim() !== ''];
   const refusal =
-    findRefusal(draft, job) ??
+    jobRefusal ??
     (needsTasks ? 'Finish the required checklist steps, or choose No access.' : undefined);
 
   const saveAction = async (): Promise<boolean> => {
@@ -99,9 +102,12 @@ export function ActionForm(props: {
         <button className="primary" disabled={Boolean(refusal)}>
           {FORMS[action].submit}
         </button>
-        <button type="button" onClick={() => setDraft()}>
+        {jobRefusal && hasText && (
+          <SaveAsNoteButton job={job} text={formatDraft(draft)} onSaved={setDraft} />
+        )}
+        <DiscardButton hasText={hasText} onDiscard={setDraft}>
           Cancel
-        </button>
+        </DiscardButton>
       </div>
     </Form>
   );

@@ -3,20 +3,34 @@ import { useQuery } from '@muster/web/react';
 import { Check } from 'lucide-react';
 import type { ReactNode } from 'react';
 
-import { Form } from '../components/forms.tsx';
+import { DecimalInput, DiscardButton, Form } from '../components/forms.tsx';
 import { ListEnd, PendingMark } from '../components/labels.tsx';
+import { parseDecimal } from '../decimals.ts';
 import { formatQuantity } from '../format.ts';
 import { mutations, queries } from '../generated.ts';
-import { useJobDraft } from './drafts.ts';
+import { formatDraft, useDraftedSteps, useJobDraft } from './drafts.ts';
 import { type Job, useJobWrite } from './job.ts';
+import { SaveAsNoteButton } from './SaveAsNoteButton.tsx';
 
+type Task = RowOf<typeof queries.myJobTasks>;
+
+const READING_DIGIT_COUNT_MAX = 9;
+
+/** A step stays on screen while it has a typed reading, even if it is deleted or leaves with its job. */
 export function Checklist({ job }: { job: Job }): ReactNode {
   const result = useQuery(queries.myJobTasks);
   const tasks = result.rows.filter((task) => task.job_id === job.id);
+  const missingSteps = useDraftedSteps(job).filter(
+    ({ id }) => !tasks.some((task) => task.id === id),
+  );
+  const steps = [
+    ...tasks.map((task) => ({ id: task.id!, label: task.label!, task })),
+    ...missingSteps.map((step) => ({ ...step, task: undefined })),
+  ];
   return (
     <div className="card">
-      {tasks.map((task) => (
-        <Step key={task.$key} job={job} task={task} />
+      {steps.map((step) => (
+        <Step key={step.id} job={job} {...step} />
       ))}
       <ListEnd result={result} count={tasks.length}>
         {job.status === 'removed' ? 'The checklist has left with the job' : 'No checklist'}
@@ -25,41 +39,52 @@ export function Checklist({ job }: { job: Job }): ReactNode {
   );
 }
 
-function Step({ job, task }: { job: Job; task: RowOf<typeof queries.myJobTasks> }): ReactNode {
+function Step(props: { job: Job; id: string; label: string; task: Task | undefined }): ReactNode {
+  const { job, id, label, task } = props;
   const write = useJobWrite(job);
-  const [reading = '', setReading] = useJobDraft<string>(job, `reading/${task.id}`, task.label);
-  const isEditable = job.status === 'in_progress' && !task.completed_at;
-  const completeTask = (): Promise<boolean> => {
-    const values = { task_id: task.id!, reading: reading || null, occurred_at: new Date() };
-    return write(mutations.completeTask, values, task.label);
-  };
+  const [draft, setDraft] = useJobDraft<string>(job, `reading/${id}`, label);
+  const reading = parseDecimal(draft ?? '', READING_DIGIT_COUNT_MAX).value ?? null;
+  const canComplete = job.status === 'in_progress' && task !== undefined && !task.completed_at;
+  const isSaved = Boolean(task?.reading && reading) && Number(task?.reading) === Number(reading);
+  const hasUnsavedDraft = !canComplete && draft !== undefined && !isSaved;
+  const hasText = Boolean(draft?.trim());
+  const completeTask = async (): Promise<boolean> =>
+    canComplete &&
+    write(mutations.completeTask, { task_id: id, reading, occurred_at: new Date() }, label);
   return (
-    <Form className="entry task" onSave={completeTask} onSaved={setReading}>
+    <Form className="entry task" onSave={completeTask} onSaved={setDraft}>
       <button
         role="checkbox"
-        aria-label={task.label}
-        aria-checked={Boolean(task.completed_at)}
-        disabled={!isEditable}
-        data-task={task.id}
+        aria-label={label}
+        aria-checked={Boolean(task?.completed_at)}
+        disabled={!canComplete}
+        data-task={id}
       >
         <Check />
       </button>
       <span className="grow">
-        {task.label} {!task.is_required && <small>optional</small>}
+        {label} {task && !task.is_required && <small>optional</small>}
       </span>
-      <PendingMark row={task} />
-      {task.reading && <small>Reading {formatQuantity(task.reading)}</small>}
-      {isEditable && (
-        <input
-          type="number"
-          step="0.001"
-          min="-999999999"
-          max="999999999"
-          placeholder="Reading"
-          aria-label="Reading"
-          value={reading}
-          onChange={({ target }) => setReading(target.value)}
+      {task && <PendingMark row={task} />}
+      {task?.reading && <small>Reading {formatQuantity(task.reading)}</small>}
+      {(canComplete || hasUnsavedDraft) && (
+        <DecimalInput
+          label="Reading"
+          value={draft ?? ''}
+          integerDigitCountMax={READING_DIGIT_COUNT_MAX}
+          onChange={setDraft}
         />
+      )}
+      {hasUnsavedDraft && (
+        <div className="actions">
+          <small className="grow">This step cannot take a reading now.</small>
+          {hasText && (
+            <SaveAsNoteButton job={job} text={formatDraft(draft, label)} onSaved={setDraft} />
+          )}
+          <DiscardButton hasText={hasText} onDiscard={setDraft}>
+            Delete
+          </DiscardButton>
+        </div>
       )}
     </Form>
   );

@@ -1,7 +1,8 @@
 import type { RowOf } from '@muster/web';
 import type { ReactNode } from 'react';
 
-import { Form, RequiredText } from '../components/forms.tsx';
+import { DiscardButton, Form, RequiredText, VisibilityCheckbox } from '../components/forms.tsx';
+import { Badge } from '../components/labels.tsx';
 import { mutations, type queries } from '../generated.ts';
 import { createNoteArguments } from '../writes.ts';
 import { useJobDraft } from './drafts.ts';
@@ -35,14 +36,10 @@ export function NewNoteForm({ job }: { job: Job }): ReactNode {
       />
       <div className="actions">
         <button className="primary">Add note</button>
-        <label className="row">
-          <input
-            type="checkbox"
-            checked={isVisible}
-            onChange={({ target }) => setDraft({ body, isVisible: target.checked })}
-          />
-          Visible to the customer
-        </label>
+        <VisibilityCheckbox
+          checked={isVisible}
+          onChange={({ target }) => setDraft({ body, isVisible: target.checked })}
+        />
       </div>
     </Form>
   );
@@ -59,9 +56,13 @@ export function EditNoteForm(props: {
   const { original, body } = edit;
   const write = useJobWrite(job);
   const isOutdated = current?.revision !== original.revision || current?.body !== original.body;
+  const isVisible = (current ?? original).is_customer_visible;
   const saveEdit = (): Promise<boolean> =>
     isOutdated
-      ? write(mutations.createNote, createNoteArguments(job.id!, body))
+      ? write(mutations.createNote, {
+          ...createNoteArguments(job.id!, body, isVisible),
+          photo_keys: original.photo_keys ?? [],
+        })
       : write(mutations.editNote, {
           note_id: original.id!,
           body,
@@ -83,9 +84,10 @@ export function EditNoteForm(props: {
       />
       <div className="actions">
         <button className="primary">{isOutdated ? 'Add as a new note' : 'Save note'}</button>
-        <button type="button" onClick={() => setEdit()}>
+        <DiscardButton hasText={body !== original.body && body.trim() !== ''} onDiscard={setEdit}>
           Cancel
-        </button>
+        </DiscardButton>
+        {isVisible && <Badge value="customer_can_see" />}
       </div>
     </Form>
   );

@@ -1,13 +1,16 @@
+import type { RowOf } from '@muster/web';
 import { useQuery } from '@muster/web/react';
 import { useMemo, useState } from 'react';
 
-import { Form, SearchBox } from '../components/forms.tsx';
+import { DecimalInput, Form, SearchBox } from '../components/forms.tsx';
 import { ListEnd, PendingMark } from '../components/labels.tsx';
-import { formatAmount, matchesSearch } from '../format.ts';
+import { computeTotal, parseDecimal } from '../decimals.ts';
+import { formatAmount, formatUnitPrice, matchesSearch } from '../format.ts';
 import { mutations, queries } from '../generated.ts';
 import { type Job, useJobWrite } from './job.ts';
 
 const MATCH_COUNT_MAX = 5;
+const QUANTITY_DIGIT_COUNT_MAX = 7;
 
 /** The depot's stock, and the same rows by part id. It omits discontinued parts that have run out. */
 export function useDepotStock() {
@@ -22,7 +25,6 @@ export function Parts({ job }: { job: Job }) {
   const isRemoved = job.status === 'removed';
   const result = useQuery(isRemoved ? queries.myRecentPartUsage : queries.myJobPartUsage);
   const { result: stock, parts } = useDepotStock();
-  const write = useJobWrite(job);
   const [text, setText] = useState('');
   const usages = result.rows.filter((usage) => usage.job_id === job.id);
   const isSearching = text.trim() !== '';
@@ -33,43 +35,7 @@ export function Parts({ job }: { job: Job }) {
     <div className="card">
       <SearchBox label="Find a part by name or code" value={text} onChange={setText} />
       {matches.slice(0, MATCH_COUNT_MAX).map((part) => (
-        <Form
-          key={part.$key}
-          className="entry match"
-          onSaved={() => setText('')}
-          onSave={({ quantity = '' }) =>
-            write(
-              mutations.logPart,
-              {
-                usage_id: crypto.randomUUID(),
-                job_id: job.id!,
-                part_id: part.part_id!,
-                quantity,
-                occurred_at: new Date(),
-              },
-              part.name,
-            )
-          }
-        >
-          <div className="grow">
-            {part.name}
-            <small className="row">
-              {part.sku} · {formatAmount(part.quantity_on_hand, part.unit)} in stock
-            </small>
-          </div>
-          <input
-            name="quantity"
-            aria-label="Quantity"
-            type="number"
-            min="0.001"
-            max="9999999"
-            step="0.001"
-            defaultValue={1}
-            required
-          />
-          <small>{part.unit}</small>
-          <button>Log part</button>
-        </Form>
+        <PartForm key={part.$key} job={job} part={part} onSaved={() => setText('')} />
       ))}
       {matches.length > MATCH_COUNT_MAX && (
         <small className="entry match">
@@ -88,14 +54,60 @@ export function Parts({ job }: { job: Job }) {
             {parts.get(usage.part_id)?.name ?? `Part ${usage.part_id}`}
           </span>
           <PendingMark row={usage} />
-          <small>
-            {usage.unit_price === undefined ? 'Priced when sent' : `€${usage.unit_price}`}
-          </small>
+          {usage.unit_price === undefined || usage.quantity === undefined ? (
+            <small>Priced when sent</small>
+          ) : (
+            <span className="number">
+              €{computeTotal(usage.quantity, usage.unit_price)}
+              <small className="row">
+                {formatUnitPrice(usage.unit_price, parts.get(usage.part_id)?.unit)}
+              </small>
+            </span>
+          )}
         </article>
       ))}
       <ListEnd result={{ ...result, hasMoreRows: false }} count={usages.length}>
         {isRemoved ? 'Only your own recent parts are listed here' : 'No parts used'}
       </ListEnd>
     </div>
+  );
+}
+
+function PartForm(props: {
+  job: Job;
+  part: RowOf<typeof queries.depotStockByPartName>;
+  onSaved: () => void;
+}) {
+  const { job, part } = props;
+  const write = useJobWrite(job);
+  const [quantity, setQuantity] = useState('1');
+  const logPart = (): Promise<boolean> => {
+    const values = {
+      usage_id: crypto.randomUUID(),
+      job_id: job.id!,
+      part_id: part.part_id!,
+      quantity: parseDecimal(quantity, QUANTITY_DIGIT_COUNT_MAX).value!,
+      occurred_at: new Date(),
+    };
+    return write(mutations.logPart, values, part.name);
+  };
+  return (
+    <Form className="entry match" onSave={logPart} onSaved={props.onSaved}>
+      <div className="grow">
+        {part.name}
+        <small className="row">
+          {part.sku} · {formatAmount(part.quantity_on_hand, part.unit)} in stock
+        </small>
+      </div>
+      <DecimalInput
+        label="Quantity"
+        value={quantity}
+        integerDigitCountMax={QUANTITY_DIGIT_COUNT_MAX}
+        isPositive
+        onChange={setQuantity}
+      />
+      <small>{part.unit}</small>
+      <button>Log part</button>
+    </Form>
   );
 }

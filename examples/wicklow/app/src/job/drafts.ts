@@ -13,11 +13,21 @@ import { createJobTarget, type Job } from './job.ts';
 const TARGET_PREFIX = 'draft-target/';
 const DRAFT_KEY = /^(action|note|note-edit|reading)\/(.+)$/;
 
-type Draft = string | { action?: string; outcome?: string; text?: string; body?: string };
+type Draft =
+  | string
+  | {
+      action?: string;
+      outcome?: string;
+      text?: string;
+      body?: string;
+      isVisible?: boolean;
+      original?: { is_customer_visible?: boolean | undefined };
+    };
 
 export interface OrphanedDraft extends WriteTarget {
   key: string;
   text: string;
+  isCustomerVisible: boolean;
   discard: () => void;
 }
 
@@ -39,6 +49,23 @@ export function useJobDraft<Value extends Draft>(
 
 function getTypedText(draft: Draft): string {
   return typeof draft === 'string' ? draft : (draft.text ?? draft.body ?? '');
+}
+
+/** The text of a note that replaces `draft`. A reading needs the `itemLabel` of its step. */
+export function formatDraft(draft: Draft, itemLabel?: string): string {
+  if (typeof draft === 'string') return `${itemLabel}: Reading ${draft}`;
+  return getTypedText(draft) + (draft.outcome ? `\nOutcome: ${formatLabel(draft.outcome)}` : '');
+}
+
+/** The checklist steps of `job` for which a reading is being typed. They may have left the tablet. */
+export function useDraftedSteps(job: Job): { id: string; label: string }[] {
+  const { localState } = useApp();
+  useSyncExternalStore(localState.subscribe, localState.getRevision);
+  return localState.listKeys().flatMap((key) => {
+    const [, kind, id = ''] = DRAFT_KEY.exec(key) ?? [];
+    const target = kind === 'reading' && localState.getValue<WriteTarget>(TARGET_PREFIX + key);
+    return target && target.jobId === job.id ? { id, label: target.itemLabel ?? '' } : [];
+  });
 }
 
 export function countDrafts(localState: LocalState): number {
@@ -65,16 +92,19 @@ export function useOrphanedDrafts(): OrphanedDraft[] {
     const typedText = getTypedText(draft);
     const isSaved = closedJobs.some((job) => job.id === id && job.resolution === typedText);
     if (isSaved || !target.jobId || openJobs.rows.some((job) => job.id === target.jobId)) return [];
-    const outcome = typeof draft === 'string' ? undefined : draft.outcome;
-    const text =
-      kind === 'reading'
-        ? `${target.itemLabel}: Reading ${typedText}`
-        : typedText + (outcome ? `\nOutcome: ${formatLabel(outcome)}` : '');
+    const isCustomerVisible =
+      typeof draft !== 'string' && Boolean(draft.isVisible ?? draft.original?.is_customer_visible);
     const discard = () => {
-      for (const own of [key, TARGET_PREFIX + key]) {
-        localState.setValue(own, undefined).catch(showToast);
+      for (const storedKey of [key, TARGET_PREFIX + key]) {
+        localState.setValue(storedKey, undefined).catch(showToast);
       }
     };
-    return { ...target, key, text, discard };
+    return {
+      ...target,
+      key,
+      text: formatDraft(draft, target.itemLabel),
+      isCustomerVisible,
+      discard,
+    };
   });
 }

@@ -1,6 +1,7 @@
+import type { RowOf } from '@muster/web';
 import { useQuery, useSyncStatus } from '@muster/web/react';
 import { CircleCheckBig } from 'lucide-react';
-import type { ReactNode } from 'react';
+import { type ReactNode, useState } from 'react';
 
 import { Badge, ListEnd, ListHeader, PendingMark } from '../components/labels.tsx';
 import { formatDateTime, formatJobNumber } from '../format.ts';
@@ -41,21 +42,38 @@ export function ClosedJobsScreen({ selectedId }: { selectedId?: string }): React
           </ListEnd>
         </div>
       </section>
-      {selected ? (
-        <section key={selected.$key} className="details" aria-label="Job">
-          <div className="row">
-            <small>{formatJobNumber(selected.job_number)}</small>
-            <Badge value={selected.outcome} />
-          </div>
-          <h2>{selected.title}</h2>
-          {selected.resolution && <p className="text">{selected.resolution}</p>}
-          <JobRecords job={{ ...selected, status: 'closed' }} />
-        </section>
-      ) : (
-        <section className="details placeholder">
-          <CircleCheckBig /> Select a job
-        </section>
-      )}
+      <ClosedJobDetails key={selectedId} job={selected} />
     </main>
+  );
+}
+
+/** A job that leaves the list while it is open stays on screen, so that no typed text is lost. */
+function ClosedJobDetails(props: {
+  job: RowOf<typeof queries.myRecentlyClosedJobs> | undefined;
+}): ReactNode {
+  const [job, setJob] = useState(props.job);
+  if (props.job && props.job !== job) setJob(props.job);
+  if (!job) {
+    return (
+      <section className="details placeholder">
+        <CircleCheckBig /> Select a job
+      </section>
+    );
+  }
+  return (
+    <section className="details" aria-label="Job">
+      <div className="row">
+        <small>{formatJobNumber(job.job_number)}</small>
+        {props.job && <Badge value={job.outcome} />}
+      </div>
+      <h2>{job.title}</h2>
+      {!props.job && (
+        <p className="warning" role="status">
+          This job is no longer on this list. You can still add notes and parts to it.
+        </p>
+      )}
+      {props.job?.resolution && <p className="text">{job.resolution}</p>}
+      <JobRecords job={{ ...job, status: props.job ? 'closed' : 'removed' }} />
+    </section>
   );
 }

@@ -1,7 +1,8 @@
 import { useClient } from '@muster/web/react';
 import type { ReactNode } from 'react';
 
-import { Form, TEXT_LENGTH_MAX } from '../components/forms.tsx';
+import { type Fields, Form, TEXT_LENGTH_MAX, VisibilityCheckbox } from '../components/forms.tsx';
+import { Badge } from '../components/labels.tsx';
 import { useApp } from '../context.ts';
 import { mutations } from '../generated.ts';
 import {
@@ -36,8 +37,12 @@ function RejectionCard({ work }: { work: RejectedWork }): ReactNode {
   const mutationIds = writes.map(({ mutationId }) => mutationId);
   const hideCard = (): Promise<void> => replaceDismissal(client, localState, mutationIds);
   const undo = (): Promise<void> => undoDismissal(localState, mutationIds).catch(showToast);
-  const saveNote = async (): Promise<boolean> => {
-    const isSaved = await write(mutations.createNote, createNoteArguments(jobId, summary));
+  const canSaveNote = acceptsNote && summary.length <= TEXT_LENGTH_MAX;
+  const saveNote = async ({ isVisible }: Fields): Promise<boolean> => {
+    const isSaved = await write(
+      mutations.createNote,
+      createNoteArguments(jobId, summary, Boolean(isVisible)),
+    );
     if (!isSaved) return false;
     await Promise.all(mutationIds.map((id) => client.acknowledgeRejection(id))).catch(showToast);
     return true;
@@ -51,17 +56,18 @@ function RejectionCard({ work }: { work: RejectedWork }): ReactNode {
         </p>
       </div>
       <ul>
-        {writes.map(({ mutationId, label, text }) => (
+        {writes.map(({ mutationId, label, text, isCustomerVisible }) => (
           <li key={mutationId}>
-            {label} {text && <blockquote className="text">{text}</blockquote>}
+            <span>
+              {label} {isCustomerVisible && <Badge value="customer_can_see" />}
+            </span>
+            {text && <blockquote className="text">{text}</blockquote>}
           </li>
         ))}
       </ul>
       <div className="actions">
         {/* A note is accepted on any job of the region, whoever has the job now. */}
-        {acceptsNote && summary.length <= TEXT_LENGTH_MAX && (
-          <button className="primary">Save as a note</button>
-        )}
+        {canSaveNote && <button className="primary">Save as a note</button>}
         <button
           type="button"
           onClick={() => void navigator.clipboard.writeText(summary).catch(showToast)}
@@ -76,6 +82,12 @@ function RejectionCard({ work }: { work: RejectedWork }): ReactNode {
         >
           Dismiss
         </button>
+        {canSaveNote && (
+          <VisibilityCheckbox
+            name="isVisible"
+            defaultChecked={writes.every(({ isCustomerVisible }) => isCustomerVisible)}
+          />
+        )}
       </div>
     </Form>
   );
