@@ -63,7 +63,9 @@ impl AccessDeclarations {
     /// Returns an error for each line of `text` that is invalid, or names what `schema` lacks.
     pub fn parse(schema: &Schema, text: &str) -> Result<Self, Vec<Diagnostic>> {
         let (mut declarations, mut errors) = (Self::default(), Vec::new());
-        for (index, text) in normalize_file(text).lines().enumerate() {
+        // SQL would take a no-break space for a part of a name.
+        let text = normalize_file(text).replace('\u{a0}', " ");
+        for (index, text) in text.lines().enumerate() {
             let problem =
                 declarations.add_line(schema, strip_comment(text).trim(), index + 1).err();
             errors.extend(problem.map(|it| it.into_diagnostic(Severity::Error, ACCESS_FILE, None)));
