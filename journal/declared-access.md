@@ -50,5 +50,6 @@ a free `status`. An old version of a definition that joined an `-- unrestricted:
 
 ## Tests
 
-`access_renaming.rs` compiles 600 generated applications under four namings each. `access_declarations.rs` has each line
+`access_renaming.rs` compiles 600 generated applications under four namings each. It found one dependence: foreign keys
+were visited in the order of their names, which changed the line that a refusal suggests first. `access_declarations.rs` has each line
 of the file, and `upgrade_suspends_undeclared_link.py` the upgrade.

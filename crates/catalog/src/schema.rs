@@ -315,8 +315,14 @@ impl TableSchema {
         }
     }
 
+    /// In the order of their columns, which does not depend on a name.
     pub(crate) fn iter_declared_foreign_keys(&self) -> impl Iterator<Item = &ForeignKey> {
-        self.foreign_keys.iter().chain(&self.unvalidated_foreign_keys)
+        let mut keys =
+            Vec::from_iter(self.foreign_keys.iter().chain(&self.unvalidated_foreign_keys));
+        keys.sort_by_cached_key(|key| {
+            Vec::from_iter(key.columns.iter().map(|(name, _)| self.find_column(name)))
+        });
+        keys.into_iter()
     }
 
     pub(crate) fn find_column(&self, name: &str) -> Option<usize> {

@@ -32,8 +32,10 @@ pub(super) fn find_link<'a>(
         })
     };
     let find_same_key = || {
-        let mut keys = target.indexes.iter().filter(|key| key.is_unique && key.predicate.is_none());
-        keys.find_map(|key| {
+        let keys = target.indexes.iter().filter(|key| key.is_unique && key.predicate.is_none());
+        let mut keys = Vec::from_iter(keys);
+        keys.sort_by_key(|key| &key.columns);
+        keys.into_iter().find_map(|key| {
             let is_match = |index: usize, (from, to): Equality| {
                 from == to && key.columns[index] == Some(to.index)
             };
