@@ -6,7 +6,7 @@ use std::ops::Range;
 use super::writes::Write;
 use super::{Promise, Report};
 use crate::oracle::Oracle;
-use crate::record::{Change, DatabaseRecord, Row, get_text};
+use crate::record::{Change, DatabaseRecord, Entry, Row, get_text};
 
 /// A commit becomes visible after its record is written, so later commits can be visible before it.
 const VISIBILITY_LAG_COMMIT_COUNT: usize = 100;
@@ -17,6 +17,7 @@ pub fn check_conflicts(
     oracle: &Oracle,
     technician_id: i64,
     restored_index: Option<usize>,
+    entries: &[Entry],
     report: &mut Report,
 ) {
     let database = &oracle.database;
@@ -46,7 +47,7 @@ pub fn check_conflicts(
                 let commit_indexes = find_commit_range(writes, index, database)?;
                 if write.is_superseded
                     && restored_index.is_none_or(|index| index > write.sent_index)
-                    && is_note_newer(write, &writes[..index], changes, database)
+                    && is_note_newer(write, &writes[..index], changes, database, entries)
                 {
                     return Some(true);
                 }
@@ -64,20 +65,25 @@ pub fn check_conflicts(
 }
 
 /// Whether `write` has no `-- after restore: apply`, and its note was written since the restore by the dispatcher,
-/// or by a write of `earlier` that is newer than the restore. `changes` has those that are not lost.
+/// or by a write of `earlier` that was not from a lost history. `changes` has those that are not lost.
 fn is_note_newer(
     write: &Write,
     earlier: &[Write],
     changes: &[&Change],
     database: &DatabaseRecord,
+    entries: &[Entry],
 ) -> bool {
     let Some(restore) = database.restore else { return false };
+    // The confirmed file proves that a device has lost no commit. Its earlier writes may have had that proof.
+    let has_lost_proof = entries[write.sent_index..write.rejection_index.unwrap_or(entries.len())]
+        .iter()
+        .any(|entry| matches!(entry, Entry::Started { is_confirmed_file_deleted: true, .. }));
     ["edit_note", "touch_note"].contains(&write.mutation.as_str())
         && (changes.iter().any(|own| own.is_dispatcher && own.commit_index > restore.commit_index)
             || earlier.iter().any(|other| {
                 other.get_key() == write.get_key()
-                    && other.commit_index.is_some()
-                    && other.sent_time_ms > restore.time_ms
+                    && other.commit_index > Some(restore.commit_index)
+                    && (other.sent_time_ms > restore.time_ms || has_lost_proof)
             }))
 }
 

@@ -62,6 +62,7 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
         oracle,
         device.technician.id,
         checker.restored_index,
+        entries,
         &mut checker.report,
     );
     checker.check_convergence(entries.len().saturating_sub(1));
