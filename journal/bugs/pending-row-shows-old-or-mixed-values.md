@@ -24,3 +24,9 @@ My first version stored only the newest position. After a restart, a value that 
 earlier stores lack and need not have. One test expected an unknown partner where the device now shows the right one.
 
 **Tests.** `newest_copies.rs` in `crates/overlay/tests/display`, `current_list_shows_old_image.py` and `retained_row_mixed_values.py`.
+
+**An old joined value was not marked.** An outside run saw a `current` join show a pending insert with a title from a large set, 1.1 s after the title had changed. A set trails the
+lists, so the device has no newer copy, and the result may await confirmation, but nothing said which value was in doubt. A joined value of a pending row is now listed as predicted
+unless some copy of that column is at least as new as the query. The row's newest ordinal would not do: a count at the query's position has the partner's key and none of its values.
+Making the value unknown would blank the site of most jobs that are claimed offline. The test is
+`joined_value_of_a_pending_row_is_predicted_while_its_only_copy_is_older_than_the_join`.

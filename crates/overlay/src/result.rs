@@ -38,17 +38,13 @@ struct Fields {
     values: Box<[Value]>,
     /// The fields whose values rest on a prediction, in ascending order.
     predicted: Box<[usize]>,
-    /// The fields whose values rest on a column's default, in ascending order.
-    defaults: Box<[usize]>,
+    /// The fields whose values rest on a column's default or an outdated copy, in ascending order.
+    assumed: Box<[usize]>,
 }
 
 impl Fields {
     fn new(values: Vec<Value>) -> Box<Self> {
-        Box::new(Self {
-            values: values.into(),
-            predicted: Box::default(),
-            defaults: Box::default(),
-        })
+        Box::new(Self { values: values.into(), predicted: Box::default(), assumed: Box::default() })
     }
 }
 
@@ -140,22 +136,22 @@ impl Row {
         self
     }
 
-    pub(crate) fn with_default_fields(mut self, default_fields: Vec<usize>) -> Row {
-        let fields = self.fields.get_mut().expect("a confirmed row has no default fields");
-        fields.defaults = default_fields.into();
+    pub(crate) fn with_assumed_fields(mut self, assumed_fields: Vec<usize>) -> Row {
+        let fields = self.fields.get_mut().expect("a confirmed row has no assumed fields");
+        fields.assumed = assumed_fields.into();
         self
     }
 
-    pub(crate) fn get_default_fields(&self) -> &[usize] {
-        self.fields.get().map_or(&[], |fields| &fields.defaults)
+    pub(crate) fn get_assumed_fields(&self) -> &[usize] {
+        self.fields.get().map_or(&[], |fields| &fields.assumed)
     }
 
     /// The indexes of the output columns that an application gets as predicted: those of
-    /// [`Self::get_predicted_columns`], and those that rest on a column's default. A migration can
-    /// change a default, but unlike a predicted time it decides which rows match, and their order.
+    /// [`Self::get_predicted_columns`], and those that rest on a column's default or on an outdated
+    /// copy of a join partner. Unlike a predicted time, those decide which rows match, and their order.
     pub fn iter_provisional_columns(&self) -> impl Iterator<Item = usize> {
         (0..usize::from(self.column_count))
-            .filter(|own| self.is_predicted(*own) || self.get_default_fields().contains(own))
+            .filter(|own| self.is_predicted(*own) || self.get_assumed_fields().contains(own))
     }
 
     pub(crate) fn is_predicted(&self, field: usize) -> bool {
@@ -221,7 +217,7 @@ impl Row {
             && self.has_pending_writes == other.has_pending_writes
             && self.has_unknown_rank == other.has_unknown_rank
             && self.get_predicted_fields() == other.get_predicted_fields()
-            && self.get_default_fields() == other.get_default_fields()
+            && self.get_assumed_fields() == other.get_assumed_fields()
     }
 
     /// Identifies the row in its result: the encoded primary key, or the group's values.

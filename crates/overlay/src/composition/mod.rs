@@ -234,5 +234,5 @@ fn create_row(tuple: Tuple) -> Row {
     };
     Row::new(key, &[order], values, index, is_pending)
         .with_predicted_fields(predicted_columns)
-        .with_default_fields(tuple.default_columns)
+        .with_assumed_fields(tuple.default_columns)
 }

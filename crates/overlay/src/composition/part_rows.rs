@@ -45,7 +45,7 @@ impl PartReader {
         let mut fields = Tuple {
             values: row.read_fields().into_owned(),
             predicted_columns: row.get_predicted_fields().to_vec(),
-            default_columns: row.get_default_fields().to_vec(),
+            default_columns: row.get_assumed_fields().to_vec(),
             is_pending: row.has_pending_writes(),
             ..Tuple::default()
         };

@@ -172,13 +172,13 @@ impl SourceRow<'_> {
         let has_default = |expr: &Expr| {
             let Expr::Column(column) = expr else { return false };
             self.query.parent_indexes[column.column]
-                .is_some_and(|own| parent_row.get_default_fields().contains(&own))
+                .is_some_and(|own| parent_row.get_assumed_fields().contains(&own))
         };
-        let default_fields = (0..plan.fields.len())
+        let assumed_fields = (0..plan.fields.len())
             .filter(|&own| is_pending && plan.fields[own].expr.contains(has_default));
         Arc::new(
             row.with_predicted_fields(predicted_fields)
-                .with_default_fields(default_fields.collect()),
+                .with_assumed_fields(assumed_fields.collect()),
         )
     }
 }

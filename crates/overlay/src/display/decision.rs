@@ -78,7 +78,7 @@ impl<'a> Decider<'a> {
     /// As [`Self::decide_root`], without the writes to hashed tables.
     pub fn decide_keyed_root(&self, key: &'a Key, previous: &Previous<'a>) -> Option<PendingEntry> {
         let mut entry = self.decide_as_stored(key, previous)?;
-        self.mark_defaults(key, &mut entry);
+        self.mark_assumed_fields(key, &mut entry);
         Some(entry)
     }
 

@@ -192,28 +192,47 @@ impl Decider<'_> {
         entry.row = Some(row);
     }
 
-    /// Marks the fields of the row of `entry` that rest on a column's default.
-    pub fn mark_defaults(&self, key: &Key, entry: &mut PendingEntry) {
+    /// Marks the selected fields of the row of `entry` that rest on a column's default, or on a copy of a join
+    /// partner that is older than the query.
+    pub fn mark_assumed_fields(&self, key: &Key, entry: &mut PendingEntry) {
         let Some(row) = entry.row.as_mut().filter(|own| own.has_pending_writes()) else { return };
         let query = self.rows.query;
-        let has_default = |&column: &ColumnRef| {
-            let key = match column.source {
-                0 => Some(key.clone()),
-                source => find_partner(query, row, source).map(|own| own.1),
+        let mut assumed_columns = Vec::new();
+        for (source, compiled) in query.sources.iter().enumerate() {
+            let key = match compiled.kind {
+                None => Some(key.clone()),
+                Some(LinkKind::Subquery) => None,
+                Some(_) => find_partner(query, row, source).map(|own| own.1),
             };
-            let table = query.sources[column.source].table.id;
-            key.is_some_and(|key| {
-                let (row, column) = (RowId { table, key }, query.get_column_number(column));
-                self.rows.get_state(&row).has_default(column)
-                    || self.rows.log.has_copied_default(&row, column, &self.rows.range)
-            })
+            let Some(id) = key.map(|key| RowId { table: compiled.table.id, key }) else { continue };
+            let state = self.rows.get_state(&id);
+            let is_copied = source > 0 && !state.confirmed_sources.contains(&source);
+            let copied_data = is_copied.then(|| collect_data(self.rows, &id));
+            let is_outdated = |column: usize| {
+                let is_current = |(number, datum): &(usize, Datum)| {
+                    *number == column && datum.ordinal >= self.rows.members.progress.ordinal
+                };
+                copied_data.as_ref().is_some_and(|data| !data.iter().any(is_current))
+                    && !compiled.table.key.contains(&column)
+                    && !compiled.link_columns.contains(&column)
+            };
+            let is_assumed = |column: &usize| {
+                state.has_default(*column)
+                    || self.rows.log.has_copied_default(&id, *column, &self.rows.range)
+                    || is_outdated(*column)
+            };
+            let columns = list_shown_columns(query, source).into_iter().filter(is_assumed);
+            assumed_columns.extend(columns.map(|column| (source, column)));
+        }
+        let is_assumed = |&column: &ColumnRef| {
+            assumed_columns.contains(&(column.source, query.get_column_number(column)))
         };
-        let fields = Vec::from_iter((0..query.field_reads.len()).filter(|&field| {
+        let fields = Vec::from_iter((0..row.get_values().len()).filter(|&field| {
             !is_unknown(&row.get_fields()[field])
-                && query.field_reads[field].columns.iter().any(has_default)
+                && query.field_reads[field].columns.iter().any(is_assumed)
         }));
-        if fields != row.get_default_fields() {
-            *row = Arc::new(Row::clone(row).with_default_fields(fields));
+        if fields != row.get_assumed_fields() {
+            *row = Arc::new(Row::clone(row).with_assumed_fields(fields));
         }
     }
 

@@ -183,3 +183,33 @@ fn row_behind_a_rejection_does_not_mix_its_old_values_with_newer_ones() {
     assert_eq!(values, [json!(["Leak"]), json!([3])]);
     assert!(wicklow.get_result("details").is_awaiting_confirmation);
 }
+
+/// The count is at the join's position, and has the site's key but not its name.
+#[test]
+fn joined_value_of_a_pending_row_is_predicted_while_its_only_copy_is_older_than_the_join() {
+    let queries = [
+        (
+            "jobs_at_sites",
+            "SELECT j.id, j.site_id, s.name FROM jobs j JOIN sites s ON s.id = j.site_id",
+        ),
+        ("region_sites", "SELECT id, name FROM sites"),
+        ("site_count", "SELECT count(*) FROM sites"),
+    ];
+    let mutations = [("add_job", "INSERT INTO jobs (id, site_id) VALUES (:job_id, 2)")];
+    let mut wicklow = Wicklow::with_definitions(&queries, &mutations);
+    let get_name = |wicklow: &mut Wicklow| {
+        let result = wicklow.get_result("jobs_at_sites");
+        let columns = Vec::from_iter(result.rows[0].iter_provisional_columns());
+        (wicklow.get_column("jobs_at_sites", "name"), columns)
+    };
+    wicklow.synchronize();
+    wicklow.mutate("add_job", json!({"job_id": format_uuid(1)}));
+    assert_eq!(get_name(&mut wicklow), (json!(["Mill"]), vec![]));
+    wicklow.put_row("sites", json!({"id": 2, "name": "Quay"}));
+    wicklow.synchronize_except(&["region_sites"]);
+    assert_eq!(get_name(&mut wicklow), (json!(["Mill"]), vec![2]));
+    wicklow.device.restart();
+    assert_eq!(get_name(&mut wicklow), (json!(["Mill"]), vec![2]));
+    wicklow.synchronize();
+    assert_eq!(get_name(&mut wicklow), (json!(["Quay"]), vec![]));
+}
