@@ -130,8 +130,13 @@ impl Groups {
         let may_lack_members = !grouping.aggregates.is_empty()
             && self.unknown_keys.may_join_group(&first, &grouping.keys, parameters)?;
         let is_pending = group.pending_members.is_positive() || may_lack_members;
-        let mut row =
-            Tuple { key: key.to_vec(), is_pending, siblings: Uncertainty::Certain, ..first };
+        let mut row = Tuple {
+            key: key.to_vec(),
+            is_pending,
+            has_unknown_rank: false,
+            siblings: Uncertainty::Certain,
+            ..first
+        };
         row.partners.raise_to(group.siblings.get_greatest());
         if group.certain_members.is_positive() {
             row.presence = Uncertainty::Certain;

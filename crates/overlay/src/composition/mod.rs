@@ -233,6 +233,7 @@ fn create_row(tuple: Tuple) -> Row {
         nulls_first: false,
     };
     Row::new(key, &[order], values, index, is_pending)
+        .with_unknown_rank(is_pending && tuple.has_unknown_rank)
         .with_predicted_fields(predicted_columns)
         .with_assumed_fields(tuple.default_columns)
 }

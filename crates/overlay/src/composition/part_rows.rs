@@ -47,6 +47,7 @@ impl PartReader {
             predicted_columns: row.get_predicted_fields().to_vec(),
             default_columns: row.get_assumed_fields().to_vec(),
             is_pending: row.has_pending_writes(),
+            has_unknown_rank: row.has_unknown_rank(),
             ..Tuple::default()
         };
         if row.has_pending_writes() {

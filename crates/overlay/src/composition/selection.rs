@@ -126,7 +126,8 @@ impl Pages {
                     row.is_pending = true;
                     self.marked_keys.insert(row.key.clone());
                 }
-                rows.extend(self.uncertain_input.iter_values(&key).cloned());
+                let mark_rank = |row: &Tuple| Tuple { has_unknown_rank: true, ..row.clone() };
+                rows.extend(self.uncertain_input.iter_values(&key).map(mark_rank));
             }
             let is_out = |held: &&Tuple| rows.iter().all(|row| row.key != held.key);
             let held_rows = Vec::from_iter(shown_rows.iter().filter(is_out).cloned());

@@ -25,6 +25,8 @@ pub(super) struct Tuple {
     /// The encoded columns of the block's `outer_key`.
     pub outer_key: Vec<u8>,
     pub is_pending: bool,
+    /// See [`crate::Row::has_unknown_rank`].
+    pub has_unknown_rank: bool,
     /// That of the values that have decided its presence or its position.
     pub uncertainty: Uncertainty,
     /// That of its presence alone.

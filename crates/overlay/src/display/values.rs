@@ -227,7 +227,10 @@ impl Decider<'_> {
         let is_assumed = |&column: &ColumnRef| {
             assumed_columns.contains(&(column.source, query.get_column_number(column)))
         };
-        let fields = Vec::from_iter((0..row.get_values().len()).filter(|&field| {
+        // A composed query also computes with the other fields of its parts.
+        let field_count =
+            if query.plan.is_part() { query.field_reads.len() } else { row.get_values().len() };
+        let fields = Vec::from_iter((0..field_count).filter(|&field| {
             !is_unknown(&row.get_fields()[field])
                 && query.field_reads[field].columns.iter().any(is_assumed)
         }));
