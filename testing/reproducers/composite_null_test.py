@@ -1,30 +1,59 @@
-"""P4: `IS NOT NULL` on a column of a composite type tests the whole value, whereas PostgreSQL tests each attribute.
+"""P4: `IS NULL` and `IS NOT NULL` test each attribute of a composite value, whereas `count` and `coalesce` test the whole value.
 
-PostgreSQL excludes an address whose `flat` is NULL. The list is `current` and contains that row.
+A plan of 0.3.0 with such a condition fails, and a derived query with one is refused.
 
 Control: every attribute of every address has a value.
 """
 
+import os
+
 from database_support import require_settled, try_deploy
-from harness import run_reproducer
+from harness import require_promise, run_command, run_reproducer
 
 SCHEMA = """
 CREATE TYPE address AS (street text, flat text);
-CREATE TABLE sites (id bigint PRIMARY KEY, owner_id int NOT NULL, address address, note text);
+CREATE DOMAIN postal_address AS address;
+CREATE TABLE sites (id bigint PRIMARY KEY, owner_id int NOT NULL, address address, postal postal_address, host inet);
 CREATE INDEX ON sites (owner_id);
-INSERT INTO sites VALUES (1, 1, ROW('Quay Road', '4')), (2, 1, ROW('Mill Lane', {flat})), (3, 1, NULL);
+INSERT INTO sites SELECT id, 1, value, value FROM (VALUES (1, ROW('Quay Road', '4')::address), (2, ROW('Mill Lane', {flat})::address), (3, NULL),
+                                                          (4, ROW({flat}, {flat})::address)) AS rows (id, value);
 """
-QUERIES = {"addressed_sites": "SELECT id FROM sites WHERE owner_id = :auth_owner_id AND address IS NOT NULL ORDER BY id"}
-MUTATIONS = {"set_note": "UPDATE sites SET note = :note WHERE id = :id AND owner_id = :auth_owner_id"}
+OWN_SITES = "FROM sites WHERE owner_id = :auth_owner_id"
+CONDITIONS = ["address IS NOT NULL", "address IS NULL", "NOT address IS NULL", "NOT postal IS NOT NULL", "host IS NULL",
+              "coalesce(address, postal) IS NOT NULL"]
+QUERIES = {f"condition_{index}": f"SELECT id, {condition} AS value {OWN_SITES} AND ({condition} OR id = 2) ORDER BY id"
+           for index, condition in enumerate(CONDITIONS)} | {
+    "addressed": f"SELECT id {OWN_SITES} AND address IS NOT NULL ORDER BY id",
+    "counts": f"SELECT count(address) AS present, count(*) FILTER (WHERE address IS NOT NULL) AS complete {OWN_SITES}",
+    "totals": f"-- inputs: sites\nSELECT count(address) AS present, max(id) FILTER (WHERE address IS NOT NULL) AS last_id {OWN_SITES}",
+}
+TEXT_FORMS = {
+    "derived": {"parent": f"SELECT id, address {OWN_SITES}", "child": "SELECT id FROM parent WHERE address IS NULL"},
+    "subquery": {"last": f"-- inputs: sites\nSELECT (SELECT address {OWN_SITES} ORDER BY id DESC LIMIT 1) IS NULL AS is_missing"},
+}
 
 
 def check(cluster, has_trigger):
     cluster.start_database(SCHEMA.format(flat="NULL" if has_trigger else "'7'"))
-    if refusal := try_deploy(cluster, QUERIES, MUTATIONS):
-        return refusal
+    released_queries = {name: QUERIES[name] for name in ("addressed", "condition_4")}
+    run_command(os.environ["MUSTER_LAST_RELEASE"], "deploy", cluster.write_application(released_queries, {}), "--database-url", cluster.database.url)
+    cluster.queries = released_queries
     cluster.start_node()
+    device = cluster.open_device("condition_4")
+    device.subscribe("addressed")
+    device.wait_for_commits()
+    require_promise("composite column address" in device.last_results["addressed"].get("message", ""), device.last_results["addressed"])
+    device.stop()
+
+    for name, queries in TEXT_FORMS.items():
+        refusal = try_deploy(cluster, queries, {})
+        require_promise("cannot test its attributes" in (refusal or ""), f"the {name} form gives {refusal}")
+    cluster.queries = QUERIES
+    run_command("muster", "deploy", cluster.write_application(QUERIES, {}), "--database-url", cluster.database.url, "--retire-old")
+    cluster.wait_for_nodes()
     device = cluster.open_device()
-    device.subscribe("addressed_sites")
+    for name in QUERIES:
+        device.subscribe(name)
     require_settled(device)
 
 

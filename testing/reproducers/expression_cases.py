@@ -111,6 +111,18 @@ def row_json_has_postgres_text(cluster, has_trigger):
     return check_queries(cluster, schema, queries, has_trigger=False, is_error_allowed=False)
 
 
+def function_of_the_application_can_be_the_better_match(cluster, has_trigger):
+    """A call resolves to the application's function if PostgreSQL's own one needs a conversion of the arguments.
+
+    Control: the application has no such functions.
+    """
+    schema = "CREATE TABLE parts (id int PRIMARY KEY, owner_id int NOT NULL, code varchar(9)); INSERT INTO parts VALUES (1, 1, 'Ab');"
+    functions = """CREATE FUNCTION lower(varchar) RETURNS text IMMUTABLE RETURN 'none';
+                   CREATE FUNCTION round(int, int) RETURNS int IMMUTABLE RETURN 7"""
+    queries = {"parts": "SELECT id, lower(code) AS code, round(id, 0)::int AS number FROM parts WHERE owner_id = :auth_owner_id"}
+    check_queries(cluster, schema + (functions if has_trigger else ""), queries, False, is_error_allowed=False)
+
+
 run_cases(
     operators_have_postgres_precedence,
     char_and_varchar_compare_without_trailing_spaces,
@@ -118,4 +130,5 @@ run_cases(
     citext_ignores_case_in_null_safe_comparisons,
     generated_column_has_its_type_modifier,
     row_json_has_postgres_text,
+    function_of_the_application_can_be_the_better_match,
 )

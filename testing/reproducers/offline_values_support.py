@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from decimal import Decimal
 
@@ -119,8 +120,11 @@ QUERIES = {
     "binary_rows": select_children("jsonb_agg(to_jsonb(l) ORDER BY l.id)"),
     "objects": select_children("""json_agg(json_build_object('id', l.id, 'quantity', quantity, 'started_at', started_at,
                                   'price', json_build_object('net', unit_price, 'total', quantity * unit_price)) ORDER BY l.id)"""),
+    "merged_objects": select_children("""jsonb_agg(jsonb_strip_nulls(to_jsonb(l) - 'unit_price' || jsonb_build_object('kind', upper(kind)))
+                                         ORDER BY l.id)"""),
+    "filtered_objects": select_children("json_agg(json_build_object('id', l.id, 'note', note, 'at', ended_at) ORDER BY l.id) FILTER (WHERE l.id % 3 > 0)"),
     "arrays": select_children("json_agg(json_build_array(l.id, note, quantity, ended_at) ORDER BY l.id)"),
-    "formats": select_children("json_agg(format('%s x %s at %s', quantity, kind, started_at) ORDER BY l.id)"),
+    "formats": select_children("json_agg(format('%3s x %L at %s', quantity, kind, started_at) ORDER BY l.id)"),
     "texts": select_children("string_agg(kind || ': ' || quantity || concat(' ', note), ', ' ORDER BY l.id)"),
     "joined_rows": Query(f"-- keys: all\nSELECT o.id, coalesce(json_agg(l ORDER BY l.id) FILTER (WHERE l.id IS NOT NULL), '[]') AS children {JOINED_LINES}"),
     "unordered_rows": Query(f"SELECT jsonb_agg(DISTINCT jsonb_build_object('id', l.id, 'order', o.id, 'note', note, 'kind', kind)) AS children {LINES}"),
@@ -261,8 +265,9 @@ def find_violation(query, result, expected_rows, may_lack_operands=False):
 
 def list_violations(cluster, writes, may_lack_operands=False):
     """Makes `writes` offline on one device per query, which has only that query open. Returns the first violation of each."""
-    expected, violations, token = compute_results(cluster, writes), [], cluster.create_token(1)
-    for name in cluster.queries:
+    expected, token = compute_results(cluster, writes), cluster.create_token(1)
+
+    def find_first_violation(name):
         device = cluster.open_device(token=token)
         device.subscribe(name)
         device.wait_for_status(name, "current")
@@ -273,7 +278,9 @@ def list_violations(cluster, writes, may_lack_operands=False):
             elif write:
                 device.run_mutation(write[0], **write[1])
             if violation := find_violation(QUERIES[name], device.last_results[name], results[name], may_lack_operands):
-                violations.append(f"{name} after {write}: {violation}"[:1500])
                 break
         device.stop()
-    return violations
+        return violation and f"{name} after {write}: {violation}"[:1500]
+
+    with ThreadPoolExecutor(4) as executor:
+        return list(filter(None, executor.map(find_first_violation, cluster.queries)))

@@ -386,6 +386,10 @@ fn add_assignment(
         .as_ref()
         .or(schema.opaque_type.as_ref().filter(|_| binder.is_device_form));
     let Some(value_type) = value_type else { return Ok(()) };
+    // A query has a generated column's expression in its place.
+    if binder.is_device_form && schema.default == ColumnDefault::Generated {
+        return Ok(());
+    }
     let modifier = schema.type_modifier;
     let default = match &schema.default {
         ColumnDefault::Expression(sql) if value.is_none() => parse_expression(sql),

@@ -8,6 +8,7 @@ mod catalog;
 mod collation;
 mod compare;
 mod composition;
+mod documents;
 mod encoding;
 mod equivalence;
 mod error;

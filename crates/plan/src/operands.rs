@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use crate::evaluate::{build_document, is_document_builder, list_format_arguments};
-use crate::{ColumnRef, Expr, Field, Function, LinkKind, QueryPlan, Scope, SqlCall, Type, Value};
+use crate::documents::is_null_stripper;
+use crate::evaluate::{is_document_builder, list_format_arguments};
+use crate::{ColumnRef, Expr, Field, Function, LinkKind, QueryPlan, Type, Value};
 
 /// Makes an expression of the given type NULL wherever its field does not evaluate it.
 type Guard<'a> = &'a dyn Fn(Expr, &Type) -> Expr;
@@ -15,7 +16,7 @@ impl QueryPlan {
     /// The *members* of `field`: the values that it contains unchanged, as `json_build_object` does
     /// with its arguments. They show a device nothing that the field does not.
     pub fn list_members(&self, field: usize) -> Vec<Expr> {
-        let (mut expr, mut members) = (self.fields[field].expr.clone(), Vec::new());
+        let (mut expr, mut members) = (self.simplify_field(field), Vec::new());
         self.visit_members(&mut expr, &|member, _| member, &mut |_, member| members.push(member));
         members
     }
@@ -72,7 +73,7 @@ impl QueryPlan {
             let column = others.find(|&other| is_equal(&self.fields[other].expr))?;
             Some(Expr::Column(ColumnRef { source, column }))
         };
-        let mut formula = self.fields[field].expr.clone();
+        let mut formula = self.simplify_field(field);
         self.visit_members(&mut formula, &|member, _| member, &mut |member, guarded| {
             find_field(&guarded).into_iter().for_each(|column| *member = column);
         });
@@ -108,7 +109,6 @@ impl QueryPlan {
 
     /// Calls `visit` with each member of `expr`, and with that member under the conditions around it.
     fn visit_members(&self, expr: &mut Expr, guard: Guard, visit: &mut dyn FnMut(&mut Expr, Expr)) {
-        let expr = self.skip_key_test(expr);
         let Expr::Case { branches, otherwise } = expr else {
             return self.visit_arguments(expr, guard, visit);
         };
@@ -132,7 +132,6 @@ impl QueryPlan {
             return;
         }
         for argument in expr.list_operands_mut() {
-            let argument = self.skip_key_test(argument);
             if self.is_container(argument) {
                 self.visit_arguments(argument, guard, visit);
             } else if let Some(value_type) = self.find_type(argument) {
@@ -142,26 +141,48 @@ impl QueryPlan {
         }
     }
 
+    /// An expression with the value of `field` whose containers are not hidden inside other operations.
+    fn simplify_field(&self, field: usize) -> Expr {
+        let mut expr = self.fields[field].expr.clone();
+        self.simplify_containers(&mut expr, true);
+        expr
+    }
+
+    /// Only a CASE that `is_outermost` has members. Any other is a member itself.
+    fn simplify_containers(&self, expr: &mut Expr, is_outermost: bool) {
+        while let Some(result) = self.skip_key_test(expr) {
+            *expr = result.clone();
+        }
+        if let Expr::Case { branches, otherwise } = expr {
+            let results = branches.iter_mut().map(|(_, result)| result).chain([&mut **otherwise]);
+            return results
+                .filter(|_| is_outermost)
+                .for_each(|result| self.simplify_containers(result, true));
+        }
+        let mut simplified = expr.clone();
+        for operand in simplified.list_operands_mut() {
+            self.simplify_containers(operand, false);
+        }
+        let simplified = simplified.merge_objects().unwrap_or(simplified);
+        // Anything else may become a field, whose SQL a node needs.
+        if self.is_container(&simplified) {
+            *expr = simplified;
+        }
+    }
+
     /// A test for the partner of a LEFT JOIN is constant in the part that has the partners. Returns the
-    /// result that such a CASE always has, and any other expression as it is.
-    fn skip_key_test<'a>(&self, expr: &'a mut Expr) -> &'a mut Expr {
+    /// result that such a CASE always has.
+    fn skip_key_test<'a>(&self, expr: &'a Expr) -> Option<&'a Expr> {
         let is_key_test = |condition: &Expr| match condition {
             Expr::IsNull(operand) => matches!(**operand, Expr::Column(ColumnRef { source, column })
                 if self.sources[source].table.key.contains(&column) && !self.is_nullable(operand)),
             _ => false,
         };
-        let truth = match &*expr {
-            Expr::Case { branches, .. } => match branches.as_slice() {
-                [(Expr::Not(condition), _)] if is_key_test(condition) => Some(true),
-                [(condition, _)] if is_key_test(condition) => Some(false),
-                _ => None,
-            },
+        let Expr::Case { branches, otherwise } = expr else { return None };
+        match branches.as_slice() {
+            [(Expr::Not(condition), result)] if is_key_test(condition) => Some(result),
+            [(condition, _)] if is_key_test(condition) => Some(otherwise),
             _ => None,
-        };
-        match (expr, truth) {
-            (Expr::Case { branches, .. }, Some(true)) => self.skip_key_test(&mut branches[0].1),
-            (Expr::Case { otherwise, .. }, Some(false)) => self.skip_key_test(otherwise),
-            (expr, _) => expr,
         }
     }
 
@@ -182,15 +203,10 @@ impl QueryPlan {
                     let printed = list_format_arguments(template).unwrap_or_default();
                     (0..others.len()).all(|index| printed.contains(&index))
                 }
-                // A repeated key would replace a member.
-                ("jsonb_build_object", arguments) => {
-                    let keys = Vec::from_iter(arguments.iter().step_by(2));
-                    keys.iter().enumerate().all(|(index, key)| {
-                        matches!(key, Expr::Literal(Value::Text(_), _))
-                            && !keys[..index].contains(key)
-                    })
+                ("json_build_object" | "jsonb_build_object", _) => {
+                    expr.list_object_members().is_some()
                 }
-                (name, _) => is_document_builder(name),
+                (name, _) => is_document_builder(name) || is_null_stripper(name),
             },
             _ => false,
         }
@@ -275,33 +291,5 @@ fn is_arithmetic(expr: &Expr) -> bool {
             matches!(&*call.name, "extract" | "date_part") && is_epoch(&call.arguments[0])
         }
         _ => false,
-    }
-}
-
-impl Expr {
-    /// The value of an expression that builds a JSON document, without the members that are unknown.
-    pub fn evaluate_known_members(&self, scope: &impl Scope) -> Value {
-        let build_call = |call: &SqlCall| {
-            let values =
-                call.arguments.iter().map(|argument| argument.evaluate_known_members(scope));
-            build_document(call, &Vec::from_iter(values))
-        };
-        let value = match self {
-            Expr::Sql(call) if is_document_builder(&call.name) && !call.is_user_function() => {
-                build_call(call)
-            }
-            Expr::Case { branches, otherwise } => {
-                for (condition, result) in branches {
-                    match condition.evaluate(scope) {
-                        Ok(Value::Bool(true)) => return result.evaluate_known_members(scope),
-                        Ok(Value::Bool(false) | Value::Null) => {}
-                        _ => return Value::Unknown,
-                    }
-                }
-                Some(otherwise.evaluate_known_members(scope))
-            }
-            _ => self.evaluate(scope).ok(),
-        };
-        value.unwrap_or(Value::Unknown)
     }
 }

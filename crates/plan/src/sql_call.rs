@@ -49,6 +49,11 @@ impl SqlCall {
         }
     }
 
+    /// Whether it calls one of PostgreSQL's own functions for whose name `is_listed` holds.
+    pub(crate) fn is_built_in(&self, is_listed: fn(&str) -> bool) -> bool {
+        is_listed(&self.name) && !self.is_user_function()
+    }
+
     /// Whether `name` has resolved to a function outside `pg_catalog`.
     pub(crate) fn is_user_function(&self) -> bool {
         let is_qualified = |text: &str| {

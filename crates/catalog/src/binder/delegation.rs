@@ -2,7 +2,7 @@
 
 use muster_plan::{
     ColumnRef, Expr, QualifiedName, SqlCall, TemplatePart, Type, Value, has_type_modifier,
-    quote_identifier, quote_literal,
+    quote_identifier, quote_literal, resolve_function,
 };
 use sqlparser::tokenizer::Token;
 
@@ -117,7 +117,8 @@ impl Binder<'_> {
         let mut numbered_indexes = Vec::new();
         let mut types = arguments.iter().filter_map(|own| own.value_type.as_ref());
         let has_char = types.any(|own| matches!(own.get_scalar_type(), Type::Char(_)));
-        let is_overloaded = self.schema.iter_routines(name).nth(1).is_some();
+        let is_built_in = resolve_function(name, &vec![None; arguments.len()]).is_some();
+        let is_overloaded = self.schema.iter_routines(name).count() + usize::from(is_built_in) > 1;
         let mut format_operand = |(index, argument): (usize, &Typed)| {
             if let (None, Expr::Literal(value, value_type)) = (&argument.value_type, &argument.expr)
             {

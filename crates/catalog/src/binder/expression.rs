@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use muster_plan::{
-    Collation, CompareOperator, Comparison, Expr, Function, Type, Value, find_common_type,
-    find_comparison_type, resolve_function,
+    Collation, CompareOperator, Comparison, Expr, Function, Signature, Type, Value,
+    find_common_type, find_comparison_type, resolve_function,
 };
 
 use super::coercion::bind_number;
@@ -476,6 +476,27 @@ impl Binder<'_> {
         Ok(Typed { collation, is_varchar, ..Typed::new(expr, result_type, line) })
     }
 
+    /// Whether the application has a function that takes `arguments` as they are, and `signature` does not.
+    fn has_better_routine(&self, name: &str, arguments: &[Typed], signature: &Signature) -> bool {
+        let types = Vec::from_iter(
+            arguments.iter().map(|argument| argument.value_type.as_ref().map(Type::strip_modifier)),
+        );
+        let is_converted = arguments.iter().any(|argument| argument.is_varchar)
+            || types
+                .iter()
+                .zip(&signature.argument_types)
+                .any(|(given, target)| given.as_ref().is_some_and(|given| given != target));
+        is_converted
+            && self.schema.iter_routines(name).any(|routine| {
+                routine.arguments.len() == types.len()
+                    && routine
+                        .arguments
+                        .iter()
+                        .zip(&types)
+                        .all(|((_, declared), given)| given.is_none() || declared == given)
+            })
+    }
+
     pub(super) fn bind_call(
         &mut self,
         name: &str,
@@ -491,7 +512,10 @@ impl Binder<'_> {
         }
         let is_varchar = has_common_type && has_varchar_type(&arguments);
         let is_native = name == "||" || !arguments.iter().any(Typed::has_foreign_type);
-        let Some(signature) = resolve_function(name, &types).filter(|_| is_native) else {
+        let signature = resolve_function(name, &types).filter(|_| is_native);
+        let Some(signature) =
+            signature.filter(|found| !self.has_better_routine(name, &arguments, found))
+        else {
             if self.can_delegate() && !CLOCK_FUNCTIONS.contains(&name) {
                 let typed = self.delegate_call(name, arguments, line)?;
                 return Ok(Typed { is_varchar: typed.is_varchar || is_varchar, ..typed });

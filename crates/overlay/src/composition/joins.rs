@@ -85,6 +85,7 @@ impl Join {
                 results[0].iter().for_each(|result| cell.add_uncertainty(result.presence));
                 cell.add_uncertainty(match cell.value {
                     _ if !row.partners.is_uncertain() => Uncertainty::Certain,
+                    Value::Null if block.grouping.is_some() => row.partners,
                     Value::Null => Uncertainty::Unknown,
                     // A list shows the elements that the device has.
                     Value::Json(_) | Value::Array(_) => Uncertainty::Predicted,

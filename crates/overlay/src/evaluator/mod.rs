@@ -4,6 +4,7 @@
 //! the membership confirms is a fact about the phase before, and it holds in the phase after until
 //! a write changes one of its inputs.
 
+mod guarded_fields;
 mod links;
 mod verdict;
 
@@ -424,7 +425,16 @@ impl<'a> Evaluator<'a> {
                 None => {
                     self.is_changed(&query.field_reads[index]);
                     let scope = PhaseScope(self, phase);
-                    evaluate_field(&field.expr, &scope, &|column| scope.is_predicted(column))
+                    let evaluated =
+                        evaluate_field(&field.expr, &scope, &|column| scope.is_predicted(column));
+                    // A retained row can be older than a rollback, which `is_changed` does not count.
+                    let member = self
+                        .member
+                        .filter(|member| base.is_some_and(|base| std::ptr::eq(base, &***member)));
+                    let member = member.filter(|_| is_unknown(&evaluated.0));
+                    member
+                        .and_then(|member| self.evaluate_guarded_field(index, &values, member))
+                        .unwrap_or(evaluated)
                 }
             };
             values.push(value);

@@ -7,7 +7,9 @@ mod datetime;
 mod prediction;
 mod text;
 
-pub(crate) use self::prediction::{build_document, is_document_builder, list_format_arguments};
+pub(crate) use self::prediction::{
+    build_document, is_document_builder, list_format_arguments, predict_call,
+};
 pub use self::prediction::{
     encode_interval_modifier, has_type_modifier, resolve_write_call, resolve_write_cast,
 };
@@ -141,7 +143,7 @@ impl Expr {
                 let values: Vec<Value> = values.collect::<Result<_, _>>()?;
                 let is_known = !values.contains(&Value::Unknown);
                 Ok(is_known
-                    .then(|| prediction::predict_call(call, &values))
+                    .then(|| predict_call(call, &values))
                     .flatten()
                     .unwrap_or(Value::Unknown))
             }

@@ -140,7 +140,17 @@ fn every_call_of_a_write_equals_postgres() {
                 literals.map(|(target, written)| (oracle.draw_literal(target), written.is_some())),
             );
             if name == "format" {
-                let templates = ["%s", "a %s%% b", "%1$s and %1$s", "%2$s %s", "%5s", "%L", "100%"];
+                let templates = [
+                    "%s",
+                    "a %s%% b",
+                    "%1$s and %1$s",
+                    "%2$s %s",
+                    "%5s|%1$-5s|",
+                    "%L",
+                    "%-9L|",
+                    "%I",
+                    "100%",
+                ];
                 literals[0].0 = templates.choose(&mut oracle.rng).map(ToString::to_string);
             }
             oracle.check_call(call.clone(), &literals, |operands| match operands {
@@ -238,9 +248,17 @@ fn estimates_of_dates_and_times_equal_postgres_in_utc() {
             }
         }
     }
-    for template in
-        ["YYYY-MM-DD HH24:MI:SS", "IYYY-\"W\"IW", "YYYY/Q", "YYYYMMDD", "DDD", "SSSS", "Mon DD"]
-    {
+    for template in [
+        "YYYY-MM-DD HH24:MI:SS",
+        "SS.MS",
+        "SS.US",
+        "IYYY-\"W\"IW",
+        "YYYY/Q",
+        "YYYYMMDD",
+        "DDD",
+        "SSSS",
+        "Mon DD",
+    ] {
         for _ in 0..60 {
             let literals =
                 [(oracle.draw_literal(&Timestamp), true), (Some(template.to_owned()), false)];

@@ -7,6 +7,7 @@ mod facts;
 mod generated_columns;
 mod privileges;
 mod requirements;
+mod row_tests;
 mod subscribers;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ pub(crate) use generated_columns::check_generated_columns;
 use muster_plan::quote_identifier;
 use muster_protocol::DatabaseId;
 pub(crate) use requirements::{check_calls, check_policies, check_source};
+pub(crate) use row_tests::check_row_tests;
 pub use subscribers::{check_subscribers, create_subscriber_sql};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, GenericClient, Transaction};

@@ -7,7 +7,7 @@ const MINUTE: i64 = 60 * MICROSECONDS_PER_SECOND;
 const HOUR: i64 = 60 * MINUTE;
 const DAYS_FROM_1970_TO_2000: i64 = 10_957;
 /// The patterns of `to_char`, each with its field and its number of digits.
-const PATTERNS: [(&str, &str, usize); 9] = [
+const PATTERNS: [(&str, &str, usize); 11] = [
     ("YYYY", "year", 4),
     ("IYYY", "isoyear", 4),
     ("IW", "week", 2),
@@ -17,6 +17,8 @@ const PATTERNS: [(&str, &str, usize); 9] = [
     ("HH24", "hour", 2),
     ("MI", "minute", 2),
     ("SS", "second", 2),
+    ("MS", "fraction in milliseconds", 3),
+    ("US", "fraction in microseconds", 6),
 ];
 
 pub fn apply_function(call: &SqlCall, left: &Value, right: &Value) -> Option<Value> {
@@ -61,7 +63,7 @@ fn get_weekday(days: i64) -> i64 {
     (days + 5).rem_euclid(7)
 }
 
-/// A field of a timestamp, without the fraction of a second.
+/// A field of a timestamp. `second` has no fraction.
 fn get_field(field: &str, (days, time): (i64, i64)) -> Option<i64> {
     let (year, month, day) = split_date(days);
     // An ISO week belongs to the year of its Thursday.
@@ -71,6 +73,8 @@ fn get_field(field: &str, (days, time): (i64, i64)) -> Option<i64> {
         "quarter" => (month + 2) / 3,
         "month" => month,
         "day" => day,
+        "fraction in milliseconds" => time % MICROSECONDS_PER_SECOND / 1000,
+        "fraction in microseconds" => time % MICROSECONDS_PER_SECOND,
         "doy" => days - join_date(year, 1, 1) + 1,
         "dow" => (get_weekday(days) + 1) % 7,
         "isodow" => get_weekday(days) + 1,

@@ -103,7 +103,7 @@ enum Edit {
 
 pub fn apply_function(call: &SqlCall, values: &[Value]) -> Option<Value> {
     let name = &*call.name;
-    let is_supported = matches!(name, "||" | "-" | "#-" | "#>" | "#>>")
+    let is_supported = matches!(name, "||" | "-" | "#-" | "#>" | "#>>" | "json_strip_nulls")
         || name.strip_prefix("jsonb_").is_some_and(|function| {
             matches!(function, "set" | "insert" | "strip_nulls" | "typeof" | "array_length")
         });
@@ -127,7 +127,7 @@ pub fn apply_function(call: &SqlCall, values: &[Value]) -> Option<Value> {
             let edit = Edit::Insert { value: read_document(value)?, is_after: read_flag(false)? };
             edit_document(&mut document, path, edit)?
         }
-        ("jsonb_strip_nulls", []) => strip_nulls(&mut document),
+        ("json_strip_nulls" | "jsonb_strip_nulls", []) => strip_nulls(&mut document),
         ("#>" | "#>>", [path]) => {
             let child = find_descendant(&document, &read_path(path)?);
             return Some(match child {

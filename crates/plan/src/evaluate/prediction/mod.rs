@@ -37,7 +37,9 @@ pub fn predict_call(call: &SqlCall, values: &[Value]) -> Option<Value> {
             let sign = ['<', '=', '>'][(ordering as i8 + 1) as usize];
             Some(Value::Bool(call.name.contains(sign)))
         }
-        _ if call.argument_types.contains(&Type::Jsonb) => json::apply_function(call, values),
+        _ if call.argument_types.contains(&Type::Jsonb) || &*call.name == "json_strip_nulls" => {
+            json::apply_function(call, values)
+        }
         ("+" | "-", _) => {
             let types = Vec::from_iter(call.argument_types.iter().map(remove_time_zone).map(Some));
             let signature = resolve_function(&call.name, &types)?;

@@ -1,0 +1,72 @@
+# The values of pending writes
+
+## Problem
+
+A trial of 0.3.0 as a field-service application found wrong values after plain offline edits. A total of 110 became 10 instead of 210, five
+checklist items became two, `||` blanked a JSON form, and a `timestamp(0)` showed milliseconds that made the next guarded edit fail.
+
+The first two had one cause. A part held only the value of `quantity * unit_price`. A write to one operand made it unknown, and the
+aggregate skipped unknown inputs on purpose, "so a child that the device cannot compute hides no other". The result was not even marked
+as awaiting confirmation. The existing random histories missed it: they open all queries of an application at once, so another list had the
+operands, and their checker accepts any predicted value.
+
+`offline_values_equal_postgres.py` therefore opens one query per device, and accepts an unknown value only where the query lists it. On 0.3.0,
+34 of its first 35 queries differ from PostgreSQL.
+
+## Which values a device gets
+
+| Option | Outcome |
+|---|---|
+| Every column that an input reads, if its table is in `-- inputs:` | Rejected. `right(number, 4)` beside a sum would send the number, and `json_agg(cost * markup ORDER BY position)` the cost, because the annotation is there for another value |
+| Parse the old members out of the confirmed document | Not built. It needs no bytes and would serve the plans of 0.3.0, but it guesses types from JSON, depends on output settings, and does nothing for `format` |
+| Members for what the result shows, operands for what needed the annotation | Chosen |
+
+A *member* is contained unchanged in a value that the device has anyway, so it needs no annotation. It costs a second copy of each member in the
+entry; that was not measured. An *operand* is sent only for an input for which `muster check` has already said that a device "would
+receive" its columns. The split stops at a subexpression of one column that is not arithmetic, which keeps the usual masks.
+The price is that `sum((answers ->> 'hours')::numeric)` is unknown after `answers || :patch`, unless another query has the document.
+
+Both are hidden fields of the part, so the overlay treats them like any field, and a device of 0.3.0 ignores them. The device derives each
+field's formula from the plan. A formula in the catalog would have needed its own adaptation to widened columns.
+
+## What is unknown
+
+Each tuple and aggregate has one of three uncertainties, and a result has the greatest of its inputs. These parts were not obvious:
+
+- An unknown group key makes *other* groups unknown. That would blank every total for a row whose key the server generates, so such a key
+  counts as different from all others. A predicted key marks only its own group: marking all of them for each `now()` would make the mark useless.
+- A written row whose membership is undecided was missing from totals too, such as a line for an order that no open query has. The overlay now
+  hands such rows to the composition, where they only mark groups. A function call does not: it would make every total unknown.
+- An object omits an unknown member, because `null` there would claim SQL NULL. An array cannot omit one.
+
+Wrong guesses:
+
+- The overlay keeps a row's `Arc` if its visible columns are equal. A second edit of a child changed only hidden fields, so the list showed the
+  old total. Comparing all fields of every row then broke the identity rule in 5 of the overlay's histories. Only rows of parts compare them.
+- Making a total unknown removed its row under `WHERE total > 10`, because that condition was tested "with the partners that the device has" and
+  read unknown as NULL. A tuple now keeps the former estimate for that test alone.
+- `json_agg(row)` has its object inside a `CASE` on the row's key, which hid the members.
+
+## Predictions that older devices can read
+
+A device downloads the newest catalog, and fails on an enum variant that it does not know. It skips an unknown member of a struct.
+
+| Option | Outcome |
+|---|---|
+| New functions in the assignments | A device of 0.3.0 cannot read the catalog |
+| Delegated calls in the assignments | It can, but each `timestamp(3)` column would become unknown for it, every such mutation would get another id, and `muster check` would need to create a function for each |
+| A second, optional form of the statement | Chosen. Ids, the access check and the server's procedures see the first form |
+
+The second form comes from compiling the statement again, so keys, conflict clauses and filters get the modifiers without code of their own.
+It also lists the columns of opaque types. 0.3.0 left them out, and so showed the old `inet` after a write.
+
+## Exact evaluation
+
+`exactness.rs` compiles 66 forms over 42 types and their pairs. About 1,800 expressions are not delegated, and each is compared with PostgreSQL
+on 16 rows. It was written after the fix of `IS NULL` on row types, and found no other difference. Reading the binder found one: an
+application's `lower(varchar)` is a better match than PostgreSQL's `lower(text)`.
+
+The comparison of estimates found that Rust and PostgreSQL print another last digit for 3 of 17,100 random calls with floats. Floats in
+JSON and text therefore stay estimates.
+
+Not covered: an operator or a cast that an application defines for a domain, an enum or a pair of built-in types.
