@@ -1,8 +1,8 @@
 //! Decides whether a membership holds every row that a join or a subquery of another query could match.
 
-use muster_plan::{RowScope, Truth, Value, evaluate_conjuncts};
+use muster_plan::{LinkKind, RowScope, Truth, Value, evaluate_conjuncts};
 
-use crate::compiled::{CompiledQuery, CompiledSource, Reads};
+use crate::compiled::{CompiledQuery, CompiledSource, Origin, Reads};
 use crate::members::Members;
 use crate::tables::{Image, Presence, encode_key};
 
@@ -57,6 +57,20 @@ fn holds_every_root(
     let has_joins = query.sources.len() > 1;
     if has_joins && other.find_first_match(0, &columns, &encode_key(values)).is_some() {
         return true;
+    }
+    // The caller finds the matches by their link values, so the entries must have those.
+    let is_joined_by = |column: &usize| {
+        let mut joins = root.children.iter().map(|&child| &query.sources[child]);
+        joins.any(|join| {
+            join.kind == Some(LinkKind::InnerJoin)
+                && join.parent_link_columns.contains(&root.table.columns[*column])
+        })
+    };
+    if columns
+        .iter()
+        .any(|column| root.origins[*column] == Origin::Missing && !is_joined_by(column))
+    {
+        return false;
     }
     let mut image = Image::new(Presence::Present);
     needed

@@ -11,7 +11,7 @@ use muster_plan::{ColumnRef, Expr, Field, LinkKind, Output, QueryPlan, Table};
 use super::output::create_hidden_name;
 use crate::expr_tree::collect_columns;
 
-/// Appends those columns to the fields of each list. Returns the indexes of the plans that changed.
+/// Appends those columns to the fields of each list, and of each count with real keys. Returns the indexes of the plans that changed.
 pub(crate) fn add_public_operands(queries: &mut [Arc<QueryPlan>]) -> Vec<usize> {
     let mut changed_indexes = Vec::new();
     for index in 0..queries.len() {
@@ -35,7 +35,7 @@ pub(crate) fn add_public_operands(queries: &mut [Arc<QueryPlan>]) -> Vec<usize> 
 /// The columns that the residuals of `plan` read from its join partners, and that its entries lack.
 /// The values of a partner whose key is hashed could identify it, so it has none.
 fn list_unsent_operands(plan: &QueryPlan) -> Vec<ColumnRef> {
-    if plan.is_part() || !matches!(plan.output, Output::Rows { .. }) {
+    if plan.is_part() || plan.hashing.is_some() && !matches!(plan.output, Output::Rows { .. }) {
         return Vec::new();
     }
     let hashed_sources =

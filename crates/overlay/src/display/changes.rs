@@ -256,13 +256,14 @@ impl Display {
         hasher.finish()
     }
 
-    /// The roots that push others beyond the LIMIT on a proof from before a change of a linked table.
+    /// The roots of a window whose rank rests on a proof from before a change of a linked table.
     /// Such a proof can rest on the absence of writes to the whole table.
     pub(super) fn list_outdated_roots(&self) -> Vec<Key> {
         let windows =
             self.window.iter().filter(|_| !self.entries.is_empty() && self.link_version > 0);
-        (windows.flat_map(|window| window.iter_displacing_rows()))
-            .map(|row| get_root_key(&self.query, row))
+        let displacing = windows.clone().flat_map(|window| window.iter_displacing_rows());
+        (displacing.map(|row| get_root_key(&self.query, row)))
+            .chain(windows.flat_map(|window| window.iter_overflow().cloned()))
             .filter(|key| {
                 self.entries.get(key).is_some_and(|own| own.link_version < self.link_version)
             })

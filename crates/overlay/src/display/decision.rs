@@ -516,7 +516,7 @@ impl<'a> Decider<'a> {
     }
 
     /// Returns the history of a root that data which may be gone has disproved, unless a write has
-    /// changed one of its rows since.
+    /// changed a condition's column in one of its rows since.
     fn find_earlier_disproof<'b>(
         &self,
         evaluator: &Evaluator,
@@ -525,7 +525,12 @@ impl<'a> Decider<'a> {
         previous.entry?.history.as_ref().filter(|history| {
             let mut rows = evaluator.inputs.written_rows.iter();
             history.retention.is_none()
-                && rows.all(|row| self.rows.log.get_write_ids(row, history.shown_id).is_empty())
+                && rows.all(|row| {
+                    let QueryRows { query, log, .. } = self.rows;
+                    let ids = log.get_write_ids(row, history.shown_id).iter();
+                    ids.filter_map(|&id| log.get_mutation(id))
+                        .all(|later| later.keeps_conditions(query, row))
+                })
                 && !previous
                     .recent
                     .rollbacks

@@ -16,7 +16,7 @@ impl Case<'_> {
         let was_shown = self.previous.is_some_and(|previous| has_row(&previous.result, key));
         let is_member = self.confirmed.entries.contains_key(key);
         let has_key = |rows: &[ResultRow]| rows.iter().any(|own| own.key == key);
-        if !(is_member || was_shown && self.has_undecided_write(key)) {
+        if !(is_member || self.follows_window(key) || was_shown && self.has_undecided_write(key)) {
             let disproof = history.find_disproof(self.query, key);
             self.check(disproof.is_none(), Rule::StaleGhost, || {
                 format!("{} disproves {}", disproof.unwrap().plan.name, describe())
@@ -83,6 +83,16 @@ impl Case<'_> {
                 self.check(self.is_retention_justified(row, is_member), Rule::Retention, describe)
             }
         }
+    }
+
+    /// Whether the unwritten root `key` matches beyond the window, so that a refill makes it a member.
+    fn follows_window(&self, key: &[u8]) -> bool {
+        let database = &self.history.versions[self.version].database;
+        !self.confirmed.is_exhaustive
+            && self.iter_root_writes(key).next().is_none()
+            && (database.run_query(&self.query.plan, &self.query.parameters).get_unlimited_result())
+                .iter()
+                .any(|row| row.key == key)
     }
 
     /// Whether the row matches at `version`, by the server's clock or by the device's.
