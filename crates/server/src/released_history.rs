@@ -76,3 +76,21 @@ pub(crate) fn close_outdated_sessions(node: &Node, event: &StreamEvent) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn record_of_0_3_0_is_read_without_a_commit() {
+        // The database's id, the position, the timeline, the mark and the earlier epochs.
+        let fields = ([7u8; 16], (1u64 << 52, 900u64), 2u32, (800u64, 5i64), [3u64; 8]);
+        let content = postcard::to_extend(&fields, Vec::new()).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let bytes =
+            [blake3::hash(&content).as_bytes(), &content[..], b"end of a longer record"].concat();
+        std::fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
+        let actual = postcard::to_extend(&read_history(directory.path()).unwrap(), Vec::new());
+        assert_eq!(actual, postcard::to_extend(&(fields, (0u64, 0u32, 0i64)), Vec::new()));
+    }
+}

@@ -18,7 +18,7 @@ const COPIED_TABLES: [(&str, &[&str]); 9] = [
     ("device", &[]),
     ("streams", &[]),
     ("catalog", &["json"]),
-    ("plans", &["json"]),
+    ("plans", &[]),
     ("mutations", &["parameters", "images"]),
     ("discards", &[]),
     ("rejected_dependencies", &[]),

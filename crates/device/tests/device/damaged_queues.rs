@@ -403,3 +403,22 @@ fn signing_out_erases_the_rows_in_a_repaired_store() {
     script.reopen(&[]);
     assert_eq!(list_pushed_writes(&mut script).len(), 3);
 }
+
+#[test]
+fn a_damaged_plan_that_no_catalog_has_is_repaired() {
+    let mut script = create_queue(2);
+    script.config.catalog = None;
+    let (path, page) = (script.config.store_path.clone(), list_pages(&script, "plans")[0]);
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[page * PAGE_SIZE..][..512].fill(0);
+    std::fs::write(&path, bytes).unwrap();
+    script.reopen(&[]);
+    let writes = list_pushed_writes(&mut script);
+    assert!(
+        matches!(
+            writes[..],
+            [(.., PushedMutation::Run { .. }), _, (.., PushedMutation::Run { .. })]
+        ),
+        "{writes:?}"
+    );
+}

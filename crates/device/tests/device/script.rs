@@ -45,7 +45,6 @@ pub struct Script {
     /// The messages that the device has sent, since a test last took them.
     pub sent: Vec<ClientMessage>,
     pub hello: Option<Hello>,
-    pub seen_commits: muster_protocol::SeenCommits,
     connected_at: Duration,
     /// Only joins the pieces of the device's messages.
     multiplexer: NodeMultiplexer,
@@ -82,7 +81,6 @@ impl Script {
             responses: Vec::new(),
             sent: Vec::new(),
             hello: None,
-            seen_commits: Default::default(),
             connected_at: Duration::ZERO,
             multiplexer: NodeMultiplexer::default(),
             subscriptions: HashMap::new(),
@@ -142,10 +140,7 @@ impl Script {
                                 &self.hello.insert(hello.clone()).subscriptions[..]
                             }
                             ClientMessage::Subscribe(subscriptions) => subscriptions,
-                            ClientMessage::SeenCommits(commits) => {
-                                self.seen_commits = commits.clone();
-                                continue;
-                            }
+                            ClientMessage::SeenCommits(_) => continue,
                             _ => &[],
                         };
                         for subscription in subscriptions {

@@ -61,3 +61,24 @@ fn check_released_store(version: &str) {
     let bases = subscriptions.iter().map(|own| (own.digest.is_some(), own.is_large_set));
     assert_eq!(Vec::from_iter(bases), [(true, false), (true, false), (true, true)]);
 }
+
+#[test]
+fn a_write_without_a_position_gets_the_newest_only_if_it_is_of_that_epoch() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    script.take_part(1);
+    let mut checkpoint = script.create_checkpoint(&[0]);
+    checkpoint.position.epoch -= 1;
+    checkpoint.unchanged.push(script.subscriptions["stock"].id);
+    let newest = checkpoint.position;
+    script.receive(ServerMessage::Checkpoint(checkpoint));
+    script.take_part(1);
+    script.close();
+    // As 0.2.0 has stored them.
+    let sql = "UPDATE mutations SET shown_epoch = 0, shown_lsn = 0, parameters_checksum = NULL";
+    rusqlite::Connection::open(&script.config.store_path).unwrap().execute_batch(sql).unwrap();
+    script.reopen(&[]);
+    let dependencies = filter_pushes(script.connect()).remove(0).dependencies;
+    let positions =
+        dependencies.iter().filter_map(|entry| Some((entry.index, entry.get_position()?)));
+    assert_eq!(Vec::from_iter(positions.skip(1)), [(0, Position::UNKNOWN), (1, newest)]);
+}
