@@ -30,7 +30,7 @@ impl QueryPlan {
                 pending.extend(expr.list_operands_mut().into_iter().rev().map(|own| own.clone()));
             } else if expr != self.fields[field].expr {
                 // The field's conditions may skip it.
-                operands.push(if expr.can_fail() { expr.replace_error_with_null() } else { expr });
+                operands.push(catch_errors(expr));
             }
         }
         operands
@@ -261,12 +261,17 @@ impl QueryPlan {
 /// A CASE with `conditions` whose result with `index` is `value`, and whose other results are NULL.
 fn guard_result(conditions: &[Expr], index: usize, value: Expr, value_type: &Type) -> Expr {
     if conditions.is_empty() {
-        return if value.can_fail() { value.replace_error_with_null() } else { value };
+        return catch_errors(value);
     }
     let mut results = vec![Expr::Literal(Value::Null, value_type.clone()); conditions.len() + 1];
     results[index] = value;
     let otherwise = results.remove(conditions.len()).into();
     Expr::Case { branches: conditions.iter().cloned().zip(results).collect(), otherwise }
+}
+
+/// A plain column stays as it is, so that the device knows its value.
+fn catch_errors(expr: Expr) -> Expr {
+    if matches!(expr, Expr::Column(_)) { expr } else { expr.replace_error_with_null() }
 }
 
 fn list_columns(expr: &Expr) -> BTreeSet<ColumnRef> {
