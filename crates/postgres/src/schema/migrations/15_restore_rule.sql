@@ -104,7 +104,7 @@ DECLARE
 BEGIN
     FOREACH routine IN ARRAY ARRAY(
         SELECT oid::regprocedure::text FROM pg_proc WHERE pronamespace = 'muster'::regnamespace AND proname = ANY ('{
-            add_random_key, are_keys_free, attempt_pending_write, attempt_replay, can_supply_key, check_key_arguments,
+            add_random_key, are_keys_free, attempt_pending_write, attempt_replay, can_supply_key, check_effect, check_key_arguments,
             check_key_usage, check_replay, classify_versions, count_other_changes, count_other_inserts, export_doubtful_keys,
             filter_own_xids, find_base_column, find_first_ranges, find_increments, find_other_changes, find_version_time,
             format_equalities, get_root_id, get_row_id, has_natural_key, has_table_column, hash_values, import_doubtful_keys,

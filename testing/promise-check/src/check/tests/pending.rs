@@ -386,29 +386,37 @@ fn start_time_is_the_confirmed_one_or_the_argument_of_a_start() {
     }
 }
 
-/// Note n gets revision 2 in the lost commit 1, and again in commit 3, after the restore, from the dispatcher
-/// or from a replay. The edit that expects it follows two accepted writes.
+/// Note n gets revision 2 in the lost commit 1, and again in the restored state, commit 2, or after it in
+/// commit 3. The edit that expects it follows two accepted writes.
 #[test]
 fn edit_is_superseded_only_if_it_is_older_than_the_restore_and_its_note_is_newer() {
-    for (shown_body, code, is_dispatcher, expected) in [
-        ("lost", "superseded", true, vec![]),
-        ("lost", "superseded", false, vec![Promise::Rejection]),
-        ("lost", "no_row", true, vec![Promise::Rejection]),
-        ("new", "superseded", true, vec![Promise::Rejection]),
+    for (shown_body, shown_jobs, code, edit_index, expected) in [
+        ("lost", REASSIGNED, "superseded", 3, vec![]),
+        ("lost", REASSIGNED, "superseded", 2, vec![Promise::Rejection]),
+        ("lost", REASSIGNED, "no_row", 3, vec![Promise::Rejection]),
+        ("new", SEEDED, "superseded", 3, vec![]),
+        ("new", REASSIGNED, "superseded", 3, vec![Promise::Rejection]),
     ] {
         let create_notes = |body| json!([{"id": "n", "body": body}]);
         let members = json!({"query": RECENT_NOTES, "rows": create_notes(shown_body)});
         let arguments = json!({"note_id": "n", "expected_revision": 2});
-        let mut entries = vec![set_members(create_result("stale", 0, &[]), members)];
+        let mut entries = vec![
+            set_members(create_result("stale", 0, &[]), members),
+            create_result("stale", 0, shown_jobs),
+        ];
         entries.extend(create_write(1, "start_job", json!({"job_id": "a"})));
         entries.extend(create_write(2, "start_job", json!({"job_id": "b"})));
         entries.extend(create_write(3, "edit_note", arguments.clone()));
         entries
             .push(set_members(create_rejection(3, "edit_note", arguments), json!({"code": code})));
-        let violations = list_early_violations(&[SEEDED], entries, |oracle| {
+        let violations = list_early_violations(&[SEEDED, SEEDED, REASSIGNED], entries, |oracle| {
             let new = json!({"id": "n", "author_id": 1, "revision": 2}).as_object().cloned();
-            let edit =
-                Change { table: "notes".into(), is_dispatcher, new, ..create_change(3, "n") };
+            let edit = Change {
+                table: "notes".into(),
+                is_dispatcher: true,
+                new,
+                ..create_change(edit_index, "n")
+            };
             let lost_edit = Change { is_lost: true, is_dispatcher: true, ..create_change(1, "n") };
             oracle.database.changes =
                 vec![lost_edit, edit, create_change(200, "a"), create_change(201, "b")];
