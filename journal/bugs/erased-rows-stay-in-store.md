@@ -18,6 +18,7 @@ file: SQLite had moved it during the download, before the erasure turned `secure
 **A list that was behind lost a row.** A closed list that the new claims still cover showed an accepted write's row only through that write's image, and lacked it after
 the erasure. I had taken that for a conflict between erasure and P3, but the list needs only its own columns of its own rows. Before the erasure, each stored query that
 is behind now stores its decisions as retained rows. The images also leave memory then, or an open result would admit the row by its image again and drop the stored one.
-A statement without a key has no target once its images are gone, so a row that only such a statement brought in is missing until the list synchronizes (by reading).
+A statement without a key has no target once its images are gone, so the first version of this fix still undid its effects. The stored decisions now name
+the erasure, and one that no remaining write concerns stands until the list advances.
 
 **Tests.** `erased_images.rs` in `crates/device/tests/device`, `partial_download_survives_claim_change.py`, `later_write_keeps_erased_row.py`.

@@ -26,6 +26,7 @@ def check_statements(cluster, match_count):
     device.set_online(False)
     device.run_mutation("restock", last_id=match_count)
     device.run_mutation("delete_by_code", code=f"c{match_count}")
+    require_promise(device.last_results["stocked_items"]["is_awaiting_confirmation"], "the list does not await confirmation")
     expected = [{"id": match_count - offset, "amount": 1} for offset in (1, 2)]
     require_promise(device.get_rows("stocked_items") == expected, f"the statement is not shown: {device.get_rows('stocked_items')}")
     device.restart("--offline")

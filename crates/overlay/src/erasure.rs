@@ -7,11 +7,12 @@ use crate::registered_query::RegisteredQuery;
 use crate::{MutationId, Overlay, QueryId};
 
 impl Overlay {
-    /// Returns retained rows from which the result of query `id` continues without any image.
-    pub fn export_decisions(&mut self, id: QueryId) -> Option<Vec<u8>> {
+    /// Returns retained rows from which the result of query `id` continues without the images of the
+    /// mutations up to `through_id`.
+    pub fn export_decisions(&mut self, id: QueryId, through_id: MutationId) -> Option<Vec<u8>> {
         self.get_result(id)?;
         let registered = self.queries.get(&id)?;
-        let rows = registered.display.as_ref()?.export_decisions(&self.log);
+        let rows = registered.display.as_ref()?.export_decisions(&self.log, through_id);
         Some(registered.encode_retained_rows(rows))
     }
 
@@ -30,7 +31,7 @@ impl Overlay {
             self.get_result(id);
         }
         for (_, registered) in self.queries.iter_mut().filter(|(id, _)| ids.contains(id)) {
-            registered.retain_decisions(&self.log);
+            registered.retain_decisions(&self.log, through_id);
         }
         let erased = self.log.iter_after(0).take_while(|mutation| mutation.id <= through_id);
         let erased = Vec::from_iter(erased.map(|mutation| mutation.without_images()));

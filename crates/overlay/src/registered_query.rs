@@ -8,7 +8,7 @@ use crate::display::{Display, RetainedRows};
 use crate::log::Log;
 use crate::members::{MemberChanges, Members, get_root_key};
 use crate::refill::Refill;
-use crate::{OverlayError, Progress};
+use crate::{MutationId, OverlayError, Progress};
 
 pub(crate) struct RegisteredQuery {
     pub query: Arc<CompiledQuery>,
@@ -197,9 +197,9 @@ impl RegisteredQuery {
     }
 
     /// Makes the next display start from every decision of this one.
-    pub fn retain_decisions(&mut self, log: &Log) {
+    pub fn retain_decisions(&mut self, log: &Log, erased_id: MutationId) {
         if let Some(display) = self.display.take() {
-            self.retained = display.export_decisions(log);
+            self.retained = display.export_decisions(log, erased_id);
         }
     }
 

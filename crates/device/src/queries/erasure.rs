@@ -48,7 +48,7 @@ impl Queries {
         let (rows, shown_writes) = self.load_retained_rows(log, key, Some(record_id))?;
         self.overlay.set_retained_rows(id, &rows)?;
         shown_writes.into_iter().for_each(|shown| self.overlay.resume_result(id, shown));
-        let rows = self.overlay.export_decisions(id).unwrap_or_default();
+        let rows = self.overlay.export_decisions(id, through_id).unwrap_or_default();
         Ok(self.store.save_retained_rows(key, record_id, &rows, log.get_last_id())?)
     }
 }

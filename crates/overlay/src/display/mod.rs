@@ -109,6 +109,8 @@ pub(crate) struct Display {
     has_hashed_write: bool,
     /// Since the spare rows were used up, a shown row has left that may be just beyond them.
     has_lost_row: bool,
+    /// The images of the mutations up to this one were erased while the membership lacked them.
+    erased_id: MutationId,
 }
 
 impl Display {
@@ -148,6 +150,7 @@ impl Display {
             is_history_changed: true,
             has_hashed_write: false,
             has_lost_row: false,
+            erased_id: 0,
         };
         display.import_rows(members, log, retained);
         display
@@ -385,6 +388,9 @@ impl Display {
         member: Option<&Arc<Row>>,
         rollbacks: &Rollbacks,
     ) {
+        if self.has_erased_cause(decider.rows, key) {
+            return;
+        }
         let (QueryRows { members, log, range, .. }, entry) = (decider.rows, self.entries.get(key));
         let history =
             entry.and_then(|entry| entry.history.as_ref()).filter(|_| self.result.is_none());

@@ -11,10 +11,12 @@ use super::{Display, PendingEntry};
 use crate::compiled::{CompiledQuery, Origin};
 use crate::conversion::convert_value;
 use crate::entry::check_entry_shape;
+use crate::evaluator::Evaluator;
 use crate::images::{deserialize_row, serialize_row};
 use crate::implication::is_implied;
 use crate::log::Log;
 use crate::members::{Members, get_root_key};
+use crate::query_rows::QueryRows;
 use crate::refill::Refill;
 use crate::rollbacks::Rollbacks;
 use crate::row_state::Phase;
@@ -30,9 +32,12 @@ pub(crate) struct RetainedRows {
     roots: Vec<RetainedRoot>,
     /// The key of each root that is shown beyond the LIMIT.
     overflow: Vec<Vec<u8>>,
-    /// It follows the value ordinals in the encoding, if there is one.
+    /// This and `erased_id` follow the value ordinals in the encoding, unless both have their defaults.
     #[serde(skip)]
     pub refill: Option<Refill>,
+    /// See [`Display::erased_id`].
+    #[serde(skip)]
+    erased_id: MutationId,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -64,11 +69,11 @@ impl RetainedRows {
         }
         let rows = self.roots.iter().filter_map(|root| root.row.as_ref());
         let ordinals = Vec::from_iter(rows.map(|row| &row.value_ordinals));
+        let suffix =
+            (self.refill.is_some() || self.erased_id > 0).then_some((&self.refill, self.erased_id));
         postcard::to_extend(&(plan.id, self, ordinals), vec![FORMAT_VERSION])
             .and_then(|bytes| {
-                self.refill
-                    .iter()
-                    .try_fold(bytes, |bytes, refill| postcard::to_extend(refill, bytes))
+                suffix.iter().try_fold(bytes, |bytes, suffix| postcard::to_extend(suffix, bytes))
             })
             .expect("serializing to a Vec cannot fail")
     }
@@ -96,8 +101,9 @@ impl RetainedRows {
             [] => (Vec::new(), rest),
             _ => postcard::take_from_bytes(rest).map_err(refuse_encoding)?,
         };
-        let refill = (!rest.is_empty()).then(|| postcard::from_bytes(rest));
-        rows.refill = refill.transpose().map_err(refuse_encoding)?;
+        if !rest.is_empty() {
+            (rows.refill, rows.erased_id) = postcard::from_bytes(rest).map_err(refuse_encoding)?;
+        }
         let mut ordinals = ordinals.into_iter();
         for row in rows.roots.iter_mut().filter_map(|root| root.row.as_mut()) {
             row.value_ordinals = ordinals.next().unwrap_or_default();
@@ -302,12 +308,19 @@ impl Display {
         let overflow = self.window.iter().flat_map(|window| window.iter_overflow());
         let mut overflow: Vec<_> = overflow.map(|key| key.to_vec()).collect();
         overflow.sort_unstable();
-        RetainedRows { rejected_id: log.get_last_rejected_id(), roots, overflow, refill: None }
+        RetainedRows {
+            rejected_id: log.get_last_rejected_id(),
+            roots,
+            overflow,
+            refill: None,
+            erased_id: self.erased_id,
+        }
     }
 
-    /// Every shown row that a write affects, and every member that one removes, as disproved.
-    pub fn export_decisions(&self, log: &Log) -> RetainedRows {
-        let mut rows = self.export_rows(log, true);
+    /// Every shown row that a write affects, and every member that one removes, as disproved. The
+    /// images of the mutations up to `erased_id` are about to be erased.
+    pub fn export_decisions(&self, log: &Log, erased_id: MutationId) -> RetainedRows {
+        let mut rows = RetainedRows { erased_id, ..self.export_rows(log, true) };
         let removed = (self.entries.iter()).filter(|(_, entry)| {
             entry.member.is_some() && entry.row.is_none() && entry.history.is_none()
         });
@@ -320,7 +333,29 @@ impl Display {
         rows
     }
 
+    /// Whether the entry of the root `key` shows a statement that has lost its targets with its images.
+    pub(super) fn has_erased_cause(&self, rows: &QueryRows, key: &Key) -> bool {
+        let member = rows.members.get_row(key);
+        // An entry from the store has no inputs and no proof of its position.
+        let is_imported = |entry: &PendingEntry| {
+            entry.history.is_some()
+                && entry.written_rows.is_empty()
+                && !entry.is_displacing
+                && entry.member.as_ref() == member
+        };
+        let is_unwritten = || {
+            let mut evaluator = Evaluator::new(rows, key, member);
+            evaluator.estimate_whole_root();
+            evaluator.inputs.written_rows.is_empty()
+        };
+        rows.range.watermark < self.erased_id
+            && rows.log.get_last_rejected_id() <= self.erased_id
+            && self.entries.get(key).is_some_and(is_imported)
+            && is_unwritten()
+    }
+
     pub(super) fn import_rows(&mut self, members: &Members, log: &Log, retained: RetainedRows) {
+        self.erased_id = retained.erased_id;
         if !retained.roots.is_empty() {
             let rejected_ids = log.list_rejections_after(retained.rejected_id);
             self.record_rollbacks(&Arc::new(Rollbacks::new(log, &rejected_ids)));
@@ -350,6 +385,7 @@ impl Display {
                 row,
                 value_ordinals,
                 history,
+                depends_on_evidence: members.progress.watermark < self.erased_id,
                 ..PendingEntry::default()
             };
             self.replace_entry(&key, member, member, false, Some(entry));

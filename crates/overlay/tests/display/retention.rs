@@ -436,3 +436,41 @@ fn edited_note_stays_when_the_closing_and_the_reopening_of_its_job_are_rejected(
     wicklow.synchronize();
     assert_eq!(wicklow.get_ids("my_open_job_notes"), json!([5]));
 }
+
+#[test]
+fn list_that_is_behind_keeps_the_effects_of_statements_whose_images_are_erased() {
+    let queries = [
+        ("urgent_jobs", "SELECT id, title FROM jobs WHERE priority = 1"),
+        (
+            "my_jobs",
+            "SELECT id, title, priority, kind FROM jobs WHERE technician_id = :auth_technician_id",
+        ),
+    ];
+    let mutations = [
+        ("set_priority", "UPDATE jobs SET priority = :priority WHERE id = :job_id"),
+        ("set_priorities", "-- rows: any\nUPDATE jobs SET priority = :priority WHERE kind = :kind"),
+    ];
+    for (name, _) in mutations {
+        let mut wicklow = Wicklow::with_definitions(&queries, &mutations);
+        wicklow.put_job(1, json!({"priority": 1, "kind": "inspection"}));
+        wicklow.put_job(2, json!({"priority": 3, "kind": "repair"}));
+        wicklow.synchronize();
+        for (id, kind, priority) in [(1, "inspection", 3), (2, "repair", 1)] {
+            wicklow.mutate(
+                name,
+                json!({"job_id": format_uuid(id), "kind": kind, "priority": priority}),
+            );
+            // The reference database runs no statement without a key.
+            wicklow.put_row("jobs", json!({"id": format_uuid(id), "priority": priority}));
+            wicklow.server.watermark += 1;
+        }
+        wicklow.synchronize_except(&["urgent_jobs"]);
+        assert_eq!(wicklow.get_ids("urgent_jobs"), json!([2]), "{name}");
+        wicklow.unsubscribe("my_jobs");
+        wicklow.device.overlay.erase_images(2);
+        assert_eq!(wicklow.get_ids("urgent_jobs"), json!([2]), "{name}");
+        wicklow.synchronize();
+        assert_eq!(wicklow.get_ids("urgent_jobs"), json!([2]), "{name}");
+        assert!(!wicklow.get_result("urgent_jobs").rows[0].has_pending_writes());
+    }
+}
