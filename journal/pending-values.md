@@ -36,7 +36,9 @@ Each tuple and aggregate has one of three uncertainties, and a result has the gr
 - An unknown group key makes *other* groups unknown. That would blank every total for a row whose key the server generates, so such a key
   counts as different from all others. A predicted key marks only its own group: marking all of them for each `now()` would make the mark useless.
 - A written row whose membership is undecided was missing from totals too, such as a line for an order that no open query has. The overlay now
-  hands such rows to the composition, where they only mark groups. A function call does not: it would make every total unknown.
+  hands such rows to the composition, where they only mark groups. A write to a joined row, such as a claim, passes the fields that its unseen rows share.
+  That has a cost: an unknown total keeps a group that `HAVING` would drop. Of 240 generated queries, 58 instead of 49 showed an extra row or an
+  outdated value while they awaited confirmation. A function call passes nothing: it would make every total unknown.
 - An object omits an unknown member, because `null` there would claim SQL NULL. An array cannot omit one.
 
 Wrong guesses:

@@ -7,7 +7,7 @@ use super::changes::{Changes, Counter};
 use super::groups::Groups;
 use super::joins::Join;
 use super::selection::{Distinct, Pages};
-use super::tuple::Tuple;
+use super::tuple::{Role, Tuple};
 use super::uncertainty::Uncertainty;
 use super::windows::Partitions;
 
@@ -146,8 +146,14 @@ impl BlockState {
             self.input.read_changes(&block.input, update)?.convert_tuples(|tuple, _| {
                 let is_read =
                     tuple.is_row() || block.grouping.is_some() || !block.windows.is_empty();
+                let has_any_outer_row = tuple.role == Role::Unnamed
+                    && block.outer_key.iter().any(|&column| tuple.values[column] == Value::Unknown);
                 Ok(is_read.then(|| Tuple {
-                    outer_key: tuple.encode_columns(&block.outer_key),
+                    outer_key: tuple.encode_columns(if has_any_outer_row {
+                        &[]
+                    } else {
+                        &block.outer_key
+                    }),
                     ignores_errors: update.ignores_errors,
                     ..tuple
                 }))

@@ -60,10 +60,8 @@ impl Groups {
         self.accumulators.resize_with(aggregates.len(), Accumulator::default);
         for (tuple, is_added) in input.into_tuples() {
             let (key, uncertainty) = tuple.encode_key(&grouping.keys, parameters)?;
-            if tuple.may_join_group(&grouping.keys) {
+            if tuple.is_undecided() {
                 self.unknown_keys.count_change((&tuple, is_added), &grouping.keys, parameters)?;
-            }
-            if matches!(tuple.role, Role::Undecided | Role::Unnamed) {
                 continue;
             }
             let group = change_group(&mut self.unchanged, &mut self.changed, &key);

@@ -63,7 +63,6 @@ impl PartReader {
         tuple
     }
 
-    /// One tuple without any known value stands for the rows that the device cannot name.
     pub fn read_undecided_rows(
         &self,
         undecided: &UndecidedRows,
@@ -73,10 +72,10 @@ impl PartReader {
             .rows
             .iter()
             .map(|row| Tuple { role: Role::Undecided, ..self.read_row(row, parameters) });
-        let unnamed = undecided.has_unnamed_rows.then(|| Tuple {
-            values: vec![Value::Unknown; self.column_count + self.rank_keys.len()],
+        let unnamed = undecided.unnamed_rows.iter().map(|row| Tuple {
             role: Role::Unnamed,
-            ..Tuple::default()
+            new_key_columns: Vec::new(),
+            ..self.read_row(row, parameters)
         });
         let mark = |(tuple, index): (Tuple, usize)| Tuple {
             key: [&index.to_be_bytes()[..], b"undecided"].concat(),

@@ -53,7 +53,7 @@ pub(super) enum Role {
     Former,
     /// A row that a write may bring in. The totals of its group are unknown.
     Undecided,
-    /// Any number of such rows, whose groups are unknown. A total without GROUP BY is unknown.
+    /// Any number of such rows. With an empty `outer_key`, they can belong to any outer row.
     Unnamed,
 }
 
@@ -106,9 +106,9 @@ impl Tuple {
         self.role == Role::Row
     }
 
-    /// Whether it stands for a row that the result lacks, and that makes its group by `keys` unknown.
-    pub fn may_join_group(&self, keys: &[Expr]) -> bool {
-        self.role == Role::Undecided || (self.role == Role::Unnamed && keys.is_empty())
+    /// Whether it stands for rows that the result may lack.
+    pub fn is_undecided(&self) -> bool {
+        matches!(self.role, Role::Undecided | Role::Unnamed)
     }
 
     pub fn push_cell(&mut self, cell: Cell) {

@@ -5,7 +5,7 @@ use muster_plan::{Expr, Value, encode_equality_key};
 
 use super::Result;
 use super::changes::Counter;
-use super::tuple::Tuple;
+use super::tuple::{Role, Tuple};
 
 /// What is computed from several inputs has the greatest uncertainty among them.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,7 +101,9 @@ impl UnknownKeys {
 }
 
 fn create_pattern(tuple: &Tuple, keys: &[Expr], parameters: &[Value]) -> Result<KeyPattern> {
-    let mut pattern = vec![Some(tuple.outer_key.clone())];
+    let mut pattern = vec![
+        Some(tuple.outer_key.clone()).filter(|key| tuple.role != Role::Unnamed || !key.is_empty()),
+    ];
     for expr in keys {
         let (cell, mut bytes) = (tuple.evaluate(expr, parameters)?, Vec::new());
         encode_equality_key(&cell.value, &mut bytes);

@@ -55,7 +55,7 @@ impl Partitions {
         let (mut changes, mut changed_keys) = (Changes::default(), HashSet::default());
         for (tuple, is_added) in input.into_tuples() {
             if !tuple.is_row() {
-                if tuple.may_join_group(&window.partition) {
+                if tuple.is_undecided() {
                     self.unknown_keys.count_change(
                         (&tuple, is_added),
                         &window.partition,

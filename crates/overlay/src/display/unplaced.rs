@@ -26,6 +26,10 @@ impl UnplacedWrites {
         self.rows.is_empty()
     }
 
+    pub fn iter_rows(&self) -> impl Iterator<Item = &RowId> {
+        self.rows.keys()
+    }
+
     pub fn may_remove_rows(&self) -> bool {
         self.removal_count > 0
     }
