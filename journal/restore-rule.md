@@ -48,6 +48,8 @@ a machine that others were loading, so the times only show that nothing became s
   saw it. Receipts now have their epoch, and another device's replay counts only if it is from that epoch.
 - **A dump without a loss.** Once every pending write was checked, the checked-in dump of 0.1.0 reported all of them, because its rows had no
   age. So would a planned dump for a device that was offline across a restart. A dump without a later restore now counts as older.
+- **"No restore takes less than a second."** A pending write trusted the commits of the second after the backup's last mark. A test's
+  restore was faster in one run of ten, and the write charged another invoice. Only the device's last commit extends that time now.
 - **A parameter of a table's row type** kept `pg_restore --clean` of an older dump from dropping `muster.mutations`.
 - **A small table is read whole.** The planner scans it, and a cached plan ignores `enable_seqscan`, so these writes are planned anew.
 

@@ -7,7 +7,7 @@ CREATE OR REPLACE FUNCTION muster.find_backup_time() RETURNS timestamptz LANGUAG
 $$;
 
 -- The last time that is known to precede the restore of a backup which has the history up to `marked_at_us`. The lost
--- server also ran until its later pushes and until `committed_at_us`, and no restore takes less than a second.
+-- server also ran until its later pushes and until `committed_at_us`.
 CREATE OR REPLACE FUNCTION muster.find_backup_end(marked_at_us bigint, committed_at_us bigint) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
 DECLARE
     -- A server that gets a dump or a moved key, or that is promoted, may have started before the mark.
@@ -17,7 +17,7 @@ BEGIN
     RETURN greatest(marked_at_us, (
         SELECT muster.get_microseconds(max(marked_at)) FROM muster.push_marks
         WHERE xmin = own_xid AND muster.get_microseconds(started_at) <= marked_at_us AND muster.get_microseconds(marked_at) < next_epoch_us),
-        least(greatest(marked_at_us + 1000000, committed_at_us), muster.get_microseconds(pg_postmaster_start_time()), next_epoch_us));
+        least(coalesce(committed_at_us, marked_at_us), muster.get_microseconds(pg_postmaster_start_time()), next_epoch_us));
 END $$;
 
 -- For a device without a proof: whether a restore may have come since it saw `known_epoch` up to `known_lsn`, whose
