@@ -95,6 +95,23 @@ impl OverlaidResult<'_> {
         })
     }
 
+    /// Whether `row` continues the window without a gap. Another list has supplied it, with some of its columns.
+    fn is_refilled(&self, row: &Row) -> bool {
+        let matches = &self.run.unlimited_result;
+        let Some(rank) = matches.iter().position(|expected| expected.key == row.get_key()) else {
+            return false;
+        };
+        let is_accounted_for = |earlier: &ResultRow| {
+            self.shown.has_row(&earlier.key)
+                || self.is_reached(&earlier.key)
+                || self.is_rolled_back(&earlier.key)
+        };
+        matches[..rank].iter().all(is_accounted_for)
+            && row.get_values().iter().zip(&matches[rank].values).all(|(value, expected)| {
+                value == expected || *value == Value::Unknown && row.has_pending_writes()
+            })
+    }
+
     fn is_written(&self, key: &[u8]) -> bool {
         self.applied.iter().any(|target| target.is_root_row(self.shown.plan, key))
     }
@@ -174,14 +191,7 @@ impl World {
                 // Newer confirmed data may stand in for a row that a rejected write has touched.
                 _ if overlaid.is_rolled_back(key) => self.list_newer_keys(overlaid).contains(key),
                 Some(member) => !row.has_pending_writes() && member.values == row.get_values(),
-                // Another list may supply a row from beyond the window, with some of its columns.
-                None => overlaid.run.unlimited_result.iter().any(|expected| {
-                    expected.key == key
-                        && row.get_values().iter().zip(&expected.values).all(|(value, expected)| {
-                            value == expected
-                                || *value == Value::Unknown && row.has_pending_writes()
-                        })
-                }),
+                None => overlaid.is_refilled(row),
             };
             if !is_explained {
                 let problem =
