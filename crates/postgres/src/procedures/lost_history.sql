@@ -22,9 +22,8 @@ END $$;
 
 -- For a device without a proof: whether a restore may have come since it saw `known_epoch` up to `known_lsn`, whose
 -- last mark is at `marked_at_us`. A restore that is not declared shows in a loaded dump, a missing epoch, a later epoch
--- that begins before `known_lsn`, or a node's record. A recovery that no node has checked counts as a restore,
--- unless it `trusts_recovery`.
-CREATE OR REPLACE FUNCTION muster.may_lack_position(known_epoch bigint, known_lsn numeric, marked_at_us bigint, trusts_recovery boolean)
+-- that begins before `known_lsn`, or a node's record. A recovery that no node has checked counts as a restore.
+CREATE OR REPLACE FUNCTION muster.may_lack_position(known_epoch bigint, known_lsn numeric, marked_at_us bigint)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     last_mark record;
@@ -37,14 +36,14 @@ BEGIN
         OR EXISTS (SELECT FROM muster.detected_restores WHERE epoch = known_epoch)
         OR known_lsn > least(muster.get_start_lsn(), (
             SELECT min(start_lsn) FROM muster.clock_marks WHERE muster.get_microseconds(marked_at) > marked_at_us)) - '0/0'
-        OR NOT trusts_recovery AND last_mark.marked_lsn IS NOT NULL AND (known_lsn > last_mark.marked_lsn - '0/0') IS NOT FALSE
+        OR last_mark.marked_lsn IS NOT NULL AND (known_lsn > last_mark.marked_lsn - '0/0') IS NOT FALSE
            AND known_epoch NOT IN (TABLE muster.complete_epochs UNION ALL SELECT epoch FROM muster.epochs)
         OR muster.is_restore_declared(marked_at_us)) IS TRUE;
 END $$;
 
 -- NULL if the database has all that the device of a write with these `checks` has seen. Otherwise a time that
 -- precedes the restore, so that each row version from before it is one of the device's history.
-CREATE OR REPLACE FUNCTION muster.find_known_time(checks jsonb, trusts_recovery boolean DEFAULT false)
+CREATE OR REPLACE FUNCTION muster.find_known_time(checks jsonb)
 RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
     known_epoch bigint := checks -> 'known_epoch';
@@ -63,7 +62,7 @@ BEGIN
     ELSIF known_epoch = 1 THEN
         is_lost := EXISTS (TABLE muster.restores) OR EXISTS (TABLE muster.detected_restores);
     ELSIF is_lost IS NULL THEN
-        is_lost := muster.may_lack_position(known_epoch, (checks ->> 'known_lsn')::numeric, marked_at_us, trusts_recovery);
+        is_lost := muster.may_lack_position(known_epoch, (checks ->> 'known_lsn')::numeric, marked_at_us);
     END IF;
     RETURN CASE WHEN is_lost THEN muster.find_backup_end(marked_at_us, (checks #>> '{known_commits,0,time_us}')::bigint) END;
 END $$;

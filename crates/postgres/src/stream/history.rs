@@ -16,7 +16,7 @@ const STATE_SQL: &str = "
     FROM (SELECT) AS one LEFT JOIN muster.clock_marks ON epoch = $1 AND NOT is_start";
 /// The epoch's last mark is below the LSN of a commit that the database lacks, as it is below that of a lost mark.
 const DETECTION_SQL: &str = "
-    SELECT muster.detect_restore($1, $2, CASE WHEN NOT muster.has_commit($1, $6, $7, $8) THEN $6 ELSE $3 END, $4, $5)";
+    SELECT muster.detect_restore($1, $2, CASE WHEN NOT muster.has_commit($1, $5, $6, $7) THEN $5 ELSE $3 END, $4)";
 
 /// What a node has released to its devices. Every later primary has all of it, unless it was restored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,8 +26,8 @@ pub struct ReleasedHistory {
     timeline: u32,
     /// A clock mark of that epoch. It shows a loss where PostgreSQL has no time for the last commit.
     mark: Mark,
-    /// The epochs that led to it without a restore, newest first, and then zeros.
-    earlier_epochs: [u64; 8],
+    /// Keeps the layout of a record of 0.3.0.
+    reserved: [u64; 8],
     /// The LSN, the xid and the time of the last commit of that epoch, or zeros.
     commit: (u64, u32, i64),
 }
@@ -47,8 +47,6 @@ struct State {
     last_commits: Vec<(u64, Option<Commit>)>,
     lost_after_us: Option<i64>,
     declared_at_us: Option<i64>,
-    /// The primary's epoch has all of `released`.
-    is_continued: bool,
     primary_timeline: u32,
 }
 
@@ -85,18 +83,9 @@ impl HistoryMonitor {
     /// Must precede the release of `position`. `commit` ends there, unless it has no time.
     pub(super) fn record_release(&self, position: Position, commit: Option<Commit>) {
         let state = &mut *self.0.lock().unwrap();
-        let ReleasedHistory {
-            position: previous, mark, earlier_epochs, commit: last_commit, ..
-        } = &mut state.released;
-        if previous.epoch != position.epoch {
-            (*mark, *last_commit) = Default::default();
-            earlier_epochs.rotate_right(1);
-            earlier_epochs[0] = previous.epoch;
-            if !state.is_continued {
-                earlier_epochs.fill(0);
-            }
+        if std::mem::replace(&mut state.released.position, position).epoch != position.epoch {
+            (state.released.mark, state.released.commit) = Default::default();
         }
-        *previous = position;
         state.released.timeline = state.primary_timeline;
         if let Some(Commit { xid, time_us, .. }) = commit {
             state.released.commit = (position.lsn, xid, time_us);
@@ -116,8 +105,7 @@ impl HistoryMonitor {
         timeline: u32,
     ) -> Result<(), Error> {
         crate::schema::require_current_schema(client).await?;
-        let released @ ReleasedHistory { position, mark, earlier_epochs, .. } =
-            self.get_released_history();
+        let released @ ReleasedHistory { position, mark, .. } = self.get_released_history();
         if epoch < position.epoch && timeline < released.timeline {
             let sql = "SELECT muster.is_restore_declared(muster.get_epoch_time($1))";
             if !client.query_one(sql, &[&position.epoch.cast_signed()]).await?.get::<_, bool>(0) {
@@ -129,7 +117,7 @@ impl HistoryMonitor {
             }
         }
         let (commit_lsn, commit_xid, commit_time_us) = released.commit;
-        let row = client
+        client
             .query_typed_one(
                 DETECTION_SQL,
                 &[
@@ -137,7 +125,6 @@ impl HistoryMonitor {
                     (&PgLsn::from(position.lsn), Type::PG_LSN),
                     (&PgLsn::from(mark.lsn), Type::PG_LSN),
                     (&mark.time_us, Type::INT8),
-                    (&Vec::from(earlier_epochs.map(u64::cast_signed)), Type::INT8_ARRAY),
                     (&PgLsn::from(commit_lsn), Type::PG_LSN),
                     (&i64::from(commit_xid), Type::INT8),
                     (&commit_time_us, Type::INT8),
@@ -146,7 +133,7 @@ impl HistoryMonitor {
             .await?;
         {
             let mut state = self.0.lock().unwrap();
-            (state.is_continued, state.primary_timeline) = (row.get(0), timeline);
+            state.primary_timeline = timeline;
             if state.last_commits.last().is_none_or(|(followed, _)| *followed != epoch) {
                 state.last_commits.push((epoch, None));
             }

@@ -134,3 +134,41 @@ BEGIN
                         GRANT SELECT ON muster.advanced_sequences TO %1$s', node_role);
     END LOOP;
 END $$;
+
+-- A node calls it before it serves an epoch, so every epoch that a device knows has a mark. The arguments are what the
+-- node has released, or 0. Only a node of 0.3.0 passes `earlier_epochs`, and reads the result.
+CREATE OR REPLACE FUNCTION muster.detect_restore(
+    known_epoch bigint, known_lsn pg_lsn, known_marked_lsn pg_lsn, known_marked_at_us bigint, earlier_epochs bigint[] DEFAULT NULL)
+RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    current_epoch bigint := muster.get_epoch();
+    known_at_us bigint;
+    is_lost boolean;
+    is_loaded boolean;
+BEGIN
+    PERFORM muster.check_node_role();
+    PERFORM muster.mark_clock();
+    IF known_epoch IN (0, current_epoch) THEN
+        RETURN true;
+    ELSIF muster.get_epoch_time(known_epoch) IS NOT NULL AND current_epoch < known_epoch THEN
+        RETURN false;  -- This server was already running, so the node has followed a copy of it.
+    END IF;
+    -- A restored cluster can start, and get its declaration, while nodes still follow the old one.
+    SELECT greatest(least(known_marked_at_us, (SELECT min(muster.get_epoch_time(epoch)) FROM muster.clock_marks WHERE epoch > known_epoch)),
+                    muster.get_microseconds(marked_at), muster.get_epoch_time(known_epoch)),
+           epoch IS NULL OR marked_lsn < known_marked_lsn OR pg_last_wal_replay_lsn() < known_lsn AND clock_marks.xmin = own_xid
+    INTO known_at_us, is_lost FROM (SELECT) AS one LEFT JOIN muster.clock_marks ON epoch = known_epoch AND NOT is_start;
+    is_loaded := (SELECT xmin = own_xid FROM muster.clock_marks WHERE epoch <> current_epoch ORDER BY marked_at DESC LIMIT 1) IS FALSE;
+    IF is_lost AND NOT is_loaded THEN
+        INSERT INTO muster.detected_restores AS old VALUES (known_epoch, known_at_us)
+        ON CONFLICT (epoch) DO UPDATE SET known_at_us = greatest(old.known_at_us, excluded.known_at_us);
+    END IF;
+    IF NOT (is_loaded OR muster.is_restore_declared(known_at_us) OR known_epoch IN (SELECT epoch FROM muster.detected_restores)) THEN
+        -- The node's file is not synced, so it can lack the last minute. An older one proves nothing.
+        INSERT INTO muster.complete_epochs SELECT known_epoch
+        WHERE greatest(known_marked_at_us, muster.get_epoch_time(known_epoch)) > known_at_us - 60000000 ON CONFLICT DO NOTHING;
+        RETURN true;
+    END IF;
+    RETURN false;
+END $$;
+DROP TABLE muster.earlier_epochs;
