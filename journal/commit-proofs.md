@@ -36,6 +36,8 @@ its time, because PostgreSQL keeps one unbroken range of them. A node checks its
 - I deleted the mark from the node's record. By reading, it is still the only sign of a copy from a template, so it is back.
 - I held every device whose commit was missing. A store that came back from a test copy could then not discard its write, and the declaration that
   would release it would replay that write into production. A commit from while the database went on in an older epoch now counts as a copy's.
+- I let every check trust the second after the backup's last mark, as only the check of versions had. A restore within that second let a write of 0.3.0 charge another
+  customer, and I had changed the scripts of that case to the new SDK alone. That second is gone, and the scripts run with both SDKs.
 - The write's own position is not enough: its arguments can also come from a later epoch, so every commit since then must be kept.
 
 Four scripts restored a backup that lacked nothing. Their writes became ordinary ones, so they now first show the device a later commit.

@@ -2,8 +2,10 @@
 
 import os
 
+import cold_copy_skips_check_of_reissued_key
+import restart_hides_undeclared_restore
 from harness import Device, poll_until, require_promise, run_cases, run_command, wait_until
-from invoice_support import MUTATIONS, OTHER_INVOICE_SQL, QUERIES, SCHEMA, require_other_total, show_lost_invoice
+from invoice_support import MUTATIONS, OTHER_INVOICE_SQL, QUERIES, SCHEMA, require_other_total
 from operator_support import create_base_backup, list_rejection_codes, restore_base_backup, run_muster, wait_for_database, wipe_node
 
 
@@ -38,22 +40,26 @@ def reader_of_a_lost_commit_waits_alone(cluster, has_trigger):
 
 def node_is_the_witness_for_a_device_of_0_3_0(cluster, has_trigger):
     """The backup has the last clock mark, and the restored server crashes. Control: no crash."""
-    device, backup_directory = show_lost_invoice(cluster, LastReleaseDevice, has_later_marks=False)
-    device.run_mutation("charge_invoice", id=1, amount=500)
-    path = cluster.nodes[0].directory / "cache" / "released-history"
-    for _ in range(2):
-        content = path.read_bytes()
-        wait_until(lambda: path.read_bytes() != content, "the node saves its position")
-    node = cluster.nodes.pop()
-    node.stop()
-    restore_base_backup(cluster, backup_directory, is_declared=False)
-    cluster.run_sql(f"SELECT pg_switch_wal(); {OTHER_INVOICE_SQL}")
-    if has_trigger:
-        cluster.database.stop("immediate")
-        cluster.database.start()
-    node.start()
-    device.set_online(True)
-    require_other_total(cluster, device, 0)
+
+    def wait_for_saved_position(cluster):
+        path = cluster.nodes[0].directory / "cache" / "released-history"
+        for _ in range(2):
+            content = path.read_bytes()
+            wait_until(lambda content=content: path.read_bytes() != content, "the node saves its position")
+
+    restart_hides_undeclared_restore.check(cluster, has_trigger, "immediate", wait_for_saved_position, False, LastReleaseDevice)
+
+
+def restart_hides_no_restore_from_a_device_of_0_3_0(cluster, has_trigger):
+    restart_hides_undeclared_restore.check(cluster, has_trigger, device_class=LastReleaseDevice)
+
+
+def crash_hides_no_restore_from_a_device_of_0_3_0(cluster, has_trigger):
+    restart_hides_undeclared_restore.check(cluster, has_trigger, "immediate", device_class=LastReleaseDevice)
+
+
+def cold_copy_hides_no_restore_from_a_device_of_0_3_0(cluster, has_trigger):
+    cold_copy_skips_check_of_reissued_key.check(cluster, has_trigger, LastReleaseDevice)
 
 
 def missing_times_are_no_restore(cluster, has_trigger):
@@ -103,4 +109,5 @@ def copy_from_a_template_has_no_later_commit(cluster, has_trigger):
 
 
 run_cases(reader_of_a_lost_commit_waits_alone, node_is_the_witness_for_a_device_of_0_3_0, missing_times_are_no_restore,
-          copy_from_a_template_has_no_later_commit)
+          copy_from_a_template_has_no_later_commit, restart_hides_no_restore_from_a_device_of_0_3_0,
+          crash_hides_no_restore_from_a_device_of_0_3_0, cold_copy_hides_no_restore_from_a_device_of_0_3_0)

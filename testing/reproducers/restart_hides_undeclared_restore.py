@@ -8,8 +8,8 @@ from invoice_support import OTHER_INVOICE_SQL, declare_awaited_restore, require_
 from operator_support import restore_base_backup, wipe_node
 
 
-def check(cluster, has_trigger, stop_mode="fast", prepare_node=wipe_node, has_later_marks=True):
-    device, backup_directory = show_lost_invoice(cluster, Device, has_later_marks)
+def check(cluster, has_trigger, stop_mode="fast", prepare_node=wipe_node, has_later_marks=True, device_class=Device):
+    device, backup_directory = show_lost_invoice(cluster, device_class, has_later_marks)
     device.run_mutation("charge_invoice", id=1, amount=500)
     prepare_node(cluster)
     node = cluster.nodes.pop()
@@ -21,7 +21,8 @@ def check(cluster, has_trigger, stop_mode="fast", prepare_node=wipe_node, has_la
         cluster.database.start()
     node.start()
     device.set_online(True)
-    declare_awaited_restore(cluster, device)
+    if device_class is Device:
+        declare_awaited_restore(cluster, device)
     require_other_total(cluster, device, 0)
 
 
