@@ -55,6 +55,20 @@ after all if the hold would not keep the row in question, or would lack a member
 - Exempting each row whose proof had read a rejected write. That also exempted a row beyond a used-up window.
 - Holding although the checkpoint rejected a deletion. The row stayed out until the last verdict, in 4 of 100,000 histories of upserts.
 
+## Sweeps
+
+Each sweep of the overlay's histories used new seeds, and ran on a later build than the one above it. Each failure was traced, and has a
+script in `crates/overlay/tests/display/scripts`. Before the holds, [the rate](bugs/rare-histories-lose-or-keep-a-row.md) was 2 to 5 in 100,000,
+with a judge that accepted each flicker that had a twin.
+
+| First seed | Histories | Failures | Causes |
+|---|---|---|---|
+| 3,000,000 | 30,000 | 2 | A reopened window forgot its shown members. A move of an outdated image did not count as a change of the order |
+| 4,000,000 | 60,000 | 3 | A first membership was not in the trial. A write to another table counted as the cause of a cut. A new image linked no root to a hashed partner |
+| 5,000,000 | 100,000 | 4 | A row that a write had admitted beyond the window left without a proof. Two rollbacks advanced a window |
+| 6,000,000 | 80,000 | 1 | A rollback advanced a refilled window |
+| 70,000,000 | 200,000 | 7 | A lookup was complete without its link. A held list lost a disproof at a write to an unread column. Two ranks were not proven again. Two counts lacked their list's operands. The judge did not know refilled rows |
+
 **Wrong guess.** That the retention of a row which a write "may make match" could go. Without it, six scripts and 3 of 2,000
 histories flicker at a rollback, and a row leaves when a catalog adds a subquery. Neither step can be held. At a checkpoint it
 now only marks the guess that causes the hold.

@@ -263,7 +263,7 @@ impl Display {
             self.window.iter().filter(|_| !self.entries.is_empty() && self.link_version > 0);
         let displacing = windows.clone().flat_map(|window| window.iter_displacing_rows());
         (displacing.map(|row| get_root_key(&self.query, row)))
-            .chain(windows.flat_map(|window| window.iter_overflow().cloned()))
+            .chain(windows.flat_map(|window| window.iter_shown_roots().cloned()))
             .filter(|key| {
                 self.entries.get(key).is_some_and(|own| own.link_version < self.link_version)
             })

@@ -101,6 +101,11 @@ impl Window {
         }
     }
 
+    /// The roots of the last result whose sort values are known, or unproven.
+    pub fn iter_shown_roots(&self) -> impl Iterator<Item = &Key> {
+        self.shown_roots.keys()
+    }
+
     /// The roots that are shown beyond the limit.
     pub fn iter_overflow(&self) -> impl Iterator<Item = &Key> {
         self.shown_roots.iter().filter(|(_, root)| root.is_beyond_limit).map(|(key, _)| key)

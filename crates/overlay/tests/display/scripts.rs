@@ -58,6 +58,7 @@ test_scripts! {
     predicted_witness_keeps_a_row_when_another_is_rejected,
     prediction_removes_no_row_of_a_hashed_count,
     rank_beyond_the_limit_is_proven_again_after_a_write_to_a_partner,
+    rank_of_an_undecided_row_is_proven_again_after_a_write_to_a_partner,
     refilled_row_of_a_lagging_window_counts_as_a_member,
     refilled_window_is_held_although_a_write_beyond_it_is_rejected,
     rejected_increment_of_zero_removes_no_row,
