@@ -102,16 +102,12 @@ Two more causes are fixed, each with a script that failed before.
 
 After these fixes, 2 of 200,000 overlay histories from 91,000,000 failed, and none of 18,000 simulated ones.
 
-**Open.** These seeds still fail. Simulation seed 84026084 passes on later builds, and was not traced.
+## With holds
 
-| Seeds | Finding |
-|---|---|
-| 83024122 | `Conflict`: the wider search finds a twin |
-| 48142582, simulation 83026890 | By reading, the conflict of a changed link. The judges find no twin |
-| 51100283 | By reading, the conflict of an outdated set. Its twin also differs in a column that no query selects |
-| 31590471, 44142119 | Several memberships together imply that the row matches. That is no conflict, but deducing it would need the judge's solver |
-| Simulation 85005689 | By its trace, the conflict of a changed link. Another writer moves an edited task to another job. A list that is behind lacks the task from its verdict until the large set of tasks advances |
-| 84074315 | By its trace, the same as 31590471. A task's completion is rejected because the task was deleted, so its job matches anyway. Only another list implies that |
-| 91113499, 91189578 | `Conflict`, and a row that leaves early. Not traced |
+[Holding a query](../holds.md) fixed seven of the eight overlay seeds that still failed, or proved that no device can do better, and
+both simulation seeds. That page has the later sweeps.
 
-The scripts at the end of `crates/overlay/tests/display/scripts.rs` are expected to fail.
+**Open.** In seed 31590471 a needless claim has brought a row in from beyond the window, and is rejected. Several memberships together
+imply that the row matches, and deducing that would need the judge's solver. A hold does not help, because the old membership lacks the row
+too. `row_beyond_the_window_stays_if_several_lists_imply_that_it_matches` is expected to fail. Each sweep on new seeds has also found
+new causes, at 1 to 7 in 100,000 histories.

@@ -154,3 +154,9 @@ test_scripts! {
     written_row_that_another_writer_closed_outlasts_an_unrelated_rejection,
     written_witness_with_an_assumed_link_hides_no_pending_one,
 }
+
+// It shows an open bug: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
+test_scripts! {
+    #[should_panic(expected = "rule: Flicker")]
+    row_beyond_the_window_stays_if_several_lists_imply_that_it_matches,
+}
