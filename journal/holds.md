@@ -51,8 +51,8 @@ after all if the hold would not keep the row in question, or would lack a member
   count then lost that list as evidence, and a restart changed it.
 - Leaving the queries that get their first membership out of the trial. The real result then had evidence that the trial
   lacked, and dropped a row that the trial had kept.
-- Holding for a row that left with a rejected claim. It kept the parts of a job that the technician never had.
-- Exempting each row whose proof had read a rejected write. That also exempted a row beyond a used-up window.
+- Not holding for a row that had outlasted a rejected claim, so that the parts of a job that the technician never had left with their
+  verdicts. If the claim was needless, an accepted insert left and returned at checkpoints without a rejection. A review reproduced that.
 - Holding although the checkpoint rejected a deletion. The row stayed out until the last verdict, in 4 of 100,000 histories of upserts.
 
 ## Sweeps

@@ -1,5 +1,8 @@
 # Judging flicker without exemptions
 
+[Holds](holds.md) have since replaced the choice that this page makes at a checkpoint. Its pairs of histories still show what no device
+can know. The judge now accepts a twin only at a rejection or behind one, and has no rule `Conflict`.
+
 ## Problem
 
 The overlay's judge skipped three kinds of flicker: any history in which another writer had ever changed a join column; a row

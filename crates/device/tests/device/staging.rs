@@ -84,6 +84,7 @@ fn later_checkpoints_extend_the_wait_for_a_verdict_to_at_most_two_seconds() {
     for _ in 0..4 {
         backend.send_checkpoint();
         assert_eq!(backend.script.get_result("peer_jobs").status, QueryStatus::Current);
+        assert_eq!(backend.get_rows("peer_jobs"), "1 2");
         backend.script.advance_time(SECOND / 2);
     }
     assert_peer_jobs_held(&mut backend);

@@ -2,10 +2,9 @@
 //!
 //! A row enters on an estimate that no newer data disproves. A shown row leaves only on a proof.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::sync::Arc;
 
-use foldhash::HashSet;
 use muster_plan::{Action, LinkKind, Output, Truth, Value};
 
 use super::Environment;
@@ -64,8 +63,6 @@ pub(super) struct Decider<'a> {
     pub retention_snapshots: &'a [Snapshot<'a>],
     /// `Some` if the query has hashed keys, and a mutation writes one of its tables.
     pub unhashed: Option<Unhashed<'a>>,
-    /// Collects the roots that leave because they owed their presence to a rejected write.
-    pub rolled_back_roots: &'a RefCell<HashSet<Key>>,
     /// A write that the estimate ignores, because its table is hashed, may take rows out.
     pub has_hashed_removal: bool,
     /// The rows that the log alone admits were shown before the query was closed.

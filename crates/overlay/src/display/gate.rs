@@ -208,10 +208,6 @@ impl Gate<'_> {
                 || self.has_written_parent(key, shown)
                 || prover.test_root(key).after == Truth::True;
         }
-        // A row that was shown only for a rejected write leaves with it, because a rollback does not wait.
-        if self.trial.rolled_back_roots.contains(key) {
-            return true;
-        }
         if self.unpredicted.iter().any(|mutation| mutation.may_admit_root(query, Some(key))) {
             return false;
         }

@@ -14,7 +14,7 @@ mod unplaced;
 mod values;
 mod window;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -79,8 +79,6 @@ pub(crate) struct Display {
     watched_roots: HashSet<Key>,
     /// The keys of the undecided entries without a row.
     hidden_roots: HashSet<Key>,
-    /// The roots that the last result has lost because they owed their presence to a rejected write.
-    rolled_back_roots: HashSet<Key>,
     /// The tables, other than the query's, from which a write has computed a shown value.
     origin_tables: HashSet<TableId>,
     undecided_count: usize,
@@ -130,7 +128,6 @@ impl Display {
             evidence_roots: HashSet::default(),
             watched_roots: HashSet::default(),
             hidden_roots: HashSet::default(),
-            rolled_back_roots: HashSet::default(),
             origin_tables: HashSet::default(),
             undecided_count: 0,
             omitted_count: 0,
@@ -225,7 +222,6 @@ impl Display {
         let mut changes = std::mem::take(&mut self.changes);
         self.add_dependent_roots(&rows, environment, &mut changes);
 
-        let rolled_back_roots = RefCell::default();
         let own_membership = [members];
         let own_snapshot = Snapshot::new(&rows, &own_membership, false);
         let snapshots = Snapshot::group_by_position(&rows, environment.memberships);
@@ -247,7 +243,6 @@ impl Display {
                     snapshots,
                     retention_snapshots: snapshots,
                     unhashed: None,
-                    rolled_back_roots: &rolled_back_roots,
                     is_resumed: changes.is_resumed,
                     resumed_id: changes.resumed_id,
                 }
@@ -287,7 +282,6 @@ impl Display {
             own_snapshot: &own_snapshot,
             snapshots: &snapshots,
             retention_snapshots: unhashed_snapshots.as_ref().unwrap_or(&snapshots),
-            rolled_back_roots: &rolled_back_roots,
             is_resumed: changes.is_resumed,
             resumed_id: changes.resumed_id,
         };
@@ -366,7 +360,7 @@ impl Display {
         if !cut_roots.is_empty() {
             result = self.compute_rows(&rows, &identities, false);
         }
-        (self.identities, self.rolled_back_roots) = (identities, rolled_back_roots.take());
+        self.identities = identities;
         // The store must have the last write that did not remove a disproved row, or a restart
         // would, and it has only the retained rows that a LIMIT shows.
         self.is_history_changed |=

@@ -161,7 +161,6 @@ impl<'a> Decider<'a> {
                 || outcome.after != Truth::True
                     && self.has_lost_last_cause(&root, previous, &proof_rows))
         {
-            self.rolled_back_roots.borrow_mut().insert(key.clone());
             return false;
         }
         let is_disproved = outcome.after == Truth::NotTrue && outcome.is_recent

@@ -15,7 +15,8 @@ const BACKLOG: [(&str, bool, &str, u32); 6] = [
 ];
 
 #[test]
-fn accepted_rows_of_a_job_whose_claim_is_rejected_leave_with_their_verdicts() {
+fn accepted_rows_of_a_job_whose_claim_is_rejected_leave_with_their_verdicts_unless_their_list_is_held()
+ {
     for checkpoint_mask in 0..1 << (BACKLOG.len() - 1) {
         let mut wicklow = Wicklow::new();
         wicklow.put_job(1, json!({"technician_id": null, "status": "unassigned"}));
@@ -33,10 +34,16 @@ fn accepted_rows_of_a_job_whose_claim_is_rejected_leave_with_their_verdicts() {
                 continue;
             }
             wicklow.synchronize();
-            for (_, _, query, _) in BACKLOG[..=index].iter().filter(|own| !own.1) {
+            for (_, _, query, id) in BACKLOG[..=index].iter().filter(|own| !own.1) {
                 let context = format!("{query} after verdict {index}, mask {checkpoint_mask:b}");
-                assert_eq!(wicklow.get_ids(query), json!([]), "{context}");
+                // A later start of the job would bring the row back if the claim was needless.
+                let expected = if wicklow.is_held(query) { json!([id]) } else { json!([]) };
+                assert_eq!(wicklow.get_ids(query), expected, "{context}");
             }
+        }
+        wicklow.synchronize();
+        for query in ["my_open_job_part_usage", "my_open_job_notes"] {
+            assert_eq!((wicklow.is_held(query), wicklow.get_ids(query)), (false, json!([])));
         }
     }
 }

@@ -35,7 +35,10 @@ impl Case<'_> {
             self.query.fetch_entries(&history.versions[version].database);
         let unwritten_count = entries.keys().filter(|key| !self.has_undecided_write(key)).count();
         let mut statements = (history.iter_pending(history.device.decided_id, self.writes))
-            .flat_map(|mutation| &mutation.plan.statements);
+            .flat_map(|mutation| &mutation.plan.statements)
+            .filter(|own| {
+                own.get_table().is_none_or(|table| table.name == plan.sources[0].table.name)
+            });
         let is_plain = plan.sources.len() == 1
             && plan.hashing.is_none()
             && (is_exhaustive || unwritten_count >= get_limit(plan))

@@ -210,13 +210,8 @@ impl Case<'_> {
         if !is_expected_throughout {
             return Ok(());
         }
-        // A query that advances can be held instead. A rollback cannot wait.
-        let has_advanced = previous.version != self.version;
-        let has_outlasted_rejection = previous
-            .earlier_rejections
-            .get(key)
-            .is_some_and(|ids| *ids != self.writes.rejected_ids);
-        let is_unavoidable = (has_new_rejection || has_outlasted_rejection || !has_advanced)
+        // A checkpoint can be held, but a rollback cannot wait.
+        let is_unavoidable = (has_new_rejection || self.is_behind_rejection())
             && [false, true].into_iter().any(|own| self.is_forbidden_in_twin(previous, row, own));
         self.check(is_unavoidable, Rule::Flicker, describe)?;
         self.check(self.result.is_awaiting_confirmation, Rule::Flags, describe)
