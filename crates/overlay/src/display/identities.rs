@@ -77,7 +77,7 @@ impl Identities {
         for row in mutations.flat_map(|own| own.iter_written_rows()).chain(changed_rows) {
             if linked_rows.is_targeted(row) {
                 roots.add_row(&linked_rows, row, None);
-            } else if row.table == table && is_linked_root(unhashed, &row.key) {
+            } else if row.table == table && is_linked_root(&linked_rows, &row.key) {
                 // A new image has linked the root to a write.
                 roots.keys.insert(row.key.clone());
             }
@@ -105,10 +105,9 @@ impl Identities {
         let mut changed_keys = Vec::from_iter(former_keys.values().cloned());
         self.former_rows.clear();
         let has_new_entry = former_members.values().any(Option::is_none);
-        for key in keys
-            .iter()
-            .filter(|key| !is_total || roots.keys.contains(*key) || is_linked_root(unhashed, key))
-        {
+        for key in keys.iter().filter(|key| {
+            !is_total || roots.keys.contains(*key) || is_linked_root(&linked_rows, key)
+        }) {
             let former_key = former_keys.get(key);
             let is_still_absent = !has_new_entry && has_left(key);
             let (identity, is_proven) = match members.query.get_hashed_root_table() {
@@ -209,9 +208,9 @@ impl Identities {
     }
 }
 
-/// Whether the images still link the root `key` to a pending write.
-fn is_linked_root(unhashed: &Decider, key: &Key) -> bool {
-    let mut evaluator = Evaluator::new(unhashed.rows, key, None);
+/// Whether the images, or the newer rows of the query's position, still link the root `key` to a pending write.
+fn is_linked_root(rows: &QueryRows, key: &Key) -> bool {
+    let mut evaluator = Evaluator::new(rows, key, None);
     evaluator.estimate_whole_root();
     !evaluator.inputs.written_rows.is_empty()
 }

@@ -51,6 +51,7 @@ test_scripts! {
     move_of_an_outdated_image_can_change_its_position,
     moved_row_stays_when_a_write_to_its_new_witness_is_rejected,
     newer_image_changes_no_root_value_of_a_hashed_query,
+    newer_link_of_a_hashed_witness_brings_a_removed_member_back,
     outdated_image_removes_no_row_of_a_large_set,
     outdated_large_set_removes_no_member,
     outdated_set_that_contradicts_a_member_does_not_remove_it,
