@@ -69,6 +69,7 @@ with a judge that accepted each flicker that had a twin.
 | 6,000,000 | 80,000 | 1 | A rollback advanced a refilled window |
 | 70,000,000 | 200,000 | 7 | A lookup was complete without its link. A held list lost a disproof at a write to an unread column. Two ranks were not proven again. Two counts lacked their list's operands. The judge did not know refilled rows |
 | 71,000,000 | 200,000 | 1 | An outdated image kept linking a member to a hashed witness that had moved |
+| 72,000,000 | 50,000 | 1 | A rollback pushes a row out of a used-up window. It is [open](bugs/rare-histories-lose-or-keep-a-row.md#with-holds) |
 
 **Wrong guess.** That the retention of a row which a write "may make match" could go. Without it, six scripts and 3 of 2,000
 histories flicker at a rollback, and a row leaves when a catalog adds a subquery. Neither step can be held. At a checkpoint it

@@ -109,5 +109,9 @@ both simulation seeds. That page has the later sweeps.
 
 **Open.** In seed 31590471 a needless claim has brought a row in from beyond the window, and is rejected. Several memberships together
 imply that the row matches, and deducing that would need the judge's solver. A hold does not help, because the old membership lacks the row
-too. `row_beyond_the_window_stays_if_several_lists_imply_that_it_matches` is expected to fail. Each sweep on new seeds has also found
-new causes, at 1 to 7 in 100,000 histories.
+too. `row_beyond_the_window_stays_if_several_lists_imply_that_it_matches` is expected to fail.
+
+In seeds 72049289 and 720239, a checkpoint with a rejection pushes a row out of a used-up window. A hold would lack a member that the rollback
+needs, so the query advances and drops the row. Keeping that row beside the new membership would be right there, and was not built.
+
+Each sweep on new seeds has found new causes, at 0.5 to 7 in 100,000 histories.

@@ -156,8 +156,12 @@ test_scripts! {
     written_witness_with_an_assumed_link_hides_no_pending_one,
 }
 
-// It shows an open bug: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
+// These show open bugs: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
 test_scripts! {
     #[should_panic(expected = "rule: Flicker")]
     row_beyond_the_window_stays_if_several_lists_imply_that_it_matches,
+    #[should_panic(expected = "rule: Flicker")]
+    row_stays_when_a_rollback_pushes_it_out_of_a_used_up_window,
+    #[should_panic(expected = "rule: Flicker")]
+    row_stays_when_a_rejection_arrives_with_the_change_that_pushes_it_out,
 }
