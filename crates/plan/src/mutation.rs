@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DefinitionId, Expr, Name, Parameter, QualifiedName, RowScope, Table, Value};
+use crate::{DefinitionId, Expr, Name, Parameter, QualifiedName, RowScope, Table, Type, Value};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MutationPlan {
@@ -16,6 +16,27 @@ pub struct MutationPlan {
     /// counts for the writes that are older than the annotation.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub applies_after_restore: bool,
+}
+
+impl MutationPlan {
+    /// Whether an application could count in the parameter at `index`, and so know the value that a trigger
+    /// will assign. The primary key of an existing row is no version.
+    pub fn may_be_version(&self, index: usize) -> bool {
+        use Type::*;
+        let Parameter { value_type, is_claim, .. } = &self.parameters[index];
+        let mut lookups = self
+            .statements
+            .iter()
+            .flat_map(|own| own.rows.iter().skip((own.action == Action::Insert).into()));
+        !is_claim
+            && matches!(
+                value_type.get_scalar_type(),
+                Int2 | Int4 | Int8 | Numeric(_) | Float4 | Float8 | Text(_) | Json | Jsonb
+            )
+            && !lookups.any(|own| {
+                own.key.iter().any(|key| key.contains(|own| *own == Expr::Parameter(index)))
+            })
+    }
 }
 
 /// The database role under which a mutation runs.

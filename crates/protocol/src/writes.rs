@@ -9,6 +9,8 @@ use crate::{Position, StreamCursor, StreamId};
 
 /// The first eight bytes of the stream id of [`Dependency::from_shown_rows`].
 const SHOWN_ROWS_PREFIX: u128 = 1;
+/// Those of the two results of [`Dependency::from_basis`].
+const BASIS_PREFIXES: [u128; 2] = [2, 3];
 /// The most bytes of one mutation's encoded rows.
 const SHOWN_ROWS_SIZE_MAX: usize = 4 << 10;
 
@@ -59,6 +61,34 @@ impl Dependency {
         })
     }
 
+    /// Says that the mutations from `index` on have `basis`.
+    pub fn from_basis(index: u32, basis: Basis) -> [Self; 2] {
+        let flags =
+            u64::from(basis.has_unshown_guard) | u64::from(basis.precedes_unshown_guard) << 1;
+        let parts =
+            [(basis.position.epoch, basis.position.lsn), (flags, basis.first_undecided_sequence)];
+        std::array::from_fn(|part| {
+            let stream_id =
+                StreamId((BASIS_PREFIXES[part] << 64 | u128::from(parts[part].0)).to_be_bytes());
+            Self { index, cursor: StreamCursor { stream_id, sequence: parts[part].1 } }
+        })
+    }
+
+    /// The arguments of each call of [`Self::from_basis`] that has created two of `dependencies`.
+    pub fn iter_bases(dependencies: &[Self]) -> impl Iterator<Item = (u32, Basis)> {
+        dependencies.windows(2).filter_map(|parts| {
+            let [first, second] =
+                [parts[0], parts[1]].map(|own| u128::from_be_bytes(own.cursor.stream_id.0));
+            let basis = Basis {
+                position: Position { epoch: first as u64, lsn: parts[0].cursor.sequence },
+                first_undecided_sequence: parts[1].cursor.sequence,
+                has_unshown_guard: second & 1 != 0,
+                precedes_unshown_guard: second & 2 != 0,
+            };
+            ([first >> 64, second >> 64] == BASIS_PREFIXES).then_some((parts[0].index, basis))
+        })
+    }
+
     fn get_shown_bytes(&self) -> Option<[u8; 16]> {
         let id = u128::from_be_bytes(self.cursor.stream_id.0);
         (id >> 64 == SHOWN_ROWS_PREFIX)
@@ -67,8 +97,22 @@ impl Dependency {
 
     /// Whether `cursor` is that of a mutation, and has no reserved stream id.
     pub fn names_mutation(&self) -> bool {
-        self.get_position().is_none() && self.get_shown_bytes().is_none()
+        u128::from_be_bytes(self.cursor.stream_id.0) >> 64 > BASIS_PREFIXES[1]
     }
+}
+
+/// What a device knew when it made a mutation. If an earlier one is rejected, the node decides with it
+/// whether a function or a trigger may have made this one depend on that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Basis {
+    /// The oldest one from which the arguments may come.
+    pub position: Position,
+    /// The first mutation of the stream that had no verdict, or 0 if one of an earlier stream had none.
+    pub first_undecided_sequence: u64,
+    /// The mutation calls a function, or compares an argument with a value that the device did not show.
+    pub has_unshown_guard: bool,
+    /// It or a later pending mutation does.
+    pub precedes_unshown_guard: bool,
 }
 
 /// An existing row as a device showed it when it predicted a mutation that changes it. If the mutation is

@@ -179,6 +179,9 @@ pub(crate) fn bind_push(
         first_sequence: push.first_sequence,
         mutations,
         conditions,
+        bases: Dependency::iter_bases(&push.dependencies)
+            .map(|(index, own)| (index as usize, own))
+            .collect(),
         lost_after_us,
         is_isolated: lock(&session.blocked_write).is_some(),
         pending_since: is_backlog.then_some(session.opened_at),

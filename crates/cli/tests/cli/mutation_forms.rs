@@ -74,7 +74,7 @@ fn run_history(
     wait_for_results(device, &compute_results(cluster, ""));
     device.set_online(false);
     let definitions = split_definitions(MUTATIONS);
-    let (mut pending_sql, mut accepted_sql) = (String::new(), String::new());
+    let (mut pending_sql, mut writes) = (String::new(), Vec::new());
     for (step, definition) in indexes.iter().map(|&index| &definitions[index]).enumerate() {
         let mut values = json!({
             "id": rng.random_range(0..6), "new_id": 10 + step, "board": rng.random_range(0..3), "points": rng.random_range(0..9),
@@ -85,10 +85,7 @@ fn run_history(
             .retain(|name, _| definition.sql.contains(&format!(":{name}")));
         let sql = bind_sql(&definition.sql, &values) + ";\n";
         pending_sql += &sql;
-        if !definition.name.ends_with("fail") {
-            accepted_sql += &sql;
-        }
-        device.mutate(&definition.name, values);
+        writes.push((device.mutate(&definition.name, values), definition, sql));
         if rng.random_ratio(1, 8) {
             device.restart(false);
         }
@@ -101,12 +98,27 @@ fn run_history(
             );
         }
     }
-    let expected = compute_results(cluster, &accepted_sql);
     device.set_online(true);
     device.wait_for_verdicts();
     let rejections = device.get_rejections();
+    // A call after a rejection is in doubt, and so is a comparison after a rejected call.
+    let (mut accepted_sql, mut has_rejection, mut has_rejected_call) =
+        (String::new(), false, false);
+    for (id, definition, sql) in writes {
+        let code =
+            rejections.iter().find(|own| own["mutation_id"] == json!(id)).map(|own| &own["code"]);
+        let is_call = sql.starts_with("select") || sql.starts_with("call");
+        let is_expected = match code.and_then(Json::as_str) {
+            Some("dependency_rejected") => has_rejection && is_call || has_rejected_call,
+            code => code == definition.name.ends_with("fail").then_some("23514"),
+        };
+        assert!(is_expected, "{sql} has the code {code:?} in\n{pending_sql}");
+        accepted_sql.extend(code.is_none().then_some(sql));
+        has_rejection |= code.is_some();
+        has_rejected_call |= code.is_some() && is_call;
+    }
+    let expected = compute_results(cluster, &format!("{reset_sql}{accepted_sql}"));
     assert_eq!(compute_results(cluster, ""), expected, "{reset_sql}\n{pending_sql}{rejections:?}");
-    assert!(rejections.iter().all(|own| own["code"] == "23514"), "{pending_sql}{rejections:?}");
     wait_for_results(device, &expected);
 }
 

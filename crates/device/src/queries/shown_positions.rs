@@ -45,24 +45,58 @@ impl Queries {
     /// The newest position, unless an open or lately closed result of another epoch has an argument.
     pub fn find_shown_position(&self, mutation: &Mutation) -> Option<Position> {
         let newest = self.store.load_newest_checkpoint().ok().map(|own| own.position);
-        let is_argument = |shown: &Value| {
+        let is_older = |position: Position| Some(position.epoch) != newest.map(|own| own.epoch);
+        let older = self.iter_source_positions(mutation, is_older, may_come_from);
+        older.max_by_key(|own| (own.epoch, own.lsn)).or(newest)
+    }
+
+    /// The LSN of the oldest result that has an argument, which is at most that of `shown`. It is 0 if
+    /// that result has an earlier epoch.
+    pub fn find_oldest_lsn(&self, mutation: &Mutation, shown: Position) -> u64 {
+        let is_older = |own: Position| (own.epoch, own.lsn) < (shown.epoch, shown.lsn);
+        // A row can be named by a uuid, while the application computes its version.
+        let is_source = |argument: &Value, shown: &Value| {
+            may_come_from(argument, shown)
+                || matches!(argument, Value::Uuid(_)) && argument == shown
+        };
+        let older = self.iter_source_positions(mutation, is_older, is_source);
+        older
+            .map(|own| if own.epoch == shown.epoch { own.lsn } else { 0 })
+            .min()
+            .unwrap_or(shown.lsn)
+    }
+
+    /// The positions that pass `filter`, of the open and lately closed results with a value that `is_source` of an argument.
+    fn iter_source_positions(
+        &self,
+        mutation: &Mutation,
+        filter: impl Fn(Position) -> bool,
+        is_source: impl Fn(&Value, &Value) -> bool,
+    ) -> impl Iterator<Item = Position> {
+        let is_argument = move |shown: &Value| {
             (mutation.plan.parameters.iter().zip(&mutation.parameters)).any(|(parameter, value)| {
-                !parameter.is_claim && has_scalar(value, &|own| may_come_from(own, shown))
+                !parameter.is_claim && has_scalar(value, &|own| is_source(own, shown))
             })
         };
-        let open = self.by_id.values().filter_map(|query| query.shown.as_ref());
+        // A checkpoint that changes no row does not replace the result.
+        let open = self.by_id.values().filter_map(|query| {
+            let (result, confirmed) =
+                (query.shown.as_ref()?, self.get_source(query).confirmed.as_ref());
+            Some((result, confirmed.map(|own| own.checkpoint.position).or(result.position)))
+        });
         let closed = self.closed_results.iter().filter(|(key, _)| {
             self.ids_by_key.get(key).is_none_or(|id| self.by_id[id].shown.is_none())
         });
-        let older = open.chain(closed.map(|(_, result)| result)).filter_map(|result| {
-            let position =
-                result.position.filter(|own| Some(own.epoch) != newest.map(|own| own.epoch))?;
-            let has_argument = |row: &[Value]| row.iter().any(|own| has_scalar(own, &is_argument));
-            // The application may have read the pages of a large set that `rows` omits.
-            (result.large_set.is_some() && result.row_count > result.rows.len() as u64
-                || result.rows.iter_rows().any(|row| has_argument(row.get_values())))
-            .then_some(position)
-        });
-        older.max_by_key(|own| (own.epoch, own.lsn)).or(newest)
+        open.chain(closed.map(|(_, result)| (result, result.position))).filter_map(
+            move |(result, position)| {
+                let position = position.filter(|&own| filter(own))?;
+                let has_argument =
+                    |row: &[Value]| row.iter().any(|own| has_scalar(own, &is_argument));
+                // The application may have read the pages of a large set that `rows` omits.
+                (result.large_set.is_some() && result.row_count > result.rows.len() as u64
+                    || result.rows.iter_rows().any(|row| has_argument(row.get_values())))
+                .then_some(position)
+            },
+        )
     }
 }

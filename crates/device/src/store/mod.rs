@@ -39,6 +39,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, TransactionBehavior};
 pub(crate) use sets::{PageData, PageEdit, SetId, SetRecord};
+pub(crate) use shown_positions::ShownState;
 pub(crate) use verdicts::{VerdictRecords, Verdicts};
 
 use crate::Error;

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use muster_overlay::{Mutation, MutationImages};
 use muster_plan::{DefinitionId, MutationPlan, Value, decode_row};
-use muster_protocol::{DatabaseId, DeviceId, Position, PushedMutation, StreamCursor, StreamId};
+use muster_protocol::{DatabaseId, DeviceId, PushedMutation, StreamCursor, StreamId};
 use rusqlite::{Connection, OptionalExtension};
 
+use super::ShownState;
 use super::copies::{COPY_PAGE_COUNT, delete_damaged_bookkeeping, repair_tables};
 use super::damage::{hash_bytes, read_verified_bytes};
 use super::earlier_claims::RecentTokens;
@@ -67,6 +68,7 @@ const FORMAT: Format = Format {
         super::damage::MIGRATION,
         super::shown_positions::MIGRATION,
         super::reported_writes::MIGRATION,
+        super::shown_positions::BASIS_MIGRATION,
     ],
 };
 
@@ -222,7 +224,7 @@ impl Queue {
         parameters: &[u8],
         images: &MutationImages,
         cursor: StreamCursor,
-        (ordinal, position): (u64, Position),
+        ShownState { ordinal, position, oldest_lsn }: ShownState,
     ) -> Result<bool, Error> {
         let Mutation { id, plan, .. } = mutation;
         let transaction = self.connection.transaction()?;
@@ -241,7 +243,9 @@ impl Queue {
         }
         let encoded_images = images.to_bytes();
         transaction
-            .prepare_cached("INSERT INTO mutations VALUES (?, 0, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?)")?
+            .prepare_cached(
+                "INSERT INTO mutations VALUES (?, 0, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?, ?, ?)",
+            )?
             .execute((
                 id,
                 plan.id.0,
@@ -253,6 +257,8 @@ impl Queue {
                 hash_bytes(&encoded_images),
                 position.epoch.cast_signed(),
                 position.lsn.cast_signed(),
+                oldest_lsn.cast_signed(),
+                images.get_decided_id() + 1,
             ))?;
         // The root pages of the copies are a fixed cost, which a small `size_max` could not cover.
         let sql = "SELECT max(page_count - freelist_count - ?, 0) * page_size

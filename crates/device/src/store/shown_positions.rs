@@ -13,6 +13,21 @@ pub(super) const MIGRATION: &str = "
     ALTER TABLE mutations ADD shown_epoch INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE mutations ADD shown_lsn INTEGER NOT NULL DEFAULT 0;";
 
+/// `oldest_lsn` is the lowest position of `shown_epoch` from which the arguments may come. Unlike `base_id`,
+/// `first_undecided_id` outlasts a sign-out. Both are NULL in the mutations of earlier versions.
+pub(super) const BASIS_MIGRATION: &str = "
+    ALTER TABLE mutations ADD oldest_lsn INTEGER;
+    ALTER TABLE mutations ADD first_undecided_id INTEGER;";
+
+/// What the device showed when it made a mutation.
+#[derive(Clone, Copy)]
+pub(crate) struct ShownState {
+    pub ordinal: u64,
+    pub position: Position,
+    /// The lowest LSN of that epoch from which the arguments may come, or 0 if they may be older.
+    pub oldest_lsn: u64,
+}
+
 /// A version before 0.3.0 made the mutation after it had stored a checkpoint.
 const HAS_UNKNOWN_POSITION: &str =
     "shown_epoch = 0 AND parameters_checksum IS NULL AND ordinal > 0";
@@ -37,6 +52,22 @@ impl Queue {
                 id,
             ))
         })
+    }
+
+    /// For each of `ids`, the first mutation that had no verdict when it was made, and the oldest position that it showed.
+    pub fn load_bases(
+        &self,
+        ids: RangeInclusive<MutationId>,
+    ) -> Result<Vec<(MutationId, MutationId, Position)>, Error> {
+        let mut statement = self.connection.prepare_cached(
+            "SELECT id, coalesce(first_undecided_id, base_id + 1), shown_epoch, coalesce(oldest_lsn, shown_lsn)
+             FROM mutations WHERE id BETWEEN ? AND ? ORDER BY id",
+        )?;
+        let rows = statement.query_map(ids.into_inner(), |row| {
+            let (id, first_id, epoch, lsn): (_, _, i64, i64) = row.try_into()?;
+            Ok((id, first_id, Position { epoch: epoch.cast_unsigned(), lsn: lsn.cast_unsigned() }))
+        })?;
+        Ok(rows.collect::<Result<_, _>>()?)
     }
 
     /// For each run of `ids` with one epoch, its first id and its highest position.

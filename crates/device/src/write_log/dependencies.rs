@@ -33,6 +33,8 @@ pub(super) struct Dependencies {
     awaited_ids: BTreeMap<MutationId, MutationId>,
     rejected_ids: BTreeSet<MutationId>,
     chains: WriterChains,
+    /// The mutations whose guards may rest on what a function or a trigger assigns.
+    pub unshown_guard_ids: BTreeSet<MutationId>,
 }
 
 struct TableWriters {
@@ -68,6 +70,9 @@ impl Dependencies {
         let outlines = self.outlines.entry(plan.id).or_insert_with(create_outlines).clone();
         let calls = (plan.statements.iter().zip(outlines.iter()))
             .map(|(statement, outline)| Call { mutation, statement, outline, images });
+        if calls.clone().any(|call| call.has_unshown_guard()) {
+            self.unshown_guard_ids.insert(*id);
+        }
         let mut earlier_ids = Vec::new();
         calls.clone().for_each(|call| self.add_reader(&call, &mut earlier_ids));
         earlier_ids

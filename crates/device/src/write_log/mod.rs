@@ -17,7 +17,7 @@ use streams::Streams;
 use upload::Upload;
 
 use crate::random::Random;
-use crate::store::{Queue, QueueState, Verdicts};
+use crate::store::{Queue, QueueState, ShownState, Verdicts};
 use crate::{BlockedWrite, Error, Event, JsonObject, MutationId};
 
 /// The mutations that are in memory at once while their dependencies are derived.
@@ -89,9 +89,10 @@ impl WriteLog {
         mutation: &Mutation,
         parameters: &[u8],
         images: &MutationImages,
-        (ordinal, position): (u64, Option<Position>),
+        (ordinal, position, oldest_lsn): (u64, Option<Position>, u64),
     ) -> Result<Option<StreamCursor>, Error> {
-        let shown = (ordinal, position.unwrap_or(self.received_position));
+        let position = position.unwrap_or(self.received_position);
+        let shown = ShownState { ordinal, position, oldest_lsn: oldest_lsn.min(position.lsn) };
         let cursor = self.streams.get_cursor(mutation.id);
         let is_saved = self.queue.save_mutation(mutation, parameters, images, cursor, shown)?;
         Ok(is_saved.then(|| {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use muster_overlay::{Mutation, MutationImages};
 use muster_plan::{
-    Action, Column, Expr, GuardedRelation, Name, QualifiedName, RowScope, Statement,
-    StatementOutline, Table, Type, Value, encode_equality_key,
+    Action, ArgumentComparison, Column, Expr, GuardedRelation, Name, Operand, QualifiedName,
+    RowScope, Statement, StatementOutline, Table, Type, Value, encode_equality_key,
 };
 use muster_protocol::ShownRow;
 
@@ -132,6 +132,47 @@ pub(super) struct Call<'a> {
 }
 
 impl Call<'_> {
+    /// Whether the statement is a call, or compares an argument that may be a version with another value than the
+    /// device showed. The application may then have counted the changes that a trigger will make.
+    pub fn has_unshown_guard(&self) -> bool {
+        let (plan, table) = (&self.mutation.plan, self.statement.get_table());
+        let is_shown = |index: usize| {
+            let Some((table, key)) = table.and_then(|own| Some((own, self.find_target_key(own)?)))
+            else {
+                return false;
+            };
+            let mut equalities =
+                self.outline.relations[0].equalities.iter().filter(|own| own.1 == index);
+            equalities.any(|(column, _)| {
+                self.iter_values(table, &key)
+                    .any(|own| own == (column, &self.mutation.parameters[index]))
+            })
+        };
+        self.statement.action == Action::Call
+            || self.outline.comparisons.iter().filter(|own| self.has_column(own)).any(
+                |comparison| {
+                    let uses = self.outline.parameter_uses.iter();
+                    let indexes = uses
+                        .filter(|own| comparison.range.contains(&own.range.start))
+                        .map(|own| own.parameter);
+                    let indexes = Vec::from_iter(indexes);
+                    // The argument of an upsert's comparison is in `excluded`.
+                    indexes.is_empty()
+                        || indexes.into_iter().any(|own| plan.may_be_version(own) && !is_shown(own))
+                },
+            )
+    }
+
+    /// The operands of a comparison also have the words of a cast, as in `CAST(:priority AS smallint) > 1`.
+    fn has_column(&self, comparison: &ArgumentComparison) -> bool {
+        let sql = &self.statement.sql[comparison.range.clone()];
+        comparison.operands.iter().any(|Operand { name, .. }| {
+            let type_count = sql.matches(&format!(" as {name})")).count();
+            !["cast", "as"].contains(&&**name)
+                && (type_count == 0 || sql.matches(&**name).count() > type_count)
+        })
+    }
+
     /// The row that an insert creates.
     pub fn select_inserted_row(&self, table: &Table) -> RowSelector {
         let key = self.statement.evaluate_key(&self.mutation.parameters);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use muster_plan::{DefinitionId, Value, encode_row};
 use muster_protocol::{
-    Checkpoint, ClientMessage, Dependency, Position, Push, PushReply, PushSummary, PushedMutation,
-    Receipt, RecordedClaims, Replay, StreamCursor, StreamState,
+    Basis, Checkpoint, ClientMessage, Dependency, Position, Push, PushReply, PushSummary,
+    PushedMutation, Receipt, RecordedClaims, Replay, StreamCursor, StreamState,
 };
 
 use super::WriteLog;
@@ -177,6 +177,9 @@ impl WriteLog {
         dependencies.extend(
             positions.map(|(id, own)| Dependency::from_position((id - first_id) as u32, own)),
         );
+        if !is_replay {
+            self.add_bases(ids.clone(), &mut dependencies)?;
+        }
         size += added_size + size_of_val(&dependencies[..]);
         let receipts =
             is_replay.then(|| self.queue.load_receipts(first_id, ids.end - 1)).transpose()?;
@@ -191,6 +194,32 @@ impl WriteLog {
             replay: receipts.map(|receipts| Replay { lost_after_us, receipts }),
         };
         Ok((push, size))
+    }
+
+    /// Adds the basis of each mutation of the push with `ids` that has another than its predecessor.
+    fn add_bases(
+        &self,
+        ids: Range<MutationId>,
+        dependencies: &mut Vec<Dependency>,
+    ) -> Result<(), Error> {
+        let mut previous = None;
+        for (id, first_id, position) in self.queue.load_bases(ids.start..=ids.end - 1)? {
+            let basis = Basis {
+                position,
+                first_undecided_sequence: self
+                    .streams
+                    .get_cursor(id)
+                    .sequence
+                    .saturating_sub(id.saturating_sub(first_id)),
+                has_unshown_guard: self.dependencies.unshown_guard_ids.contains(&id),
+                precedes_unshown_guard: self.dependencies.unshown_guard_ids.last() >= Some(&id),
+            };
+            if previous.map_or(first_id < id, |own| own != basis) {
+                dependencies.extend(Dependency::from_basis((id - ids.start) as u32, basis));
+                previous = Some(basis);
+            }
+        }
+        Ok(())
     }
 
     /// The definition and the encoded parameters. A write that cannot be read is discarded without them.

@@ -3,11 +3,12 @@
 -- mutation's values after its argument offset. A mutation with a code is rejected without being run;
 -- one without an id is a tombstone. One with a set length above 1 begins that many calls of one
 -- definition. The three arrays of dependencies say which mutation rests on which earlier one.
+-- `claims` can end with one more element: a JSON array of the bases that hidden_dependencies.sql describes.
 -- A status is `committed`, `behind`, `previous_behind` or `restore_not_declared`, with the sequence
 -- of that stream. If a mutation must wait, the error names the constraint `muster_wait`. If it needs a
 -- transaction of its own and has none, the error is MU102, its detail lists the ids of all such, and its
 -- hint the leading ones. If it has one, `statuses` ends with the further element `exclusive` or `leading`.
--- If a mutation is from a lost history and is not alone in a SERIALIZABLE transaction, the error is MU104, and its
+-- If a mutation is from a lost history or in doubt, and is not alone in a SERIALIZABLE transaction, the error is MU104, and its
 -- detail lists the indexes of such pushes.
 CREATE OR REPLACE FUNCTION muster.apply_pushes(
     subjects text[], device_ids uuid[], stream_ids uuid[], previous_stream_ids uuid[],
@@ -49,6 +50,12 @@ DECLARE
     error_table text;
     error_column text;
     error_constraint text;
+    bases jsonb := claims[cardinality(subjects) + 1];
+    basis jsonb;
+    has_hidden_guards boolean := false;
+    hidden_writers jsonb;
+    may_precede_doubt boolean;
+    is_in_doubt boolean;
     has_deferred_constraints boolean;
     immediate_constraints text;
     state jsonb;
@@ -154,6 +161,7 @@ BEGIN
         state := muster.get_state(checked_id, mutation_count > 1);
         checked_ids := checked_ids || checked_id;
         states := states || state;
+        has_hidden_guards := has_hidden_guards OR state ? 'hidden_guards';
         IF state -> 'is_outdated' = 'true' THEN
             outdated_ids := outdated_ids || checked_id;
         END IF;
@@ -255,6 +263,36 @@ BEGIN
                 END LOOP;
             END LOOP;
         END IF;
+        FOR number IN 1 .. CASE WHEN has_new_rejections THEN coalesce(jsonb_array_length(bases), 0) ELSE 0 END LOOP
+            basis := bases -> (number - 1);
+            CONTINUE WHEN NOT (has_hidden_guards OR is_serializable OR basis -> 'precedes_unshown_guard' = 'true');
+            dependent_index := basis -> 'last_index';
+            -- After the first time, only the mutation before this one has been rejected.
+            CONTINUE WHEN dependent_index < mutation_index OR push_indexes[dependent_index] <> push_indexes[mutation_index - 1];
+            rejected_writes := muster.list_unknown_rejections(basis, subjects[push_indexes[dependent_index]],
+                device_ids[push_indexes[dependent_index]], stream_ids[push_indexes[dependent_index]]);
+            CONTINUE WHEN rejected_writes IS NULL;
+            hidden_writers := CASE WHEN basis -> 'precedes_unshown_guard' = 'true' THEN muster.filter_hidden_writers(rejected_writes) END;
+            may_precede_doubt := basis -> 'precedes_unshown_guard' = 'true'
+                AND (hidden_writers IS NOT NULL OR EXISTS (SELECT FROM muster.mutations WHERE statements @> '[{"action": "Call"}]'));
+            CONTINUE WHEN NOT (has_hidden_guards OR is_serializable OR may_precede_doubt);
+            FOR index IN greatest((basis -> 'first_index')::integer, mutation_index) .. dependent_index LOOP
+                CONTINUE WHEN mutation_ids[index] IS NULL OR codes[index] IS NOT NULL OR checks[index]::jsonb ?| '{latest_us,known_at_us}';
+                is_in_doubt := muster.is_in_doubt(
+                    mutation_ids[index], arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))],
+                    states[array_position(checked_ids, mutation_ids[index])] -> 'hidden_guards', rejected_writes,
+                    CASE WHEN basis -> 'has_unshown_guard' = 'true' THEN hidden_writers END);
+                IF is_serializable AND mutation_count = 1 THEN
+                    -- The others are traced, so that their versions count as seen for the writes in doubt that follow.
+                    checks[index] := coalesce(checks[index], '{}')::jsonb || jsonb_build_object(
+                        'known_at_us', muster.find_seen_time(basis), 'follows_rejection', true,
+                        CASE WHEN is_in_doubt THEN 'is_in_doubt' ELSE 'is_current' END, true);
+                ELSIF is_in_doubt OR may_precede_doubt THEN
+                    RAISE 'a write may depend on a rejected one, and the node will repeat the push with muster.push_serializable'
+                    USING ERRCODE = 'MU104', DETAIL = push_indexes[index];
+                END IF;
+            END LOOP;
+        END LOOP;
         has_new_rejections := false;
         rejection_detail := NULL;
         rejection_code := codes[mutation_index];

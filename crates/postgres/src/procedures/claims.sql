@@ -25,16 +25,6 @@ BEGIN
         ) AS trees (tree), unnest(reader_ids) AS reader_id WHERE strpos(tree, ':funcid ' || reader_id || ' ') > 0);
 END $$;
 
--- Per table of the application, the number of rows that this session has `written` and `deleted`.
-CREATE OR REPLACE FUNCTION muster.count_session_changes() RETURNS jsonb LANGUAGE plpgsql AS $$
-BEGIN
-    RETURN (
-        SELECT coalesce(jsonb_object_agg(oid, counts), '{}') FROM pg_class, LATERAL (
-            SELECT pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) AS written,
-                   pg_stat_get_xact_tuples_deleted(oid) AS deleted OFFSET 0) AS counts
-        WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace AND written + deleted > 0);
-END $$;
-
 -- The rows of `table_id` that this transaction has written, of which there are at most `row_count`. No index leads to
 -- them, so this searches from the table's end, where new rows mostly are. NULL if it has given up, or may not read them.
 CREATE OR REPLACE FUNCTION muster.find_written_rows(table_id regclass, row_count bigint) RETURNS jsonb
@@ -72,11 +62,7 @@ DECLARE
     written_rows jsonb;
 BEGIN
     FOR changed IN
-        WITH counts AS (
-            SELECT key::oid AS id, coalesce(pg_partition_root(key::oid), key::oid) AS root_id,
-                   (value -> 'written')::bigint - coalesce((old_counts -> key -> 'written')::bigint, 0) AS written,
-                   (value -> 'deleted')::bigint - coalesce((old_counts -> key -> 'deleted')::bigint, 0) AS deleted
-            FROM jsonb_each(muster.count_session_changes())),
+        WITH counts AS (SELECT *, coalesce(pg_partition_root(id), id) AS root_id FROM muster.list_new_changes(old_counts)),
         direct AS (
             SELECT to_regclass(statement ->> 'table') AS root_id, statement ->> 'action' = 'Delete' AS is_deletion,
                    (current_setting('muster.effects')::jsonb -> ('row count ' || number))::bigint AS row_count
@@ -84,7 +70,7 @@ BEGIN
         SELECT id, written,
                sum(written) OVER tables > (SELECT coalesce(sum(row_count), 0) FROM direct WHERE direct.root_id = counts.root_id AND NOT is_deletion) AS has_writes,
                sum(deleted) OVER tables > (SELECT coalesce(sum(row_count), 0) FROM direct WHERE direct.root_id = counts.root_id AND is_deletion) AS has_deletions
-        FROM counts WHERE written + deleted > 0 WINDOW tables AS (PARTITION BY root_id)
+        FROM counts WINDOW tables AS (PARTITION BY root_id)
     LOOP
         written_rows := CASE WHEN changed.has_writes THEN muster.find_written_rows(changed.id, changed.written) ELSE '[]' END;
         IF changed.has_deletions OR written_rows IS NULL THEN

@@ -44,7 +44,7 @@ RETURNS TABLE (code text, statement jsonb, arguments text[], shown_row jsonb) LA
 BEGIN
     RETURN QUERY
     WITH definitions AS MATERIALIZED (
-        SELECT name, parameter_names, own - '{trial, uses, names}'::text[] AS part
+        SELECT name, parameter_names, own - '{trial, uses, names}'::text[] || jsonb_build_object('calls', own #> '{names,calls}') AS part
         FROM muster.mutations LEFT JOIN jsonb_array_elements(statements) AS own ON true
         WHERE name IN (SELECT jsonb_array_elements(rejections) ->> 'mutation'))
     SELECT rejection ->> 'code', part, own, (

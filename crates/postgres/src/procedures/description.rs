@@ -112,12 +112,36 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     description["inserted_constants"] =
         constants.filter(|_| statement.action == Action::Insert).collect();
     description["returned_key"] = json!(list_returned_columns(plan, statement));
+    let is_argument = |own: &ParameterUse| !parameters[own.parameter].is_claim;
+    description["has_arguments"] = outline.parameter_uses.iter().any(is_argument).into();
+    description["relation_count"] = outline.relations.len().into();
+    description["written_arguments"] = json!(list_written_arguments(plan, &outline));
     description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);
     for key in ["uses", "suffix", "source", "key_count"] {
         description[key] = texts[key].take();
     }
     description
+}
+
+/// The numbers of the parameters that the statement writes, and that could be versions which only a trigger compares.
+/// An amount is none.
+fn list_written_arguments(plan: &MutationPlan, outline: &StatementOutline) -> BTreeSet<usize> {
+    let list_parameters = |range: &Range<usize>| {
+        let uses = outline.parameter_uses.iter().filter(|own| range.contains(&own.range.start));
+        Vec::from_iter(uses.map(|own| own.parameter))
+    };
+    let compared =
+        BTreeSet::from_iter(outline.comparisons.iter().flat_map(|own| list_parameters(&own.range)));
+    let values = outline
+        .assigned_values
+        .iter()
+        .filter(|own| !outline.incremented_columns.contains(&own.column));
+    let indexes = values.flat_map(|own| list_parameters(&own.range));
+    indexes
+        .filter(|own| plan.may_be_version(*own) && !compared.contains(own))
+        .map(|own| own + 1)
+        .collect()
 }
 
 /// For each column whose value an insert determines, the number of its parameter if it has one.

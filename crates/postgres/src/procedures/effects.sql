@@ -3,7 +3,7 @@
 --   counts     per table, the number of rows inserted and the number of all rows changed, unless
 --              each statement changes exactly one
 --   rows       a hash of the keys of the rows that statements without a key have updated or deleted
--- Recording reads no table of the application, and the search of the catalogs is part of the cached state.
+-- Recording reads no table of the application.
 
 -- Whether a statement in a WITH clause can return the `key_columns` of its table. It is evaluated once
 -- per plan, as muster.are_calls_independent is.
@@ -19,62 +19,55 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.format_relation(id oid) RETURNS text LANGUAGE sql STABLE
 RETURN (pg_identify_object('pg_class'::regclass, id, 0)).identity;
 
--- Those of the relations `ids` whose schemas `code` can reach under the current search_path. With a schema per
--- tenant, thousands of others have the same names.
-CREATE OR REPLACE FUNCTION muster.filter_by_schema(ids oid[], code text) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    paths text := concat_ws(' ', current_setting('search_path'), (
-        SELECT string_agg(array_to_string(proconfig, ' '), ' ') FROM pg_proc WHERE proname = ANY (ARRAY(SELECT muster.list_words(code)))));
-BEGIN
-    IF muster.has_dynamic_sql(code) OR code ~* '\m(search_path|set_config|schema)\M' OR paths ~ '\$user' THEN
-        RETURN ids;
-    END IF;
-    RETURN ARRAY(SELECT c.oid FROM pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace
-                 WHERE c.oid = ANY (ids) AND (relkind = 'p' OR nspname !~ '^[a-z0-9_]+$'
-                     OR nspname = ANY (ARRAY(SELECT muster.list_words(code || ' ' || paths))))
-                 ORDER BY 1);
-END $$;
-
 -- What muster.measure_mutation reads for `statements`, or NULL if they have no recorded effect:
---   counted_ids  the tables whose rows it counts, unless it `counts_every_table`
---   has_members  one of those can have partitions or children
---   names        those of these tables
+--   counts_every_table  a function can change any table
+--   counted_ids         otherwise, the tables whose rows it counts
+--   has_members         one of those can have partitions or children
+--   names               those of these tables
 CREATE OR REPLACE FUNCTION muster.describe_effect_scope(statements jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-    code text;
     counted_ids oid[];
 BEGIN
     IF statements @> '[{"action": "Call"}]' THEN
-        code := muster.read_reachable_code(statements);
-        counted_ids := muster.filter_by_schema(muster.list_named_relations(code, '{r, p}'), code);
-    ELSE
-        SELECT CASE WHEN bool_or(own -> 'row_count' <> 'null' OR own -> 'has_conflict_clause' = 'true') THEN array_agg(DISTINCT id) END
-        INTO counted_ids
-        FROM jsonb_array_elements(statements) AS own, CAST(to_regclass(own ->> 'table') AS oid) AS id WHERE id IS NOT NULL;
-        IF counted_ids IS NULL AND NOT statements @> '[{"key": null}]' THEN
-            RETURN NULL;
-        END IF;
+        RETURN '{"counts_every_table": true}';
+    END IF;
+    SELECT CASE WHEN bool_or(own -> 'row_count' <> 'null' OR own -> 'has_conflict_clause' = 'true') THEN array_agg(DISTINCT id) END
+    INTO counted_ids
+    FROM jsonb_array_elements(statements) AS own, CAST(to_regclass(own ->> 'table') AS oid) AS id WHERE id IS NOT NULL;
+    IF counted_ids IS NULL AND NOT statements @> '[{"key": null}]' THEN
+        RETURN NULL;
     END IF;
     RETURN (
         SELECT jsonb_build_object(
-            'counted_ids', counted_ids::text, 'counts_every_table', muster.has_dynamic_sql(code),
-            'has_members', bool_or(relkind = 'p' OR relhassubclass), 'names', array_agg(relname ORDER BY relname)::text)
+            'counted_ids', counted_ids::text, 'has_members', bool_or(relkind = 'p' OR relhassubclass),
+            'names', array_agg(relname ORDER BY relname)::text)
         FROM pg_class WHERE oid = ANY (counted_ids));
 END $$;
 
--- For each table in turn, the number of rows that the session has inserted, and of all that it has changed.
-CREATE OR REPLACE FUNCTION muster.read_effect_counters(table_ids oid[]) RETURNS bigint[] LANGUAGE plpgsql STRICT AS $$
-DECLARE
-    id oid;
-    counters bigint[] := '{}';
-    inserted_count bigint;
+-- For each of `table_ids` that this session has changed, the number of rows `inserted`, `written` and `deleted`. The written
+-- ones are inserted or updated. NULL stands for every table of the application.
+CREATE OR REPLACE FUNCTION muster.count_session_changes(table_ids oid[] DEFAULT NULL) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
-    FOREACH id IN ARRAY table_ids LOOP
-        inserted_count := pg_stat_get_xact_tuples_inserted(id);
-        counters := array_append(counters, inserted_count);
-        counters := array_append(counters, inserted_count + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id));
-    END LOOP;
-    RETURN counters;
+    IF table_ids IS NULL THEN
+        table_ids := ARRAY(
+            SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace);
+    END IF;
+    RETURN (
+        SELECT coalesce(jsonb_object_agg(id, jsonb_build_object('inserted', inserted, 'written', inserted + updated, 'deleted', deleted)), '{}')
+        FROM (SELECT id, pg_stat_get_xact_tuples_inserted(id), pg_stat_get_xact_tuples_updated(id), pg_stat_get_xact_tuples_deleted(id)
+              FROM unnest(table_ids) AS id) AS counts (id, inserted, updated, deleted)
+        WHERE inserted + updated + deleted > 0);
+END $$;
+
+-- The changes since muster.count_session_changes has returned `old_counts` for the same `table_ids`.
+CREATE OR REPLACE FUNCTION muster.list_new_changes(old_counts jsonb, table_ids oid[] DEFAULT NULL)
+RETURNS TABLE (id oid, inserted bigint, written bigint, deleted bigint) LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY
+    SELECT key::oid, (value -> 'inserted')::bigint - coalesce((old_counts -> key -> 'inserted')::bigint, 0),
+           (value -> 'written')::bigint - coalesce((old_counts -> key -> 'written')::bigint, 0),
+           (value -> 'deleted')::bigint - coalesce((old_counts -> key -> 'deleted')::bigint, 0)
+    FROM jsonb_each(muster.count_session_changes(table_ids)) WHERE value IS DISTINCT FROM old_counts -> key;
 END $$;
 
 -- Runs the mutation once, without its trials. Its `effect` is NULL unless `checks` records or compares it.
@@ -85,8 +78,9 @@ DECLARE
     scope jsonb := muster.get_cached_state(mutation_id) -> 'effect_scope';
     root_ids oid[] := scope ->> 'counted_ids';
     member_ids oid[] := root_ids;
-    old_counters bigint[];
-    present bigint[];
+    is_counted boolean := root_ids IS NOT NULL OR scope ? 'counts_every_table';
+    old_counts jsonb;
+    changed record;
     name text;
     unused text;
 BEGIN
@@ -94,30 +88,25 @@ BEGIN
         no_row_reason := muster.run_statements(mutation_id, arguments, argument_offset, checks);
         RETURN;
     END IF;
-    IF scope -> 'counts_every_table' = 'true' THEN
-        SELECT array_agg(coalesce(pg_partition_root(oid), oid)), array_agg(oid) INTO root_ids, member_ids FROM pg_class
-        WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace;
-    ELSIF scope -> 'has_members' = 'true' AND root_ids IS NOT NULL THEN
+    IF scope -> 'has_members' = 'true' AND root_ids IS NOT NULL THEN
         WITH RECURSIVE members (root_id, member_id) AS (
             SELECT id, id FROM unnest(root_ids) AS id
             UNION SELECT root_id, inhrelid FROM members JOIN pg_inherits ON inhparent = member_id)
         SELECT array_agg(root_id), array_agg(member_id) INTO root_ids, member_ids FROM members;
     END IF;
-    old_counters := muster.read_effect_counters(member_ids);
+    old_counts := CASE WHEN is_counted THEN muster.count_session_changes(member_ids) END;
     unused := set_config('muster.row_hashes', '', true);
     no_row_reason := muster.run_statements(mutation_id, arguments, argument_offset, checks);
     IF no_row_reason IS NOT NULL THEN
         RETURN;
     END IF;
     effect := jsonb_strip_nulls(jsonb_build_object(
-        'counts', CASE WHEN root_ids IS NOT NULL THEN '{}'::jsonb END, 'rows', nullif(current_setting('muster.row_hashes'), '')));
-    present := muster.read_effect_counters(member_ids);
-    FOR index IN 1 .. coalesce(cardinality(member_ids), 0) LOOP
-        CONTINUE WHEN present[2 * index] = old_counters[2 * index];
-        name := muster.format_relation(root_ids[index]);
+        'counts', CASE WHEN is_counted THEN '{}'::jsonb END, 'rows', nullif(current_setting('muster.row_hashes'), '')));
+    FOR changed IN SELECT * FROM muster.list_new_changes(old_counts, member_ids) WHERE is_counted LOOP
+        name := muster.format_relation(coalesce(root_ids[array_position(member_ids, changed.id)], pg_partition_root(changed.id), changed.id));
         effect['counts'][name] := to_jsonb(ARRAY[
-            coalesce((effect -> 'counts' -> name -> 0)::bigint, 0) + present[2 * index - 1] - old_counters[2 * index - 1],
-            coalesce((effect -> 'counts' -> name -> 1)::bigint, 0) + present[2 * index] - old_counters[2 * index]]);
+            coalesce((effect -> 'counts' -> name -> 0)::bigint, 0) + changed.inserted,
+            coalesce((effect -> 'counts' -> name -> 1)::bigint, 0) + changed.written + changed.deleted]);
     END LOOP;
 END $$;
 

@@ -67,15 +67,15 @@ BEGIN
 END $$;
 
 -- Runs the mutation and rolls it back. `state` is NULL without an error, and `change_count` is the number of rows that it has changed.
+-- The error `is_declared` if it comes from a constraint or a type, and not from the application's code.
 CREATE OR REPLACE FUNCTION muster.try_mutation(
-    mutation_id bigint, arguments text[], OUT state text, OUT message text, OUT detail text, OUT change_count bigint)
+    mutation_id bigint, arguments text[], OUT state text, OUT message text, OUT detail text, OUT is_declared boolean,
+    OUT change_count bigint)
 LANGUAGE plpgsql AS $$
 DECLARE
-    count_sql CONSTANT text := 'SELECT coalesce(sum((value -> ''written'')::bigint + (value -> ''deleted'')::bigint), 0)
-                                FROM jsonb_each(muster.count_session_changes())';
-    old_count bigint;
+    old_counts jsonb := muster.count_session_changes();
+    context text;
 BEGIN
-    EXECUTE count_sql INTO old_count;
     BEGIN
         IF muster.run_mutation_dynamically(mutation_id, arguments, false, NULL) IS NOT NULL THEN
             RAISE USING ERRCODE = 'MU000';
@@ -85,10 +85,10 @@ BEGIN
     EXCEPTION
     WHEN SQLSTATE 'MU100' THEN NULL;
     WHEN OTHERS OR assert_failure THEN
-        GET STACKED DIAGNOSTICS state = RETURNED_SQLSTATE, message = MESSAGE_TEXT, detail = PG_EXCEPTION_DETAIL;
+        GET STACKED DIAGNOSTICS state = RETURNED_SQLSTATE, message = MESSAGE_TEXT, detail = PG_EXCEPTION_DETAIL, context = PG_EXCEPTION_CONTEXT;
+        is_declared := left(state, 2) IN ('22', '23') AND NOT muster.is_in_application_code(context);
     END;
-    EXECUTE count_sql INTO change_count;
-    change_count := change_count - old_count;
+    change_count := (SELECT coalesce(sum(written + deleted), 0) FROM muster.list_new_changes(old_counts));
 END $$;
 
 -- Whether two further attempts fail with the same error for the same values.

@@ -117,6 +117,7 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("errors.sql")
         + include_str!("dependencies.sql")
         + include_str!("read_tracing.sql")
+        + include_str!("hidden_dependencies.sql")
         + include_str!("argument_types.sql")
         + include_str!("targets.sql")
         + include_str!("effects.sql")

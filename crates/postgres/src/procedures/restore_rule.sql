@@ -217,7 +217,7 @@ DECLARE
     mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
     is_replay boolean := checks ? 'latest_us';
     -- The others are traced only for the sake of the writes that follow them.
-    is_checked boolean := NOT mutation.applies_after_restore AND NOT checks ? 'is_current';
+    is_checked boolean := checks ? 'is_in_doubt' OR NOT mutation.applies_after_restore AND NOT checks ? 'is_current';
     lost_write jsonb := muster.describe_lost_write(checks, device);
     no_row_reason text;
     trace jsonb;
@@ -241,6 +241,9 @@ BEGIN
     END IF;
     IF no_row_reason IS NOT NULL THEN
         RETURN no_row_reason;
+    ELSIF checks ? 'is_in_doubt' AND trace ? 'conflict' THEN
+        RAISE 'an earlier write was rejected, and this one may read or change a row of % that the device had not seen',
+            trace ->> 'conflict' USING ERRCODE = 'MU004';
     ELSIF is_checked AND trace ? 'conflict' THEN
         RAISE 'this write is older than a restore of the database, and may read or change a row of % that is newer than it',
             trace ->> 'conflict' USING ERRCODE = 'MU003';

@@ -4,6 +4,7 @@
 --   is_exclusive   it needs a transaction of its own
 --   leading_proof  the result of muster.prove_leading, with which it can share one after all
 --   is_outdated    it must run dynamically
+--   hidden_guards  the result of muster.describe_hidden_guards
 --   effect_scope   the result of muster.describe_effect_scope
 --   name_version   the result of muster.read_name_version for `words` and `has_application_calls`
 --   column_version the result of muster.get_column_version, which muster.get_state adds if it is exclusive
@@ -115,6 +116,7 @@ BEGIN
         'effect_scope', effect_scope - 'names',
         'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
         'leading_proof', CASE WHEN is_exclusive AND may_lead AND change IS NULL THEN muster.prove_leading(mutation.statements) END,
+        'hidden_guards', CASE WHEN is_exclusive AND change IS NULL THEN muster.describe_hidden_guards(mutation_id) END,
         'words', words::text, 'has_application_calls', has_application_calls,
         'name_version', muster.read_name_version(words, has_application_calls)));
 END $$;

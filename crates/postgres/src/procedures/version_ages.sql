@@ -38,7 +38,7 @@ DECLARE
     earliest_us bigint := coalesce(checks -> 'earliest_us', checks -> 'known_at_us');
 BEGIN
     RETURN jsonb_build_object(
-        'device', device, 'decided_us', decided_us, 'earliest_us', earliest_us,
+        'device', device, 'decided_us', decided_us, 'earliest_us', earliest_us, 'follows_rejection', checks ? 'follows_rejection',
         'start_us', greatest(0, muster.get_epoch_time(coalesce(checks ->> 'first_epoch', checks ->> 'known_epoch')::bigint), (
             SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores WHERE muster.get_microseconds(declared_at) < earliest_us)),
         'known_at_us', CASE WHEN checks ? 'latest_us' THEN coalesce(decided_us, muster.get_microseconds(muster.find_backup_time()), 0)
@@ -52,7 +52,8 @@ RETURN CASE WHEN current_setting('track_commit_timestamp')::boolean THEN pg_xact
 CREATE OR REPLACE FUNCTION muster.is_older_version(row_xid xid, table_id oid, lost_write jsonb, backup_xid bigint) RETURNS boolean
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    IF muster.is_xid_before(row_xid, backup_xid)
+    -- Only a restore ends the transactions that were open at a mark.
+    IF muster.is_xid_before(row_xid, backup_xid) AND (lost_write -> 'follows_rejection' = 'false' OR muster.find_commit_time(row_xid) IS NULL)
         OR muster.get_microseconds(muster.find_commit_time(row_xid)) <= (lost_write -> 'known_at_us')::bigint
     THEN
         RETURN true;

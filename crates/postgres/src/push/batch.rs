@@ -55,8 +55,10 @@ pub(super) struct Batch {
     lock_keys: Vec<LockKey>,
     savepoint_interval: i32,
     claims: Vec<String>,
+    /// In the form that `hidden_dependencies.sql` describes.
+    bases: Vec<serde_json::Value>,
     has_leading_write: bool,
-    /// Its only mutation may be from a lost history.
+    /// Its only mutation may be from a lost history, or in doubt after a rejection.
     is_serializable: bool,
     #[cfg(feature = "test-faults")]
     faults: crate::Faults,
@@ -93,6 +95,11 @@ impl Batch {
             if options.has_set_based_pushes {
                 batch.mark_sets(job, start);
             }
+        }
+        if !batch.bases.is_empty() {
+            batch
+                .claims
+                .push(serde_json::Value::Array(std::mem::take(&mut batch.bases)).to_string());
         }
         batch
     }
@@ -146,6 +153,7 @@ impl Batch {
         self.first_sequences.push(request.first_sequence as i64 + range.start as i64);
         self.mutation_counts.push(range.len() as i32);
         self.loss_times.push(request.lost_after_us);
+        self.add_bases(request, &range);
         for index in range {
             self.push_indexes.push(self.subjects.len() as i32);
             self.mutation_sequences.push(request.first_sequence as i64 + index as i64);
@@ -154,6 +162,29 @@ impl Batch {
             if let Some(conditions) = request.conditions.get(&index) {
                 self.add_conditions(&request.mutations[index], conditions);
             }
+        }
+    }
+
+    /// The mutations of `request` in `range` are about to be added.
+    fn add_bases(&mut self, request: &PushRequest, range: &Range<usize>) {
+        let mut end = range.end;
+        for (&start, basis) in request.bases.range(..range.end).rev() {
+            let start = start.max(range.start);
+            if start == end {
+                break;
+            }
+            let [first_index, last_index] =
+                [start + 1, end].map(|own| self.codes.len() + own - range.start);
+            self.bases.push(serde_json::json!({
+                "first_index": first_index,
+                "last_index": last_index,
+                "first_sequence": basis.first_undecided_sequence.min(i64::MAX as u64),
+                "epoch": basis.position.epoch.cast_signed(),
+                "lsn": basis.position.lsn,
+                "has_unshown_guard": basis.has_unshown_guard,
+                "precedes_unshown_guard": basis.precedes_unshown_guard,
+            }));
+            end = start;
         }
     }
 

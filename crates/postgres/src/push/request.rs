@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use muster_plan::{MutationPlan, Value};
-use muster_protocol::{DeviceId, StreamCursor, StreamId, Wait};
+use muster_protocol::{Basis, DeviceId, StreamCursor, StreamId, Wait};
 
 use super::conditions::Conditions;
 
@@ -27,6 +27,8 @@ pub struct PushRequest {
     pub mutations: Vec<Mutation>,
     /// By index into `mutations`, for those that have any.
     pub conditions: BTreeMap<usize, Conditions>,
+    /// Each applies from its index into `mutations` to the next.
+    pub bases: BTreeMap<usize, Basis>,
     /// The push is a replay, which waits for a restore that is declared after this time.
     pub lost_after_us: Option<i64>,
     /// The device's last push had to wait, so this one shares no transaction that it could fail.

@@ -46,6 +46,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/13_first_release_objects.sql"),
     include_str!("migrations/14_commits.sql"),
     include_str!("migrations/15_restore_rule.sql"),
+    include_str!("migrations/16_position_times.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the

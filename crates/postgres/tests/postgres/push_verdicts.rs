@@ -311,7 +311,11 @@ async fn limit_or_internal_error_rejects_a_write_only_if_its_arguments_cause_it(
         ("PERFORM repeat('x', NEW.label::integer)", "2000000000", "rejected 54000"),
         // Exhausted transaction ids and MultiXacts have this code too, whatever the arguments are.
         ("PERFORM repeat('x', 2000000000)", &*label, "waits 54000"),
-        ("PERFORM pg_describe_object(NEW.label::integer + 1259, 1259, 0)", "2", "rejected XX000"),
+        (
+            "PERFORM pg_describe_object(NEW.label::integer + 1259, 1259, 0)",
+            "1000000",
+            "rejected XX000",
+        ),
         ("PERFORM pg_describe_object(1, 1259, 0)", "2", "waits XX000"),
         ("RAISE internal_error", "1", "waits XX000"),
     ] {

@@ -1,0 +1,210 @@
+-- A device cannot list a dependency that runs through a function, a trigger, a rule or a cascade. It sends each write's
+-- *basis* instead: which earlier writes had no verdict, and which position it showed. If one of those writes is rejected, and
+-- hidden code may connect the two, the write is *in doubt*. It then runs under the rule of restore_rule.sql, so it is
+-- applied only if it reads and changes no row version that its device had not seen.
+--
+-- A basis is a JSON object with:
+--   first_index, last_index  the mutations of the batch that have it
+--   first_sequence           the first undecided write of their stream, or 0 if an earlier stream had one
+--   epoch, lsn               the oldest position from which their arguments may come
+--   has_unshown_guard        they call a function, or compare an argument with a value that the device did not show
+--   precedes_unshown_guard   they or a later pending write do
+
+-- Whether a change of the table by `events`, which are bits of pg_trigger.tgtype, can run more than the checks of its keys.
+-- With `is_after_only`, the BEFORE ROW triggers do not count.
+CREATE OR REPLACE FUNCTION muster.has_triggers(table_id oid, events integer, is_after_only boolean DEFAULT false) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    table_ids oid[] := ARRAY(SELECT table_id UNION SELECT relid FROM pg_partition_tree(table_id));
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_class WHERE oid = ANY (table_ids) AND relhasrules) OR EXISTS (
+        SELECT FROM pg_trigger JOIN pg_proc AS p ON p.oid = tgfoid
+        WHERE tgrelid = ANY (table_ids) AND tgtype & events <> 0 AND NOT muster.is_checking_trigger(tgisinternal, proname)
+          AND tgfoid <> 'muster.record_deletion'::regproc AND NOT (is_after_only AND tgtype & 3 = 3));
+END $$;
+
+-- Whether the statement with `binding` calls a function of the application that can read a table and takes an argument,
+-- or a view that calls one.
+CREATE OR REPLACE FUNCTION muster.calls_reading_function(statement jsonb, binding jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN statement ->> 'action' = 'Call' AND binding -> 'has_application_calls' IS DISTINCT FROM 'false' OR EXISTS (
+        WITH RECURSIVE objects (class_id, id) AS (
+            SELECT 'pg_class'::regclass::oid, to_regclass(own ->> 'identity')::oid FROM jsonb_array_elements(binding -> 'tables') AS own
+            UNION SELECT refclassid, refobjid FROM objects JOIN pg_rewrite AS rule ON class_id = 'pg_class'::regclass AND ev_class = id
+            JOIN pg_depend ON (classid, objid) = (rule.tableoid, rule.oid) WHERE ev_type = '1')
+        SELECT FROM pg_proc AS routine WHERE provolatile <> 'i' AND pronargs > 0 AND NOT muster.is_native(routine) AND oid = ANY (ARRAY(
+            SELECT id FROM objects WHERE class_id = 'pg_proc'::regclass
+            UNION ALL
+            SELECT CASE own ->> 'kind' WHEN 'function' THEN to_regprocedure(own ->> 'identity')::oid
+                   WHEN 'operator' THEN (SELECT oprcode FROM pg_operator WHERE oid = to_regoperator(own ->> 'identity')) END
+            FROM jsonb_array_elements(binding -> 'objects') AS own)));
+END $$;
+
+-- The guards that the mutation's statements do not show, or NULL if it can have none:
+--   has_function       a function gets the arguments
+--   trigger_arguments  the numbers of the arguments that a trigger, rule, policy or constraint gets in a written row
+CREATE OR REPLACE FUNCTION muster.describe_hidden_guards(mutation_id bigint) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+BEGIN
+    RETURN (
+        SELECT nullif(jsonb_strip_nulls(jsonb_build_object(
+            'has_function', nullif(bool_or(statement -> 'has_arguments' = 'true' AND muster.calls_reading_function(statement, binding)), false),
+            'trigger_arguments', jsonb_agg(DISTINCT number) FILTER (WHERE number IS NOT NULL))), '{}')
+        FROM ROWS FROM (jsonb_array_elements(mutation.statements), jsonb_array_elements(mutation.bindings)) AS parts (statement, binding)
+        LEFT JOIN jsonb_array_elements(statement -> 'written_arguments') AS number ON NOT EXISTS (
+            -- A reference and the key of a new row are no versions.
+            SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+            WHERE conrelid = to_regclass(statement ->> 'table') AND statement -> 'inserted_arguments' -> attname::text = number
+              AND (contype = 'f' OR contype = 'p' AND cardinality(conkey) = 1)
+        ) AND (statement -> 'role' <> 'null'
+            OR muster.has_triggers(to_regclass(statement ->> 'table'), muster.get_events(statement))
+            OR EXISTS (SELECT FROM muster.list_called_functions(muster.list_table_expressions(statement, '{}')) AS routine
+                       WHERE provolatile <> 'i' AND pronargs > 0 AND NOT muster.is_native(routine))));
+END $$;
+
+-- Whether an application could count in `argument`: it has a digit, and is JSON or has no white space.
+CREATE OR REPLACE FUNCTION muster.is_countable(argument text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN argument ~ '\d' AND (argument ~ '^[[{]' OR argument !~ '\s');
+
+-- The result of muster.run_trial for the mutation as it is.
+CREATE OR REPLACE FUNCTION muster.hash_written_values(mutation_id bigint, arguments text[]) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+BEGIN
+    RETURN muster.run_trial(mutation_id, arguments, jsonb_build_object('keys', ARRAY(
+        SELECT muster.create_key(statement, arguments) FROM jsonb_array_elements(mutation.statements) AS statement)));
+END $$;
+
+-- Whether one of the arguments with `numbers` may be a version that a trigger compares. It is none if the mutation has the same
+-- outcome when the argument's numbers are lower.
+CREATE OR REPLACE FUNCTION muster.may_compare_in_trigger(mutation_id bigint, arguments text[], numbers jsonb) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+    original record;
+    original_values jsonb;
+    attempt record;
+    number integer;
+    changed_arguments text[];
+    has_proof boolean;
+BEGIN
+    FOR number IN SELECT value FROM jsonb_array_elements(numbers) WHERE muster.is_countable(arguments[value::integer]) LOOP
+        IF original_values IS NULL THEN
+            original := muster.try_mutation(mutation_id, arguments);
+            original_values := muster.hash_written_values(mutation_id, arguments);
+        END IF;
+        changed_arguments := arguments;
+        has_proof := false;
+        FOR digit IN 0 .. 1 LOOP
+            -- In JSON, the digits of a string stay.
+            changed_arguments[number] := regexp_replace(
+                arguments[number], CASE WHEN arguments[number] ~ '^[[{]' THEN '(?<=[:,[]\s*)\d+(?=\s*[],}])' ELSE '\d+' END, digit::text, 'g');
+            CONTINUE WHEN changed_arguments[number] = arguments[number];
+            attempt := muster.try_mutation(mutation_id, changed_arguments);
+            -- A constraint or a type refuses this value in any state of the row.
+            CONTINUE WHEN attempt.is_declared;
+            IF original.state IS NOT NULL OR attempt.state IS NOT NULL OR attempt.change_count <> original.change_count OR EXISTS (
+                SELECT FROM unnest(muster.list_differences(original_values, muster.hash_written_values(mutation_id, changed_arguments))) AS name,
+                    jsonb_array_elements(mutation.statements) AS statement, jsonb_each(statement -> 'inserted_arguments') AS assigned
+                WHERE assigned.key = regexp_replace(name, '^\d+ ', '') AND assigned.value <> to_jsonb(number))
+            THEN
+                RETURN true;
+            END IF;
+            has_proof := true;
+        END LOOP;
+        IF NOT has_proof AND changed_arguments[number] <> arguments[number] THEN
+            RETURN true;
+        END IF;
+    END LOOP;
+    RETURN false;
+END $$;
+
+-- Whether a rejected `statement` concerns only another row of the one table that `mutation` names. A BEFORE ROW trigger counts as
+-- leaving the other rows of its table alone, unless the table refers to itself.
+CREATE OR REPLACE FUNCTION muster.is_other_row(statement jsonb, rejected_arguments text[], mutation_id bigint, arguments text[])
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+    table_id oid := to_regclass(statement ->> 'table');
+    rejected_key jsonb := muster.create_key(statement, rejected_arguments);
+BEGIN
+    RETURN (statement -> 'has_unknown_targets' = 'false' AND NOT muster.has_triggers(table_id, muster.get_events(statement), true)
+        AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = table_id AND confrelid = table_id)
+        AND (SELECT bool_and((own -> 'table' = statement -> 'table' AND own -> 'has_unknown_targets' = 'false' AND own -> 'relation_count' = '1' AND EXISTS (
+                 -- Equal values of other types can have different texts.
+                 SELECT FROM jsonb_each_text(muster.create_key(own, arguments)) AS part
+                 JOIN pg_attribute ON attrelid = table_id AND attname = part.key::name LEFT JOIN pg_collation AS c ON c.oid = attcollation
+                 WHERE part.value <> rejected_key ->> part.key AND collisdeterministic IS NOT FALSE
+                   AND atttypid = ANY ('{smallint, integer, bigint, uuid, text, varchar, date}'::regtype[]))) IS TRUE)
+             FROM jsonb_array_elements(mutation.statements) AS own)) IS TRUE;
+END $$;
+
+-- Whether `statement` can run a function of the application that writes. An unknown one can.
+CREATE OR REPLACE FUNCTION muster.calls_writing_function(statement jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN statement IS NULL OR statement ->> 'action' = 'Call' OR EXISTS (
+        SELECT FROM pg_proc AS routine WHERE oid >= 16384 AND provolatile = 'v' AND NOT muster.is_native(routine)
+        AND proname = ANY (ARRAY(SELECT jsonb_array_elements_text(statement -> 'calls'))::name[]));
+END $$;
+
+-- Those of `rejections` whose mutations can write more than their statements show, or NULL.
+CREATE OR REPLACE FUNCTION muster.filter_hidden_writers(rejections jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        WITH names AS MATERIALIZED (
+            SELECT jsonb_agg(rejection) AS members FROM jsonb_array_elements(rejections) AS rejection
+            GROUP BY rejection -> 'mutation', ARRAY(SELECT jsonb_object_keys(nullif(rejection -> 'arguments', 'null'))))
+        SELECT jsonb_agg(member) FROM (
+            SELECT members FROM names WHERE EXISTS (
+                SELECT FROM muster.list_rejected_calls(jsonb_build_array(members -> 0))
+                WHERE muster.calls_writing_function(statement) OR muster.has_triggers(to_regclass(statement ->> 'table'), muster.get_events(statement)))
+            OFFSET 0) AS writers, jsonb_array_elements(members) AS member);
+END $$;
+
+-- Whether one of `rejections` may concern a row that the mutation reads.
+CREATE OR REPLACE FUNCTION muster.may_share_row(mutation_id bigint, arguments text[], rejections jsonb) RETURNS boolean
+LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM muster.list_rejected_calls(rejections) AS rejected
+        WHERE muster.calls_writing_function(statement) OR NOT muster.is_other_row(statement, rejected.arguments, mutation_id, may_share_row.arguments));
+END $$;
+
+-- Whether hidden code may connect the mutation with one of `rejections`. `guards` is the result of muster.describe_hidden_guards.
+-- `hidden_writers` is that of muster.filter_hidden_writers, or NULL if the device showed each value that the mutation compares.
+CREATE OR REPLACE FUNCTION muster.is_in_doubt(mutation_id bigint, arguments text[], guards jsonb, rejections jsonb, hidden_writers jsonb)
+RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN CASE
+        WHEN guards ? 'has_function' THEN true
+        WHEN muster.may_share_row(mutation_id, arguments, hidden_writers) THEN true
+        WHEN NOT EXISTS (SELECT FROM jsonb_array_elements(guards -> 'trigger_arguments') WHERE muster.is_countable(arguments[value::integer])) THEN false
+        WHEN NOT muster.may_share_row(mutation_id, arguments, rejections) THEN false
+        ELSE muster.may_compare_in_trigger(mutation_id, arguments, guards -> 'trigger_arguments') END;
+END $$;
+
+-- The time before which a device that showed the position of `basis` had every commit, in Unix microseconds.
+CREATE OR REPLACE FUNCTION muster.find_seen_time(basis jsonb) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN coalesce((
+        SELECT muster.get_microseconds(marked_at) FROM muster.position_times
+        WHERE epoch = (basis -> 'epoch')::bigint AND lsn <= '0/0'::pg_lsn + (basis -> 'lsn')::numeric ORDER BY lsn DESC LIMIT 1), 0);
+END $$;
+
+-- The rejections that the device may not have had when it made the writes of `basis`, or NULL.
+CREATE OR REPLACE FUNCTION muster.list_unknown_rejections(basis jsonb, own_subject text, device uuid, stream uuid) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    first_sequence bigint := basis -> 'first_sequence';
+    seen_at_us bigint := CASE WHEN first_sequence = 0 THEN muster.find_seen_time(basis) END;
+BEGIN
+    RETURN (
+        SELECT jsonb_agg(jsonb_build_object('mutation', mutation, 'arguments', arguments)) FROM (
+            SELECT mutation, arguments FROM muster.rejections
+            WHERE (subject, device_id, stream_id) = (own_subject, device, stream) AND sequence >= first_sequence
+            UNION ALL
+            SELECT mutation, arguments FROM muster.rejections
+            WHERE first_sequence = 0 AND (subject, device_id) = (own_subject, device) AND stream_id <> stream
+              AND (muster.get_microseconds(muster.find_commit_time(xmin)) <= seen_at_us) IS NOT TRUE) AS rejections);
+END $$;

@@ -1,0 +1,45 @@
+# Dependencies through functions and triggers
+
+## Problem
+
+A device derives dependencies from the text of its statements. If a function had the guard, or a trigger raised the version,
+the edit after a rejected one matched another writer's version and overwrote it. That needed no fault.
+`seeded_writes_overwrite_nothing_unseen.py` finds 84 such overwrites in 600 writes on 0.3.0, with seed 1.
+
+## Options
+
+Only the last was built. The others were rejected by reading, on the example in the second column.
+
+| Option | Why not |
+|---|---|
+| A row trigger assigns every column of its row | It misses a child's trigger, a rule, a cascade, and every guard in a function. |
+| Reject every call that follows a rejection | An application of functions loses its whole backlog to one conflict. |
+| Two calls are related if they share an argument | `complete_task(task_id)` raises the version of a job that it does not name. With integer keys, `seen = 2` also equals the id 2. |
+| Apply the restore rule to every write with a trigger | Wicklow's `start_job` would fail for a changed priority, after the rejection of another job's write. |
+| Count all of the device's own versions as seen | The office raises 1 to 2, the device's counter raises it to 3, its edit with 2 is rejected, and its edit with 3 overwrites the office. |
+| Take the time from the commit that proves a position | That commit is an upper bound, and the rule needs a lower one. |
+| Take it from `confirmed_at_ms` | That is on the device's clock. |
+| Doubt only where hidden code can connect two writes, and then apply the restore rule | Chosen |
+
+## Design
+
+The device sends facts and the database decides, so a trigger that is added later counts. The facts are the first write without a
+verdict, the oldest position from which an argument may come, and whether a guard's argument differs from the value on the screen.
+The last keeps Wicklow's `edit_note` out of doubt: an argument that equals the shown value anticipates nothing.
+
+`muster.position_times` maps a position to a time, with the granularity of the clock marks. The first write without a verdict is
+exact, because the retry after a conflict comes within that second.
+
+Nearly every table has a trigger such as `set_updated_at`. Treating each as a guard would reject `SET priority = :priority` on a row
+that the device had written before. So the write first runs with lower numbers, which any equality or ordering guard refuses.
+
+## What went wrong
+
+- The position stored with a write was the store's newest. A cached list is older, and the office's edit then counted as seen.
+- A result keeps its position while its rows do not change, so the position comes from the query's checkpoint.
+- `WHERE id = :id + 1000` made the key look like a version that the device had not shown.
+
+## What remains
+
+A row that the device wrote before the rejection counts as unseen. Tracing every call of a backlog would fix that, at the price of
+`SERIALIZABLE` for ordinary writes. The cost of a backlog in doubt was not measured.
