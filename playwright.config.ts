@@ -8,7 +8,7 @@ export default defineConfig({
   testMatch: '*.spec.ts',
   outputDir: 'target/playwright',
   reporter: 'list',
-  workers: 2,
+  workers: '13%',
   timeout: 300_000,
   expect: { timeout: 60_000 },
 });

@@ -7,10 +7,13 @@ use anyhow::ensure;
 use muster_cluster::{
     FailoverTools, POSTGRES_DIRECTORY_VARIABLE, install_pgbouncer, install_postgres,
 };
+use serde_json::Value as Json;
 
 use crate::command::{create_cargo_command, run_command};
 use crate::web::install_conda_packages;
 
+/// Its runs mostly wait for their schedules, so it is a step of its own, beside the other suites.
+const FLEET_SUITE: &str = "sim";
 const NEWEST_POSTGRES_VERSION: u32 = 18;
 /// Every step uses one build. Other packages or features would compile the dependencies again.
 pub const TESTED_PACKAGES: &str = "--workspace --features muster-mobile/bindgen";
@@ -69,9 +72,29 @@ fn create_test_command() -> anyhow::Result<Command> {
     Ok(command)
 }
 
+/// The names of the workspace's integration test targets.
+fn list_suites() -> anyhow::Result<Vec<String>> {
+    let output = create_cargo_command("metadata --format-version=1 --no-deps").output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let metadata: Json = serde_json::from_slice(&output.stdout)?;
+    let packages = metadata["packages"].as_array().into_iter().flatten();
+    let targets = packages.filter_map(|package| package["targets"].as_array()).flatten();
+    let suites = targets.filter(|target| target["kind"][0] == "test");
+    Ok(suites.filter_map(|target| target["name"].as_str()).map(str::to_owned).collect())
+}
+
+/// Runs all but [`FLEET_SUITE`].
 pub fn run_tests() -> anyhow::Result<()> {
     install_tools()?;
-    run_command(&mut create_test_command()?)
+    let suites = list_suites()?.into_iter().filter(|suite| suite != FLEET_SUITE);
+    let mut command = create_test_command()?;
+    command.args(["--lib", "--bins"]).args(suites.map(|suite| format!("--test={suite}")));
+    run_command(&mut command).and(run_command(create_test_command()?.arg("--doc")))
+}
+
+pub fn run_fleet_tests() -> anyhow::Result<()> {
+    install_tools()?;
+    run_command(create_test_command()?.arg(format!("--test={FLEET_SUITE}")))
 }
 
 /// Repeats the suites that depend on PostgreSQL's behaviour.

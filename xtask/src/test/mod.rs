@@ -48,6 +48,7 @@ const STAGES: [Stage; 3] = [
         &[
             Step { name: "web", run: web::run_browser_tests },
             Step { name: "kotlin", run: mobile::run_kotlin_tests },
+            Step { name: "fleet", run: rust::run_fleet_tests },
         ],
         &[
             Step { name: "promises", run: promises::run_quick_check },
