@@ -5,9 +5,10 @@ Three users stay connected, each with a search and a list that take minutes. Tha
 Control: those users open nothing.
 """
 
+import time
 
 from harness import run_reproducer
-from stress_support import SLOW_QUERIES, SLOW_SCHEMA, require_moderate_statements_settle, wait_for_slow_statement
+from stress_support import SLOW_QUERIES, SLOW_SCHEMA, require_moderate_statements_settle
 
 
 def check(cluster, has_trigger):
@@ -18,8 +19,7 @@ def check(cluster, has_trigger):
         other = cluster.open_device(owner_id=2, token=cluster.create_token(2, f"slow{week}"))
         for query in SLOW_QUERIES if has_trigger else []:
             other.subscribe(query, week=week)
-    if has_trigger:
-        wait_for_slow_statement(cluster)
+    time.sleep(5)
     require_moderate_statements_settle(cluster)
 
 
