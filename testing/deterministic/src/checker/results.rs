@@ -290,13 +290,18 @@ impl World {
         let is_root_only = targets.all(|target| !target.can_reach(plan, &[]));
         let Some(index) = index.filter(|_| is_root_only) else { return Ok(()) };
         // A written row whose group is unknown makes the counts of the other groups unknown.
-        if shown.result.rows.iter().any(|row| row.get_values()[index] == Value::Unknown) {
-            return ensure(
-                shown.result.is_awaiting_confirmation && !applied.is_empty(),
-                Promise::P2,
-                || format!("device {device} shows {shown}; expected a known count"),
-            );
-        }
+        let has_unknown_value = |is_count: bool| {
+            let mut values =
+                shown.result.rows.iter().flat_map(|row| row.get_values().iter().zip(0..));
+            values.any(|(value, column)| *value == Value::Unknown && (column == index) == is_count)
+        };
+        let has_unknown_count = has_unknown_value(true);
+        let may_be_unknown = shown.result.is_awaiting_confirmation
+            && !applied.is_empty()
+            && has_unknown_value(false);
+        ensure(!has_unknown_count || may_be_unknown, Promise::P2, || {
+            format!("device {device} shows {shown}; expected a known count")
+        })?;
         let get_count =
             |row: &Row| if let Value::Int(count) = row.get_values()[index] { count } else { 0 };
         let total = shown.result.rows.iter().map(|row| get_count(row)).sum::<i64>() as usize;
@@ -310,7 +315,8 @@ impl World {
                 && (!rolled_back.contains(key)
                     || (shown.result.is_complete && !self.is_changed_later(overlaid, key)))
         };
-        let expected = run.entry_keys.iter().filter(is_certain).count()..=possible.len();
+        let certain_count = run.entry_keys.iter().filter(is_certain).count();
+        let expected = if has_unknown_count { 0 } else { certain_count }..=possible.len();
         let promise = if rejected.is_empty() { Promise::P2 } else { Promise::Rollback };
         ensure(expected.contains(&total), promise, || {
             format!("device {device} shows {shown}; expected a total in {expected:?}")
