@@ -123,7 +123,29 @@ def function_of_the_application_can_be_the_better_match(cluster, has_trigger):
     check_queries(cluster, schema + (functions if has_trigger else ""), queries, False, is_error_allowed=False)
 
 
+def application_operator_and_cast_of_an_enum_are_used(cluster, has_trigger):
+    """A query uses the application's own operator and cast of an enum.
+
+    Control: the application defines none.
+    """
+    schema = """
+    CREATE TYPE urgency AS ENUM ('low', 'high');
+    CREATE TYPE shift AS ENUM ('day', 'night', 'any');
+    CREATE TABLE contacts (id int PRIMARY KEY, owner_id int NOT NULL, urgency urgency, shift shift);
+    INSERT INTO contacts VALUES (1, 1, 'high', 'any'), (2, 1, 'low', 'day');"""
+    definitions = """
+    CREATE FUNCTION format_urgency(urgency) RETURNS text IMMUTABLE RETURN CASE $1 WHEN 'high' THEN 'Urgent' ELSE 'Routine' END;
+    CREATE CAST (urgency AS text) WITH FUNCTION format_urgency;
+    CREATE FUNCTION covers_shift(shift, shift) RETURNS boolean IMMUTABLE RETURN $1 = $2 OR $1 = 'any';
+    CREATE OPERATOR = (LEFTARG = shift, RIGHTARG = shift, FUNCTION = covers_shift);"""
+    forms = [("id", "shift = 'night'"), ("id, urgency::text AS label", "true"), ("id, urgency, shift", "true")]
+    queries = {f"contacts_{index}": f"SELECT {columns} FROM contacts WHERE owner_id = :auth_owner_id AND {condition} ORDER BY id"
+               for index, (columns, condition) in enumerate(forms)}
+    check_queries(cluster, schema + (definitions if has_trigger else ""), queries, False, is_error_allowed=False)
+
+
 run_cases(
+    application_operator_and_cast_of_an_enum_are_used,
     operators_have_postgres_precedence,
     char_and_varchar_compare_without_trailing_spaces,
     varchar_keeps_its_type_in_arrays_and_calls,

@@ -20,6 +20,12 @@ const TYPES_SQL: &str = "
 SELECT t.oid, n.nspname::text AS schema, t.typname::text AS name, t.typtype::text AS kind,
        t.typbasetype, t.typtypmod, t.typcollation, t.typreceive <> 0 AS has_binary_form,
        EXISTS (SELECT FROM pg_class WHERE oid = t.typrelid AND relkind = 'c') AS is_composite,
+       -- PostgreSQL prefers these to the operators and casts that the evaluator implements.
+       t.typtype = 'e' AND t.oid IN (
+           SELECT oprleft FROM pg_operator WHERE oprleft = oprright
+           UNION ALL SELECT unnest(ARRAY[castsource, casttarget]) FROM pg_cast WHERE castmethod = 'f'
+               AND ARRAY[castsource, casttarget] && '{text, varchar, bpchar}'::regtype[]::oid[]
+       ) AS has_custom_operations,
        CASE WHEN t.typcategory = 'A' THEN t.typelem ELSE 0::oid END AS element,
        ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid
              ORDER BY enumsortorder) AS labels
@@ -338,6 +344,7 @@ fn resolve_other_type(type_rows: &HashMap<u32, Row>, oid: u32) -> Option<Type> {
 fn resolve_type(type_rows: &HashMap<u32, Row>, oid: u32, type_modifier: i32) -> Option<Type> {
     let row = type_rows.get(&oid)?;
     match (row.get("kind"), row.get("element")) {
+        _ if row.get("has_custom_operations") => None,
         ("d", _) => resolve_type(type_rows, row.get("typbasetype"), row.get("typtypmod")),
         ("e", _) => {
             let labels = read_names(row, "labels");
