@@ -143,6 +143,16 @@ impl Application {
         values
     }
 
+    /// Whether query `name` has one table with real keys and no LIMIT, so that no keyed write holds it.
+    pub fn is_plain_query(&self, name: &str) -> bool {
+        self.catalog.as_ref().and_then(|catalog| catalog.find_query(name)).is_some_and(|plan| {
+            plan.sources.len() == 1
+                && plan.limit.is_none()
+                && plan.hashing.is_none()
+                && plan.parent.is_none()
+        })
+    }
+
     pub fn create_write(&self, mutation: &DefinitionSource, values: &JsonObject) -> Write {
         let plans =
             &self.catalog.as_ref().unwrap().find_mutation(&mutation.name).unwrap().statements;

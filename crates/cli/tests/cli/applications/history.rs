@@ -172,16 +172,19 @@ impl History {
     /// Connects the device until it has the last transaction, and the verdicts up to the next gate.
     fn synchronize(&mut self) {
         self.device.set_online(true);
+        let may_be_held = |name: &str| {
+            let mut writes = self.pending_writes.iter();
+            writes.any(|write| write.is_unresolved || !self.application.is_plain_query(name))
+        };
         self.device.wait_until("the device has caught up", |device, status| {
-            let mut results =
-                self.application.queries.iter().map(|query| device.get_result(&query.name));
             status["pending_write_count"] == 2 * self.pending_writes.len()
                 && device.get_result("step")["rows"][0]["step"] == self.step
                 && device.get_result("step")["status"] == "current"
-                && results.all(|result| {
+                && self.application.queries.iter().all(|query| {
+                    let result = device.get_result(&query.name);
                     assert_ne!(result["status"], "error", "{result}");
                     result["status"] == "current"
-                        || result["status"] == "stale" && !self.pending_writes.is_empty()
+                        || result["status"] == "stale" && may_be_held(&query.name)
                 })
         });
         let names = self.application.queries.iter().map(|query| query.name.clone());
