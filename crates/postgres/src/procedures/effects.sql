@@ -44,14 +44,16 @@ BEGIN
         FROM pg_class WHERE oid = ANY (counted_ids));
 END $$;
 
+CREATE OR REPLACE FUNCTION muster.read_table_ids() RETURNS oid[] LANGUAGE plpgsql VOLATILE AS $$
+BEGIN
+    RETURN ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace);
+END $$;
+
 -- For each of `table_ids` that this session has changed, the number of rows `inserted`, `written` and `deleted`. The written
 -- ones are inserted or updated. NULL stands for every table of the application.
 CREATE OR REPLACE FUNCTION muster.count_session_changes(table_ids oid[] DEFAULT NULL) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
-    IF table_ids IS NULL THEN
-        table_ids := ARRAY(
-            SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace);
-    END IF;
+    table_ids := coalesce(table_ids, muster.read_table_ids());
     RETURN (
         SELECT coalesce(jsonb_object_agg(id, jsonb_build_object('inserted', inserted, 'written', inserted + updated, 'deleted', deleted)), '{}')
         FROM (SELECT id, pg_stat_get_xact_tuples_inserted(id), pg_stat_get_xact_tuples_updated(id), pg_stat_get_xact_tuples_deleted(id)
@@ -88,7 +90,9 @@ BEGIN
         no_row_reason := muster.run_statements(mutation_id, arguments, argument_offset, checks);
         RETURN;
     END IF;
-    IF scope -> 'has_members' = 'true' AND root_ids IS NOT NULL THEN
+    IF scope ? 'counts_every_table' THEN
+        member_ids := muster.get_cached_table_ids();
+    ELSIF scope -> 'has_members' = 'true' AND root_ids IS NOT NULL THEN
         WITH RECURSIVE members (root_id, member_id) AS (
             SELECT id, id FROM unnest(root_ids) AS id
             UNION SELECT root_id, inhrelid FROM members JOIN pg_inherits ON inhparent = member_id)

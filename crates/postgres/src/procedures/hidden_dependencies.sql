@@ -15,7 +15,9 @@
 CREATE OR REPLACE FUNCTION muster.has_triggers(table_id oid, events integer, is_after_only boolean DEFAULT false) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    table_ids oid[] := ARRAY(SELECT table_id UNION SELECT relid FROM pg_partition_tree(table_id));
+    -- pg_partition_tree would lock each partition.
+    table_ids oid[] := ARRAY(
+        WITH RECURSIVE members (id) AS (SELECT table_id UNION SELECT inhrelid FROM members JOIN pg_inherits ON inhparent = id) TABLE members);
 BEGIN
     RETURN EXISTS (SELECT FROM pg_class WHERE oid = ANY (table_ids) AND relhasrules) OR EXISTS (
         SELECT FROM pg_trigger JOIN pg_proc AS p ON p.oid = tgfoid

@@ -32,6 +32,24 @@ BEGIN
     RETURN muster.read_column_version();
 END $$;
 
+CREATE OR REPLACE FUNCTION muster.cache_table_ids() RETURNS oid[] LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN muster.read_table_ids();
+END $$;
+
+-- The result of muster.read_table_ids, from the statement that muster.get_column_version has prepared for an exclusive mutation.
+CREATE OR REPLACE FUNCTION muster.get_cached_table_ids() RETURNS oid[] LANGUAGE plpgsql AS $$
+DECLARE
+    statement_name text := (SELECT name FROM pg_prepared_statements WHERE starts_with(name, 'muster_columns_'));
+    cached record;
+BEGIN
+    IF statement_name IS NULL THEN
+        RETURN muster.read_table_ids();
+    END IF;
+    EXECUTE 'EXECUTE ' || statement_name INTO cached;
+    RETURN cached.table_ids;
+END $$;
+
 -- The result of muster.read_column_version, from a prepared statement whose plan DDL on any table discards. The statement's
 -- name has the newest table, so a new one is prepared for a later table.
 CREATE OR REPLACE FUNCTION muster.get_column_version() RETURNS text LANGUAGE plpgsql AS $$
@@ -42,7 +60,8 @@ DECLARE
     version text;
 BEGIN
     IF old_name IS DISTINCT FROM statement_name THEN
-        EXECUTE concat('DEALLOCATE ' || old_name || ';', format('PREPARE %s AS SELECT muster.cache_column_version(VARIADIC ARRAY[%s])', statement_name, (
+        EXECUTE concat('DEALLOCATE ' || old_name || ';', format(
+            'PREPARE %s AS SELECT muster.cache_column_version(VARIADIC ARRAY[%s]), muster.cache_table_ids() AS table_ids', statement_name, (
             SELECT string_agg(format('%L::pg_catalog.regclass', oid), ', ') FROM pg_class
             WHERE oid >= 16384 AND relkind IN ('r', 'p', 'c') AND NOT relispartition AND relpersistence <> 't')));
     END IF;
