@@ -57,7 +57,7 @@ after all if the hold would not keep the row in question, or would lack a member
 
 ## Sweeps
 
-Each sweep of the overlay's histories used new seeds, and ran on a later build than the one above it. Each failure was traced, and has a
+Each sweep of the overlay's histories used new seeds, and ran on a later build than the one above it. Nearly each cause has a
 script in `crates/overlay/tests/display/scripts`. Before the holds, [the rate](bugs/rare-histories-lose-or-keep-a-row.md) was 2 to 5 in 100,000,
 with a judge that accepted each flicker that had a twin.
 
@@ -70,6 +70,7 @@ with a judge that accepted each flicker that had a twin.
 | 70,000,000 | 200,000 | 7 | A lookup was complete without its link. A held list lost a disproof at a write to an unread column. Two ranks were not proven again. Two counts lacked their list's operands. The judge did not know refilled rows |
 | 71,000,000 | 200,000 | 1 | An outdated image kept linking a member to a hashed witness that had moved |
 | 72,000,000 | 50,000 | 1 | A rollback pushes a row out of a used-up window. It is [open](bugs/rare-histories-lose-or-keep-a-row.md#with-holds) |
+| 73,000,000 | 200,000 | 3 | Two have that cause. In the third, an unchanged list loses a lagging one as evidence. It is open too |
 
 **Wrong guess.** That the retention of a row which a write "may make match" could go. Without it, six scripts and 3 of 2,000
 histories flicker at a rollback, and a row leaves when a catalog adds a subquery. Neither step can be held. At a checkpoint it

@@ -114,4 +114,7 @@ too. `row_beyond_the_window_stays_if_several_lists_imply_that_it_matches` is exp
 In seeds 72049289 and 720239, a checkpoint with a rejection pushes a row out of a used-up window. A hold would lack a member that the rollback
 needs, so the query advances and drops the row. Keeping that row beside the new membership would be right there, and was not built.
 
+Seeds 73072567 and 73161351 have that cause too. In 73077596 a list advances without a change, so by reading it gets no trial, and loses the
+evidence for a row from a list that lags.
+
 Each sweep on new seeds has found new causes, at 0.5 to 7 in 100,000 histories.

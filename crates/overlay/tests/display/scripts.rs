@@ -161,6 +161,8 @@ test_scripts! {
     #[should_panic(expected = "rule: Flicker")]
     row_beyond_the_window_stays_if_several_lists_imply_that_it_matches,
     #[should_panic(expected = "rule: Flicker")]
+    admitted_row_stays_when_only_the_list_of_its_evidence_lags,
+    #[should_panic(expected = "rule: Flicker")]
     row_stays_when_a_rollback_pushes_it_out_of_a_used_up_window,
     #[should_panic(expected = "rule: Flicker")]
     row_stays_when_a_rejection_arrives_with_the_change_that_pushes_it_out,
