@@ -54,3 +54,11 @@ a machine that others were loading, so the times only show that nothing became s
 - **A small table is read whole.** The planner scans it, and a cached plan ignores `enable_seqscan`, so these writes are planned anew.
 
 `restore_histories.py` finds writes of 0.3.0 that changed what they had not seen, and none now.
+
+## The age of a transaction
+
+At first a version was older if its xid preceded a mark *or* its commit time was early enough. Each half let a write overwrite a newer
+version: a transaction that is open or prepared at a mark commits later, and a replication origin commits with the publisher's time.
+Now the commit time decides, the xid stands in only where there is none, and a transaction of an origin needs both. The other option,
+an upper bound at the declaration's xid, misses prepared transactions and writes before the declaration. A transaction of an origin
+that is open or prepared at a mark can still count as older, because PostgreSQL keeps no local time for it.

@@ -33,8 +33,7 @@ def create_key_case(schema, insert=INSERT, column="id", contested=("device|0, ot
     return Case(schema, {"create": insert, "charge": CHARGE.format(column)},
                 [insert.replace(":customer", "'lost'"), confirm("create", customer="device"), *charges], STATE_SQL,
                 ["device|0", "charge", "charge no_row"], [insert.replace(":customer", "'other'")],
-                list(contested),
-                reissues_keys=True, may_skip_keys=contested != REPORTED_INSERT)
+                list(contested), reissues_keys=True)
 
 
 def create_use_case(sql, schema, state_sql):
@@ -75,7 +74,7 @@ KEY_CASES = {
         + format_trigger("BEFORE UPDATE OF customer ON @invoices", f"new.number := {NEXT_ID}"),
         {"issue": "UPDATE @invoices SET customer = customer WHERE id = :id", "charge": CHARGE.format("number")},
         ["UPDATE @invoices SET customer = customer WHERE id = 1", confirm("issue", id=2), confirm("charge", key=1)],
-        STATE_SQL, ["device|0, lost|0", "charge"], reissues_keys=True, may_skip_keys=True),
+        STATE_SQL, ["device|0, lost|0", "charge"], reissues_keys=True),
     "key through a view": create_use_case(
         "-- rows: one\nUPDATE @invoices SET total = total + :id WHERE id IN (SELECT v.id FROM @view AS v WHERE v.id = :key)",
         "CREATE VIEW @view AS TABLE @invoices", "SELECT coalesce(sum(total), 0) FROM @invoices"),
@@ -94,9 +93,9 @@ KEY_CASES = {
 }
 
 
-def create_new_key_case(key_sql, insert=INSERT):
+def create_new_key_case(key_sql, insert=INSERT, constraint="", schema=""):
     """The replayed row gets a new key, so the write that names its first key finds no row."""
-    return Case(TABLE_SQL.format(key_sql, ""), {"create": insert, "charge": CHARGE.format("id")},
+    return Case(TABLE_SQL.format(key_sql, constraint) + schema, {"create": insert, "charge": CHARGE.format("id")},
                 [confirm("create", customer="device"), confirm("charge", key="SELECT id FROM @invoices")], STATE_SQL, ["device|0", "charge no_row"])
 
 
@@ -106,12 +105,23 @@ def create_given_key_case(schema, insert):
                 [confirm("create", id=8), confirm("charge", key=8), queue("charge", key=8)], STATE_SQL, ["device|1000"])
 
 
+RANDOM_KEY = "uuid DEFAULT gen_random_uuid()"
 GIVEN_INSERT = "INSERT INTO @invoices (id, customer) VALUES (:id, 'device')"
 INSERT_FUNCTION = TABLE_SQL.format("int", "") + """CREATE FUNCTION @insert(int) RETURNS void LANGUAGE plpgsql
     AS $$ BEGIN INSERT INTO @invoices VALUES ($1, 'device'); {} END $$"""
 ROW_CASES = {
     "advanced sequence": create_new_key_case("int GENERATED ALWAYS AS IDENTITY"),
-    "random default": create_new_key_case("uuid DEFAULT gen_random_uuid()"),
+    "random default": create_new_key_case(RANDOM_KEY),
+    "explicit DEFAULT": create_new_key_case(RANDOM_KEY, "INSERT INTO @invoices (id, customer) VALUES (DEFAULT, :customer)"),
+    "explicit random key": create_new_key_case("uuid", "INSERT INTO @invoices (id, customer) VALUES (gen_random_uuid(), :customer)"),
+    "DO NOTHING with a random key": create_new_key_case(RANDOM_KEY, f"{INSERT} ON CONFLICT (customer) DO NOTHING", ", UNIQUE (customer)"),
+    "policy role without SELECT": Case(
+        TABLE_SQL.format(RANDOM_KEY, "") + """ALTER TABLE @invoices ENABLE ROW LEVEL SECURITY; GRANT INSERT ON @invoices TO member;
+        CREATE POLICY add ON @invoices FOR INSERT WITH CHECK (true)""",
+        {"create": f"-- policies of: member\n{INSERT}"}, [confirm("create", customer="device")], STATE_SQL, ["device|0"]),
+    "advanced sequence with a cache": create_new_key_case("int GENERATED ALWAYS AS IDENTITY (CACHE 5)"),
+    "advanced sequence that two tables share": create_new_key_case(
+        "serial", schema="CREATE TABLE @credits (id int PRIMARY KEY DEFAULT nextval('@invoices_id_seq')); INSERT INTO @credits DEFAULT VALUES"),
     "given key": create_given_key_case(INVOICES, GIVEN_INSERT),
     "given key beside a number from an advanced sequence": create_given_key_case(TABLE_SQL.format("int", ", number serial UNIQUE"), GIVEN_INSERT),
     "given key beside a counter in another table": create_given_key_case(

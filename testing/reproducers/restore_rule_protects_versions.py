@@ -56,6 +56,9 @@ ADD_TOTAL = "UPDATE @notes SET total = total + 1 WHERE id = NEW.note_id; RETURN 
 UPSERT_BODY = "INSERT INTO @notes AS old (id) VALUES (key) ON CONFLICT (id) DO UPDATE SET body = 'device' WHERE old.n = seen"
 POLICY = """ALTER TABLE @notes ENABLE ROW LEVEL SECURITY; GRANT ALL ON @notes TO member; CREATE POLICY visible ON @notes TO member USING (true);"""
 LINE_STATE_SQL = "SELECT count(*) FROM @lines WHERE body = 'device'"
+# Like a logical replication worker, it commits with the publisher's time.
+ORIGIN_SQL = """SELECT pg_replication_origin_create('@erp') WHERE pg_replication_origin_oid('@erp') IS NULL;
+SELECT pg_replication_origin_session_setup('@erp'); BEGIN; SELECT pg_replication_origin_xact_setup('0/1', '2020-01-01'); {}; COMMIT"""
 TAGS = "CREATE TABLE @jobs (id int PRIMARY KEY, tags text[] NOT NULL); INSERT INTO @jobs VALUES (1, '{urgent}')"
 
 GUARD_CASES = {
@@ -138,6 +141,12 @@ REPLAY_CASES = {
                                 ["device"], [OFFICE_SQL], ["device"]),
     "edit before the declaration": Case(NOTES, {"set": SET_BODY}, [confirm("set", id=1, body="device")], BODY_SQL, ["device"],
                                         [], ["office", "set"], OFFICE_SQL),
+    "edit with the commit time of a replication origin": Case(
+        NOTES, {"set": SET_BODY}, [confirm("set", id=1, body="device")], BODY_SQL, ["device"], [ORIGIN_SQL.format(OFFICE_SQL)], ["office", "set"],
+        backup_sql=ORIGIN_SQL.format("UPDATE @notes SET total = 1")),
+    "edit that the backup has as prepared": Case(
+        NOTES, {"set": SET_BODY}, ["ROLLBACK PREPARED '@edit'", confirm("set", id=1, body="device")], BODY_SQL, ["office", "set"],
+        recovery_sql="COMMIT PREPARED '@edit'", backup_sql=f"BEGIN; {OFFICE_SQL}; PREPARE TRANSACTION '@edit'"),
     "value that is set and set back after an earlier replay": Case(
         NOTES, {"set": SET_BODY, "add": INCREMENT}, [confirm("add", 1, id=1), confirm("set", id=1, body="device")], BODY_SQL, ["device"],
         [1, OFFICE_SQL, "UPDATE @notes SET body = 'backup', n = 1"], ["backup", "set"]),

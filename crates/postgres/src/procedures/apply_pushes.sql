@@ -285,8 +285,7 @@ BEGIN
                 IF is_serializable AND mutation_count = 1 THEN
                     -- The others are traced, so that their versions count as seen for the writes in doubt that follow.
                     checks[index] := coalesce(checks[index], '{}')::jsonb || jsonb_build_object(
-                        'known_at_us', muster.find_seen_time(basis), 'follows_rejection', true,
-                        CASE WHEN is_in_doubt THEN 'is_in_doubt' ELSE 'is_current' END, true);
+                        'known_at_us', muster.find_seen_time(basis), CASE WHEN is_in_doubt THEN 'is_in_doubt' ELSE 'is_current' END, true);
                 ELSIF is_in_doubt OR may_precede_doubt THEN
                     RAISE 'a write may depend on a rejected one, and the node will repeat the push with muster.push_serializable'
                     USING ERRCODE = 'MU104', DETAIL = push_indexes[index];

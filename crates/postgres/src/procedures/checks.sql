@@ -14,8 +14,7 @@
 --   known_at_us         a restore has come since, which kept what the device had seen up to this time
 --   is_current          those three are a later write's, for which it only records its versions
 --   keys                the key of each statement's target
---   follows_rejection   known_at_us is for a rejection and no restore: its device had every commit before that time
---   is_in_doubt         it may depend on that rejection
+--   is_in_doubt         it may depend on a rejected write, and its device had every commit before known_at_us
 --   rejected_writes     the rejections that it rests on, unless a trial shows that it is independent
 --   assumptions         those of such a trial
 --   tracing             further assumptions, with which such trials are traced (read_tracing.sql)

@@ -15,7 +15,7 @@ DECLARE
         SELECT min(coalesce(muster.get_epoch_time(epoch), 0)) FROM muster.clock_marks WHERE muster.get_microseconds(marked_at) > marked_at_us);
 BEGIN
     RETURN greatest(marked_at_us, (
-        SELECT muster.get_microseconds(max(marked_at)) FROM muster.push_marks
+        SELECT muster.get_microseconds(max(greatest(marked_at, muster.find_commit_time(xmin)))) FROM muster.push_marks
         WHERE xmin = own_xid AND muster.get_microseconds(started_at) <= marked_at_us AND muster.get_microseconds(marked_at) < next_epoch_us),
         least(coalesce(committed_at_us, marked_at_us), muster.get_microseconds(pg_postmaster_start_time()), next_epoch_us));
 END $$;

@@ -124,10 +124,12 @@ CREATE OR REPLACE FUNCTION muster.inspect_rows(
     table_id regclass, condition text, key_columns name[], lost_write jsonb,
     OUT has_newer_row boolean, OUT has_newer_change boolean, OUT changed_count bigint, OUT lost_key_count bigint)
 LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    backup record := muster.find_backup_xids(table_id, (lost_write -> 'known_at_us')::bigint);
 BEGIN
     EXECUTE format($sql$
         SELECT bool_or(is_newer), bool_or(is_newer AND changed_count > 0), coalesce(sum(changed_count), 0), coalesce(sum(lost_key_count), 0) FROM (
-            SELECT NOT muster.is_older_version(row_xid, $1, $2, $5) AS is_newer, count(key_condition) AS changed_count,
+            SELECT NOT muster.is_older_version(row_xid, $1, $2, $5, $6) AS is_newer, count(key_condition) AS changed_count,
                    count(*) FILTER (WHERE CASE WHEN key_condition <> '' THEN NOT muster.has_row_now($1, key_condition) END) AS lost_key_count
             FROM (SELECT xmin AS row_xid, CASE
                       WHEN NOT ($3 AND xmax <> 0 AND (age(xmax) <= $4 OR mxid_age(xmax) BETWEEN 1 AND 1000000)) THEN NULL
@@ -137,8 +139,7 @@ BEGIN
         (SELECT string_agg(format($sql$, %L || coalesce(' = ' || quote_literal(%I), ' IS NULL')$sql$, quote_ident(name), name), '')
          FROM unnest(key_columns) AS name), table_id, condition)
     INTO has_newer_row, has_newer_change, changed_count, lost_key_count
-    USING table_id, lost_write, key_columns IS NOT NULL, age(pg_current_xact_id()::xid),
-          muster.find_backup_xid(table_id, (lost_write -> 'known_at_us')::bigint);
+    USING table_id, lost_write, key_columns IS NOT NULL, age(pg_current_xact_id()::xid), backup.marked_xid, backup.loaded_xid;
 END $$;
 
 -- Adds to the result of muster.trace_write the `conflict`, which is a table in which the write may have read a newer version,

@@ -16,14 +16,15 @@ CREATE OR REPLACE FUNCTION muster.find_dump_time(known_at_us bigint) RETURNS tim
             SELECT min(muster.get_epoch_time(epoch)) FROM muster.clock_marks WHERE xmin = own_xid)))
 $$;
 
--- The versions of `table_id` with an xid before the result existed by `known_at_us`. It stands in for the commit times that
--- PostgreSQL lacks: those of a loaded dump, of frozen rows, and from before track_commit_timestamp was on.
-CREATE OR REPLACE FUNCTION muster.find_backup_xid(table_id oid, known_at_us bigint) RETURNS bigint LANGUAGE sql STABLE AS $$
-    SELECT max(next_xid) FROM (
-        SELECT marked_at, next_xid FROM muster.clock_marks WHERE xmin = own_xid
-        UNION ALL SELECT marked_at, next_xid FROM muster.push_marks WHERE xmin = own_xid
-        UNION ALL SELECT muster.find_dump_time(known_at_us), next_xid FROM muster.load_marks
-        WHERE load_marks.table_id = find_backup_xid.table_id AND xmin = own_xid) AS marks
+-- The transactions with an xid before `marked_xid` began by `known_at_us`. The versions of `table_id` with an xid before
+-- `loaded_xid` are those of a loaded dump that is as old.
+CREATE OR REPLACE FUNCTION muster.find_backup_xids(table_id oid, known_at_us bigint, OUT marked_xid bigint, OUT loaded_xid bigint)
+LANGUAGE sql STABLE AS $$
+    SELECT max(next_xid) FILTER (WHERE NOT is_loaded), max(next_xid) FILTER (WHERE is_loaded) FROM (
+        SELECT marked_at, next_xid, false AS is_loaded FROM muster.clock_marks WHERE xmin = own_xid
+        UNION ALL SELECT marked_at, next_xid, false FROM muster.push_marks WHERE xmin = own_xid
+        UNION ALL SELECT muster.find_dump_time(known_at_us), next_xid, true FROM muster.load_marks
+        WHERE load_marks.table_id = find_backup_xids.table_id AND xmin = own_xid) AS marks
     WHERE muster.get_microseconds(marked_at) <= known_at_us AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - next_xid < 2147483648
 $$;
 
@@ -38,7 +39,7 @@ DECLARE
     earliest_us bigint := coalesce(checks -> 'earliest_us', checks -> 'known_at_us');
 BEGIN
     RETURN jsonb_build_object(
-        'device', device, 'decided_us', decided_us, 'earliest_us', earliest_us, 'follows_rejection', checks ? 'follows_rejection',
+        'device', device, 'decided_us', decided_us, 'earliest_us', earliest_us,
         'start_us', greatest(0, muster.get_epoch_time(coalesce(checks ->> 'first_epoch', checks ->> 'known_epoch')::bigint), (
             SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores WHERE muster.get_microseconds(declared_at) < earliest_us)),
         'known_at_us', CASE WHEN checks ? 'latest_us' THEN coalesce(decided_us, muster.get_microseconds(muster.find_backup_time()), 0)
@@ -48,14 +49,26 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.find_commit_time(id xid) RETURNS timestamptz LANGUAGE sql
 RETURN CASE WHEN current_setting('track_commit_timestamp')::boolean THEN pg_xact_commit_timestamp(id) END;
 
--- `backup_xid` is the result of muster.find_backup_xid.
-CREATE OR REPLACE FUNCTION muster.is_older_version(row_xid xid, table_id oid, lost_write jsonb, backup_xid bigint) RETURNS boolean
-LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+-- Whether the transaction `row_xid` committed by `known_at_us`. Its commit time decides, because an open or prepared transaction
+-- can commit long after it got its xid. `marked_xid` stands in for the times that PostgreSQL lacks: those of frozen rows, and from
+-- before track_commit_timestamp was on. A replication origin supplies another server's time, so its transactions need both.
+CREATE OR REPLACE FUNCTION muster.is_committed_by(row_xid xid, known_at_us bigint, marked_xid bigint) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    committed_at_us bigint := muster.get_microseconds(muster.find_commit_time(row_xid));
 BEGIN
-    -- Only a restore ends the transactions that were open at a mark.
-    IF muster.is_xid_before(row_xid, backup_xid) AND (lost_write -> 'follows_rejection' = 'false' OR muster.find_commit_time(row_xid) IS NULL)
-        OR muster.get_microseconds(muster.find_commit_time(row_xid)) <= (lost_write -> 'known_at_us')::bigint
-    THEN
+    IF committed_at_us IS NULL THEN
+        RETURN muster.is_xid_before(row_xid, marked_xid);
+    END IF;
+    RETURN committed_at_us <= known_at_us
+        AND ((pg_xact_commit_timestamp_origin(row_xid)).roident = 0 OR muster.is_xid_before(row_xid, marked_xid));
+END $$;
+
+-- `marked_xid` and `loaded_xid` are the results of muster.find_backup_xids.
+CREATE OR REPLACE FUNCTION muster.is_older_version(row_xid xid, table_id oid, lost_write jsonb, marked_xid bigint, loaded_xid bigint)
+RETURNS boolean LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    IF muster.is_xid_before(row_xid, loaded_xid) OR muster.is_committed_by(row_xid, (lost_write -> 'known_at_us')::bigint, marked_xid) THEN
         RETURN true;
     END IF;
     RETURN EXISTS (
