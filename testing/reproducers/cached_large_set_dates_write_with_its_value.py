@@ -9,7 +9,7 @@ from version_support import MUTATIONS, NOTE_ID, QUERIES, SCHEMA
 
 ASSET_SCHEMA = """ALTER TABLE notes ADD body text;
 CREATE TABLE assets (id int PRIMARY KEY, owner_id int NOT NULL, attributes jsonb NOT NULL);
-INSERT INTO assets SELECT id, 1, jsonb_build_object('code', 'A' || translate(id::text, '23', 'bc')) FROM generate_series(1001, 2500) AS id"""
+INSERT INTO assets SELECT id, 1, jsonb_build_object('code', 'A' || id) FROM generate_series(1001, 2500) AS id"""
 ASSETS_SQL = "SELECT id, attributes FROM assets WHERE owner_id = :auth_owner_id ORDER BY id"
 
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use muster_overlay::Mutation;
 use muster_plan::Value;
 use muster_protocol::Position;
+use serde_json::Value as Json;
 
 use super::Queries;
 use crate::{QueryId, QueryResult};
@@ -20,12 +21,34 @@ fn has_scalar(value: &Value, predicate: &impl Fn(&Value) -> bool) -> bool {
     }
 }
 
+/// Whether `text` is a whole key or string of `json`, or the JSON form of any of its values.
+/// A document that exceeds the parser's limits may have any value.
+fn has_json_value(json: &str, text: &str) -> bool {
+    let Ok(root) = serde_json::from_str::<Json>(json) else { return true };
+    let parsed = serde_json::from_str::<Json>(text).ok();
+    let number = parsed.as_ref().and_then(Json::as_f64);
+    let mut nodes = vec![&root];
+    while let Some(node) = nodes.pop() {
+        if Some(node) == parsed.as_ref() || number.is_some() && node.as_f64() == number {
+            return true;
+        }
+        match node {
+            Json::String(string) if string == text => return true,
+            Json::Object(members) if members.contains_key(text) => return true,
+            Json::Object(members) => nodes.extend(members.values()),
+            Json::Array(elements) => nodes.extend(elements),
+            _ => {}
+        }
+    }
+    false
+}
+
 /// Whether an application may have taken `argument` from `shown`, or from within it.
 fn may_come_from(argument: &Value, shown: &Value) -> bool {
     match (argument, shown) {
         (Value::Json(_), _) | (Value::Numeric(_), Value::Json(_)) => true,
-        (Value::Int(number), Value::Json(json)) => json.contains(&number.to_string()),
-        (Value::Text(text), Value::Json(json)) => json.contains(&**text) || json.contains('\\'),
+        (Value::Int(number), Value::Json(json)) => has_json_value(json, &number.to_string()),
+        (Value::Text(text), Value::Json(json)) => has_json_value(json, text),
         (Value::Int(number), Value::Text(text)) | (Value::Text(text), Value::Int(number)) => {
             text.parse() == Ok(*number)
         }
@@ -98,5 +121,22 @@ impl Queries {
                 .then_some(position)
             },
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::has_json_value;
+
+    #[test]
+    fn argument_matches_only_a_whole_json_value() {
+        let json = r#"{"code": "A1200", "7": [{"id": 31.0}, "45", "say \"new\"", [1, 2000]]}"#;
+        for text in ["code", "A1200", "7", "31", "45", r#"say "new""#, "[1,2000]"] {
+            assert!(has_json_value(json, text), "{text}");
+        }
+        for text in ["cod", "A", "1200", "2", "3", "4", "new", ""] {
+            assert!(!has_json_value(json, text), "{text}");
+        }
+        assert!(has_json_value("[1e999]", "2"));
     }
 }
