@@ -1,6 +1,7 @@
 //! What a replay after a database restore may and may not change.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use muster_cluster::Installation;
 use rand::prelude::*;
@@ -322,13 +323,21 @@ struct Write {
     is_lost: bool,
 }
 
+/// The first index of the writes that can contest the one at `write_index`: the later ones, and those
+/// after the backup of a restore that lost it. `lost_ranges` has the indexes that each restore lost.
+pub fn find_first_contesting_index(write_index: usize, lost_ranges: &[Range<usize>]) -> usize {
+    let ranges = lost_ranges.iter().filter(|range| range.contains(&write_index));
+    ranges.map(|range| range.start).min().unwrap_or(write_index)
+}
+
 /// Devices and the office write, the database is saved and restored, and some devices stay away
 /// through several restores. In the end each value is that of its last write that is neither lost
-/// nor reported, every increment counts once, and only a write whose row has another writer is reported.
+/// nor reported, every increment counts once, and only a write whose row has another writer since its backup is reported.
 fn check_history(seed: u64) -> usize {
     let mut random = StdRng::seed_from_u64(seed);
     let (mut cluster, mut devices) = start_with_backup::<3>();
     let (mut writes, mut saved_count, mut is_online) = (Vec::<Write>::new(), 0, [true; 3]);
+    let mut lost_ranges = Vec::new();
     for _ in 0..4 {
         for _ in 0..random.random_range(5..14) {
             let (index, row) = (random.random_range(0..4), random.random_range(0..4));
@@ -355,6 +364,7 @@ fn check_history(seed: u64) -> usize {
         restore_while_offline(&mut cluster, &mut devices);
         cluster.declare_restore();
         is_online = [false; 3];
+        lost_ranges.push(saved_count..writes.len());
         writes[saved_count..].iter_mut().for_each(|write| write.is_lost = write.origin.is_none());
     }
     devices.iter_mut().for_each(|device| reconnect(&cluster, device));
@@ -367,12 +377,12 @@ fn check_history(seed: u64) -> usize {
             .and_then(|(index, id)| rejections[index].iter().find(|own| own["mutation_id"] == id));
         if let Some(rejection) = rejection {
             let get_writer = |write: &Write| write.origin.map(|(index, _)| index);
-            let has_other_writer = writes
+            let has_other_writer = writes[find_first_contesting_index(time, &lost_ranges)..]
                 .iter()
                 .any(|other| other.row == write.row && get_writer(other) != get_writer(write));
             let is_justified =
                 rejection["code"] == "superseded" && write.column != "total" && has_other_writer;
-            assert!(is_justified, "seed {seed}: {rejection}");
+            assert!(is_justified, "seed {seed}, write {time}, lost {lost_ranges:?}: {rejection}");
         } else if write.column == "total" {
             totals[write.row] += 1;
         } else {

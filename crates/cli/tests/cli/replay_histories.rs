@@ -1,12 +1,13 @@
 //! Seeded histories of restores with generated keys, upserts, deletions and writes without an effect.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use rand::prelude::*;
 
 use crate::device_replays::{
-    declare_and_reissue_keys, dump_database, load_dump, reconnect, restore_while_offline,
-    save_backup,
+    declare_and_reissue_keys, dump_database, find_first_contesting_index, load_dump, reconnect,
+    restore_while_offline, save_backup,
 };
 use crate::harness::*;
 use crate::replay_effects::{start_with_backup, write};
@@ -28,10 +29,22 @@ struct Write {
     origin: Option<(usize, u64)>,
     /// The values that it changed when it was confirmed. `None` stands for a deletion.
     effect: Vec<(String, Option<String>)>,
-    /// Writes in different groups cannot contest each other.
+    /// Writes in different groups cannot contest each other, except that a deletion contests an insert.
     group: String,
+    /// The number of values after it, compared with that before it.
+    row_count_change: Ordering,
     /// A restore has lost this write of the office.
     is_lost: bool,
+}
+
+impl Write {
+    fn has_inserted_option(&self) -> bool {
+        self.group.starts_with("option") && self.row_count_change.is_gt()
+    }
+
+    fn has_deleted_option(&self) -> bool {
+        self.group.starts_with("option") && self.row_count_change.is_lt()
+    }
 }
 
 fn read_state(cluster: &Cluster) -> State {
@@ -51,7 +64,8 @@ fn choose_write(
     // Options 0 to 3 are in the first backup, and 8 to 11 are not.
     let is_new = random.random_bool(0.4);
     let option_id = if is_new { id + 8 } else { id };
-    let (arguments, group) = (json!({"id": option_id, "label": label}), "options".to_owned());
+    let (arguments, group) =
+        (json!({"id": option_id, "label": label}), format!("option {option_id}"));
     let insert_sql =
         format!("INSERT INTO options VALUES ({option_id}, '{label}') ON CONFLICT (id)");
     match kind {
@@ -74,7 +88,7 @@ fn choose_write(
         5 => ("add_option", arguments, format!("{insert_sql} DO NOTHING"), group),
         6 | 7 => {
             let sql = format!("DELETE FROM options WHERE id = {id}");
-            ("remove_option", json!({"id": id}), sql, group)
+            ("remove_option", json!({"id": id}), sql, format!("option {id}"))
         }
         8 => {
             let is_open =
@@ -99,7 +113,7 @@ fn check_history(seed: u64, reissues_keys: bool) -> usize {
     let uses_dumps = seed % 2 == 1;
     let mut dump = uses_dumps.then(|| dump_database(&cluster));
     let (mut writes, mut saved_count, mut is_online) = (Vec::<Write>::new(), 0, [true; 3]);
-    // The number of writes before each restore, and before its backup.
+    // The indexes of the writes between each restore and its backup.
     let mut restores = Vec::new();
     for round in 0..3 {
         // A step is random, or a writer's index and its mutation of option 20.
@@ -120,7 +134,7 @@ fn check_history(seed: u64, reissues_keys: bool) -> usize {
                         "put_option" => "INSERT INTO options VALUES (20, 'office')",
                         _ => "DELETE FROM options WHERE id = 20",
                     };
-                    (name, json!({"id": 20, "label": "lost"}), sql.into(), "options".into())
+                    (name, json!({"id": 20, "label": "lost"}), sql.into(), "option 20".into())
                 }
                 None => choose_write(&cluster, &mut random, writes.len().to_string()),
             };
@@ -132,7 +146,8 @@ fn check_history(seed: u64, reissues_keys: bool) -> usize {
             let new = read_state(&cluster);
             let names = old.keys().chain(new.keys()).filter(|&own| old.get(own) != new.get(own));
             let effect = names.map(|own| (own.clone(), new.get(own).cloned())).collect();
-            writes.push(Write { origin, effect, group, is_lost: false });
+            let row_count_change = new.len().cmp(&old.len());
+            writes.push(Write { origin, effect, group, row_count_change, is_lost: false });
             if step.is_none() && random.random_bool(0.05) {
                 save_backup(&mut cluster);
                 dump = uses_dumps.then(|| dump_database(&cluster));
@@ -151,7 +166,7 @@ fn check_history(seed: u64, reissues_keys: bool) -> usize {
         } else {
             cluster.declare_restore();
         }
-        restores.push((writes.len(), saved_count));
+        restores.push(saved_count..writes.len());
         is_online = [false; 3];
         writes[saved_count..].iter_mut().for_each(|write| write.is_lost = write.origin.is_none());
     }
@@ -161,16 +176,29 @@ fn check_history(seed: u64, reissues_keys: bool) -> usize {
 
     let rejections = devices.each_mut().map(DeviceProcess::get_rejections);
     let get_writer = |write: &Write| write.origin.map(|(index, _)| index);
+    let history =
+        Vec::from_iter(writes.iter().map(|write| (write.origin, write.is_lost, &write.effect)));
+    let mut reported_inserts = Vec::new();
     for (write_index, write) in writes.iter().enumerate().filter(|(_, write)| !write.is_lost) {
         let rejection = (write.origin)
             .and_then(|(index, id)| rejections[index].iter().find(|own| own["mutation_id"] == id));
         if let Some(rejection) = rejection {
-            let is_contested = (writes.iter())
-                .any(|other| other.group == write.group && get_writer(other) != get_writer(write));
+            let is_contested = writes[find_first_contesting_index(write_index, &restores)..]
+                .iter()
+                .filter(|other| get_writer(other) != get_writer(write))
+                .any(|other| {
+                    other.group == write.group
+                        || write.has_inserted_option() && other.has_deleted_option()
+                });
+            // A write of a row whose insert was reported finds no row, or inserts it.
+            let lacks_row = reported_inserts.contains(&(get_writer(write), &write.group));
             assert!(
-                is_contested,
-                "seed {seed}, write {write_index}, restores {restores:?}: {rejection}"
+                is_contested || lacks_row,
+                "seed {seed}, write {write_index}, restores {restores:?}: {rejection} {history:?}"
             );
+            if write.has_inserted_option() {
+                reported_inserts.push((get_writer(write), &write.group));
+            }
             continue;
         }
         for (name, value) in &write.effect {
@@ -180,7 +208,6 @@ fn check_history(seed: u64, reissues_keys: bool) -> usize {
             };
         }
     }
-    let history = Vec::from_iter(writes.iter().map(|own| (own.origin, own.is_lost, &own.effect)));
     assert_eq!(
         read_state(&cluster),
         expected,
