@@ -9,8 +9,9 @@ use crate::{Position, StreamCursor, StreamId};
 
 /// The first eight bytes of the stream id of [`Dependency::from_shown_rows`].
 const SHOWN_ROWS_PREFIX: u128 = 1;
-/// Those of the two results of [`Dependency::from_basis`].
-const BASIS_PREFIXES: [u128; 2] = [2, 3];
+/// Those of the result of [`Dependency::from_basis`], and of the one before it that has another epoch than the push.
+const BASIS_PREFIX: u128 = 2;
+const BASIS_EPOCH_PREFIX: u128 = 3;
 /// The most bytes of one mutation's encoded rows.
 const SHOWN_ROWS_SIZE_MAX: usize = 4 << 10;
 
@@ -61,31 +62,42 @@ impl Dependency {
         })
     }
 
-    /// Says that the mutations from `index` on have `basis`.
-    pub fn from_basis(index: u32, basis: Basis) -> [Self; 2] {
+    /// Says that the mutations from `index` on have `basis`, in a push of `push_epoch`.
+    pub fn from_basis(index: u32, basis: Basis, push_epoch: u64) -> impl Iterator<Item = Self> {
+        let create = |prefix: u128, content: u64, sequence| {
+            let stream_id = StreamId((prefix << 64 | u128::from(content)).to_be_bytes());
+            Self { index, cursor: StreamCursor { stream_id, sequence } }
+        };
+        let Position { epoch, lsn } = basis.position;
         let flags =
             u64::from(basis.has_unshown_guard) | u64::from(basis.precedes_unshown_guard) << 1;
-        let parts =
-            [(basis.position.epoch, basis.position.lsn), (flags, basis.first_undecided_sequence)];
-        std::array::from_fn(|part| {
-            let stream_id =
-                StreamId((BASIS_PREFIXES[part] << 64 | u128::from(parts[part].0)).to_be_bytes());
-            Self { index, cursor: StreamCursor { stream_id, sequence: parts[part].1 } }
-        })
+        let other_epoch = (epoch != push_epoch).then(|| create(BASIS_EPOCH_PREFIX, epoch, 0));
+        other_epoch.into_iter().chain([create(
+            BASIS_PREFIX,
+            lsn,
+            basis.first_undecided_sequence << 2 | flags,
+        )])
     }
 
-    /// The arguments of each call of [`Self::from_basis`] that has created two of `dependencies`.
-    pub fn iter_bases(dependencies: &[Self]) -> impl Iterator<Item = (u32, Basis)> {
-        dependencies.windows(2).filter_map(|parts| {
-            let [first, second] =
-                [parts[0], parts[1]].map(|own| u128::from_be_bytes(own.cursor.stream_id.0));
+    /// The arguments of each call of [`Self::from_basis`] that has created some of `dependencies`.
+    pub fn iter_bases(
+        dependencies: &[Self],
+        push_epoch: u64,
+    ) -> impl Iterator<Item = (u32, Basis)> {
+        let mut other_epoch = None;
+        dependencies.iter().filter_map(move |&Self { index, cursor }| {
+            let id = u128::from_be_bytes(cursor.stream_id.0);
+            let epoch = std::mem::replace(
+                &mut other_epoch,
+                (id >> 64 == BASIS_EPOCH_PREFIX).then_some(id as u64),
+            );
             let basis = Basis {
-                position: Position { epoch: first as u64, lsn: parts[0].cursor.sequence },
-                first_undecided_sequence: parts[1].cursor.sequence,
-                has_unshown_guard: second & 1 != 0,
-                precedes_unshown_guard: second & 2 != 0,
+                position: Position { epoch: epoch.unwrap_or(push_epoch), lsn: id as u64 },
+                first_undecided_sequence: cursor.sequence >> 2,
+                has_unshown_guard: cursor.sequence & 1 != 0,
+                precedes_unshown_guard: cursor.sequence & 2 != 0,
             };
-            ([first >> 64, second >> 64] == BASIS_PREFIXES).then_some((parts[0].index, basis))
+            (id >> 64 == BASIS_PREFIX).then_some((index, basis))
         })
     }
 
@@ -97,7 +109,7 @@ impl Dependency {
 
     /// Whether `cursor` is that of a mutation, and has no reserved stream id.
     pub fn names_mutation(&self) -> bool {
-        u128::from_be_bytes(self.cursor.stream_id.0) >> 64 > BASIS_PREFIXES[1]
+        u128::from_be_bytes(self.cursor.stream_id.0) >> 64 > BASIS_EPOCH_PREFIX
     }
 }
 

@@ -179,7 +179,7 @@ pub(crate) fn bind_push(
         first_sequence: push.first_sequence,
         mutations,
         conditions,
-        bases: Dependency::iter_bases(&push.dependencies)
+        bases: Dependency::iter_bases(&push.dependencies, push.epoch)
             .map(|(index, own)| (index as usize, own))
             .collect(),
         lost_after_us,

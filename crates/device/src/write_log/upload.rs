@@ -215,7 +215,11 @@ impl WriteLog {
                 precedes_unshown_guard: self.dependencies.unshown_guard_ids.last() >= Some(&id),
             };
             if previous.map_or(first_id < id, |own| own != basis) {
-                dependencies.extend(Dependency::from_basis((id - ids.start) as u32, basis));
+                dependencies.extend(Dependency::from_basis(
+                    (id - ids.start) as u32,
+                    basis,
+                    self.push_epoch,
+                ));
                 previous = Some(basis);
             }
         }

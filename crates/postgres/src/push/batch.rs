@@ -178,7 +178,7 @@ impl Batch {
             self.bases.push(serde_json::json!({
                 "first_index": first_index,
                 "last_index": last_index,
-                "first_sequence": basis.first_undecided_sequence.min(i64::MAX as u64),
+                "first_sequence": basis.first_undecided_sequence,
                 "epoch": basis.position.epoch.cast_signed(),
                 "lsn": basis.position.lsn,
                 "has_unshown_guard": basis.has_unshown_guard,
