@@ -58,3 +58,21 @@ planning, which I did not measure. Keying the cache by the table's version would
 
 Two overlapping runs shared the machine with other work. One took 30 minutes in a fresh clone with an empty tools cache, of which the tests took 14.
 The other took 16 minutes with a warm build, and a later one 18. No run on an idle machine has been timed.
+
+## Reproducers and the order of the steps
+
+The 577 reproducers had added a third stage, estimated at 18 minutes. Each script ran `initdb` and `muster dev` before its own
+cluster, and 111 had fixed sleeps.
+
+| Change | Effect |
+|---|---|
+| One template of the database and the keys per run | The shortest scripts take 2 s. A sample had found none under 9 s, on another busy machine. |
+| 16 scripts at a time on two cores each, in place of 11 on shared cores, the slowest first | With the templates, the stage took 334 s at a load average of about 50. The two were not timed apart. |
+| `confirmed_at_ms` in a device's status | A script can wait until the device has every earlier commit. About 35 sleeps became conditions. |
+| Three sequences in the second stage, four browser workers, and the fleet's suite as a step | `cargo test` runs one suite at a time, and the fleet's took 249 of that step's 1,113 s on a busy machine. |
+
+One condition was weaker than its sleep: it returned at the first slow statement, where the trigger is three. A review found that,
+and the sleep is back. Sleeps also remain where time is the trigger, in most scripts of restores, and in those of browsers.
+
+The Rust tests still run `initdb` each. A cached data directory would give them all one system identifier and one password, and
+several tests tell databases apart. They also keep `opt-level = 1`, with debug assertions, and share their cores.
