@@ -1,0 +1,71 @@
+# Review of the tests that changed in 0.4.0
+
+A test may change only if its replacement is as strict, and someone who did not write the change has checked it. A model that
+wrote none of the code made this review. It read the tests, checker rules and judges that were changed or deleted between
+0.3.0 and ecf870fa, and ran a few scripts on debug builds with PostgreSQL 15. It ran no Rust test. Unless a line says that
+something was run, its verdict rests on reading.
+
+## Two changes hid a fault
+
+**An accepted insert disappeared and reappeared.** The overlay's judge lost its rule `Conflict`, and began to accept a twin for any row that had
+outlasted a rejection. That alone made `twin_can_owe_a_row_to_an_earlier_rejection` pass. On real processes, a list showed the row at
+watermark 1, lacked it at 2 and showed it at 3. That checkpoint had no rejection, and a hold is right in both twins. The list is now held,
+and the judge accepts a twin only at or behind a rejection. `hold_cases.py` has the history, which fails on a build from before
+the fix. The review had no build with the fix. Four further histories are now known issues.
+
+**A device of 0.3.0 charged another customer's invoice.** `restart_hides_undeclared_restore.py` was changed to expect the new SDK's
+wait, so nothing ran it with a device that has no commit proof. With such a device it failed whenever the restored server's shutdown
+checkpoint was dated within a second of the backup's last clock mark (4 of 4 such runs, and none of 3 others). `find_backup_end` trusted that
+second, and no longer does: with the new function, 3 of 3 such runs held. `commit_proof_cases.py` now has the old forms.
+
+## Verdicts
+
+| Group | Verdict |
+|---|---|
+| Overlay judge | The flicker rule was looser, as above, and is now stricter than in 0.3.0 at checkpoints. At a rejection it accepts the wide twins that 0.3.0 refused. A statement on another table excused a needless hold; corrected. The values of a held query with hashed keys are not compared with the prediction |
+| Deterministic checker | It accepted any matching row beyond the window, even after a gap, and skipped a result with one unknown count. Both corrected. Two older exemptions are gone |
+| Fleet checker | The rule for refilled rows is sound, and checks gaps. **Weak:** the rule for needless holds covers no list with a `LIMIT`, and one unkeyed statement on any table switches it off |
+| Promise check | The exemption for false rejections is gone. **Looser:** any dispatcher's change of a note after the restore excuses `superseded`, even one after the rejection, and a list that stays closed extends that without a bound |
+| Applications' histories | Any query could be `stale` and unjudged while a write was blocked. A plain list must now be `current`. **Weak:** a held query is checked only for rejected text |
+| Named tests of holds, refills and erasure | They follow from the hold rule, and most assert the exact rows before and after the verdict |
+| Deleted restore scripts | Each assertion against an overwrite or a wrong key that still applies is a row of the two tables. Six forms of insert were missing, and the key cases did not tell `superseded` from `no_row`. Both corrected. Cases that changed from applied to reported follow from the restore rule |
+| Seeded restore histories | Another writer anywhere in the history justified a report, so rejecting every write of a table would have passed. It must now be a writer since the backup |
+| `cached_large_set_dates_write_with_its_value.py` | Its data had been changed to avoid the digits 2 and 3. With the old data a valid edit was `superseded` (run), because an argument matched a substring of JSON. Whole values are now compared, and the digits are back |
+| Dependent writes in `mutation_forms.rs` | It follows from the new rule, and the database must equal the applied writes. **Looser:** it would pass if every write in doubt were rejected |
+| Access | The expectations are the same or stricter, given true declarations. **Weaker by design:** an undeclared polymorphic `subject_id = :auth_x` was refused by its name and is now accepted. The guarantees say so |
+| Sleeps that became conditions | One condition held before its trigger was complete, in `slow_statements_of_several_users.py`, which has its sleep again. No other was found. The changed scripts were not run against the bugs that they once showed |
+| Merged scripts, Firefox cases, protocol 1, fixtures | Nothing that still applies was found missing |
+
+## The proofs
+
+| Claim | Verdict |
+|---|---|
+| A link that no query selects; a needless claim's rejection | Proofs: two databases give the same messages, and tests run both |
+| The other two cases at a rejection | Not impossibilities. They are choices between two promises, and the display rules now say so |
+| A count beside a list that is behind | Each result is a membership plus the writes. Only their agreement is given up |
+| ICU order | It holds only for a device without the server's ICU. The page now has that premise |
+| A key that a write stores without reading its row; an insert and a deletion before the declaration | Proofs |
+| A restore without a witness | A proof, if nodes serve without an operator. The guarantees now say so |
+| `NOT EXISTS` and a caught unique violation after a restore | A stated limit of the rule, with no proof |
+
+## Decisions that still rest on names or text
+
+This is from a search for patterns, and may be incomplete. No English word list was found in the access check, and no size threshold in
+the restore rule. Its check has a timeout of 3 s, after which it rejects.
+
+| Where | Decides | By | If it misses |
+|---|---|---|---|
+| `hidden_dependencies.sql`, `is_countable` (new) | Whether a trigger may compare an argument | A digit, and no white space | An overwrite, which is a known issue |
+| `claims.sql`, `has_setting_readers` (new) | Whether a write with changed claims needs trials | `current_setting` or `request.jwt` in a function's source | The write runs without claims |
+| `claims.sql`, `is_between_values` (new) | Whether two trials have the same effect | Patterns for numbers, times and uuids in values | Not examined |
+| `shown_positions.rs` | Whether a write is older than a restore | An argument that equals a shown value, in an open list or one of the last four closed | The write counts as new |
+| `errors.sql`, `error_causes.sql`, `error.rs` | Whether an error rejects a write or makes it wait | English messages and contexts, and names in them | Either verdict can be wrong |
+| `reachable_code.sql`, `effects.sql` | Which tables a recorded effect counts | Words and calls in source text | Not examined |
+| `leading_writes.sql`, `sharing.sql`, `independence.sql` | Whether writes share a transaction or a statement | Source text, and function names such as `random` | Not examined |
+| `read_tracing.sql`, `bindings.sql` | How a view or a statement is probed | Replacements in SQL text | Not examined |
+| `mutation/conflict.rs` | Whether a default gives a new key | The text `nextval(` or `gen_random_uuid()` | The key counts as one that can conflict |
+
+## Not reviewed
+
+New tests, except where they replace old ones. The fleet simulator's runner and report, the cluster library and the unit tests inside
+the crates were only skimmed. The corrections were read, and only that of `find_backup_end` was run.
