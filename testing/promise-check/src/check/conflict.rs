@@ -45,9 +45,11 @@ pub fn check_conflicts(
         } else {
             changes_by_key.get(write.get_key()).and_then(|changes| {
                 let commit_indexes = find_commit_range(writes, index, database)?;
+                let earlier_changes = &changes
+                    [..changes.partition_point(|change| change.commit_index < commit_indexes.end)];
                 if write.is_superseded
                     && restored_index.is_none_or(|index| index > write.sent_index)
-                    && is_note_newer(write, &writes[..index], changes, database, entries)
+                    && is_note_newer(write, &writes[..index], earlier_changes, database, entries)
                 {
                     return Some(true);
                 }
@@ -65,7 +67,7 @@ pub fn check_conflicts(
 }
 
 /// Whether `write` has no `-- after restore: apply`, and its note was written since the restore by the dispatcher,
-/// or by a write of `earlier` that was not from a lost history. `changes` has those that are not lost.
+/// or by a write of `earlier` that was not from a lost history. `changes` has those that are not lost and can precede `write`.
 fn is_note_newer(
     write: &Write,
     earlier: &[Write],

@@ -51,6 +51,7 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
         new_rejection_id: 0,
         restored_index: None,
         older_queries: HashSet::new(),
+        closed_queries: Vec::new(),
         separated_queries: HashSet::new(),
         connection_commit_index: 0,
         rejection_count: 0,
@@ -68,6 +69,9 @@ pub fn check_device(oracle: &Oracle, device_index: usize, entries: &[Entry]) -> 
     checker.check_convergence(entries.len().saturating_sub(1));
     checker.report
 }
+
+/// The number of closed results that can date a write, as docs/restores.md states.
+const CLOSED_QUERY_COUNT_MAX: usize = 4;
 
 struct DeviceChecker<'a> {
     explainer: Explainer<'a>,
@@ -87,8 +91,10 @@ struct DeviceChecker<'a> {
     new_rejection_id: usize,
     /// The log index from which only the restored database explains the last result of each query.
     restored_index: Option<usize>,
-    /// The queries whose last result may be from before the restore.
+    /// The open queries and `closed_queries` whose last result may be from before the restore.
     older_queries: HashSet<&'a str>,
+    /// The queries that this process has closed last, newest first.
+    closed_queries: Vec<&'a str>,
     separated_queries: HashSet<&'static str>,
     /// A commit that was acknowledged before the current connection began.
     connection_commit_index: usize,
@@ -110,6 +116,8 @@ impl<'a> DeviceChecker<'a> {
                 Entry::Started { time_ms, is_confirmed_file_deleted } => {
                     (earliest_time_ms, is_connected, removed_query) = (*time_ms, false, None);
                     closed_results.extend(self.results.drain());
+                    self.older_queries.clear();
+                    self.closed_queries.clear();
                     self.report.add_count("device_kills", usize::from(index > 0));
                     if *is_confirmed_file_deleted {
                         closed_results.clear();
@@ -160,6 +168,12 @@ impl<'a> DeviceChecker<'a> {
 
     fn close_result(&mut self, query: &str, index: usize) -> Option<(&'a str, Shown)> {
         let (query, shown) = self.results.remove_entry(query)?;
+        self.closed_queries.retain(|&closed| closed != query);
+        self.closed_queries.insert(0, query);
+        self.closed_queries.truncate(CLOSED_QUERY_COUNT_MAX);
+        self.older_queries.retain(|older| {
+            self.results.contains_key(older) || self.closed_queries.contains(older)
+        });
         let is_parent = PARENT_NAMES
             .iter()
             .any(|&(derived, parent)| parent == query && self.results.contains_key(derived));

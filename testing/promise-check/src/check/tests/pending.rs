@@ -393,6 +393,7 @@ fn edit_is_superseded_only_if_it_is_older_than_the_restore_and_its_note_is_newer
     for (shown_body, shown_jobs, code, edit_index, expected) in [
         ("lost", REASSIGNED, "superseded", 3, vec![]),
         ("lost", REASSIGNED, "superseded", 2, vec![Promise::Rejection]),
+        ("lost", REASSIGNED, "superseded", 203, vec![Promise::Rejection]),
         ("lost", REASSIGNED, "no_row", 3, vec![Promise::Rejection]),
         ("new", SEEDED, "superseded", 3, vec![]),
         ("new", REASSIGNED, "superseded", 3, vec![Promise::Rejection]),
@@ -409,17 +410,25 @@ fn edit_is_superseded_only_if_it_is_older_than_the_restore_and_its_note_is_newer
         entries.extend(create_write(3, "edit_note", arguments.clone()));
         entries
             .push(set_members(create_rejection(3, "edit_note", arguments), json!({"code": code})));
+        entries.extend(create_write(4, "start_job", json!({"job_id": "c"})));
         let violations = list_early_violations(&[SEEDED, SEEDED, REASSIGNED], entries, |oracle| {
             let new = json!({"id": "n", "author_id": 1, "revision": 2}).as_object().cloned();
             let edit = Change {
                 table: "notes".into(),
                 is_dispatcher: true,
+                old: new.clone().filter(|_| edit_index > 202),
                 new,
                 ..create_change(edit_index, "n")
             };
             let lost_edit = Change { is_lost: true, is_dispatcher: true, ..create_change(1, "n") };
-            oracle.database.changes =
-                vec![lost_edit, edit, create_change(200, "a"), create_change(201, "b")];
+            oracle.database.changes = vec![
+                lost_edit,
+                edit,
+                create_change(200, "a"),
+                create_change(201, "b"),
+                Change { is_dispatcher: false, ..create_change(202, "c") },
+            ];
+            oracle.database.changes.sort_by_key(|change| change.commit_index);
             oracle.database.acknowledgements.clear();
             oracle.database.restore = Some(Restore { commit_index: 2, time_ms: 50 });
             oracle.database.final_results.push(Vec::new());
@@ -432,7 +441,7 @@ fn edit_is_superseded_only_if_it_is_older_than_the_restore_and_its_note_is_newer
                 ["old", "lost", "old", "new"].into_iter().enumerate().map(create_version).collect();
             oracle.timelines.push(Timeline { versions, ..Timeline::default() });
         });
-        assert_eq!(violations, expected);
+        assert_eq!(violations, expected, "{shown_body}, {code}, {edit_index}");
     }
 }
 
