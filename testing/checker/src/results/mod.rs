@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use comparison::{Comparison, Problem};
-use evidence::Evidence;
+use evidence::{Evidence, collect_keys};
 use futures_util::future::try_join_all;
 use oracle::{Oracle, Selection, select_top};
 use unexplained::{Unexplained, check_unexplained};
@@ -186,7 +186,12 @@ async fn find_unexplained(
     let comparison = Comparison::new(observation, &evidence);
     let may_have_ghost =
         !overlay.newer_positions.is_empty() && comparison.list_entering_rows().next().is_some();
-    if !may_have_ghost && comparison.check().is_ok() {
+    // A later result may need the position at which such a row was last a member.
+    let has_departed_row = view.query.sources.len() > 1
+        && !view.query.is_count()
+        && !collect_keys(observation.result.get_rows())
+            .is_subset(&collect_keys(&evidence.expected));
+    if !may_have_ghost && !has_departed_row && comparison.check().is_ok() {
         return Ok(None);
     }
     if selection != Selection::AllMembers {

@@ -57,6 +57,8 @@ const MUTATIONS_SQL: &str = "-- name: take_item
     UPDATE items SET owner_id = NULL WHERE id = :id AND owner_id = :auth_id;
 -- name: delete_part
     DELETE FROM parts WHERE id = :id;
+-- name: move_part
+    UPDATE parts SET item_id = 1 WHERE id = :id;
 -- name: touch_item
     UPDATE items SET touched_at = now() WHERE id = :id;
 -- name: count_item

@@ -60,6 +60,24 @@ async fn retained_row_whose_witness_is_written_still_shows_its_own_writes() {
 }
 
 #[tokio::test]
+async fn row_that_stayed_for_a_rejected_write_to_its_witness_stays_only_for_a_write_of_its_own() {
+    for (written_id, expected) in [(11, &[][..]), (99, &[Rule::Ghost])] {
+        let (mut run, rows) = (Run::start_with_query("my_parts").await, &[(11, 1), (12, 2)]);
+        run.show_checkpoint(0, rows);
+        run.save_write(1);
+        run.run_sql(REASSIGN_SQL);
+        run.result.is_awaiting_confirmation = true;
+        run.show_checkpoint(0, rows);
+        run.save_mutation("move_part", written_id);
+        run.show_rows(rows);
+        run.decide_write("", true);
+        run.show_checkpoint(1, rows);
+        run.log_rejection(1);
+        assert_eq!(run.list_broken_rules().await, expected, "{written_id}");
+    }
+}
+
+#[tokio::test]
 async fn reassigned_row_leaves_a_window_whose_spare_rows_are_used_up() {
     let cases: [(Rows, &[Rule]); 2] =
         [(&[(28, 5), (29, 5)], &[]), (&[(27, 5), (28, 5), (29, 5)], &[Rule::Ghost])];
