@@ -60,3 +60,18 @@ They were measured only together.
 
 The full-size figures are from different storms, and about 20 s of their gain is the faster unpacking. A small check gains nothing: it already had a copy for each core,
 and its bulk transaction changes the tables that most views read. Not tried: applying only the rows that a sampled view's filter admits.
+
+## The third attempt
+
+A run of 3,100 devices with 17,000-row transactions had taken 14 minutes to check on 12 cores. Its options were not kept, so `storm_bulk.toml` stands for it.
+That takes 55 s on 12 cores of an idle machine. **The old checker was not run on it**, and with 400 devices it took only 20 s, so the cause of the 14 minutes is not proven.
+
+| Change | Reason |
+|---|---|
+| The copies may take half of the free space or memory, and not 4 GiB, with one worker per core | A larger database got one copy. The verdicts of `storm_bulk.toml` take 176 s of workers' time |
+| The later versions of claims are selected once each, in the order of the history | Each could cross the bulk transactions again. The measured runs had almost none |
+| A phase starts each copy near the state at which the last one left it | The results' first worker had the earliest copy and the latest part |
+| Generic plans | A seek's statement on a few rows took 0.65 ms |
+
+None was measured apart. A storm of 4,000 devices took 39 s to check in 0.3.0, 24 s with the copies on disk and without generic plans, and 29 s with all
+changes, in one run each. So generic plans or the additional copies may cost more than they save.

@@ -343,3 +343,25 @@ A model that wrote none of them read these changes, and ran nothing.
 | Write 8 of `push_conditions` now applies | Correct, because its guard holds without the rejected write. |
 | The promise check dates a rejection by its report | It excuses nothing that the promises forbid. |
 | The promise check lets a derived query's closed parent advance | Weaker. `find_vanished_row` exempts every write after `hidden_index`. It should exempt one only if the row's removal could have committed before the write was saved. Not fixed. |
+
+## Slow nodes, relays, standbys and disks
+
+The nine workloads with a slowdown, and the one with distant standbys, ran twice on a busy machine: in a release build before the holds, and in a
+development build with them. Each slowdown lasts 10 s. All passed the first time.
+
+| Fault | Slowest device, s | Freshness maximum, s |
+|---|---|---|
+| The primary has a tenth of the CPU | 1.9, 3.0 | 1.0, 1.5 |
+| Its flushes take 100 ms longer | 2.9, 3.1 | 1.4, 1.5 |
+| The only standby has a fiftieth of the CPU | 2.5, 2.3 | 1.1, 1.2 |
+| The link to it has 200 ms and 1 Mbit/s | 10.6, 10.4 | 7.0, 4.6 |
+| A node has a fiftieth of the CPU | 0.6, 4.6 | 1.8, 3.4 |
+| Its link to the database has 200 ms and 1 Mbit/s | 0.6, 9.8 | 10.0, 10.1 |
+| The relay has a fiftieth of the CPU | 3.0, 0.8 | 1.9, 0.5 |
+| Its link to the database has 200 ms and 1 Mbit/s | 6.6, 10.2 | 10.1, 10.0 |
+
+A slow link delays changes for as long as it lasts, and a slow relay does so on the healthy nodes too.
+
+The second run of the slow relay reported one ghost. A task's job had been reassigned, and the task stayed for a pending write to that job. The device
+then completed the task, and the first write was rejected. The task rightly stayed for its own write. The checker had forgotten where it was last a
+member, because a result in between needed no other position.
