@@ -6,6 +6,7 @@ Found by the project's own checks, which a model ran. None has a cause, a fix or
 |---|---|
 | `storm_faults.toml` on 4460ae7, at a load average of up to 480 on 32 cores | 40 of 500 devices missed the deadline. Its one ghost is probably `rejected-claim-left-a-ghost.md`. On a quiet machine, 0ad542b passed with 486,557 results, and `../fault-tests.md` has a later pass. |
 | A run with late verdicts on b9b0b7c, at a load average above 100 | 33 of 60 devices missed the deadline, with violations of P1 and P4 that may follow from that. `late_verdicts.toml` passed on 4e56893, at a load average of about 65. |
+| The test of `boards.toml`, at a load average of about 55 | It failed once, and its output was not kept. The next 16 runs passed. |
 | The independent record of writes, on b9b0b7c | A join that had just been subscribed again briefly lacked a pending insert. |
 | The whole promise check | It finds no violation, but fails because no write ran as a set-based statement. A `--quick` run has none either, and does not require one. |
 | One node restarted empty under 5,000 devices, twice, at load averages of 130 to 290 | No result was wrong, but 25 and 404 devices were `stale` at the end. Those examined had been confirmed in the run's last seconds. `../cold-start.md` has the runs. |

@@ -32,21 +32,21 @@ fn retiring_on_acknowledgement_violates_p3() {
     assert_caught(run_tickets(options), "P3", "pending writes");
 }
 
+/// The node restarts empty under the lock, so it cannot load its views before the devices arrive.
+const UNREADY_VIEWS: &str = "--test-fault=unready-view-as-empty --set=server.views='cold' \
+    --set=outage.arrival='uniform' --set=outage.reconnect_window_s=8 \
+    --set=faults=[{at_s=0,action='lock',target='table',table='tickets',duration_s=12},\
+    {at_s=1,action='wipe',target='node'}]";
+
 #[test]
 fn unready_view_sent_as_empty_violates_p2() {
-    // Large views stay unready for longer, and a device with empty lists cannot make a backlog.
-    let options = "--test-fault=unready-view-as-empty --set=dataset.devices=20 \
-                   --set=dataset.rows=40000 --set=backlog.mean=0";
-    assert_caught(run_tickets(options), "P2", "it has 0 rows");
+    let options = "--set=dataset.devices=20 --set=dataset.rows=40000 --set=backlog.mean=0";
+    assert_caught(run_tickets(&format!("{UNREADY_VIEWS} {options}")), "P2", "it has 0 rows");
 }
 
-/// The node restarts empty, and the lock keeps its views unready while the backlogs arrive.
 #[test]
 fn unready_view_sent_as_empty_violates_p2_under_a_backlog() {
-    let options = "--test-fault=unready-view-as-empty --set=server.views='cold' \
-                   --set=outage.arrival='uniform' --set=outage.reconnect_window_s=8 \
-                   --set=faults=[{at_s=0,action='lock',target='table',table='tickets',duration_s=12}]";
-    let outcome = run_tickets(options);
+    let outcome = run_tickets(UNREADY_VIEWS);
     assert_eq!(outcome.get_count("/mutations/in_backlogs"), 4 * 60, "{}", outcome.text);
     assert_caught(outcome, "P2", "60 pending writes");
 }
