@@ -28,3 +28,9 @@ One case first failed with "out of memory": SQLite reports that for a cell whose
 
 - A crash between `VACUUM` and the copy's update leaves an outdated copy until the next opening. If the header is intact, the schema's cookie shows that, and nothing is changed.
 - A store has the copy only after its first opening by this version.
+
+## A page that `integrity_check` accepts
+
+An outside check flipped the leaf bit of the empty index `withdrawable_mutations`. The page then is an interior one whose only child is
+page 0, which `integrity_check` accepts, while every read of it fails. The store opened, and never pushed. The check now also scans each
+partial index. Other indexes were already counted.

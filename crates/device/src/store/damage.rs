@@ -34,6 +34,19 @@ pub(super) fn check_integrity(
             return Err(Error::from_corruption(problem));
         }
     }
+    scan_partial_indexes(connection, table_name)
+}
+
+/// `integrity_check` accepts an empty interior page whose child is 0, and reads a partial index only
+/// for the rows that it must have.
+fn scan_partial_indexes(connection: &Connection, table_name: Option<&str>) -> Result<(), Error> {
+    let sql = "SELECT format('SELECT count(*) FROM %s INDEXED BY %s', tbl_name, name)
+                      || substr(sql, instr(sql, ' WHERE '))
+               FROM sqlite_schema
+               WHERE type = 'index' AND instr(sql, ' WHERE ') AND tbl_name = coalesce(?, tbl_name)";
+    for scan in connection.prepare(sql)?.query_map([table_name], |row| row.get::<_, String>(0))? {
+        connection.query_row(&scan?, [], |_| Ok(()))?;
+    }
     Ok(())
 }
 

@@ -1,0 +1,36 @@
+"""A list of keys proves which rows a write has, so a rejection of row 1 does not reject an edit of row 2 or 3."""
+
+from harness import OWN_ROW, require_promise, run_reproducer
+
+SCHEMA = """
+CREATE TABLE notes (id bigint PRIMARY KEY, owner_id int NOT NULL, body text NOT NULL DEFAULT '', revision int NOT NULL DEFAULT 1);
+INSERT INTO notes SELECT n, 1 FROM generate_series(1, 9) n
+"""
+QUERIES = {"notes": "SELECT id, body, revision FROM notes WHERE owner_id = :auth_owner_id ORDER BY id"}
+UPDATE = "UPDATE notes SET body = :body, revision = revision + 1"
+MUTATIONS = {
+    "edit_note": f"{UPDATE} {OWN_ROW} AND revision = :revision",
+    "edit_notes": f"-- rows: all\n{UPDATE} WHERE id = ANY (:ids) AND owner_id = :auth_owner_id AND revision = :revision",
+}
+
+
+def check(cluster, has_trigger):
+    cluster.start(SCHEMA, QUERIES, MUTATIONS)
+    device = cluster.open_device("notes")
+    problems = []
+    for first_id, forms in ((1, ("edit_notes", "edit_note")), (3, ("edit_note", "edit_notes"))):
+        device.set_online(False)
+        for note_id, form in enumerate(forms, first_id):
+            if has_trigger and form == "edit_notes":
+                device.run_mutation(form, ids=[note_id], body="mine", revision=1)
+            else:
+                device.run_mutation("edit_note", id=note_id, body="mine", revision=1)
+        cluster.run_sql(f"UPDATE notes SET body = 'office', revision = 2 WHERE id = {first_id}")
+        device.set_online(True)
+        device.wait_until_settled()
+        if cluster.run_sql(f"SELECT body FROM notes WHERE id = {first_id + 1}") != "mine":
+            problems.append(f"{forms[1]} of note {first_id + 1} after {forms[0]} of note {first_id}: {device.get_rejections()[-1]['code']}")
+    require_promise(not problems, problems)
+
+
+run_reproducer(check, known_failure="edit_note of note 2 after edit_notes of note 1: dependency_rejected")
