@@ -74,5 +74,11 @@ cluster, and 111 had fixed sleeps.
 One condition was weaker than its sleep: it returned at the first slow statement, where the trigger is three. A review found that,
 and the sleep is back. Sleeps also remain where time is the trigger, in most scripts of restores, and in those of browsers.
 
+Another condition failed in the second whole run: it waited for the node's new catalog, where the script needs the device's. After that
+correction, 30 converted scripts passed eight times each, 20 at a time.
+
+That whole run took 18.8 minutes with a warm native build, beside an outside check: 2.2 for the web build, 11.5 for the second stage, whose
+last four had only the Rust suites running, and 5.1 for the reproducers. The aim is 15. The next step is to run the suite `cli` (238 s) beside the others.
+
 The Rust tests still run `initdb` each. A cached data directory would give them all one system identifier and one password, and
 several tests tell databases apart. They also keep `opt-level = 1`, with debug assertions, and share their cores.

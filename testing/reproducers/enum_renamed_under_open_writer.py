@@ -8,7 +8,7 @@ Control: the writer commits before the rename.
 
 
 from database_support import require_settled
-from harness import run_reproducer
+from harness import run_reproducer, wait_until
 
 SCHEMA = """
 CREATE TYPE job_status AS ENUM ('open', 'started', 'closed');
@@ -31,7 +31,9 @@ def check(cluster, has_trigger):
     if not has_trigger:
         writer.run_sql("COMMIT; BEGIN")
     cluster.run_sql("ALTER TYPE job_status RENAME VALUE 'open' TO 'assigned'")
-    cluster.wait_for_nodes()
+    request = {"query": "jobs_by_status", "args": {"status": "assigned"}}
+    wait_until(lambda: device.try_request("subscribe", **request).get("ok"), "the device has the new label")
+    device.send_request("unsubscribe", **request)
     device.subscribe("jobs_by_status", status="assigned")
     device.wait_until_settled()
     writer.run_sql("COMMIT")
