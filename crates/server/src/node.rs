@@ -34,6 +34,7 @@ use crate::waits::count_blocked_devices;
 use crate::{Config, Limits, ServerError};
 
 const STREAM_LOST: &str = "the node is not following the change stream";
+const STREAM_SLOW: &str = "the node receives the change stream more slowly than other nodes";
 const REVOCATIONS_UNKNOWN: &str = "the node cannot read the revocations";
 /// How long a node serves without having read the revocations. It exceeds a statement's timeout.
 const REVOCATION_AGE_MAX: Duration = Duration::from_secs(10);
@@ -75,6 +76,8 @@ pub(crate) struct Node {
     pub frames: FrameStore,
     pub next_session_id: AtomicU64,
     pub is_draining: AtomicBool,
+    /// Its source of the change stream is slow, and another ready node's is not.
+    pub is_behind_peers: AtomicBool,
     pub metrics: Arc<Metrics>,
 }
 
@@ -146,6 +149,7 @@ impl Node {
             sessions: SessionTable::default(),
             next_session_id: 0.into(),
             is_draining: false.into(),
+            is_behind_peers: false.into(),
             config,
             data_directory,
             url,
@@ -189,6 +193,8 @@ impl Node {
             Some("the node is shutting down")
         } else if self.is_stream_lost() {
             Some(STREAM_LOST)
+        } else if self.is_behind_peers.load(Ordering::Relaxed) {
+            Some(STREAM_SLOW)
         } else if self.are_revocations_outdated() {
             Some(REVOCATIONS_UNKNOWN)
         } else if !self.definitions.load().has_catalog() {
@@ -304,6 +310,9 @@ impl Node {
         self.check_shard(&token, session.shard_key.as_deref())?;
         if self.is_stream_lost() {
             return Err(self.refuse_with_urls(&token, ErrorCode::StreamLost, STREAM_LOST));
+        }
+        if self.is_behind_peers.load(Ordering::Relaxed) {
+            return Err(self.refuse_with_urls(&token, ErrorCode::Unavailable, STREAM_SLOW));
         }
         check_hold(self, session)?;
         if self.are_revocations_outdated() {

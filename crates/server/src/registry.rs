@@ -2,6 +2,7 @@
 //! catalogs with their usage.
 
 mod files;
+mod peer_lag;
 mod retirements;
 mod revocations;
 
@@ -124,6 +125,7 @@ impl<'a> Registry<'a> {
     }
 
     async fn refresh(&mut self) -> Result<(), ServerError> {
+        peer_lag::compare_lag(self.node).await?;
         self.refresh_access().await?;
         self.node.replace_unknown_catalogs().await?;
         if self.usage_reported_at.elapsed() >= USAGE_INTERVAL {

@@ -25,7 +25,7 @@ pub(super) async fn watch_activity(
     upstream: Arc<Upstream>,
     report: impl Fn(),
 ) -> Result<Infallible, Error> {
-    let Upstream { context, control, .. } = &*upstream;
+    let context = &upstream.context;
     loop {
         let [event_count, queued_count] = context.activity.get_counts();
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
@@ -33,17 +33,17 @@ pub(super) async fn watch_activity(
         if new_queued_count != queued_count {
             continue;
         }
-        let is_decoding = async {
-            let name = context.get_slot().map(|slot| slot.name);
-            let rows =
-                control.get_client().query_typed(IS_DECODING_SQL, &[(&name, Type::TEXT)]).await;
-            rows.map(|rows| !rows.is_empty())
-        };
-        if new_event_count != event_count
-            || run_with_timeout("reading the walsender's state", CONTROL_TIMEOUT, is_decoding)
-                .await?
-        {
+        if new_event_count != event_count || is_server_decoding(&upstream).await? {
             report();
         }
     }
+}
+
+/// Whether the walsender of the slot that the node reads is working at this moment.
+pub(super) async fn is_server_decoding(upstream: &Upstream) -> Result<bool, Error> {
+    let name = upstream.context.get_slot().map(|slot| slot.name);
+    let parameters = [(&name as _, Type::TEXT)];
+    let query = upstream.control.get_client().query_typed(IS_DECODING_SQL, &parameters);
+    let rows = run_with_timeout("reading the walsender's state", CONTROL_TIMEOUT, query).await?;
+    Ok(!rows.is_empty())
 }

@@ -12,6 +12,7 @@ use super::barrier::LagMeter;
 use super::event::Commit;
 use super::history::HistoryMonitor;
 use super::relay::Relay;
+use super::slow_source::WaitMeter;
 use crate::adaptation::Deployments;
 use crate::connection::Connector;
 use crate::options::Options;
@@ -44,6 +45,10 @@ pub(super) struct Context {
     /// From the end of a barrier's commit until the reader has it. This excludes the disks and the
     /// standbys, but not a slow engine, which stops the reader.
     pub decoding_lag: Mutex<LagMeter>,
+    /// The reader's waits for its source.
+    pub source_waits: WaitMeter,
+    /// The slot that the node reads, while its relay or its connection limits the stream.
+    pub slow_slot_name: watch::Sender<Option<String>>,
 }
 
 impl Context {

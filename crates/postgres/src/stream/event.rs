@@ -33,6 +33,7 @@ impl Commit {
 pub(super) enum Event {
     /// A message of pgoutput.
     Data(Bytes),
+    /// A relay's heartbeat is one without content.
     Barrier(Bytes),
     Invalidation(Bytes),
     Commit {

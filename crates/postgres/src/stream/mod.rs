@@ -24,6 +24,7 @@ mod retention;
 mod rewrites;
 mod session;
 mod slot;
+mod slow_source;
 mod source;
 mod types;
 
@@ -68,6 +69,11 @@ impl StreamHandle {
 
     pub fn get_decoding_lag(&self) -> Duration {
         self.0.decoding_lag.lock().unwrap().get_lag()
+    }
+
+    /// Whether the stream lags because of its relay or its connection, and not because of the server or this node.
+    pub fn is_source_slow(&self) -> bool {
+        self.0.slow_slot_name.borrow().is_some()
     }
 
     /// Whether the stream is silent because the shard has no primary, or has only just got one.
@@ -123,6 +129,8 @@ impl ChangeStream {
             relay: relay.map(Arc::new),
             release_lag: Mutex::default(),
             decoding_lag: Mutex::default(),
+            source_waits: Default::default(),
+            slow_slot_name: watch::Sender::new(None),
         });
         let (sender, events) = mpsc::channel(EVENT_COUNT_MAX);
         let stop = CancellationToken::new();

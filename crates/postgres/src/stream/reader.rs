@@ -20,6 +20,7 @@ use crate::pool::CONTROL_TIMEOUT;
 const QUEUE_BYTES_MAX: usize = 16 << 20;
 /// How far a relay may be behind this node's own slot, which waits for it meanwhile.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
+const SLOW_RELAY: &str = "it is slower than the server and this node";
 
 /// Invariant: a source replaces another only when both have just returned the same commit. That
 /// proves that they have the same history up to it, and that nothing is skipped or repeated.
@@ -92,15 +93,22 @@ impl Reader {
         )))
     }
 
-    /// Continues from a copy of the relay's slot if the relay fails.
+    /// Continues from a copy of the relay's slot if the relay fails or is slow.
     async fn read_transaction(&mut self) -> Result<DecodedTransaction, Error> {
-        let result = self.source.read_transaction().await;
-        let (Err(error), Transport::Relay(_), Some(commit)) =
-            (&result, &self.source.transport, self.source.last_commit)
+        let (Transport::Relay(_), Some(commit)) = (&self.source.transport, self.source.last_commit)
         else {
-            return result;
+            return self.source.read_transaction().await;
         };
+        let result = tokio::select! {
+            biased;
+            result = self.source.read_transaction() => result,
+            () = wait_for_slow_relay(&self.upstream) => Err(Error::Interrupted(SLOW_RELAY.into())),
+        };
+        let Err(error) = &result else { return result };
         tracing::warn!(%error, "the relay has failed, so this node reads a slot of its own");
+        if let Transport::Relay(subscription) = &self.source.transport {
+            subscription.demote_offer(&self.upstream).await?;
+        }
         let resume = self.upstream.resume_source(commit);
         match run_with_timeout("copying the relay's slot", CONTROL_TIMEOUT, resume).await? {
             Some(source) => self.source = source,
@@ -144,4 +152,12 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+async fn wait_for_slow_relay(Upstream { context, .. }: &Upstream) {
+    let mut slow_names = context.slow_slot_name.subscribe();
+    let is_current = |name: &Option<String>| {
+        name.is_some() && *name == context.get_slot().map(|slot| slot.name)
+    };
+    drop(slow_names.wait_for(is_current).await);
 }

@@ -18,7 +18,7 @@ use super::reader::Reader;
 use super::replication::is_decoding_error;
 use super::rewrites::RewriteMonitor;
 use super::source::Source;
-use super::{barrier_writer, maintenance, retention, slot};
+use super::{barrier_writer, maintenance, retention, slot, slow_source};
 use crate::error::{Error, run_with_timeout};
 use crate::pool::{CONTROL_TIMEOUT, DatabaseSession, Primary};
 use crate::settings::{SlotKind, Topology, check_settings};
@@ -147,6 +147,7 @@ impl Follower {
         context.request_heartbeat();
 
         let (sender, queue) = mpsc::channel(QUEUE_LENGTH_MAX);
+        tasks.spawn(slow_source::detect_slow_source(upstream.clone()));
         let reader = Reader { upstream, source, candidate: None };
         tasks.spawn(reader.read_transactions(resume_commit, sender));
         tasks.spawn(maintenance::run_maintenance(context.clone(), maintenance_session));

@@ -82,9 +82,11 @@ impl Source {
         let mut barrier = None;
         let (commit, end_lsn) = loop {
             let event = match &mut self.transport {
-                Transport::Relay(subscription) => subscription.read_event().await?,
+                Transport::Relay(subscription) => {
+                    context.source_waits.measure_wait(subscription.read_event()).await?
+                }
                 Transport::Slot(replication, publisher) => {
-                    let event = replication.read_event(&self.upstream).await?;
+                    let event = context.source_waits.measure_wait(replication.read_event(&self.upstream)).await?;
                     publisher.iter_mut().for_each(|publisher| publisher.publish_event(&event));
                     event
                 }

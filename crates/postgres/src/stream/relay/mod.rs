@@ -23,6 +23,8 @@ use crate::error::Error;
 /// A subscriber that has acknowledged nothing for this long no longer holds the slot back. If it
 /// returns, it rebuilds its views.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(15);
+/// Both ends send something at this interval, even while the server decodes a bulk transaction.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The state that outlives a replication session.
 pub(crate) struct Relay {

@@ -165,6 +165,19 @@ impl Shared {
         tokio::select! {
             result = search => result,
             never = self.accept_subscribers(acceptor) => Ok(never),
+            never = self.send_heartbeats() => Ok(never),
+        }
+    }
+
+    async fn send_heartbeats(&self) -> Infallible {
+        let mut frame = Vec::new();
+        encode_event(&Event::Barrier(Bytes::new()), |bytes| frame.extend_from_slice(bytes));
+        let frame = Bytes::from(frame);
+        loop {
+            tokio::time::sleep(super::HEARTBEAT_INTERVAL).await;
+            // An event that spans chunks is sent under this lock.
+            let _relations = self.relations.lock().unwrap();
+            let _ = self.chunks.send(frame.clone());
         }
     }
 

@@ -14,12 +14,13 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::tls::{SERVER_NAME, Token, create_connector};
 use crate::error::{Error, run_with_timeout};
+use crate::pool::CONTROL_TIMEOUT;
 use crate::stream::context::{Slot, Upstream};
 use crate::stream::event::{Event, decode_event};
 use crate::stream::pgoutput::get_described_relation;
 
-/// This node's own heartbeats return every second. The rest of the gate's timeout is for changing
-/// to a slot of its own.
+/// Six of the relay's heartbeats. The rest of the gate's timeout is for changing to a slot of this
+/// node's own.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -27,6 +28,11 @@ const OLDER_OFFER_SQL: &str = "
     SELECT slot_name, address, certificate FROM muster.live_relays
     WHERE (offered_at, slot_name) < (SELECT offered_at, slot_name FROM muster.relays WHERE slot_name = $1)
     ORDER BY offered_at, slot_name LIMIT 1";
+
+/// Ranks the offer after those that its subscribers are about to make. They then share one of those,
+/// and its own node joins them when it has no subscriber left.
+const DEMOTION_SQL: &str =
+    "UPDATE muster.relays SET offered_at = now() + interval '1 minute' WHERE slot_name = $1";
 
 pub(in crate::stream) struct Subscription {
     pub slot: Slot,
@@ -78,19 +84,41 @@ impl Subscription {
         }
     }
 
+    /// Answers each heartbeat, so that the relay keeps a subscriber that waits for a bulk transaction.
     async fn receive_event(&mut self) -> Result<Event, Error> {
-        let read = async { self.frames.next().await.transpose() };
-        let frame = run_with_timeout("reading from the relay", SILENCE_TIMEOUT, read).await?;
-        (frame.and_then(|frame| decode_event(frame.freeze())))
-            .ok_or_else(|| Error::Interrupted("the relay's stream has ended".into()))
+        loop {
+            let read = async { self.frames.next().await.transpose() };
+            let frame = run_with_timeout("reading from the relay", SILENCE_TIMEOUT, read).await?;
+            match frame.and_then(|frame| decode_event(frame.freeze())) {
+                Some(Event::Barrier(content)) if content.is_empty() => {
+                    self.send_acknowledgement().await;
+                }
+                Some(event) => return Ok(event),
+                None => return Err(Error::Interrupted("the relay's stream has ended".into())),
+            }
+        }
+    }
+
+    pub async fn acknowledge_wal(&mut self, lsn: u64) {
+        if std::mem::replace(&mut self.acknowledged_lsn, lsn) != lsn {
+            self.send_acknowledgement().await;
+        }
     }
 
     /// A failure shows in the next read.
-    pub async fn acknowledge_wal(&mut self, lsn: u64) {
-        if std::mem::replace(&mut self.acknowledged_lsn, lsn) != lsn {
-            let socket = self.frames.get_mut();
-            let write = async { socket.write_u64(lsn).await.and(socket.flush().await) };
-            let _ = tokio::time::timeout(SILENCE_TIMEOUT, write).await;
+    async fn send_acknowledgement(&mut self) {
+        let (socket, lsn) = (self.frames.get_mut(), self.acknowledged_lsn);
+        let write = async { socket.write_u64(lsn).await.and(socket.flush().await) };
+        let _ = tokio::time::timeout(SILENCE_TIMEOUT, write).await;
+    }
+
+    /// Keeps the nodes from choosing this relay again, if this node leaves it for being slow.
+    pub async fn demote_offer(&self, upstream: &Upstream) -> Result<(), Error> {
+        if upstream.context.slow_slot_name.borrow().as_ref() == Some(&self.slot.name) {
+            let parameters = [&self.slot.name as _];
+            let update = upstream.control.get_client().execute(DEMOTION_SQL, &parameters);
+            run_with_timeout("demoting the relay's offer", CONTROL_TIMEOUT, update).await?;
         }
+        Ok(())
     }
 }
