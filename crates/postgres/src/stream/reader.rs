@@ -156,8 +156,7 @@ impl Reader {
 
 async fn wait_for_slow_relay(Upstream { context, .. }: &Upstream) {
     let mut slow_names = context.slow_slot_name.subscribe();
-    let is_current = |name: &Option<String>| {
-        name.is_some() && *name == context.get_slot().map(|slot| slot.name)
-    };
+    let is_current =
+        |name: &Option<String>| name.is_some() && *name == context.get_slot().map(|slot| slot.name);
     drop(slow_names.wait_for(is_current).await);
 }

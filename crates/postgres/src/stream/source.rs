@@ -86,7 +86,10 @@ impl Source {
                     context.source_waits.measure_wait(subscription.read_event()).await?
                 }
                 Transport::Slot(replication, publisher) => {
-                    let event = context.source_waits.measure_wait(replication.read_event(&self.upstream)).await?;
+                    let event = context
+                        .source_waits
+                        .measure_wait(replication.read_event(&self.upstream))
+                        .await?;
                     publisher.iter_mut().for_each(|publisher| publisher.publish_event(&event));
                     event
                 }
