@@ -45,6 +45,24 @@ after all if the hold would not keep the row in question, or would lack a member
 **A change of form** is held by the same rule. That replaced a second subscription, which kept one kind of earlier version
 `current`. Such a count is now `stale` while the write is blocked.
 
+## A rollback in a held query
+
+Three known flickers had one cause. The hold was compared with the advance *after* the other queries had advanced and its own new membership
+had been set aside, so it rolled back on less than the device had at that moment. It then lacked a row, and the query advanced on a guess.
+
+| Option | Outcome |
+|---|---|
+| Keep the undecided row beside the new membership | Not built. It mixes two positions, which the holds had removed |
+| Defer the rollback | Not built. It shows a write that has been reported as rejected |
+| Keep the withheld membership as evidence | Not built. It is not stored, so a restart would change the result |
+| Decide the rollback once on the memberships of both positions, and then again on those that are stored | Chosen. The rows that the first step keeps are stored as retained rows, as after the loss of any evidence |
+
+It needed two corrections. A row that had outlasted its rejection left when its evidence did, against the documented rule for a row on the screen.
+And the unpublished first result replaced the `Arc` of unchanged rows, in 1 of 30,000 histories.
+
+**Wrong guess.** That the rejected needless claim of seed 31590471 needed a solver. One list of the old position proved the row. The general case
+does need one: [the display rules](../docs/display-rules.md#what-no-device-can-know) have the reduction.
+
 ## What failed
 
 - Holding a hashed count for each write to a linked table, although a list with the same predicate had decided every row. The

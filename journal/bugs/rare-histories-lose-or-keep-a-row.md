@@ -107,14 +107,11 @@ After these fixes, 2 of 200,000 overlay histories from 91,000,000 failed, and no
 [Holding a query](../holds.md) fixed seven of the eight overlay seeds that still failed, or proved that no device can do better, and
 both simulation seeds. That page has the later sweeps.
 
-**Open.** In seed 31590471 a needless claim has brought a row in from beyond the window, and is rejected. Several memberships together
-imply that the row matches, and deducing that would need the judge's solver. A hold does not help, because the old membership lacks the row
-too. `row_beyond_the_window_stays_if_several_lists_imply_that_it_matches` is expected to fail.
+Seven more seeds failed until a held query [rolled back on both positions](../holds.md#a-rollback-in-a-held-query), and an unchanged query got a trial.
 
-In seeds 72049289 and 720239, a checkpoint with a rejection pushes a row out of a used-up window. A hold would lack a member that the rollback
-needs, so the query advances and drops the row. Keeping that row beside the new membership would be right there, and was not built.
-
-Seeds 73072567 and 73161351 have that cause too. In 73077596 a list advances without a change, so by reading it gets no trial, and loses the
-evidence for a row from a list that lags.
-
-Each sweep on new seeds has found new causes, at 0.5 to 7 in 100,000 histories.
+| Seeds | Cause |
+|---|---|
+| 72049289, 720239, 73072567, 73161351 | A checkpoint with a rejection pushed a row out of a used-up window. A hold lacked a member that the rollback needed, so the query advanced |
+| 31590471 | A needless claim had brought a row in from beyond the window, and was rejected. Only a list of the old position proved the row |
+| 73077596 | A list advanced without a change, so it got no trial, and lost the evidence for a row from a list that lagged |
+| 101019110 | A write to its former partner removed a written row that had left a window, and that matched beyond it by another link |

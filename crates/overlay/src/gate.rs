@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::display::Transition;
-use crate::members::Members;
+use crate::display::{Display, Environment, Transition};
+use crate::members::{Members, sort_memberships};
 use crate::registered_query::{Backup, RegisteredQuery};
 use crate::{Checkpoint, MutationId, Overlay, OverlayError, QueryId};
 
@@ -64,18 +64,19 @@ impl Overlay {
         let test_transition = |(id, backup): &(QueryId, Backup)| {
             self.test_transition(*id, backup, link_ordinals.get(id).copied().unwrap_or(ordinal))
         };
-        let transitions = Vec::from_iter(backups.iter().map(test_transition));
-        let (mut held_ids, mut advancing) = (Vec::new(), Vec::new());
-        for (backup @ (id, _), transition) in backups.into_iter().zip(transitions) {
-            let Some(transition) = transition else {
-                advancing.push(backup);
-                continue;
-            };
-            self.end_trial(backup);
-            held_ids.extend(self.is_hold_better(id, &transition).then_some(id));
-        }
-        advancing.into_iter().for_each(|backup| self.end_trial(backup));
-        Ok(held_ids)
+        let transitions = backups.iter().map(test_transition);
+        let transitions = BTreeMap::from_iter(
+            (backups.iter().map(|own| own.0).zip(transitions))
+                .filter_map(|(id, transition)| Some((id, transition?))),
+        );
+        let copy_members = |(id, _): &(QueryId, _)| Some((*id, self.get_members(*id)?.clone()));
+        let new_members = match transitions.is_empty() {
+            true => BTreeMap::new(),
+            false => backups.iter().filter_map(copy_members).collect(),
+        };
+        backups.into_iter().for_each(|backup| self.end_trial(backup));
+        let ids = transitions.keys().copied();
+        Ok(ids.filter(|&id| self.try_hold(id, &transitions, &new_members).is_some()).collect())
     }
 
     fn end_trial(&mut self, (id, backup): (QueryId, Backup)) {
@@ -99,16 +100,39 @@ impl Overlay {
         display.test_transition(former, members, &environment, link_ordinal)
     }
 
-    /// A rollback does not wait, so it can remove from a held query what the hold was to keep.
-    fn is_hold_better(&self, id: QueryId, transition: &Transition) -> bool {
-        let RegisteredQuery { members: Some(members), display: Some(display), .. } =
-            &self.queries[&id]
-        else {
-            return false;
+    /// Returns `None` unless the result of query `id` on its old membership is better than its transition.
+    ///
+    /// A rollback does not wait, so it can remove from a held query what the hold was to keep. It is
+    /// therefore decided now, while the device has the memberships of both positions, even those that
+    /// it will not store.
+    fn try_hold(
+        &mut self,
+        id: QueryId,
+        transitions: &BTreeMap<QueryId, Transition>,
+        new_members: &BTreeMap<QueryId, Members>,
+    ) -> Option<()> {
+        self.evidence_version += 2;
+        let (members, mut display) = (self.get_members(id)?, self.queries[&id].display.clone()?);
+        let refresh = |display: &mut Display, mut memberships: Vec<&Members>, evidence_version| {
+            sort_memberships(&mut memberships);
+            let environment =
+                Environment { evidence_version, ..self.create_environment(&memberships) };
+            display.refresh(members, &environment);
         };
-        let memberships: Vec<&Members> = self.list_memberships();
-        let mut display = display.clone();
-        display.refresh(members, &self.create_environment(&memberships));
-        display.is_better_than(transition, members)
+        let is_behind_rejection = self.log.get_last_rejected_id() > members.progress.watermark;
+        if is_behind_rejection {
+            let memberships = self.list_memberships().into_iter().chain(new_members.values());
+            refresh(&mut display, memberships.collect(), self.evidence_version - 1);
+        }
+        let get_stored_members = |id: &QueryId| {
+            new_members.get(id).filter(|_| !transitions.contains_key(id)).or(self.get_members(*id))
+        };
+        let memberships = self.queries.keys().filter_map(get_stored_members);
+        refresh(&mut display, memberships.collect(), self.evidence_version);
+        display.is_better_than(&transitions[&id], members).then_some(())?;
+        if is_behind_rejection {
+            self.queries.get_mut(&id)?.display.as_mut()?.continue_from(display);
+        }
+        Some(())
     }
 }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::cell::{OnceCell, RefCell};
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use crate::tables::{Image, Key, RowId, TableId, encode_key};
 use crate::{Progress, Row};
 
 /// `order` and every index cover exactly the occupied slots.
+#[derive(Clone)]
 pub(crate) struct Members {
     pub query: Arc<CompiledQuery>,
     slots: Vec<Option<Arc<Row>>>,
@@ -38,6 +40,7 @@ pub(crate) struct Members {
     pub change_count: u64,
 }
 
+#[derive(Clone)]
 struct Index {
     source: usize,
     /// Indexes into the plan's table.
@@ -73,6 +76,11 @@ fn visit_hashes<'a>(
 
 pub(crate) fn get_root_key(query: &CompiledQuery, row: &Row) -> Key {
     row.get_root_key(&query.plan)
+}
+
+/// Puts the newest position first.
+pub(crate) fn sort_memberships(memberships: &mut [&Members]) {
+    memberships.sort_by_key(|own| Reverse((own.progress.ordinal, own.progress.watermark)));
 }
 
 impl Members {

@@ -1,6 +1,5 @@
 //! The entry point: queries, mutations and results.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -16,7 +15,7 @@ use crate::faults::Faults;
 use crate::late_targets::list_arriving_rows;
 use crate::local_rows::LocalRows;
 use crate::log::Log;
-use crate::members::Members;
+use crate::members::{Members, sort_memberships};
 use crate::mutation::{BoundMutation, LoggedMutation};
 use crate::query_rows::QueryRows;
 use crate::registered_query::RegisteredQuery;
@@ -166,8 +165,7 @@ impl Overlay {
     pub(crate) fn list_memberships(&self) -> Vec<&Members> {
         let mut memberships: Vec<&Members> =
             self.queries.values().filter_map(|query| query.members.as_ref()).collect();
-        memberships
-            .sort_by_key(|members| Reverse((members.progress.ordinal, members.progress.watermark)));
+        sort_memberships(&mut memberships);
         memberships
     }
 

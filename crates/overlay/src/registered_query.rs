@@ -83,7 +83,7 @@ impl RegisteredQuery {
     }
 
     /// Applies `update` until [`Self::end_trial`]. With `has_result`, a copy of the display follows it,
-    /// unless only the ordinal changes.
+    /// unless only the ordinal changes, and no row depends on the memberships that share it.
     pub fn start_trial(&mut self, log: &Log, update: PreparedUpdate, has_result: bool) -> Backup {
         let PreparedUpdate { changes, is_exhaustive, progress, .. } = update;
         let mut backup = Backup {
@@ -101,7 +101,9 @@ impl RegisteredQuery {
             let is_changed = !backup.former_members.is_empty()
                 || is_exhaustive != members.is_exhaustive
                 || progress.watermark != members.progress.watermark;
-            self.display = backup.display.as_ref().filter(|_| has_result && is_changed).cloned();
+            let may_change = |display: &&Display| is_changed || display.depends_on_evidence();
+            self.display =
+                backup.display.as_ref().filter(|_| has_result).filter(may_change).cloned();
             let &Members { is_exhaustive, progress, change_count, refill_count, .. } = members;
             backup.state =
                 Some(MembersState { is_exhaustive, progress, change_count, refill_count });

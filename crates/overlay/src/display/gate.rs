@@ -95,6 +95,11 @@ impl Display {
             && transition.confirmed_keys.iter().all(|key| self.is_shown(key, members))
     }
 
+    /// Whether a row can change although the query's entries and watermark do not.
+    pub fn depends_on_evidence(&self) -> bool {
+        !self.evidence_roots.is_empty()
+    }
+
     fn is_shown(&self, key: &Key, members: &Members) -> bool {
         self.find_shown_row(self.entries.get(key), members.get_row(key)).is_some()
     }

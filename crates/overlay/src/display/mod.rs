@@ -67,6 +67,8 @@ struct Changes {
     resumed_id: MutationId,
     /// A membership that shares a table with the query has changed.
     has_new_evidence: bool,
+    /// The result that the caller has, if [`Display::continue_from`] has replaced it.
+    published_result: Option<Arc<QueryResult>>,
 }
 
 #[derive(Clone)]
@@ -158,6 +160,12 @@ impl Display {
         (self.changes.is_resumed, self.changes.resumed_id) = (true, decided_id);
     }
 
+    /// Takes over the decisions of `copy`, whose results no caller has seen.
+    pub fn continue_from(&mut self, mut copy: Self) {
+        copy.changes.published_result = self.changes.published_result.take().or(self.result.take());
+        *self = copy;
+    }
+
     pub fn is_undecided(&self, key: &Key) -> bool {
         self.entries.get(key).is_some_and(|entry| entry.is_undecided)
     }
@@ -202,8 +210,9 @@ impl Display {
 
     /// Returns the last result, unless something may have changed it.
     pub fn get_valid_result(&self, evidence_version: u64) -> Option<&Arc<QueryResult>> {
-        let Changes { roots, rows, is_total, is_resumed, .. } = &self.changes;
+        let Changes { roots, rows, is_total, is_resumed, published_result, .. } = &self.changes;
         let is_valid = roots.is_empty()
+            && published_result.is_none()
             && rows.is_empty()
             && !is_total
             && !is_resumed
@@ -370,7 +379,7 @@ impl Display {
         (self.shown_id, self.shown_ordinal) =
             (environment.log.get_last_id(), members.progress.ordinal);
         self.evidence_version.set(environment.evidence_version);
-        let result = result.share_with(self.result.as_ref());
+        let result = result.share_with(changes.published_result.as_ref().or(self.result.as_ref()));
         self.result.insert(result).clone()
     }
 

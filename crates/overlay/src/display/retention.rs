@@ -163,9 +163,19 @@ impl<'a> Decider<'a> {
         {
             return false;
         }
-        let is_disproved = outcome.after == Truth::NotTrue && outcome.is_recent
-            || newer_truth == Truth::NotTrue && !is_undecided
-            || self.is_removed_by_new_write(key, previous, entry);
+        // A written row that has left a window may match beyond it, by other links than it had.
+        let may_have_other_links = || {
+            let mut prover = Prover::without_assumptions(self.get_retention_snapshot());
+            !members.is_exhaustive
+                && retention.was_member
+                && rollbacks.mutations.is_empty()
+                && is_written_after(watermark)
+                && prover.test_root(key).after != Truth::NotTrue
+        };
+        let is_disproved =
+            outcome.after == Truth::NotTrue && outcome.is_recent && !may_have_other_links()
+                || newer_truth == Truth::NotTrue && !is_undecided
+                || self.is_removed_by_new_write(key, previous, entry);
         let may_match = outcome.after != Truth::NotTrue;
         // A newer image can have replaced the link by which a write admitted the root.
         let was_admitted = !retention.was_member
@@ -188,12 +198,19 @@ impl<'a> Decider<'a> {
         let is_admitted_beyond_window = !retention.was_member
             && previous.ordinal == ordinal
             && !members.is_inside_window(retention.former_entry.get_sort_key());
+        // The newer data on which a row has outlasted the rejection of a write to it may be gone.
+        let has_outlasted_rejection = rows.find_dispute(&root).is_some()
+            && previous.entry.is_some_and(|own| own.get_retention().is_some())
+            && previous.recent.rollbacks.mutations.iter().all(|own| !own.writes.has_row(&root));
         let is_pinned = is_written_after(watermark) || may_be_unstored_target();
         let is_retained = !is_disproved
             && (is_pinned
                 || newer_truth == Truth::True && (entry.depends_on_evidence || was_admitted)
                 || may_match
-                    && (entry.member.is_some() || outcome.may_gain || is_admitted_beyond_window));
+                    && (entry.member.is_some()
+                        || outcome.may_gain
+                        || is_admitted_beyond_window
+                        || has_outlasted_rejection));
         entry.is_unproven = is_retained && !is_pinned;
         entry.is_disproved = is_retained && !may_match;
         entry.watched_rows.extend(proof_rows);

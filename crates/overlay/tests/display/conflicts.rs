@@ -69,6 +69,32 @@ fn job_leaves_with_its_rejected_claim_and_the_list_awaits_the_verdict_on_its_sta
     }
 }
 
+/// Job 2 is the device's own exactly if the condition has no solution, and no device can decide that quickly.
+#[test]
+fn list_is_incomplete_if_only_a_solver_could_keep_the_job_of_a_rejected_claim() {
+    let first_job = format!("-- spare rows: 0\nSELECT id {OPEN_JOBS} ORDER BY id LIMIT 1");
+    for (condition, owner, expected) in
+        [("priority > 2 AND priority < 2", 1, json!([2])), ("priority > 2", 2, json!([]))]
+    {
+        let other_jobs = format!("SELECT id {OPEN_JOBS} OR {condition}");
+        let mut wicklow = create_wicklow(&[("first_job", &first_job), ("others", &other_jobs)]);
+        wicklow.put_job(2, json!({"technician_id": owner, "priority": 3}));
+        wicklow.put_job(3, json!({}));
+        wicklow.synchronize();
+        wicklow.mutate("claim_job", create_job_arguments(2));
+        wicklow.mutate("close_job", create_job_arguments(1));
+        wicklow.mutate("close_job", create_job_arguments(3));
+        assert_eq!(wicklow.get_ids("first_job"), json!([2]));
+        wicklow.decide_mutation(true);
+        wicklow.synchronize();
+        let result = wicklow.get_result("first_job");
+        assert!(result.rows.is_empty() && !result.is_complete && result.is_awaiting_confirmation);
+        (0..2).for_each(|_| wicklow.decide_mutation(false));
+        wicklow.synchronize();
+        assert_eq!(wicklow.get_ids("first_job"), expected);
+    }
+}
+
 #[test]
 fn row_stays_when_another_writer_moves_it_just_beyond_a_window_that_cannot_grow() {
     let sql =

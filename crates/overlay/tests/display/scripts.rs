@@ -16,6 +16,7 @@ test_scripts! {
     accepted_copy_stays_when_its_origin_had_another_link,
     accepted_insert_beyond_the_window_outlasts_an_unrelated_rejection,
     accepted_insert_stays_with_its_written_witness,
+    admitted_row_stays_when_only_the_list_of_its_evidence_lags,
     assumed_link_at_a_later_position_removes_no_member,
     assumed_link_removes_no_member_behind_a_rejection,
     complete_list_excludes_the_unlinked_row_of_a_rejected_write,
@@ -34,6 +35,7 @@ test_scripts! {
     hashed_count_groups_a_retained_row_by_its_written_value,
     hashed_count_keeps_a_written_row_that_only_its_list_identifies,
     hashed_count_keeps_the_row_of_a_partner_with_two_writes,
+    held_query_keeps_its_unchanged_rows_at_a_rollback,
     image_of_a_later_write_links_a_root_to_a_hashed_partner,
     image_of_a_subquery_row_links_a_member_to_a_written_row,
     increment_of_an_outdated_sort_value_awaits_confirmation,
@@ -42,6 +44,7 @@ test_scripts! {
     inserted_row_stays_when_a_write_to_its_partner_is_rejected,
     inserted_witness_reaches_a_retained_row,
     large_set_removes_no_member_that_a_hashed_witness_may_keep,
+    list_is_held_although_the_checkpoint_rejects_the_removal_of_another_row,
     list_without_spare_rows_awaits_confirmation,
     lookup_during_a_write_to_a_hashed_table_admits_no_row_later,
     member_behind_a_rejection_stays_when_its_evidence_is_gone,
@@ -99,6 +102,7 @@ test_scripts! {
     rollback_that_relaxes_a_comparison_removes_no_row,
     row_beyond_the_window_outlasts_the_rejected_move_of_a_deleted_witness,
     row_beyond_the_window_outlasts_the_write_that_admitted_it,
+    row_beyond_the_window_stays_if_several_lists_imply_that_it_matches,
     row_beyond_the_window_stays_when_a_newer_list_moves_it_inside,
     row_follows_a_write_through_the_link_of_its_newest_copy,
     row_leaves_although_a_nested_write_can_only_exclude_it,
@@ -112,7 +116,9 @@ test_scripts! {
     row_stays_if_no_other_can_follow_the_window,
     row_stays_when_a_copy_is_rejected_and_a_witness_remains,
     row_stays_when_a_later_write_replaces_a_rejected_value,
+    row_stays_when_a_rejection_arrives_with_the_change_that_pushes_it_out,
     row_stays_when_a_rejection_takes_its_only_image,
+    row_stays_when_a_rollback_pushes_it_out_of_a_used_up_window,
     row_stays_when_a_write_replaces_its_outdated_witness,
     row_stays_when_a_write_restores_its_moved_witness,
     row_stays_when_another_list_shows_it_just_beyond_the_window,
@@ -145,6 +151,7 @@ test_scripts! {
     write_reaches_a_copy_through_the_new_link_of_its_origin,
     write_removes_a_disputed_row_by_the_newer_data,
     write_removes_a_pending_insert_although_its_witness_is_written,
+    write_removes_no_written_row_beyond_the_window_by_an_assumed_link,
     write_that_only_a_left_join_reads_admits_no_row_at_a_restart,
     write_to_a_disputed_witness_awaits_confirmation,
     write_to_a_hashed_table_brings_a_removed_member_back,
@@ -154,16 +161,4 @@ test_scripts! {
     written_row_stays_when_its_witness_is_confirmed_elsewhere,
     written_row_that_another_writer_closed_outlasts_an_unrelated_rejection,
     written_witness_with_an_assumed_link_hides_no_pending_one,
-}
-
-// These show open bugs: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
-test_scripts! {
-    #[should_panic(expected = "rule: Flicker")]
-    row_beyond_the_window_stays_if_several_lists_imply_that_it_matches,
-    #[should_panic(expected = "rule: Flicker")]
-    admitted_row_stays_when_only_the_list_of_its_evidence_lags,
-    #[should_panic(expected = "rule: Flicker")]
-    row_stays_when_a_rollback_pushes_it_out_of_a_used_up_window,
-    #[should_panic(expected = "rule: Flicker")]
-    row_stays_when_a_rejection_arrives_with_the_change_that_pushes_it_out,
 }
