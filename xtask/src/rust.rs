@@ -12,8 +12,9 @@ use serde_json::Value as Json;
 use crate::command::{create_cargo_command, run_command};
 use crate::web::install_conda_packages;
 
-/// Its runs mostly wait for their schedules, so it is a step of its own, beside the other suites.
-const FLEET_SUITE: &str = "sim";
+// These suites mostly wait for other processes, so each is a step that runs beside the other suites.
+pub const CLI_SUITE: &str = "cli";
+pub const FLEET_SUITE: &str = "sim";
 const NEWEST_POSTGRES_VERSION: u32 = 18;
 /// Every step uses one build. Other packages or features would compile the dependencies again.
 pub const TESTED_PACKAGES: &str = "--workspace --features muster-mobile/bindgen";
@@ -83,18 +84,18 @@ fn list_suites() -> anyhow::Result<Vec<String>> {
     Ok(suites.filter_map(|target| target["name"].as_str()).map(str::to_owned).collect())
 }
 
-/// Runs all but [`FLEET_SUITE`].
+/// Runs all but [`CLI_SUITE`] and [`FLEET_SUITE`].
 pub fn run_tests() -> anyhow::Result<()> {
     install_tools()?;
-    let suites = list_suites()?.into_iter().filter(|suite| suite != FLEET_SUITE);
+    let suites = list_suites()?.into_iter().filter(|suite| suite != CLI_SUITE && suite != FLEET_SUITE);
     let mut command = create_test_command()?;
     command.args(["--lib", "--bins"]).args(suites.map(|suite| format!("--test={suite}")));
     run_command(&mut command).and(run_command(create_test_command()?.arg("--doc")))
 }
 
-pub fn run_fleet_tests() -> anyhow::Result<()> {
+pub fn run_suite(name: &str) -> anyhow::Result<()> {
     install_tools()?;
-    run_command(create_test_command()?.arg(format!("--test={FLEET_SUITE}")))
+    run_command(create_test_command()?.arg(format!("--test={name}")))
 }
 
 /// Repeats the suites that depend on PostgreSQL's behaviour.

@@ -46,14 +46,15 @@ const STAGES: [Stage; 3] = [
     &[
         &[Step { name: "rust", run: rust::run_tests }],
         &[
+            Step { name: "cli", run: || rust::run_suite(rust::CLI_SUITE) },
             Step { name: "web", run: web::run_browser_tests },
             Step { name: "kotlin", run: mobile::run_kotlin_tests },
-            Step { name: "fleet", run: rust::run_fleet_tests },
         ],
         &[
             Step { name: "promises", run: promises::run_quick_check },
-            Step { name: "newest-postgres", run: rust::run_newest_postgres_tests },
+            Step { name: "fleet", run: || rust::run_suite(rust::FLEET_SUITE) },
         ],
+        &[Step { name: "newest-postgres", run: rust::run_newest_postgres_tests }],
     ],
     &[&[Step { name: "reproducers", run: reproducers::run_tests }]],
 ];
