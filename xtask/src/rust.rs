@@ -87,7 +87,8 @@ fn list_suites() -> anyhow::Result<Vec<String>> {
 /// Runs all but [`CLI_SUITE`] and [`FLEET_SUITE`].
 pub fn run_tests() -> anyhow::Result<()> {
     install_tools()?;
-    let suites = list_suites()?.into_iter().filter(|suite| suite != CLI_SUITE && suite != FLEET_SUITE);
+    let suites =
+        list_suites()?.into_iter().filter(|suite| suite != CLI_SUITE && suite != FLEET_SUITE);
     let mut command = create_test_command()?;
     command.args(["--lib", "--bins"]).args(suites.map(|suite| format!("--test={suite}")));
     run_command(&mut command).and(run_command(create_test_command()?.arg("--doc")))
