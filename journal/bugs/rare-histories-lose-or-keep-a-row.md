@@ -107,7 +107,7 @@ After these fixes, 2 of 200,000 overlay histories from 91,000,000 failed, and no
 [Holding a query](../holds.md) fixed seven of the eight overlay seeds that still failed, or proved that no device can do better, and
 both simulation seeds. That page has the later sweeps.
 
-Seven more seeds failed until a held query [rolled back on both positions](../holds.md#a-rollback-in-a-held-query), and an unchanged query got a trial.
+These seeds failed later. The first five pass since a held query [rolls back on both positions](../holds.md#a-rollback-in-a-held-query).
 
 | Seeds | Cause |
 |---|---|
@@ -115,3 +115,4 @@ Seven more seeds failed until a held query [rolled back on both positions](../ho
 | 31590471 | A needless claim had brought a row in from beyond the window, and was rejected. Only a list of the old position proved the row |
 | 73077596 | A list advanced without a change, so it got no trial, and lost the evidence for a row from a list that lagged |
 | 101019110 | A write to its former partner removed a written row that had left a window, and that matched beyond it by another link |
+| 101118539 | A write had moved a row into the window, and a second one moved it back. The row left although it was proven to match |

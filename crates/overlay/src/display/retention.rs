@@ -197,7 +197,8 @@ impl<'a> Decider<'a> {
         // The membership says nothing about such a row, and only a checkpoint can be held for it.
         let is_admitted_beyond_window = !retention.was_member
             && previous.ordinal == ordinal
-            && !members.is_inside_window(retention.former_entry.get_sort_key());
+            && (!members.is_inside_window(retention.former_entry.get_sort_key())
+                || !members.is_exhaustive && outcome.after == Truth::True);
         // The newer data on which a row has outlasted the rejection of a write to it may be gone.
         let has_outlasted_rejection = rows.find_dispute(&root).is_some()
             && previous.entry.is_some_and(|own| own.get_retention().is_some())

@@ -119,6 +119,7 @@ test_scripts! {
     row_stays_when_a_rejection_arrives_with_the_change_that_pushes_it_out,
     row_stays_when_a_rejection_takes_its_only_image,
     row_stays_when_a_rollback_pushes_it_out_of_a_used_up_window,
+    row_stays_when_a_write_moves_it_back_beyond_the_window,
     row_stays_when_a_write_replaces_its_outdated_witness,
     row_stays_when_a_write_restores_its_moved_witness,
     row_stays_when_another_list_shows_it_just_beyond_the_window,
