@@ -87,9 +87,11 @@ with a judge that accepted each flicker that had a twin.
 | 6,000,000 | 80,000 | 1 | A rollback advanced a refilled window |
 | 70,000,000 | 200,000 | 7 | A lookup was complete without its link. A held list lost a disproof at a write to an unread column. Two ranks were not proven again. Two counts lacked their list's operands. The judge did not know refilled rows |
 | 71,000,000 | 200,000 | 1 | An outdated image kept linking a member to a hashed witness that had moved |
-| 72,000,000 | 50,000 | 1 | A rollback pushes a row out of a used-up window. It is [open](bugs/rare-histories-lose-or-keep-a-row.md#with-holds) |
-| 73,000,000 | 200,000 | 3 | Two have that cause. In the third, an unchanged list loses a lagging one as evidence. It is open too |
+| 72,000,000 | 50,000 | 1 | A rollback pushes a row out of a used-up window. [The causes](bugs/rare-histories-lose-or-keep-a-row.md#with-holds) |
+| 73,000,000 | 200,000 | 3 | Two have that cause. In the third, an unchanged list loses a lagging one as evidence |
+| 100,002,000 | 30,000 | 1 | With the rollback on both positions. An unchanged row lost its `Arc` |
+| 101,000,000 | 200,000 | 2 | A write removed a row beyond a used-up window, once by an assumed link and once by moving it back |
 
 **Wrong guess.** That the retention of a row which a write "may make match" could go. Without it, six scripts and 3 of 2,000
 histories flicker at a rollback, and a row leaves when a catalog adds a subquery. Neither step can be held. At a checkpoint it
-now only marks the guess that causes the hold.
+now only marks the guess that causes the hold. With the rollback on both positions, eight tests still fail without it, five of them scripts at a rollback.

@@ -1,4 +1,7 @@
-//! The bytes of a database, read through SQLite's VFS, because a browser offers no other access to them.
+//! The bytes of a database, read through SQLite's VFS.
+//!
+//! No safe call does that. A browser has no `std::fs`, closing a second descriptor would release the
+//! process's POSIX locks on the file, and SQLite opens no table, not even `sqlite_dbpage`, behind a damaged header.
 #![allow(unsafe_code)]
 
 use std::ffi::c_int;
@@ -21,6 +24,12 @@ fn check_code(code: c_int) -> Result<(), Error> {
         ffi::SQLITE_OK => Ok(()),
         _ => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None).into()),
     }
+}
+
+/// A negative size would make the VFS access memory beyond the buffer.
+const fn convert_size(size: usize) -> c_int {
+    assert!(size <= 65_536, "a VFS reads and writes at most one page of 65,536 bytes");
+    size as c_int
 }
 
 /// Calls a method of version 1, which every VFS has.
@@ -65,17 +74,19 @@ impl<'a> RawFile<'a> {
     /// The range must be within the file.
     pub fn read_bytes<const SIZE: usize>(&self, offset: u64) -> Result<[u8; SIZE], Error> {
         let mut bytes = [0; SIZE];
-        call_method!(self.xRead(bytes.as_mut_ptr().cast(), SIZE as c_int, offset.cast_signed()))?;
+        let size = const { convert_size(SIZE) };
+        call_method!(self.xRead(bytes.as_mut_ptr().cast(), size, offset.cast_signed()))?;
         Ok(bytes)
     }
 
     /// Returns after the fsync.
-    pub fn write_bytes(&self, bytes: &[u8], offset: u64) -> Result<(), Error> {
-        call_method!(self.xWrite(
-            bytes.as_ptr().cast(),
-            bytes.len() as c_int,
-            offset.cast_signed()
-        ))?;
+    pub fn write_bytes<const SIZE: usize>(
+        &self,
+        bytes: &[u8; SIZE],
+        offset: u64,
+    ) -> Result<(), Error> {
+        let size = const { convert_size(SIZE) };
+        call_method!(self.xWrite(bytes.as_ptr().cast(), size, offset.cast_signed()))?;
         call_method!(self.xSync(ffi::SQLITE_SYNC_FULL))
     }
 }
