@@ -36,8 +36,9 @@ The file is not TOML, because names must fold and quote as in SQL, and its keys 
 
 ## Earlier releases
 
-A stored catalog has neither annotations nor declarations. Until the first deployment by 0.4.0, every equality counts as a
-link, unless it joins unrelated keys or a part of a foreign key. That deployment checks the older definitions with its file.
+A stored catalog has neither annotations nor declarations. The first deployment by 0.4.0 checks the older definitions with its file.
+Until then, one that 0.3.0 has checked is served as before, and any other is checked with an empty file. The first version assumed
+`link: all` there, which served the shared keys of a 0.2.0 database that the word lists of 0.3.0 had suspended.
 
 My first version raised `check_version`. Running nodes of 0.3.0 would have taken every new definition for an unchecked one,
 and suspended what their word lists refuse. The check of links is therefore recorded in `recheck_version`.

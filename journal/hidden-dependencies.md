@@ -30,16 +30,34 @@ The last keeps Wicklow's `edit_note` out of doubt: an argument that equals the s
 `muster.position_times` maps a position to a time, with the granularity of the clock marks. The first write without a verdict is
 exact, because the retry after a conflict comes within that second.
 
-Nearly every table has a trigger such as `set_updated_at`. Treating each as a guard would reject `SET priority = :priority` on a row
-that the device had written before. So the write first runs with lower numbers, which any equality or ordering guard refuses.
+## Versions that only a trigger compares
+
+Nearly every table has a trigger such as `set_updated_at`. The first version tried only arguments with a digit and no white space, and
+took a `BEFORE` trigger to leave other rows alone. `trigger_dependency_overwrites.py` found overwrites in 10 of its 13 forms.
+
+| Option | Outcome, by reading unless it was chosen |
+|---|---|
+| Every stored argument is a version | Wicklow's `close_job` is rejected after a lost claim, because the device's own `start_job` has changed the row. |
+| Only after a rejection in the same row | The same, if the dispatcher gave that job to the technician. It also misses a child's trigger. |
+| Run the write twice, and see whether the second run fails | The statement's own guard fails too, and an approval raises no version. |
+| Fire the trigger on a copy of the table without the column | `to_jsonb(NEW)` hides the read, and it needs DDL per write. |
+| Every argument is a version unless trials with other values have the same outcome | Chosen. No valid value, and any error but a constraint's, is a doubt. |
+
+Trials are observations and no proof: a trigger that keeps the old values of *another* table for a stale version, and changes as many
+rows, passes them. Comparing those rows would put every stock trigger in doubt.
+
+Any `VOLATILE` trigger now counts as writing any row. By itself that rejected the third of the edits A, B (a conflict), A, because the
+device's first edit counted as unseen. So an update by key records its version if it has replaced a seen one and a later write has
+an unshown guard. That needs no `SERIALIZABLE`: a `STABLE` function reads the old version's `xmin` and `xmax`.
 
 ## What went wrong
 
 - The position stored with a write was the store's newest. A cached list is older, and the office's edit then counted as seen.
 - A result keeps its position while its rows do not change, so the position comes from the query's checkpoint.
 - `WHERE id = :id + 1000` made the key look like a version that the device had not shown.
+- The first write of a backlog had no basis, so its version was never recorded.
 
 ## What remains
 
-A row that the device wrote before the rejection counts as unseen. Tracing every call of a backlog would fix that, at the price of
+Any other row that the device wrote before the rejection counts as unseen. Tracing every call of a backlog would fix that, at the price of
 `SERIALIZABLE` for ordinary writes. The cost of a backlog in doubt was not measured.

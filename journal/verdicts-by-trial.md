@@ -15,13 +15,18 @@ codes rejected a write for a missing role, and blocked a device for deeply neste
 | Temporary triggers that capture the written rows | They lock the tables. |
 | Compare all written rows, found by the session's counters and their `xmin` | Chosen. Every existing script passes without a list. |
 
-No index finds a row by its `xmin`, so the search reads at most the last 1,023 pages, and then rejects. Deleted rows are not
-compared. `auth.database_claims` avoids both. One search of text stays: whether any function mentions `current_setting` or
-`request.jwt`. If none does, the write runs with no claims, so a miss cannot store another token's.
+No index finds a row by its `xmin`, so the search starts at the table's end, and rejects after 0.5 s. A `STABLE` function finds the
+deleted rows in the snapshot from before the trial. `auth.database_claims` avoids both searches.
+
+The first version skipped the trials, and ran the write without claims, if no function's source had `current_setting` or `request.jwt`.
+`EXECUTE 'SHOW request' || ...` then got an empty setting. PostgreSQL reports no read of a setting, so the trials now always run. The
+price: without `database_claims`, a new session id rejects a write whose trigger updates a row of a very large table. Predicate
+locks would name that row's page, but need a `SERIALIZABLE` transaction. That was not built.
 
 A value from a sequence differs in every trial, and could hide a claim, as in `depot || '-' || nextval(...)`. The trials therefore
-run under the old, the new and the old claims, and each number must lie between its neighbours. Comparing whole texts fails:
-`2-4` lies between `1-3` and `3-3`.
+run under the old, the new and the old claims. A number or a time must lie between its neighbours. Comparing whole texts fails, since
+`2-4` lies between `1-3` and `3-3`, and patterns for the parts of a text were a guess. A text must now be the same once each trial's
+`currval` is put in.
 
 The 30 days in which unrecorded claims counted as proven are gone. So is the inference of claims for the SDK of 0.2.0, which nodes no
 longer serve. A migrated store does not need it: it records each later change of its claims itself.

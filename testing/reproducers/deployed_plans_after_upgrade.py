@@ -19,13 +19,13 @@ CREATE TABLE rates (id int PRIMARY KEY, price int NOT NULL);
 CREATE TABLE jobs (id int PRIMARY KEY, owner_id int NOT NULL, rate_id int REFERENCES rates, email extensions.citext, ended_at timestamptz,
     rounded_at timestamptz(0) GENERATED ALWAYS AS (ended_at) STORED, copied_at timestamptz GENERATED ALWAYS AS (ended_at) STORED,
     login extensions.citext DEFAULT 'ann@example.com');
-CREATE TABLE visits (id int PRIMARY KEY, job_id int NOT NULL REFERENCES jobs, is_billable boolean NOT NULL);
+CREATE TABLE visits (id int PRIMARY KEY, job_id int NOT NULL REFERENCES jobs, is_billable boolean NOT NULL, owner_id int NOT NULL DEFAULT 1);
 INSERT INTO rates VALUES (1, 50);
 INSERT INTO jobs VALUES (1, 1, 1, 'Ann@Example.com', '2030-01-01 10:59:59.7Z');
 INSERT INTO visits VALUES (1, 1, true), (2, 1, false);
 """
 OWN_JOBS = "FROM jobs WHERE owner_id = :auth_owner_id"
-PRICES_SQL = """SELECT j.id, v.id AS visit_id, r.price FROM jobs j LEFT JOIN visits v ON v.job_id = j.id
+PRICES_SQL = """SELECT j.id, v.id AS visit_id, r.price FROM jobs j LEFT JOIN visits v ON v.job_id = j.id AND v.owner_id = :auth_owner_id
                 LEFT JOIN rates r ON r.id = j.rate_id AND {condition} WHERE j.owner_id = :auth_owner_id ORDER BY j.id, v.id"""
 RIGHT_QUERIES = {
     "same_address": f"SELECT id {OWN_JOBS} AND email IS NOT DISTINCT FROM login",

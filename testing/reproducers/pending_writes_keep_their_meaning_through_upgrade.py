@@ -11,14 +11,14 @@ from harness import require_promise, run_reproducer, wait_until
 
 SCHEMA = """
 CREATE TABLE assignments (number int PRIMARY KEY, owner_id int NOT NULL);
-CREATE TABLE drafts (id int PRIMARY KEY, job_id int NOT NULL REFERENCES assignments, body text NOT NULL);
+CREATE TABLE drafts (id int PRIMARY KEY, job_id int NOT NULL REFERENCES assignments, body text NOT NULL, author_id int NOT NULL DEFAULT 1);
 CREATE TABLE readings (id int PRIMARY KEY, owner_id int NOT NULL, taken_at timestamptz NOT NULL DEFAULT now() UNIQUE);
 INSERT INTO assignments VALUES (1, 1);
 INSERT INTO drafts VALUES (1, 1, 'draft')"""
 OWN_JOBS = "EXISTS (SELECT FROM assignments WHERE number = job_id AND owner_id = :auth_owner_id)"
 QUERIES = {"readings": "SELECT id FROM readings WHERE owner_id = :auth_owner_id ORDER BY id"}
 MUTATIONS = {
-    "set_drafts": f"UPDATE drafts SET body = :body WHERE {OWN_JOBS}",
+    "set_drafts": f"UPDATE drafts SET body = :body WHERE author_id = :auth_owner_id AND {OWN_JOBS}",
     "add_reading": "INSERT INTO readings (id, owner_id) SELECT :id, :auth_owner_id WHERE CAST(:auth_role AS text) IN ('member', 'lead')",
 }
 READING_COUNT = 20

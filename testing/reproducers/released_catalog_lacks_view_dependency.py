@@ -16,7 +16,7 @@ def check(cluster, has_trigger):
 
     if has_trigger:
         cluster.deploy_application = deploy_with_release
-    check_second_edit(cluster, f"-- access: public\n{EDIT_SQL} EXISTS (SELECT FROM live_notes AS n WHERE n.id = :id AND n.revision = :seen)")
+    check_second_edit(cluster, f"-- access: public\n{EDIT_SQL} EXISTS (SELECT FROM live_notes AS n WHERE n.id = :id AND n.owner_id = :auth_owner_id AND n.revision = :seen)")
 
 
 run_reproducer(check)

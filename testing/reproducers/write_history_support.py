@@ -1,10 +1,11 @@
 """Generates applications with random names, and offline histories of their devices.
 
-Each table has a text to which guarded edits append a token, a counter, child rows, and a version that every change of
-those raises. The text is therefore the row's history. An application sends the version that it showed, plus one for each
+Each row has a text to which guarded edits append a token, a counter, child rows, a sibling in its table, and a version that
+every change of those raises. The text is therefore the row's history. An application sends the version that it showed, plus one for each
 of its pending writes of the row.
 """
 
+import itertools
 import random
 import string
 from collections import Counter
@@ -14,6 +15,7 @@ from access_support import wait_for_verdicts
 from harness import require_promise
 
 ROW_IDS = range(1, 5)
+SIBLING_OFFSET = 100
 OWN_ROW = "{key} = :id AND owner_id = :auth_owner_id"
 APPEND = "{text} = {text} || ' ' || "
 TABLES_SQL = """
@@ -22,7 +24,7 @@ CREATE TABLE {table} ({key} int PRIMARY KEY, owner_id int NOT NULL, {version} in
 CREATE TABLE {table}_folders (id int PRIMARY KEY, owner_id int NOT NULL);
 CREATE TABLE {table}_children (token text PRIMARY KEY CHECK (token NOT LIKE '%invalid%'), parent_id int NOT NULL REFERENCES {table},
     folder_id int REFERENCES {table}_folders ON DELETE CASCADE);
-INSERT INTO {table} ({key}, owner_id) SELECT n, 1 FROM generate_series(1, {row_count}) AS n;
+INSERT INTO {table} ({key}, owner_id) SELECT n + shift, 1 FROM generate_series(1, {row_count}) AS n, (VALUES (0), ({sibling_offset})) AS shifts (shift);
 INSERT INTO {table}_folders SELECT n, 1 FROM generate_series(0, {folder_count}) AS n;
 INSERT INTO {table}_children SELECT 'filed' || id, 1 + id % {row_count}, id FROM {table}_folders;
 CREATE INDEX ON {table}_children (folder_id);
@@ -42,17 +44,25 @@ GUARDS = {
     "procedure": ("CREATE PROCEDURE " + EDIT_ROUTINE.replace("{returns}", ""), "CALL {table}_edit(:id, :auth_owner_id, :seen, :token)"),
     "condition": ("CREATE FUNCTION {table}_has(row_id int, seen int) RETURNS boolean LANGUAGE sql STABLE AS " +
                   "$$ SELECT {version} = seen FROM {table} WHERE {key} = row_id $$", EDIT + " AND {table}_has(:id, :seen)"),
-    "trigger": ("""ALTER TABLE {table} ADD {expected} int;
+    "trigger": ("""ALTER TABLE {table} ADD {expected} {seen_type};
         CREATE FUNCTION {table}_compare() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-            IF NEW.{expected} <> OLD.{version} THEN RAISE 'conflict'; END IF; NEW.{expected} := NULL; RETURN NEW; END $$;
+            IF {seen} <> OLD.{version} THEN RAISE 'conflict'; END IF; NEW.{expected} := NULL; RETURN NEW; END $$;
         CREATE TRIGGER compare BEFORE UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION {table}_compare()""",
                 EDIT.replace(" WHERE ", ", {expected} = :seen WHERE ")),
-    "request": ("""CREATE TABLE {table}_requests (token text PRIMARY KEY, owner_id int NOT NULL, row_id int NOT NULL REFERENCES {table}, {expected} int);
+    "request": ("""CREATE TABLE {table}_requests (token text PRIMARY KEY, owner_id int NOT NULL, row_id int NOT NULL REFERENCES {table}, {expected} {seen_type});
         CREATE FUNCTION """ + EDIT_ROUTINE.replace("{returns}", "RETURNS void") + """;
         CREATE FUNCTION {table}_apply() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-            PERFORM {table}_edit(NEW.row_id, NEW.owner_id, NEW.{expected}, NEW.token); RETURN NULL; END $$;
+            PERFORM {table}_edit(NEW.row_id, NEW.owner_id, {seen}, NEW.token); RETURN NULL; END $$;
         CREATE TRIGGER apply AFTER INSERT ON {table}_requests FOR EACH ROW EXECUTE FUNCTION {table}_apply()""",
                 "INSERT INTO {table}_requests (token, owner_id, row_id, {expected}) SELECT :token, owner_id, {key}, :seen FROM {table} WHERE " + OWN_ROW),
+}
+# The formats in which a trigger gets the version: its type, the SQL that decodes `{}`, and the function that encodes it.
+FORMATS = {
+    "number": ("int", "{}", int),
+    "letters": ("text", "length({})", lambda version: "i" * version),
+    "symbol": ("text", "ascii({}) - 20000", lambda version: chr(20000 + version)),
+    "phrase": ("text", "substring({}, 'issue (.*) of')::int", "issue {} of the note".format),
+    "document": ("jsonb", "({} ->> 'seen')::int", lambda version: {"seen": str(version)}),
 }
 VERSION_TRIGGER_SQL = """
 CREATE FUNCTION {table}_raise() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.{version} := OLD.{version} + 1; RETURN NEW; END $$;
@@ -62,6 +72,10 @@ TOUCH = "UPDATE {table} SET owner_id = owner_id {raise_version} WHERE {key} = "
 CHILD_TRIGGER_SQL = """
 CREATE FUNCTION {table}_touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN """ + TOUCH + """coalesce(NEW.parent_id, OLD.parent_id); RETURN NULL; END $$;
 CREATE TRIGGER touch AFTER {child_events} ON {table}_children FOR EACH ROW EXECUTE FUNCTION {table}_touch();
+"""
+SIBLING_TRIGGER_SQL = """
+CREATE FUNCTION {table}_follow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN """ + TOUCH + """NEW.{key} - {sibling_offset}; RETURN NEW; END $$;
+CREATE TRIGGER follow BEFORE UPDATE ON {table} FOR EACH ROW WHEN (NEW.{key} > {sibling_offset}) EXECUTE FUNCTION {table}_follow();
 """
 CHILD_RULE_SQL = "CREATE RULE touch AS ON INSERT TO {table}_children DO ALSO " + TOUCH + "NEW.parent_id;"
 OTHER_MUTATIONS = {
@@ -88,15 +102,19 @@ class Write:
 
 
 class Table:
-    def __init__(self, generator, guard, has_version_trigger):
+    def __init__(self, generator, guard, has_version_trigger, version_format):
         names = {role: "x" + "".join(generator.choices(string.ascii_lowercase, k=7))
                  for role in ("table", "key", "version", "text", "counter", "expected")}
-        has_rule = generator.random() < 0.3
-        self.name, self.description = names["table"], f"{names['table']} (guard: {guard}, version trigger: {has_version_trigger}, rule: {has_rule})"
+        has_rule, self.has_siblings = generator.random() < 0.3, generator.random() < 0.6
+        seen_type, seen_sql, self.encode_version = FORMATS[version_format]
+        self.name = names["table"]
+        self.description = f"{self.name} (guard: {guard}, format: {version_format}, version trigger: {has_version_trigger}, rule: {has_rule})"
         self.names = {**names, "row_count": len(ROW_IDS), "folder_count": FOLDER_COUNT, "child_events": "DELETE" if has_rule else "INSERT OR DELETE",
-                      "raise_version": "" if has_version_trigger else f", {names['version']} = {names['version']} + 1"}
+                      "raise_version": "" if has_version_trigger else f", {names['version']} = {names['version']} + 1",
+                      "sibling_offset": SIBLING_OFFSET, "seen_type": seen_type, "seen": seen_sql.format(f"NEW.{names['expected']}")}
         guard_sql, edit_sql = GUARDS[guard]
-        self.schema = self.format_sql(TABLES_SQL + VERSION_TRIGGER_SQL * has_version_trigger + CHILD_TRIGGER_SQL + CHILD_RULE_SQL * has_rule + guard_sql + ";")
+        self.schema = self.format_sql(TABLES_SQL + VERSION_TRIGGER_SQL * has_version_trigger + CHILD_TRIGGER_SQL + CHILD_RULE_SQL * has_rule
+                                      + SIBLING_TRIGGER_SQL * self.has_siblings + guard_sql + ";")
         self.query = self.format_sql("SELECT {key} AS id, {version} AS version, {text} AS text FROM {table} WHERE owner_id = :auth_owner_id ORDER BY {key}")
         self.mutations = {f"{self.name}_{kind}": self.format_sql(sql) for kind, sql in {"edit": edit_sql, **OTHER_MUTATIONS}.items()}
         self.folder_ids = {row_id: list(range(row_id - 1, FOLDER_COUNT + 1, len(ROW_IDS))) for row_id in ROW_IDS}
@@ -110,7 +128,9 @@ class History:
 
     def __init__(self, cluster, seed, has_conflicts, device_count=2):
         self.cluster, self.generator, self.has_conflicts, self.writes = cluster, random.Random(seed), has_conflicts, []
-        self.tables = [Table(self.generator, guard, has_trigger) for guard in GUARDS for has_trigger in (False, True)]
+        self.tables = [Table(self.generator, guard, has_trigger, "number") for guard in GUARDS for has_trigger in (False, True)]
+        self.tables += [Table(self.generator, guard, self.generator.random() < 0.5, version_format)
+                        for guard, version_format in zip(itertools.cycle(["trigger", "request"]), list(FORMATS)[1:])]
         self.token_count = 0
         cluster.start("".join(table.schema for table in self.tables), {table.name: table.query for table in self.tables},
                       {name: sql for table in self.tables for name, sql in table.mutations.items()})
@@ -132,15 +152,17 @@ class History:
         pending_counts = Counter()
         for _ in range(write_count):
             table, row_id = row = generator.choice(rows)
-            kind = generator.choices(["edit", *OTHER_MUTATIONS], [5, 1, 1, 1])[0]
+            kind = generator.choices(["edit", *OTHER_MUTATIONS], [5, 1 + table.has_siblings, 1, 1])[0]
             is_invalid = self.has_conflicts and generator.random() < (0.05 if kind == "edit" else 0.4)
             token = self.create_token(writer) + "_invalid" * is_invalid
             if kind == "delete_folder":
                 arguments = {"folder_id": table.folder_ids[row_id].pop() + 1000 * is_invalid}
             elif kind == "count":
-                arguments = {"id": row_id, "amount": -10_000 if is_invalid else generator.randint(1, 9)}
+                shift = SIBLING_OFFSET * (table.has_siblings and generator.random() < 0.6)
+                arguments = {"id": row_id + shift, "amount": -10_000 if is_invalid else generator.randint(1, 9)}
             else:
-                arguments = {"id": row_id, "token": token} | ({"seen": shown[row]["version"] + pending_counts[row]} if kind == "edit" else {})
+                seen = table.encode_version(shown[row]["version"] + pending_counts[row])
+                arguments = {"id": row_id, "token": token} | ({"seen": seen} if kind == "edit" else {})
             reply = device.send_request("mutate", mutation=f"{table.name}_{kind}", args=arguments)
             self.writes.append(Write(table, kind, row_id, arguments, writer, frozenset(shown[row]["text"].split()), reply["mutation_id"]))
             pending_counts[row] += 1
@@ -169,7 +191,8 @@ class History:
         require_promise(not problems, f"{len(problems)} problems in {len(self.writes)} writes:\n" + "\n".join(problems[:20]))
 
     def list_problems(self, table):
-        lines = self.cluster.run_sql(table.format_sql("SELECT {counter}, {text} FROM {table} ORDER BY {key}")).splitlines()
+        lines = self.cluster.run_sql(table.format_sql("SELECT own.{counter} + sibling.{counter}, own.{text} FROM {table} AS own JOIN {table} AS sibling "
+                                                      "ON sibling.{key} = own.{key} + {sibling_offset} ORDER BY own.{key}")).splitlines()
         children = set(self.cluster.run_sql(table.format_sql("SELECT token FROM {table}_children")).split())
         for row_id, line in zip(ROW_IDS, lines, strict=True):
             counter, tokens = int(line.split("|")[0]), line.split("|")[1].split()

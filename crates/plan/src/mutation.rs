@@ -20,7 +20,7 @@ pub struct MutationPlan {
 
 impl MutationPlan {
     /// Whether an application could count in the parameter at `index`, and so know the value that a trigger
-    /// will assign. The primary key of an existing row is no version.
+    /// will assign. A flag, a `uuid`, a time and the primary key of an existing row are no such versions.
     pub fn may_be_version(&self, index: usize) -> bool {
         use Type::*;
         let Parameter { value_type, is_claim, .. } = &self.parameters[index];
@@ -29,10 +29,7 @@ impl MutationPlan {
             .iter()
             .flat_map(|own| own.rows.iter().skip((own.action == Action::Insert).into()));
         !is_claim
-            && matches!(
-                value_type.get_scalar_type(),
-                Int2 | Int4 | Int8 | Numeric(_) | Float4 | Float8 | Text(_) | Json | Jsonb
-            )
+            && !matches!(value_type.get_scalar_type(), Bool | Uuid | Time | Timestamp | TimestampTz)
             && !lookups.any(|own| {
                 own.key.iter().any(|key| key.contains(|own| *own == Expr::Parameter(index)))
             })

@@ -269,6 +269,12 @@ BEGIN
             dependent_index := basis -> 'last_index';
             -- After the first time, only the mutation before this one has been rejected.
             CONTINUE WHEN dependent_index < mutation_index OR push_indexes[dependent_index] <> push_indexes[mutation_index - 1];
+            FOR index IN greatest((basis -> 'first_index')::integer, mutation_index) .. dependent_index LOOP
+                EXIT WHEN NOT (has_hidden_guards AND basis -> 'precedes_unshown_guard' = 'true');
+                IF states[array_position(checked_ids, mutation_ids[index])] -> 'hidden_guards' ? 'records_versions' THEN
+                    checks[index] := coalesce(checks[index], '{}')::jsonb || jsonb_build_object('seen_at_us', muster.find_seen_time(basis));
+                END IF;
+            END LOOP;
             rejected_writes := muster.list_unknown_rejections(basis, subjects[push_indexes[dependent_index]],
                 device_ids[push_indexes[dependent_index]], stream_ids[push_indexes[dependent_index]]);
             CONTINUE WHEN rejected_writes IS NULL;

@@ -15,6 +15,7 @@
 --   is_current          those three are a later write's, for which it only records its versions
 --   keys                the key of each statement's target
 --   is_in_doubt         it may depend on a rejected write, and its device had every commit before known_at_us
+--   seen_at_us          a later write may be in doubt, and its device had every commit before this time
 --   rejected_writes     the rejections that it rests on, unless a trial shows that it is independent
 --   assumptions         those of such a trial
 --   tracing             further assumptions, with which such trials are traced (read_tracing.sql)
@@ -164,6 +165,8 @@ RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     IF checks ?| '{latest_us,known_at_us}' THEN
         RETURN muster.run_unless_superseded(mutation_id, arguments, argument_offset, checks, device);
+    ELSIF checks ? 'seen_at_us' THEN
+        RETURN muster.run_and_record_versions(mutation_id, arguments, argument_offset, checks, device);
     END IF;
     RETURN muster.run_new_mutation(mutation_id, arguments, argument_offset, checks, device);
 END $$;

@@ -2,139 +2,207 @@
 -- show that, so it does not matter which code reads which claim. An *effect* here is a JSON object with the written
 -- values by statement or table, and by column.
 
--- Whether any code of the application, or `statements`, could read a setting. If not, a write whose claims have
--- changed runs without any, so code that this misses never gets those of another token.
-CREATE OR REPLACE FUNCTION muster.has_setting_readers(statements jsonb) RETURNS boolean
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+-- The rows of `table_id` that this transaction has written, or with `is_removed` updated or deleted since the caller's snapshot,
+-- of which there are at most `row_count`. No index leads to them, so this searches from the table's end, where new rows mostly are.
+-- NULL after a timeout, or if it may not read them.
+CREATE OR REPLACE FUNCTION muster.find_changed_rows(table_id regclass, row_count bigint, is_removed boolean) RETURNS jsonb
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET jit = off AS $$
 DECLARE
-    reader_ids oid[] := ARRAY(SELECT oid FROM pg_proc WHERE proname = 'current_setting');
-BEGIN
-    RETURN statements @? '$[*].names.calls ? (@ == "current_setting")' OR EXISTS (
-        SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace
-        AND (prosrc ILIKE '%current\_setting%' OR prosrc ILIKE '%request.jwt%')
-    ) OR EXISTS (
-        SELECT FROM (
-            SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace
-            UNION ALL SELECT adbin::text FROM pg_attrdef
-            UNION ALL SELECT conbin::text FROM pg_constraint WHERE contype = 'c'
-            UNION ALL SELECT typdefaultbin::text FROM pg_type WHERE oid >= 16384 AND typtype = 'd'
-            UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy
-            UNION ALL SELECT tgqual::text FROM pg_trigger WHERE tgqual IS NOT NULL
-            UNION ALL SELECT concat(ev_qual, ev_action) FROM pg_rewrite JOIN pg_class AS c ON c.oid = ev_class
-                      WHERE c.oid >= 16384 AND relnamespace <> 'muster'::regnamespace OFFSET 0
-        ) AS trees (tree), unnest(reader_ids) AS reader_id WHERE strpos(tree, ':funcid ' || reader_id || ' ') > 0);
-END $$;
-
--- The rows of `table_id` that this transaction has written, of which there are at most `row_count`. No index leads to
--- them, so this searches from the table's end, where new rows mostly are. NULL if it has given up, or may not read them.
-CREATE OR REPLACE FUNCTION muster.find_written_rows(table_id regclass, row_count bigint) RETURNS jsonb
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET timezone = 'UTC' AS $$
-DECLARE
+    deadline CONSTANT timestamptz := clock_timestamp() + interval '500 ms';
     end_page bigint := pg_relation_size(table_id) / current_setting('block_size')::integer;
-    written_rows jsonb := '[]';
+    page_count integer := 1;
+    changed_rows jsonb := '[]';
     found_rows jsonb;
 BEGIN
     PERFORM muster.check_node_role();
-    FOR exponent IN 0 .. 9 LOOP
-        -- A visible row whose transaction is still running is this transaction's.
-        EXECUTE format(
-            'SELECT coalesce(jsonb_agg(to_jsonb(written.*)), ''[]'') FROM ONLY %s AS written WHERE ctid >= $1 AND ctid < $2
-             AND CASE WHEN age(xmin) BETWEEN -1000000 AND 0 THEN pg_xact_status(($3 - age(xmin))::text::xid8) = ''in progress'' END', table_id)
-        INTO found_rows USING format('(%s,0)', greatest(end_page - (1 << exponent), 0))::tid, format('(%s,0)', end_page)::tid,
+    LOOP
+        EXECUTE format('SELECT coalesce(jsonb_agg(to_jsonb(changed.*)), ''[]'') FROM ONLY %s AS changed WHERE ctid >= $1 AND ctid < $2 AND %s', table_id, CASE
+            -- The xmax of a changed row is recent, or a MultiXact.
+            WHEN is_removed THEN 'CASE WHEN xmax <> 0 AND (age(xmax) <= 0 OR mxid_age(xmax) BETWEEN 1 AND 1000000)
+                                  THEN NOT muster.has_row_now(tableoid, format(''ctid = %L'', ctid)) END'
+            -- A visible row whose transaction is still running is this transaction's.
+            ELSE 'CASE WHEN age(xmin) BETWEEN -1000000 AND 0 THEN pg_xact_status(($3 - age(xmin))::text::xid8) = ''in progress'' END' END)
+        INTO found_rows USING format('(%s,0)', greatest(end_page - page_count, 0))::tid, format('(%s,0)', end_page)::tid,
             pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid);
-        written_rows := written_rows || found_rows;
-        end_page := end_page - (1 << exponent);
-        IF end_page <= 0 OR jsonb_array_length(written_rows) >= row_count THEN
-            RETURN written_rows;
+        SELECT changed_rows || found_rows, end_page - page_count, least(8 * page_count, 1024) INTO changed_rows, end_page, page_count;
+        IF end_page <= 0 OR jsonb_array_length(changed_rows) >= row_count THEN
+            RETURN changed_rows;
+        ELSIF page_count = 1024 AND clock_timestamp() > deadline THEN
+            RETURN NULL;
         END IF;
     END LOOP;
-    RETURN NULL;
 EXCEPTION WHEN insufficient_privilege THEN
     RETURN NULL;
 END $$;
 
--- The effect of functions, triggers and cascades since `old_counts`, which muster.count_session_changes has returned.
--- It has `is_unknown` if they have deleted a row, or if a written one was not found.
-CREATE OR REPLACE FUNCTION muster.read_indirect_effect(statements jsonb, old_counts jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+-- Runs the mutation. Returns the values that its statements have written, as `statement NUMBER COLUMN`, or NULL if one finds no row.
+CREATE OR REPLACE FUNCTION muster.read_direct_effect(mutation_id bigint, arguments text[], keys jsonb DEFAULT NULL) RETURNS jsonb
+LANGUAGE plpgsql SET extra_float_digits = 1 AS $$
 DECLARE
-    effect jsonb := CASE WHEN current_setting('track_counts')::boolean THEN '{}' ELSE '{"is_unknown": true}' END;
+    node_role text := current_setting('role');
+    target record;
+    content jsonb;
+    effect jsonb;
+BEGIN
+    IF muster.run_mutation_dynamically(mutation_id, arguments, true, NULL) IS NOT NULL THEN
+        RETURN NULL;
+    END IF;
+    SET CONSTRAINTS ALL IMMEDIATE;
+    PERFORM set_config('role', node_role, true);
+    effect := current_setting('muster.effects');
+    FOR target IN
+        SELECT number, (own ->> 'table')::regclass AS table_id, coalesce(keys -> (number::integer - 1), muster.create_key(own, arguments)) AS key
+        FROM muster.mutations, jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number) WHERE id = mutation_id
+    LOOP
+        CONTINUE WHEN target.key = '{}';
+        EXECUTE format('SELECT jsonb_agg(target.*) FROM %s AS target WHERE %s', target.table_id, muster.format_condition(target.key)) INTO content;
+        effect := muster.group_by_column('statement ' || target.number, content) || effect;
+    END LOOP;
+    RETURN effect;
+END $$;
+
+-- Adds to `effect` that of functions, triggers and cascades since `old_counts`, which muster.count_session_changes has returned.
+-- The result has `is_unknown` if a written row was not found. `removed_counts` has the number of replaced and deleted rows
+-- of each table from which they have deleted one.
+CREATE OR REPLACE FUNCTION muster.add_indirect_effect(effect jsonb, statements jsonb, old_counts jsonb) RETURNS jsonb
+LANGUAGE plpgsql STRICT AS $$
+DECLARE
     changed record;
     written_rows jsonb;
 BEGIN
+    IF NOT current_setting('track_counts')::boolean THEN
+        RETURN '{"is_unknown": true}';
+    END IF;
     FOR changed IN
         WITH counts AS (SELECT *, coalesce(pg_partition_root(id), id) AS root_id FROM muster.list_new_changes(old_counts)),
         direct AS (
             SELECT to_regclass(statement ->> 'table') AS root_id, statement ->> 'action' = 'Delete' AS is_deletion,
-                   (current_setting('muster.effects')::jsonb -> ('row count ' || number))::bigint AS row_count
+                   (effect -> ('row count ' || number))::bigint AS row_count
             FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (statement, number))
-        SELECT id, written,
+        SELECT id, written, written - inserted + deleted AS removed,
                sum(written) OVER tables > (SELECT coalesce(sum(row_count), 0) FROM direct WHERE direct.root_id = counts.root_id AND NOT is_deletion) AS has_writes,
                sum(deleted) OVER tables > (SELECT coalesce(sum(row_count), 0) FROM direct WHERE direct.root_id = counts.root_id AND is_deletion) AS has_deletions
         FROM counts WINDOW tables AS (PARTITION BY root_id)
     LOOP
-        written_rows := CASE WHEN changed.has_writes THEN muster.find_written_rows(changed.id, changed.written) ELSE '[]' END;
-        IF changed.has_deletions OR written_rows IS NULL THEN
+        written_rows := CASE WHEN changed.has_writes AND changed.written > 0 THEN muster.find_changed_rows(changed.id, changed.written, false) ELSE '[]' END;
+        IF written_rows IS NULL THEN
             RETURN '{"is_unknown": true}';
+        ELSIF changed.has_deletions THEN
+            effect['removed_counts'] := coalesce(effect -> 'removed_counts', '{}') || jsonb_build_object(changed.id, changed.removed);
         END IF;
         effect := effect || muster.group_by_column('table ' || changed.id, written_rows);
     END LOOP;
     RETURN effect;
 END $$;
 
--- The effect that the mutation would have, or NULL if it would fail. `claims` is what its SQL reads, and NULL if no
--- claim that SQL can read has changed. The device no longer has its recorded claims, so nothing of a trial is reported.
-CREATE OR REPLACE FUNCTION muster.run_claims_trial(mutation_id bigint, arguments text[], keys jsonb, claims text)
-RETURNS jsonb LANGUAGE plpgsql SET extra_float_digits = 1 AS $$
+-- Adds the rows of `removed_counts` to `effect`. Being STABLE, it has the snapshot from before the write if its argument runs that.
+CREATE OR REPLACE FUNCTION muster.add_removed_rows(effect jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
-    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
-    old_counts jsonb := CASE WHEN claims IS NOT NULL THEN muster.count_session_changes() END;
-    node_role text := current_setting('role');
-    target record;
-    content jsonb;
-    effect jsonb;
-    complete_effect jsonb;
+    table_id oid;
+    removed_rows jsonb;
 BEGIN
-    IF claims IS NOT NULL THEN
+    FOR table_id, removed_rows IN SELECT key::oid, muster.find_changed_rows(key::oid, value::bigint, true) FROM jsonb_each(effect -> 'removed_counts') LOOP
+        effect := effect || CASE WHEN removed_rows IS NULL THEN '{"is_unknown": true}' ELSE jsonb_build_object(
+            'removed ' || table_id, md5(ARRAY(SELECT jsonb_array_elements(removed_rows) ORDER BY 1)::text)) END;
+    END LOOP;
+    RETURN effect - 'removed_counts';
+END $$;
+
+-- The last value that this session has drawn from each sequence that the transaction has used.
+CREATE OR REPLACE FUNCTION muster.read_drawn_values() RETURNS jsonb LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    sequence_id oid;
+    drawn_values jsonb := '{}';
+BEGIN
+    FOR sequence_id IN SELECT DISTINCT seqrelid FROM pg_locks JOIN pg_sequence ON seqrelid = relation WHERE pid = pg_backend_pid() LOOP
+        BEGIN
+            drawn_values := drawn_values || jsonb_build_object(sequence_id, currval(sequence_id));
+        EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN
+            NULL;
+        END;
+    END LOOP;
+    RETURN drawn_values;
+END $$;
+
+-- The `effect` that the mutation would have, or NULL if it would fail, and the result of muster.read_drawn_values. `claims` is what
+-- its SQL reads, and NULL if no claim that SQL can read has changed. The device no longer has its recorded claims, so nothing of
+-- a trial is reported.
+CREATE OR REPLACE FUNCTION muster.run_claims_trial(
+    mutation_id bigint, arguments text[], keys jsonb, claims text, OUT effect jsonb, OUT drawn_values jsonb)
+LANGUAGE plpgsql SET extra_float_digits = 1 AS $$
+DECLARE
+    statements jsonb := (SELECT own.statements FROM muster.mutations AS own WHERE id = mutation_id);
+    old_counts jsonb := CASE WHEN claims IS NOT NULL THEN muster.count_session_changes() END;
+BEGIN
+    IF claims IS NULL THEN
+        effect := muster.read_direct_effect(mutation_id, arguments, keys);
+    ELSE
         PERFORM muster.set_claims(current_setting('request.jwt.claims', true), true);
         PERFORM muster.set_claims(claims, false);
+        SELECT muster.add_removed_rows(muster.add_indirect_effect(muster.read_direct_effect(mutation_id, arguments, keys), statements, old_counts))
+        INTO effect;
     END IF;
-    IF muster.run_mutation_dynamically(mutation_id, arguments, true, NULL) IS NULL THEN
-        SET CONSTRAINTS ALL IMMEDIATE;
-        PERFORM set_config('role', node_role, true);
-        effect := current_setting('muster.effects');
-        FOR target IN SELECT value, ordinality FROM jsonb_array_elements(muster.list_targets(mutation_id, keys)) WITH ORDINALITY LOOP
-            EXECUTE format('SELECT jsonb_agg(target.*) FROM %s AS target WHERE %s',
-                           (target.value ->> 'table')::regclass, muster.format_condition(target.value -> 'key')) INTO content;
-            effect := effect || muster.group_by_column('target ' || target.ordinality, content);
-        END LOOP;
-        complete_effect := effect || CASE WHEN claims IS NULL THEN '{}' ELSE muster.read_indirect_effect(mutation.statements, old_counts) END;
-    END IF;
-    RAISE USING ERRCODE = 'MU000';
+    drawn_values := muster.read_drawn_values();
+    RAISE USING ERRCODE = 'MU100';
 EXCEPTION
+WHEN SQLSTATE 'MU100' THEN
+    RETURN;
 WHEN lock_not_available OR transaction_rollback OR insufficient_resources THEN
     RAISE;
 WHEN OTHERS OR assert_failure THEN
-    RETURN complete_effect;
+    effect := NULL;
 END $$;
 
--- Whether `value` could have come from the same sequences and clocks as `earlier` and `later`: it has the same form, each
--- of its numbers and times lies between theirs, and only a uuid that differs in those two is free.
-CREATE OR REPLACE FUNCTION muster.is_between_values(earlier jsonb, value jsonb, later jsonb) RETURNS boolean
-LANGUAGE plpgsql IMMUTABLE AS $$
-DECLARE
-    pattern CONSTANT text := '([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})|(\d{4}-\d\d-\d\d[T ][\d:.]+)|(\d+(?:\.\d+)?)';
-    form text := regexp_replace(value::text, pattern, '0', 'g');
+-- Whether each of the three `texts` is PostgreSQL's output for a value of `type_name`, and the second lies between the others.
+-- A uuid has no such order.
+CREATE OR REPLACE FUNCTION muster.are_successive_values(texts text[], type_name text, OUT is_successive boolean) LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN (form = regexp_replace(earlier::text, pattern, '0', 'g') AND form = regexp_replace(later::text, pattern, '0', 'g') AND NOT EXISTS (
-        SELECT FROM ROWS FROM (regexp_matches(earlier::text, pattern, 'g'), regexp_matches(value::text, pattern, 'g'),
-                               regexp_matches(later::text, pattern, 'g')) AS parts (low, middle, high)
-        WHERE (middle = low OR middle[1] IS NOT NULL AND low[1] <> high[1]
-               OR middle[2] COLLATE "C" BETWEEN low[2] AND high[2]
-               OR middle[3]::numeric BETWEEN SYMMETRIC low[3]::numeric AND high[3]::numeric) IS NOT TRUE)) IS TRUE;
+    EXECUTE format('SELECT bool_and(own IN (own::%1$s::text, to_jsonb(own::%1$s) #>> ''{}'')) AND ($2 OR $1[2]::%1$s BETWEEN $1[1]::%1$s AND $1[3]::%1$s)
+                    FROM unnest($1) AS own', type_name) INTO is_successive USING texts, type_name = 'uuid';
+EXCEPTION WHEN data_exception THEN
+    is_successive := false;
+END $$;
+
+-- Whether a sequence, a clock or a random uuid accounts for the differences between the values of three successive trials, of which
+-- the first and the last have the same claims. Any other difference may be a claim's. `drawn_values` has an element for each trial.
+CREATE OR REPLACE FUNCTION muster.is_generated_difference(first jsonb, middle jsonb, last jsonb, drawn_values jsonb[]) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    kind text := jsonb_typeof(middle);
+    texts text[] := ARRAY[first #>> '{}', middle #>> '{}', last #>> '{}'];
+BEGIN
+    IF middle = first OR (first <> last AND kind = jsonb_typeof(first) AND kind = jsonb_typeof(last)) IS NOT TRUE THEN
+        RETURN middle IS NOT DISTINCT FROM first;
+    END IF;
+    RETURN CASE kind
+        WHEN 'array' THEN NOT EXISTS (
+            SELECT FROM ROWS FROM (jsonb_array_elements(first), jsonb_array_elements(middle), jsonb_array_elements(last)) AS own (a, b, c)
+            WHERE NOT muster.is_generated_difference(a, b, c, drawn_values))
+        WHEN 'object' THEN NOT EXISTS (
+            SELECT FROM jsonb_object_keys(first || middle) AS key
+            WHERE NOT muster.is_generated_difference(first -> key, middle -> key, last -> key, drawn_values))
+        WHEN 'number' THEN middle BETWEEN SYMMETRIC first AND last
+        -- A text that has the value of a sequence must be the same with each trial's value.
+        ELSE EXISTS (
+                SELECT FROM jsonb_object_keys(drawn_values[2]) AS id, unnest('{1, 3}'::integer[]) AS base
+                WHERE texts = ARRAY(SELECT replace(texts[base], drawn_values[base] ->> id, own ->> id) FROM unnest(drawn_values) AS own))
+            OR EXISTS (SELECT FROM unnest('{timestamptz, timestamp, uuid, time}'::text[]) AS name WHERE muster.are_successive_values(texts, name)) END;
+END $$;
+
+-- The names of an effect whose values come from a default that cannot have a claim. With `may_read_claims`, that needs a
+-- default of built-in functions other than current_setting, and a table without triggers.
+CREATE OR REPLACE FUNCTION muster.list_plain_defaults(statements jsonb, may_read_claims boolean) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT concat_ws(' ', 'statement', number, attname) FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number)
+        JOIN pg_attribute ON attrelid = to_regclass(own ->> 'table') AND attnum > 0 LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+        WHERE NOT own -> 'assigned' ? attname AND (NOT may_read_claims OR adbin IS NOT NULL AND attgenerated = ''
+            AND NOT muster.has_triggers(attrelid, muster.get_events(own)) AND NOT EXISTS (
+                SELECT FROM muster.list_called_functions(adbin::text) AS routine WHERE NOT muster.is_native(routine) OR proname = 'current_setting')));
 END $$;
 
 -- Compares the mutation's effect under the claims that `checks` records with that under the token's. The result is `same`,
--- `different`, or `fails` if it fails under both. It leaves the token's claims unset if no code can read them.
+-- `different`, or `fails` if it fails under both.
 CREATE OR REPLACE FUNCTION muster.compare_claims(mutation_id bigint, arguments text[], checks jsonb) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -142,15 +210,13 @@ DECLARE
     recorded_arguments text[] := arguments;
     recorded_claims text := checks ->> 'recorded_claims';
     claims text := current_setting('request.jwt.claims', true);
-    earlier jsonb;
-    effect jsonb;
-    later jsonb;
+    earlier record;
+    present record;
+    later record;
+    default_names text[];
 BEGIN
     -- A mutation that can share its transaction reads no setting.
     IF recorded_claims IS NULL OR muster.get_cached_state(mutation_id) -> 'is_exclusive' = 'false' THEN
-        SELECT NULL, NULL INTO recorded_claims, claims;
-    ELSIF NOT muster.has_setting_readers(mutation.statements) THEN
-        PERFORM muster.set_claims(claims, true), set_config('request.jwt.claims', '', true);
         SELECT NULL, NULL INTO recorded_claims, claims;
     ELSIF checks ? 'lacks_claim_proof' THEN
         RAISE 'the claims have changed since the write was made, and no node has seen the earlier ones' USING ERRCODE = 'MU002';
@@ -161,23 +227,22 @@ BEGIN
         RETURN 'same';
     END IF;
     earlier := muster.run_claims_trial(mutation_id, recorded_arguments, checks -> 'keys', recorded_claims);
-    effect := muster.run_claims_trial(mutation_id, arguments, checks -> 'keys', claims);
-    IF earlier IS NULL OR effect IS NULL THEN
-        RETURN CASE WHEN coalesce(earlier, effect) IS NULL THEN 'fails' ELSE 'different' END;
-    ELSIF (earlier || effect) ? 'is_unknown' THEN
-        RAISE 'the claims have changed since the write was made, and the rows that its functions or triggers change cannot be compared'
-        USING ERRCODE = 'MU002';
-    ELSIF earlier = effect THEN
+    present := muster.run_claims_trial(mutation_id, arguments, checks -> 'keys', claims);
+    IF earlier.effect IS NULL OR present.effect IS NULL THEN
+        RETURN CASE WHEN coalesce(earlier.effect, present.effect) IS NULL THEN 'fails' ELSE 'different' END;
+    ELSIF (earlier.effect || present.effect) ? 'is_unknown' THEN
+        RAISE 'the claims have changed since the write was made, and the rows that its functions or triggers change cannot be compared; '
+              'the setting auth.database_claims can exclude the claims that they do not read' USING ERRCODE = 'MU002';
+    ELSIF earlier.effect = present.effect THEN
         RETURN 'same';
     END IF;
     later := muster.run_claims_trial(mutation_id, recorded_arguments, checks -> 'keys', recorded_claims);
-    RETURN CASE WHEN later IS NOT NULL AND NOT EXISTS (
-        SELECT FROM unnest(muster.list_differences(earlier, effect)) AS name
-        WHERE NOT muster.is_between_values(earlier -> name, effect -> name, later -> name)
-          -- A random default cannot have a claim if only the statements' parameters have changed.
-          AND NOT (claims IS NULL AND earlier -> name <> later -> name AND NOT EXISTS (
-              SELECT FROM jsonb_array_elements(mutation.statements) AS statement
-              WHERE statement -> 'assigned' ? regexp_replace(name, '^\w+ \d+ ', ''))))
+    default_names := muster.list_plain_defaults(mutation.statements, claims IS NOT NULL);
+    RETURN CASE WHEN later.effect IS NOT NULL AND NOT EXISTS (
+        SELECT FROM unnest(muster.list_differences(earlier.effect, present.effect)) AS name
+        WHERE (name = ANY (default_names) AND earlier.effect -> name <> later.effect -> name OR muster.is_generated_difference(
+            earlier.effect -> name, present.effect -> name, later.effect -> name,
+            ARRAY[earlier.drawn_values, present.drawn_values, later.drawn_values])) IS NOT TRUE)
     THEN 'same' ELSE 'different' END;
 END $$;
 

@@ -1,6 +1,6 @@
 //! Describes a mutation's statements to the SQL that classifies errors and checks conditions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use muster_catalog::{
@@ -116,6 +116,7 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     description["has_arguments"] = outline.parameter_uses.iter().any(is_argument).into();
     description["relation_count"] = outline.relations.len().into();
     description["written_arguments"] = json!(list_written_arguments(plan, &outline));
+    description["assigned_parameters"] = describe_assigned_parameters(&outline);
     description["names"] = describe_names(plan, statement, &outline);
     let mut texts = Template::describe(plan, index, &outline, &[]);
     for key in ["uses", "suffix", "source", "key_count"] {
@@ -124,24 +125,39 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     description
 }
 
-/// The numbers of the parameters that the statement writes, and that could be versions which only a trigger compares.
-/// An amount is none.
+/// The indexes of the parameters in `range` of a statement.
+fn list_parameters(outline: &StatementOutline, range: &Range<usize>) -> Vec<usize> {
+    let uses = outline.parameter_uses.iter().filter(|own| range.contains(&own.range.start));
+    uses.map(|own| own.parameter).collect()
+}
+
+/// The numbers of the parameters that the statement may write, and that could be versions which only a trigger compares.
+/// An amount is none, and nor is a value that the guard equates with a column.
 fn list_written_arguments(plan: &MutationPlan, outline: &StatementOutline) -> BTreeSet<usize> {
-    let list_parameters = |range: &Range<usize>| {
-        let uses = outline.parameter_uses.iter().filter(|own| range.contains(&own.range.start));
-        Vec::from_iter(uses.map(|own| own.parameter))
+    let is_written = |usage: &&ParameterUse| {
+        let has_parameter = |range| list_parameters(outline, range).contains(&usage.parameter);
+        let mut comparisons = outline.comparisons.iter().filter(|own| has_parameter(&own.range));
+        match outline.assigned_values.iter().find(|own| own.range.contains(&usage.range.start)) {
+            Some(value) => {
+                !outline.incremented_columns.contains(&value.column)
+                    && comparisons.all(|own| own.result_if_different != Some(false))
+            }
+            // It may be in a subquery or a VALUES list from which the statement assigns.
+            None => comparisons.next().is_none(),
+        }
     };
-    let compared =
-        BTreeSet::from_iter(outline.comparisons.iter().flat_map(|own| list_parameters(&own.range)));
-    let values = outline
-        .assigned_values
-        .iter()
-        .filter(|own| !outline.incremented_columns.contains(&own.column));
-    let indexes = values.flat_map(|own| list_parameters(&own.range));
-    indexes
-        .filter(|own| plan.may_be_version(*own) && !compared.contains(own))
-        .map(|own| own + 1)
-        .collect()
+    let indexes = outline.parameter_uses.iter().filter(is_written).map(|own| own.parameter);
+    indexes.filter(|own| plan.may_be_version(*own)).map(|own| own + 1).collect()
+}
+
+/// For each assigned column, the numbers of the parameters in its values.
+fn describe_assigned_parameters(outline: &StatementOutline) -> Json {
+    let mut numbers = BTreeMap::<&str, BTreeSet<usize>>::new();
+    for value in &outline.assigned_values {
+        let indexes = list_parameters(outline, &value.range);
+        numbers.entry(&value.column).or_default().extend(indexes.iter().map(|own| own + 1));
+    }
+    json!(numbers)
 }
 
 /// For each column whose value an insert determines, the number of its parameter if it has one.

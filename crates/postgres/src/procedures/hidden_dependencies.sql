@@ -11,8 +11,8 @@
 --   precedes_unshown_guard   they or a later pending write do
 
 -- Whether a change of the table by `events`, which are bits of pg_trigger.tgtype, can run more than the checks of its keys.
--- With `is_after_only`, the BEFORE ROW triggers do not count.
-CREATE OR REPLACE FUNCTION muster.has_triggers(table_id oid, events integer, is_after_only boolean DEFAULT false) RETURNS boolean
+-- With `is_volatile_only`, a trigger does not count if its function is declared STABLE or IMMUTABLE, and so writes no other row.
+CREATE OR REPLACE FUNCTION muster.has_triggers(table_id oid, events integer, is_volatile_only boolean DEFAULT false) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     -- pg_partition_tree would lock each partition.
@@ -22,7 +22,7 @@ BEGIN
     RETURN EXISTS (SELECT FROM pg_class WHERE oid = ANY (table_ids) AND relhasrules) OR EXISTS (
         SELECT FROM pg_trigger JOIN pg_proc AS p ON p.oid = tgfoid
         WHERE tgrelid = ANY (table_ids) AND tgtype & events <> 0 AND NOT muster.is_checking_trigger(tgisinternal, proname)
-          AND tgfoid <> 'muster.record_deletion'::regproc AND NOT (is_after_only AND tgtype & 3 = 3));
+          AND tgfoid <> 'muster.record_deletion'::regproc AND (provolatile = 'v' OR NOT is_volatile_only));
 END $$;
 
 -- Whether the statement with `binding` calls a function of the application that can read a table and takes an argument,
@@ -44,7 +44,9 @@ END $$;
 
 -- The guards that the mutation's statements do not show, or NULL if it can have none:
 --   has_function       a function gets the arguments
---   trigger_arguments  the numbers of the arguments that a trigger, rule, policy or constraint gets in a written row
+--   trigger_arguments  the numbers of the arguments that a trigger, rule, policy or constraint gets in a written row. A
+--                      mutation with `-- after restore: apply` has none: it declares that it compares no version.
+--   records_versions   it updates a row by its key, and a trigger may raise that row's version
 CREATE OR REPLACE FUNCTION muster.describe_hidden_guards(mutation_id bigint) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
@@ -52,7 +54,10 @@ BEGIN
     RETURN (
         SELECT nullif(jsonb_strip_nulls(jsonb_build_object(
             'has_function', nullif(bool_or(statement -> 'has_arguments' = 'true' AND muster.calls_reading_function(statement, binding)), false),
-            'trigger_arguments', jsonb_agg(DISTINCT number) FILTER (WHERE number IS NOT NULL))), '{}')
+            'trigger_arguments', jsonb_agg(DISTINCT number) FILTER (WHERE number IS NOT NULL AND NOT mutation.applies_after_restore),
+            'records_versions', nullif(bool_or(
+                NOT mutation.applies_after_restore AND statement ->> 'action' = 'Update' AND statement -> 'has_unknown_targets' = 'false'
+                AND muster.has_triggers(to_regclass(statement ->> 'table'), muster.get_events(statement))), false))), '{}')
         FROM ROWS FROM (jsonb_array_elements(mutation.statements), jsonb_array_elements(mutation.bindings)) AS parts (statement, binding)
         LEFT JOIN jsonb_array_elements(statement -> 'written_arguments') AS number ON NOT EXISTS (
             -- A reference and the key of a new row are no versions.
@@ -65,65 +70,7 @@ BEGIN
                        WHERE provolatile <> 'i' AND pronargs > 0 AND NOT muster.is_native(routine))));
 END $$;
 
--- Whether an application could count in `argument`: it has a digit, and is JSON or has no white space.
-CREATE OR REPLACE FUNCTION muster.is_countable(argument text) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN argument ~ '\d' AND (argument ~ '^[[{]' OR argument !~ '\s');
-
--- The result of muster.run_trial for the mutation as it is.
-CREATE OR REPLACE FUNCTION muster.hash_written_values(mutation_id bigint, arguments text[]) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE
-    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
-BEGIN
-    RETURN muster.run_trial(mutation_id, arguments, jsonb_build_object('keys', ARRAY(
-        SELECT muster.create_key(statement, arguments) FROM jsonb_array_elements(mutation.statements) AS statement)));
-END $$;
-
--- Whether one of the arguments with `numbers` may be a version that a trigger compares. It is none if the mutation has the same
--- outcome when the argument's numbers are lower.
-CREATE OR REPLACE FUNCTION muster.may_compare_in_trigger(mutation_id bigint, arguments text[], numbers jsonb) RETURNS boolean
-LANGUAGE plpgsql AS $$
-DECLARE
-    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
-    original record;
-    original_values jsonb;
-    attempt record;
-    number integer;
-    changed_arguments text[];
-    has_proof boolean;
-BEGIN
-    FOR number IN SELECT value FROM jsonb_array_elements(numbers) WHERE muster.is_countable(arguments[value::integer]) LOOP
-        IF original_values IS NULL THEN
-            original := muster.try_mutation(mutation_id, arguments);
-            original_values := muster.hash_written_values(mutation_id, arguments);
-        END IF;
-        changed_arguments := arguments;
-        has_proof := false;
-        FOR digit IN 0 .. 1 LOOP
-            -- In JSON, the digits of a string stay.
-            changed_arguments[number] := regexp_replace(
-                arguments[number], CASE WHEN arguments[number] ~ '^[[{]' THEN '(?<=[:,[]\s*)\d+(?=\s*[],}])' ELSE '\d+' END, digit::text, 'g');
-            CONTINUE WHEN changed_arguments[number] = arguments[number];
-            attempt := muster.try_mutation(mutation_id, changed_arguments);
-            -- A constraint or a type refuses this value in any state of the row.
-            CONTINUE WHEN attempt.is_declared;
-            IF original.state IS NOT NULL OR attempt.state IS NOT NULL OR attempt.change_count <> original.change_count OR EXISTS (
-                SELECT FROM unnest(muster.list_differences(original_values, muster.hash_written_values(mutation_id, changed_arguments))) AS name,
-                    jsonb_array_elements(mutation.statements) AS statement, jsonb_each(statement -> 'inserted_arguments') AS assigned
-                WHERE assigned.key = regexp_replace(name, '^\d+ ', '') AND assigned.value <> to_jsonb(number))
-            THEN
-                RETURN true;
-            END IF;
-            has_proof := true;
-        END LOOP;
-        IF NOT has_proof AND changed_arguments[number] <> arguments[number] THEN
-            RETURN true;
-        END IF;
-    END LOOP;
-    RETURN false;
-END $$;
-
--- Whether a rejected `statement` concerns only another row of the one table that `mutation` names. A BEFORE ROW trigger counts as
--- leaving the other rows of its table alone, unless the table refers to itself.
+-- Whether a rejected `statement` concerns only another row of the one table that `mutation` names.
 CREATE OR REPLACE FUNCTION muster.is_other_row(statement jsonb, rejected_arguments text[], mutation_id bigint, arguments text[])
 RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -132,7 +79,6 @@ DECLARE
     rejected_key jsonb := muster.create_key(statement, rejected_arguments);
 BEGIN
     RETURN (statement -> 'has_unknown_targets' = 'false' AND NOT muster.has_triggers(table_id, muster.get_events(statement), true)
-        AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = table_id AND confrelid = table_id)
         AND (SELECT bool_and((own -> 'table' = statement -> 'table' AND own -> 'has_unknown_targets' = 'false' AND own -> 'relation_count' = '1' AND EXISTS (
                  -- Equal values of other types can have different texts.
                  SELECT FROM jsonb_each_text(muster.create_key(own, arguments)) AS part
@@ -181,8 +127,7 @@ BEGIN
     RETURN CASE
         WHEN guards ? 'has_function' THEN true
         WHEN muster.may_share_row(mutation_id, arguments, hidden_writers) THEN true
-        WHEN NOT EXISTS (SELECT FROM jsonb_array_elements(guards -> 'trigger_arguments') WHERE muster.is_countable(arguments[value::integer])) THEN false
-        WHEN NOT muster.may_share_row(mutation_id, arguments, rejections) THEN false
+        WHEN guards -> 'trigger_arguments' IS NULL THEN false
         ELSE muster.may_compare_in_trigger(mutation_id, arguments, guards -> 'trigger_arguments') END;
 END $$;
 
@@ -209,4 +154,53 @@ BEGIN
             SELECT mutation, arguments FROM muster.rejections
             WHERE first_sequence = 0 AND (subject, device_id) = (own_subject, device) AND stream_id <> stream
               AND (muster.get_microseconds(muster.find_commit_time(xmin)) <= seen_at_us) IS NOT TRUE) AS rejections);
+END $$;
+
+-- For each of `targets` whose version from before a write was one that `seen_write` had seen: its table, and the xid that has
+-- replaced it. Being STABLE, it has the snapshot from before the write if the argument `no_row_reason` runs that.
+CREATE OR REPLACE FUNCTION muster.list_seen_targets(INOUT no_row_reason text, targets jsonb, seen_write jsonb, OUT replaced_rows jsonb)
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    target jsonb;
+    replaced_row jsonb;
+BEGIN
+    replaced_rows := '[]';
+    FOR target IN SELECT jsonb_array_elements(targets) WHERE no_row_reason IS NULL LOOP
+        EXECUTE format(
+            'SELECT jsonb_agg(jsonb_build_object(''id'', own.tableoid, ''new_xid'', own.xmax))
+             FROM ONLY %s AS own, muster.find_backup_xids($1, ($2 -> ''known_at_us'')::bigint) AS muster_marks
+             WHERE %s AND muster.is_older_version(own.xmin, $1, $2, muster_marks.marked_xid, muster_marks.loaded_xid)',
+            (target ->> 'table')::regclass, muster.format_condition(target -> 'key'))
+        INTO replaced_row USING (target ->> 'table')::regclass::oid, seen_write;
+        replaced_rows := replaced_rows || coalesce(replaced_row, '[]');
+    END LOOP;
+EXCEPTION WHEN insufficient_privilege OR undefined_column OR undefined_function OR data_exception THEN
+    NULL;
+END $$;
+
+-- Has the result of muster.run_mutation. If the write replaces a version that its device had seen, and no other of that table,
+-- the new version counts as seen too. Otherwise a later write in doubt would be rejected for meeting it.
+CREATE OR REPLACE FUNCTION muster.run_and_record_versions(
+    mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    targets jsonb := muster.list_targets(mutation_id, (
+        SELECT jsonb_agg(muster.create_key(own, arguments[argument_offset + 1 : argument_offset + cardinality(parameter_names)]) ORDER BY number)
+        FROM muster.mutations, jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number) WHERE id = mutation_id));
+    table_ids oid[] := ARRAY(SELECT DISTINCT to_regclass(own ->> 'table') FROM jsonb_array_elements(targets) AS own);
+    old_counts jsonb := muster.count_session_changes(table_ids);
+    seen_write jsonb := muster.describe_lost_write(jsonb_build_object('known_at_us', checks -> 'seen_at_us'), device);
+    result record;
+BEGIN
+    SELECT muster.list_seen_targets(muster.run_new_mutation(mutation_id, arguments, argument_offset, checks, device), targets, seen_write)
+    AS own INTO result;
+    result := result.own;
+    INSERT INTO muster.recovered_versions (id, device_id, table_ids)
+    SELECT muster.extend_xid(new_xid), device, array_agg(id)
+    FROM jsonb_to_recordset(result.replaced_rows) AS replaced (id oid, new_xid xid) JOIN muster.list_new_changes(old_counts, table_ids) USING (id)
+    WHERE written = 1 AND age(new_xid) < age(pg_current_xact_id()::xid) GROUP BY 1;
+    RETURN result.no_row_reason;
+-- The handler gives the write an xid that no other write has.
+EXCEPTION WHEN SQLSTATE 'MU100' THEN
+    RAISE;
 END $$;

@@ -3,7 +3,7 @@
 //! A deployment that may take access away from a definition must be told to keep or to retire the old
 //! one. A definition that an earlier release deployed has not passed today's access check, and its
 //! annotations are not known, so it is *suspended* if it would need one that it may not have had. That check
-//! uses the `access.conf` of a deployment. Until the first one, it assumes `link: all`.
+//! uses the `access.conf` of a deployment. Until the first one, nothing is declared.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -168,7 +168,7 @@ impl DefinitionStates {
     }
 
     async fn load_declared_schema(&self, client: &Client) -> Result<Schema, Error> {
-        let access = self.access.clone().unwrap_or_else(AccessDeclarations::allow_all);
+        let access = self.access.clone().unwrap_or_default();
         Ok(Schema { access, ..load_schema(client).await? })
     }
 

@@ -27,7 +27,8 @@ CREATE TRIGGER record_position_time AFTER UPDATE OF marked_lsn ON muster.clock_m
 FOR EACH ROW EXECUTE FUNCTION muster.record_position_time();
 
 -- The push functions are created again after the migrations.
-DROP FUNCTION IF EXISTS muster.filter_by_schema, muster.read_effect_counters, muster.count_session_changes, muster.try_mutation;
+DROP FUNCTION IF EXISTS muster.filter_by_schema, muster.read_effect_counters, muster.count_session_changes, muster.try_mutation,
+    muster.append_called_code, muster.get_function_code, muster.has_dynamic_sql, muster.list_named_relations, muster.read_reachable_code;
 
 -- The roles of existing nodes keep working.
 DO $$

@@ -1,0 +1,139 @@
+-- A trigger, rule or policy can compare each argument that a statement stores, whatever its format. Such an argument therefore
+-- counts as a version, unless trials show that the write has the same outcome with other values in its place.
+
+-- A lower value of the same form, for a `variant` from 1 to 4. An equality guard refuses any other value, and an ordering guard
+-- a lower one. There are several because a guard may exempt 0, or extract the version from a longer text.
+CREATE OR REPLACE FUNCTION muster.create_lower_text(value text, variant integer) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN CASE variant
+    WHEN 1 THEN regexp_replace(value, '[0-9]+', '0', 'g')
+    WHEN 2 THEN regexp_replace(value, '[0-9]+', '1', 'g')
+    WHEN 3 THEN translate(value, 'BCDEFGHIJKLMNOPQRSTUVWXYZbcdefghijklmnopqrstuvwxyz', repeat('A', 25) || repeat('a', 25))
+    ELSE '0' END;
+
+-- `value` with muster.create_lower_text of each number and string.
+CREATE OR REPLACE FUNCTION muster.create_lower_json(value jsonb, variant integer) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN CASE jsonb_typeof(value)
+        WHEN 'object' THEN (SELECT coalesce(jsonb_object_agg(key, muster.create_lower_json(own.value, variant)), '{}') FROM jsonb_each(value) AS own)
+        WHEN 'array' THEN to_jsonb(ARRAY(SELECT muster.create_lower_json(own.value, variant) FROM jsonb_array_elements(value) AS own))
+        WHEN 'number' THEN muster.create_lower_text(value::text, variant)::jsonb
+        WHEN 'string' THEN to_jsonb(muster.create_lower_text(value #>> '{}', variant))
+        ELSE value END;
+END $$;
+
+-- The lower values for an argument of `type_name`. There is none if it holds no value, as an empty array does. NULL if the
+-- argument cannot be read.
+CREATE OR REPLACE FUNCTION muster.list_lower_values(argument text, type_name text) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF type_name IN ('json', 'jsonb') THEN
+        RETURN ARRAY(SELECT DISTINCT own::text FROM generate_series(1, 4) AS variant, muster.create_lower_json(argument::jsonb, variant) AS own
+                     WHERE own <> argument::jsonb);
+    ELSIF EXISTS (SELECT FROM pg_enum WHERE enumtypid = to_regtype(type_name)) THEN
+        RETURN ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = to_regtype(type_name) AND enumlabel <> argument ORDER BY enumsortorder LIMIT 2);
+    END IF;
+    RETURN ARRAY(SELECT DISTINCT own FROM generate_series(1, 4) AS variant, muster.create_lower_text(argument, variant) AS own
+                 WHERE own <> argument AND NOT (argument = '{}' AND right(type_name, 2) = '[]'));
+EXCEPTION WHEN data_exception OR program_limit_exceeded THEN
+    RETURN NULL;
+END $$;
+
+-- For a constraint that refuses every lower value: up to two others that the columns of argument `number` have in some rows, and
+-- the neighbours of a number.
+CREATE OR REPLACE FUNCTION muster.list_nearby_values(statements jsonb, number integer, argument text, OUT nearby_values text[])
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    EXECUTE format('SELECT ARRAY(SELECT DISTINCT value FROM (%s) AS sample (value) WHERE value <> $1 ORDER BY 1 LIMIT 2)', (
+        SELECT coalesce(string_agg(format('(SELECT %I::text FROM %s LIMIT 100)', key, (own ->> 'table')::regclass), ' UNION ALL '), 'SELECT NULL')
+        FROM jsonb_array_elements(statements) AS s (own), jsonb_each(own -> 'inserted_arguments') WHERE value = to_jsonb(number)))
+    INTO nearby_values USING argument;
+    nearby_values := ARRAY(SELECT unnest(nearby_values) UNION SELECT (argument::numeric + step)::text FROM unnest('{-1, 1}'::integer[]) AS step);
+EXCEPTION WHEN insufficient_privilege OR data_exception THEN
+    nearby_values := coalesce(nearby_values, '{}');
+END $$;
+
+-- Runs the mutation and rolls it back. Without an error, `written_values` has the result of muster.read_direct_effect, and `counts`
+-- the number of changed rows by table. `is_invalid` says that `type_name` or a constraint of a target has refused argument `number`.
+CREATE OR REPLACE FUNCTION muster.run_guard_trial(
+    mutation_id bigint, arguments text[], number integer, type_name text, OUT written_values jsonb, OUT counts jsonb, OUT is_invalid boolean)
+LANGUAGE plpgsql AS $$
+DECLARE
+    statements jsonb := (SELECT own.statements FROM muster.mutations AS own WHERE id = mutation_id);
+    table_ids oid[] := muster.get_cached_table_ids();
+    old_counts jsonb := muster.count_session_changes(table_ids);
+    failed_table text;
+    failed_type text;
+    failed_constraint text;
+BEGIN
+    is_invalid := true;
+    EXECUTE format('SELECT %L::%s', arguments[number], type_name);
+    is_invalid := false;
+    written_values := muster.read_direct_effect(mutation_id, arguments);
+    counts := (SELECT coalesce(jsonb_object_agg(id, written + deleted), '{}') FROM muster.list_new_changes(old_counts, table_ids));
+    RAISE USING ERRCODE = 'MU100';
+EXCEPTION
+WHEN SQLSTATE 'MU100' THEN
+    RETURN;
+WHEN lock_not_available OR insufficient_resources THEN
+    RAISE;
+WHEN OTHERS OR assert_failure THEN
+    GET STACKED DIAGNOSTICS failed_table = TABLE_NAME, failed_type = PG_DATATYPE_NAME, failed_constraint = CONSTRAINT_NAME;
+    written_values := NULL;
+    is_invalid := is_invalid OR failed_constraint <> '' AND (failed_type <> '' OR EXISTS (
+        SELECT FROM pg_class, jsonb_array_elements(statements) AS own
+        WHERE relname = failed_table::name AND coalesce(pg_partition_root(oid), oid) = to_regclass(own ->> 'table')));
+END $$;
+
+-- Whether argument `number` decides nothing but its own columns. With each valid substitute the mutation must succeed, change
+-- as many rows, give its other assignments the same values, and store the argument. Without a valid one, nothing is shown.
+CREATE OR REPLACE FUNCTION muster.is_only_stored(mutation_id bigint, arguments text[], number integer) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    statements jsonb := (SELECT own.statements FROM muster.mutations AS own WHERE id = mutation_id);
+    type_name text := (
+        SELECT concat(own ->> 'type', own ->> 'dimensions') FROM jsonb_path_query(statements, '$[*].names.parameter_uses[*]') AS own
+        WHERE own -> 'number' = to_jsonb(number) LIMIT 1);
+    substitutes text[] := muster.list_lower_values(arguments[number], type_name);
+    changed_arguments text[] := arguments;
+    substitute text;
+    own_names text[];
+    other_names text[];
+    original record;
+    attempt record;
+    outcomes jsonb[];
+BEGIN
+    IF substitutes IS NULL OR substitutes = '{}' THEN
+        RETURN substitutes IS NOT NULL;
+    END IF;
+    SELECT array_agg(name) FILTER (WHERE own -> 'inserted_arguments' -> key = to_jsonb(number)),
+           array_agg(name) FILTER (WHERE NOT value @> to_jsonb(number)) INTO own_names, other_names
+    FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (own, index), jsonb_each(own -> 'assigned_parameters'),
+         concat_ws(' ', 'statement', index, key) AS name;
+    original := muster.run_guard_trial(mutation_id, arguments, number, type_name);
+    IF original.written_values IS NULL OR NOT current_setting('track_counts')::boolean THEN
+        RETURN false;
+    END IF;
+    outcomes := ARRAY[original.written_values];
+    FOR round IN 1 .. 2 LOOP
+        FOREACH substitute IN ARRAY substitutes LOOP
+            changed_arguments[number] := substitute;
+            attempt := muster.run_guard_trial(mutation_id, changed_arguments, number, type_name);
+            CONTINUE WHEN attempt.is_invalid;
+            IF attempt.written_values IS NULL OR muster.list_differences(original.written_values, attempt.written_values) && other_names
+                OR EXISTS (SELECT FROM jsonb_each(original.counts) WHERE value > coalesce(attempt.counts -> key, '0'))
+                OR EXISTS (SELECT FROM unnest(outcomes) AS own WHERE NOT muster.list_differences(own, attempt.written_values) && own_names)
+            THEN
+                RETURN false;
+            END IF;
+            outcomes := outcomes || attempt.written_values;
+        END LOOP;
+        EXIT WHEN cardinality(outcomes) > 1 OR round = 2;
+        substitutes := muster.list_nearby_values(statements, number, arguments[number]);
+    END LOOP;
+    RETURN cardinality(outcomes) > 1;
+END $$;
+
+-- Whether one of the arguments with `numbers` may be a version that a trigger compares.
+CREATE OR REPLACE FUNCTION muster.may_compare_in_trigger(mutation_id bigint, arguments text[], numbers jsonb) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM jsonb_array_elements(numbers) WHERE NOT muster.is_only_stored(mutation_id, arguments, value::integer));
+END $$;
