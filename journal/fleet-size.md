@@ -62,6 +62,14 @@ them with cold caches. Of its memory, SQLite has 0.8 MB, the map of its queries 
 It used 110 GB of memory, of which 29 GB were shared memory and tmpfs. The second run had the copies on tmpfs, was stopped at 870 s, and left no log.
 Not tried: giving the devices all cores until the window, and more dispatchers during the outage.
 
+## 1,000 device hosts
+
+Every device host had opened up to 16 connections to the primary, copied the logs of all others, and started a replay database. Now machine 0
+publishes the fleet and the catalog, the backlogs reach the dispatcher through the machines' exchange, five hosts check, and five probe at a time.
+
+1,001 `muster-sim machine` processes on one busy 32-core machine, in a debug build, ran the test application `tickets` with one device per host:
+10,000 writes, 18,998 checked results and no violation, in 69 s and 16 GB. The probes took 10 s of it. That is one run, and its settle times say nothing.
+
 ## Freshness in a stalled run
 
 With the only standby paused for 8 s and every device reconnecting, the maximum was 420 ms. Commits counted only if COMMIT had returned within the

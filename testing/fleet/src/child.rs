@@ -24,8 +24,6 @@ pub enum Progress {
         device: u32,
     },
     BacklogWritten(Backlog),
-    /// A host has stored the reservations of all its devices.
-    BacklogsStored,
     /// The dispatcher has made the outage's writes.
     OutageWritten,
     DispatcherStopped,

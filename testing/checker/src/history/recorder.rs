@@ -39,7 +39,7 @@ const TABLES_SQL: &str = "
     JOIN pg_attribute AS a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
     LEFT JOIN pg_attrdef AS d ON (d.adrelid, d.adnum) = (c.oid, a.attnum)
     WHERE c.relkind IN ('r', 'p') AND c.relpersistence = 'p' AND NOT c.relispartition
-      AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'muster_sim')
+      AND n.nspname NOT IN ('pg_catalog', 'information_schema')
       AND (n.nspname <> 'muster' OR c.relname IN ('write_streams', 'rejections'))
     GROUP BY 1, 2, 3 ORDER BY 1, 2";
 

@@ -1,31 +1,28 @@
 //! The `devices` role: runs a share of the fleet as processes, and injects their faults.
 
-use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use futures_util::TryStreamExt;
+use anyhow::{Context, Result};
+use futures_util::{FutureExt, TryStreamExt};
 use futures_util::stream::FuturesUnordered;
 use muster_checker::log::StoreOrigin;
 use muster_cluster::{TemporaryDirectory, copy_directory};
 use nix::sys::signal::Signal;
+use muster_plan::Catalog;
 use rand::seq::IteratorRandom;
 use tokio::sync::{mpsc, watch};
 
 use super::{RoleArguments, TestFault};
 use crate::child::{ChildRole, Progress};
 use crate::device::ProcessConfig;
-use crate::fleet::{DevicePlan, load_fleet};
+use crate::fleet::DevicePlan;
 use crate::metrics::{HostMetric, Metric, MetricsWriter};
 use crate::process_faults::throttle_processes;
 use crate::random::create_random;
-use crate::reservations::{Backlog, store_backlogs};
 use crate::schedule::{ScheduleReceiver, add_seconds, sleep_until};
 use crate::script::Simulation;
-use crate::workload::{Action, Fault, SMALL_FLEET_SIZE, Target, Workload};
+use crate::workload::{Action, Fault, Target, Workload};
 
-/// Above [`SMALL_FLEET_SIZE`].
-const LARGE_FLEET_DEVICES_PER_PROCESS: usize = 250;
 /// The stores of light devices are here, on tmpfs.
 pub const MEMORY_DIRECTORY: &str = "/dev/shm";
 
@@ -38,8 +35,14 @@ pub struct DeviceHostArguments {
     node_urls: Vec<String>,
     #[arg(long)]
     credentials_directory: PathBuf,
-    #[command(flatten)]
-    share: DeviceShare,
+    /// Among the device hosts of its shards.
+    #[arg(long)]
+    host_index: usize,
+    /// A JSON array with the devices of each process. A host needs no database connection.
+    #[arg(long)]
+    processes_path: PathBuf,
+    #[arg(long)]
+    catalog_path: PathBuf,
     /// Holds the stores of the full devices during the run.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     data_directory: PathBuf,
@@ -47,72 +50,24 @@ pub struct DeviceHostArguments {
     test_faults: Vec<TestFault>,
 }
 
-/// The devices that one host runs.
-#[derive(Debug, clap::Args)]
-pub struct DeviceShare {
-    /// Defaults to all shards.
-    #[arg(long)]
-    pub shard: Option<u32>,
-    /// The host runs the processes whose index modulo `host_count` is `host_index`.
-    #[arg(long)]
-    pub host_index: usize,
-    #[arg(long)]
-    pub host_count: usize,
-    #[arg(long)]
-    pub devices_per_process: Option<NonZeroU32>,
-}
-
-impl DeviceShare {
-    /// The devices of each of the host's processes. Consecutive devices share their large sets,
-    /// which each process downloads once. Full and light devices are in separate processes.
-    pub fn assign_processes<'a>(&self, fleet: &'a [DevicePlan]) -> Vec<Vec<&'a DevicePlan>> {
-        let process_size = match self.devices_per_process {
-            Some(count) => count.get() as usize,
-            None if fleet.len() <= SMALL_FLEET_SIZE as usize => 1,
-            None => LARGE_FLEET_DEVICES_PER_PROCESS,
-        };
-        let plans = fleet.iter().filter(|plan| self.shard.is_none_or(|shard| shard == plan.shard));
-        let (full, light): (Vec<_>, Vec<_>) = plans.partition(|plan| plan.is_full);
-        let processes = light.chunks(process_size).chain(full.chunks(process_size));
-        let processes = processes.skip(self.host_index).step_by(self.host_count);
-        processes.map(Vec::from).collect()
-    }
-
-    pub fn to_arguments(&self) -> Vec<String> {
-        let Self { shard, host_index, host_count, devices_per_process } = self;
-        let mut arguments =
-            vec![format!("--host-index={host_index}"), format!("--host-count={host_count}")];
-        arguments.extend(shard.map(|shard| format!("--shard={shard}")));
-        arguments.extend(devices_per_process.map(|count| format!("--devices-per-process={count}")));
-        arguments
-    }
-}
-
 pub async fn run_device_host(arguments: DeviceHostArguments) -> Result<()> {
-    let (role, host_index) = (&arguments.role, arguments.share.host_index);
+    let (role, host_index) = (&arguments.role, arguments.host_index);
     let schedule = ScheduleReceiver::read_standard_input();
     let workload = role.workload.load_workload()?;
     let app_directory = role.workload.find_app_directory(&workload)?;
     let simulation = Simulation::load(&app_directory)?;
-    let fleet = load_fleet(&workload, &simulation, &role.databases.urls).await?;
-    ensure!(
-        arguments.node_urls.len() == role.databases.urls.len(),
-        "--node-urls must be given once per shard"
-    );
-    let catalog = super::load_catalog(&role.databases.urls[0]).await?;
-    let groups = arguments.share.assign_processes(&fleet);
+    let catalog = Catalog::from_json(&std::fs::read(&arguments.catalog_path)?)?;
+    let groups: Vec<Vec<DevicePlan>> =
+        serde_json::from_slice(&std::fs::read(&arguments.processes_path)?)?;
     let plans = groups.concat();
-    ensure!(!plans.is_empty(), "host {host_index} has no devices: lower devices_per_process");
 
     let disk_directory = TemporaryDirectory::create_in(&arguments.data_directory)?;
     let memory_directory = (plans.iter().any(|plan| !plan.is_full))
         .then(|| TemporaryDirectory::create_in(Path::new(MEMORY_DIRECTORY)))
         .transpose()?;
-    let catalog_path = disk_directory.get_path().join("catalog.json");
-    std::fs::write(&catalog_path, catalog.to_json())?;
-    let add_store_directory = |plan: &&DevicePlan| {
+    let add_store_directory = |plan: &DevicePlan| {
         let parent = memory_directory.as_ref().filter(|_| !plan.is_full).unwrap_or(&disk_directory);
-        ((*plan).clone(), parent.get_path().join(format!("store-{}", plan.index)))
+        (plan.clone(), parent.get_path().join(format!("store-{}", plan.index)))
     };
     let process_count = groups.len();
 
@@ -126,7 +81,7 @@ pub async fn run_device_host(arguments: DeviceHostArguments) -> Result<()> {
             config: ProcessConfig {
                 workload: workload.clone(),
                 app_directory: app_directory.clone(),
-                catalog_path: catalog_path.clone(),
+                catalog_path: arguments.catalog_path.clone(),
                 credentials_directory: arguments.credentials_directory.clone(),
                 output_directory: role.output_directory.clone(),
                 node_urls: arguments.node_urls.iter().map(split_urls).collect(),
@@ -160,38 +115,25 @@ pub async fn run_device_host(arguments: DeviceHostArguments) -> Result<()> {
                 .collect(),
         }))
     };
-    let forward = forward_progress(receiver, role, &fleet, plans.len(), backlogs_written);
+    let forward = forward_progress(receiver, plans.len(), backlogs_written).map(Ok);
     tokio::try_join!(processes, record_host, forward)?;
     Ok(())
 }
 
-/// Stores the backlogs once all are written, and passes the other messages on.
+/// Passes the messages on, and sets `backlogs_written` when all devices have written theirs.
 async fn forward_progress(
     mut receiver: mpsc::Receiver<Progress>,
-    role: &RoleArguments,
-    fleet: &[DevicePlan],
     device_count: usize,
     backlogs_written: watch::Sender<bool>,
-) -> Result<()> {
-    let mut backlogs: Vec<Backlog> = Vec::new();
-    while let Some(mut message) = receiver.recv().await {
-        if let Progress::BacklogWritten(backlog) = &mut message {
-            let reservations = std::mem::take(&mut backlog.reservations);
-            backlogs.push(Backlog { reservations, ..*backlog });
-            if backlogs.len() == device_count {
-                for (shard, url) in (0..).zip(&role.databases.urls) {
-                    let is_in_shard =
-                        |backlog: &&Backlog| fleet[backlog.device as usize].shard == shard;
-                    let shard_backlogs = Vec::from_iter(backlogs.iter().filter(is_in_shard));
-                    store_backlogs(&muster_postgres::connect(url).await?, &shard_backlogs).await?;
-                }
-                backlogs_written.send_replace(true);
-                message = Progress::BacklogsStored;
-            }
+) {
+    let mut backlog_count = 0;
+    while let Some(message) = receiver.recv().await {
+        if let Progress::BacklogWritten(_) = message {
+            backlog_count += 1;
+            backlogs_written.send_replace(backlog_count == device_count);
         }
         message.print();
     }
-    Ok(())
 }
 
 /// The faults of each process, in time order. A partition is the link's job.

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,12 +17,12 @@ use serde_json::Value;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::PgLsn;
 
-use super::RoleArguments;
+use super::{DatabaseUrls, RoleArguments};
 use crate::child::Progress;
 use crate::fleet::{DevicePlan, load_fleet};
 use crate::metrics::{Metric, MetricsWriter, hash_key};
 use crate::random::{create_random, sample_interval, sample_zipf_index};
-use crate::reservations::{Backlog, take_backlogs};
+use crate::reservations::Backlog;
 use crate::schedule::{ScheduleReceiver, add_duration, add_seconds, get_stop_us, sleep_until};
 use crate::script::{
     Activity, Generator, GeneratorState, Request, Script, Simulation, Step, choose_activity,
@@ -40,6 +41,11 @@ const ATTEMPT_COUNT_MAX: usize = 50;
 pub struct DispatcherArguments {
     #[command(flatten)]
     role: RoleArguments,
+    #[command(flatten)]
+    databases: DatabaseUrls,
+    /// A JSON array of the backlogs of its shards, which exists from the dispatch phase on.
+    #[arg(long)]
+    backlogs_path: PathBuf,
     /// The concurrent transactions during the outage, over all shards. Raise it if the databases
     /// are on other machines.
     #[arg(long, default_value_t = NonZeroUsize::new(CONNECTION_COUNT).expect("it is not 0"))]
@@ -100,28 +106,23 @@ pub async fn run_dispatcher(arguments: DispatcherArguments) -> Result<()> {
     let path = app_directory.join("dispatcher.sql");
     let sql = if path.exists() { std::fs::read_to_string(path)? } else { String::new() };
     let definitions = muster_catalog::split_definitions(&sql).into_iter();
-    let fleet = load_fleet(&workload, &simulation, &role.databases.urls).await?;
+    let fleet = load_fleet(&workload, &simulation, &arguments.databases.urls).await?;
     let mut ranking = Vec::from_iter(0..fleet.len());
     ranking.shuffle(&mut create_random(workload.seed, "ranking", 0));
 
     schedule.wait_for_phase(|schedule| schedule.dispatch_us).await;
-    let mut backlogs = Vec::new();
-    let mut reserved = Vec::new();
-    for (index, url) in (0..).zip(&role.databases.urls) {
-        let mut taken = Vec::new();
-        if shard.is_none_or(|shard| shard == index) {
-            taken = take_backlogs(&muster_postgres::connect(url).await?).await?;
-        }
-        let reservations = taken.iter().flat_map(|backlog| &backlog.reservations);
-        reserved.push(reservations.map(|reservation| reservation.value.clone()).collect());
-        backlogs.extend(taken);
+    let backlogs: Vec<Backlog> = serde_json::from_slice(&std::fs::read(arguments.backlogs_path)?)?;
+    let mut reserved = vec![HashSet::new(); arguments.databases.urls.len()];
+    for backlog in &backlogs {
+        let values = backlog.reservations.iter().map(|reservation| reservation.value.clone());
+        reserved[fleet[backlog.device as usize].shard as usize].extend(values);
     }
     let outage_us = schedule.wait_for_time(|schedule| schedule.outage_us).await;
     let dispatcher = &Dispatcher {
         clock_offset_us: simulation.get_clock_offset_us(outage_us),
         statements: definitions.map(|definition| (definition.name, definition.sql)).collect(),
-        connections: role.databases.urls.iter().map(|_| Mutex::default()).collect(),
-        database_urls: role.databases.urls,
+        connections: arguments.databases.urls.iter().map(|_| Mutex::default()).collect(),
+        database_urls: arguments.databases.urls,
         metrics: MetricsWriter::create(&role.output_directory, "dispatcher")?,
         transaction_count: AtomicU64::new(0),
         failure_count: AtomicU64::new(0),

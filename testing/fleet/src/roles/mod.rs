@@ -24,8 +24,6 @@ use crate::workload::WorkloadArguments;
 pub struct RoleArguments {
     #[command(flatten)]
     workload: WorkloadArguments,
-    #[command(flatten)]
-    databases: DatabaseUrls,
     /// Receives the logs and the metrics.
     #[arg(long)]
     output_directory: PathBuf,

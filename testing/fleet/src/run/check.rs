@@ -1,4 +1,4 @@
-//! The end of a run. Each device host checks a part of its shard's logs, and machine 0 merges the
+//! The end of a run. Each checker takes a part of its shard's logs, and machine 0 merges the
 //! parts and the metrics into the report.
 
 use std::any::Any;
@@ -76,9 +76,14 @@ impl Machine {
         Ok(metrics)
     }
 
-    /// Returns `None` unless this machine is a device host.
+    /// Returns `None` unless this machine is a checker.
     async fn check_part(&self, database_urls: &[String]) -> Result<Option<CheckReport>> {
-        let Some(index) = self.get_roles().device_host else { return Ok(None) };
+        let Some(index) = self.get_checker_index() else {
+            if self.get_roles().device_host.is_some() {
+                self.publish_logs().await?;
+            }
+            return Ok(None);
+        };
         let own_shards = self.get_roles().shards.clone();
         let directory = TemporaryDirectory::create_in(self.get_replay_parent())?;
         let replays =
@@ -100,7 +105,7 @@ impl Machine {
             });
         }
         print_progress("replaying the history");
-        let part = Part { index, count: log_directories.len() };
+        let part = Part { index, count: self.count_checkers() };
         let app_directory = self.app_directory.clone();
         let input = CheckInput { app_directory, log_directories, shards, part };
         Ok(Some(muster_checker::check(&input).await?))
@@ -117,7 +122,7 @@ impl Machine {
 
     /// Returns a directory with the logs of each device host. The first also has the histories.
     async fn collect_logs(&self, database_urls: &[String]) -> Result<Vec<PathBuf>> {
-        let hosts = self.list_shard_machines(|roles| roles.device_host.is_some());
+        let hosts = self.list_device_hosts();
         try_join_all(hosts.iter().map(async |&host| {
             if host != self.index {
                 let directory = self.get_data_directory().join(format!("logs-{host}"));
@@ -128,11 +133,14 @@ impl Machine {
                 let path = get_history_path(&self.output_directory, shard);
                 muster_checker::save_history(&database_urls[shard as usize], &path).await?;
             }
-            self.publish_directory("logs", &self.output_directory, &["device-", "history-"])
-                .await?;
+            self.publish_logs().await?;
             Ok(self.output_directory.clone())
         }))
         .await
+    }
+
+    async fn publish_logs(&self) -> Result<()> {
+        self.publish_directory("logs", &self.output_directory, &["device-", "history-"]).await
     }
 
     /// Returns the URL of a new copy of the seed, and its server, which stops on drop.

@@ -166,14 +166,13 @@ pub async fn deploy_application(
     Simulation::load(app_directory)?.validate(&catalog)?;
     metrics.append(&Metric::TableRows(count_table_rows(&client).await?))?;
     muster_postgres::deploy_catalog(&mut client, &catalog).await?;
-    crate::reservations::create_table(&client).await?;
     Ok(muster_checker::start_recording(url).await?)
 }
 
 async fn count_table_rows(client: &muster_postgres::Client) -> Result<BTreeMap<String, u64>> {
     let sql =
         "SELECT schemaname::text, relname::text, relid::regclass::text FROM pg_stat_user_tables
-               WHERE schemaname NOT IN ('muster', 'muster_sim', 'simulation')";
+               WHERE schemaname NOT IN ('muster', 'simulation')";
     let mut counts = BTreeMap::new();
     for table in client.query(sql, &[]).await? {
         let [schema, name] = [0, 1].map(|index| quote_identifier(table.get(index)));

@@ -3,11 +3,13 @@
 
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use muster_cluster::TemporaryDirectory;
+use muster_plan::Catalog;
 use muster_server::DevelopmentCredentials;
 use tokio::sync::{mpsc, watch};
 
@@ -21,7 +23,7 @@ use super::shards::assign_shard_keys;
 use crate::child::ChildRole;
 use crate::fleet::{DevicePlan, load_fleet};
 use crate::metrics::MetricsWriter;
-use crate::roles::{DatabaseUrls, DeviceShare, load_catalog};
+use crate::roles::{DatabaseUrls, load_catalog};
 use crate::schedule::{Schedule, ScheduleReceiver};
 use crate::script::Simulation;
 use crate::workload::Workload;
@@ -129,13 +131,17 @@ impl Machine {
         let simulation = Simulation::load(&self.app_directory)?;
         self.share_credentials().await?;
         let mut servers = Servers::start_databases(self).await?;
-        let fleet = load_fleet(&self.workload, &simulation, &servers.database_urls).await?;
         if self.index == 0 {
+            let fleet = load_fleet(&self.workload, &simulation, &servers.database_urls).await?;
             assign_shard_keys(&simulation, &fleet, &servers.database_urls).await?;
+            let catalog = load_catalog(&servers.database_urls[0]).await?;
+            self.exchange.publish_value("fleet", &(fleet, String::from_utf8(catalog.to_json())?));
         }
-        self.exchange.wait_at_barrier("shard keys").await?;
+        let (fleet, catalog): (Vec<DevicePlan>, String) =
+            self.exchange.fetch_value(0, "fleet").await?;
+        let catalog = Arc::new(Catalog::from_json(catalog.as_bytes())?);
         let node_urls = servers.start_nodes(self).await?;
-        self.run_fleet(&servers, &fleet, &node_urls).await?;
+        self.run_fleet(&servers, &fleet, catalog, &node_urls).await?;
         servers.stop_nodes().await?;
         self.exchange.wait_at_barrier("nodes stopped").await?;
         self.check_run(&servers.database_urls).await
@@ -177,32 +183,30 @@ impl Machine {
         (shards.len() == 1).then_some(shards.start)
     }
 
-    fn get_device_share(&self) -> Option<DeviceShare> {
-        Some(DeviceShare {
-            shard: self.get_only_shard(),
-            host_index: self.get_roles().device_host?,
-            host_count: self.list_shard_machines(|roles| roles.device_host.is_some()).len(),
-            devices_per_process: self.plan.devices_per_process,
-        })
-    }
-
     /// The arguments of the device host and of the dispatcher, if this machine has them.
-    fn list_writers(&self, node_urls: &[Vec<String>]) -> Vec<Vec<String>> {
-        let host = self.get_device_share().map(|share| {
+    fn list_writers(
+        &self,
+        processes: &[Vec<&DevicePlan>],
+        catalog: &Catalog,
+        node_urls: &[Vec<String>],
+    ) -> Result<Vec<Vec<String>>> {
+        let host = self.get_roles().device_host.map(|host_index| {
             let mut arguments = self.list_endpoint_arguments("devices", self.get_data_directory());
-            arguments.extend(share.to_arguments());
+            arguments.push(format!("--host-index={host_index}"));
+            arguments.extend(self.write_host_input(processes, catalog)?);
             arguments
                 .extend(node_urls.iter().map(|urls| format!("--node-urls={}", urls.join(","))));
-            arguments
+            anyhow::Ok(arguments)
         });
         let dispatcher = (self.find_primary_machine() == self.index).then(|| {
             let mut arguments = self.list_role_arguments("dispatcher");
             arguments.extend(self.get_only_shard().map(|shard| format!("--shard={shard}")));
+            arguments.push(format!("--backlogs-path={}", self.get_backlogs_path().display()));
             let concurrency = self.plan.outage_concurrency;
             arguments.extend(concurrency.map(|count| format!("--outage-concurrency={count}")));
             arguments
         });
-        host.into_iter().chain(dispatcher).collect()
+        Ok(host.transpose()?.into_iter().chain(dispatcher).collect())
     }
 
     /// Returns when the devices and the dispatchers of all machines have exited.
@@ -210,25 +214,26 @@ impl Machine {
         &self,
         servers: &Servers,
         fleet: &[DevicePlan],
+        catalog: Arc<Catalog>,
         node_urls: &[Vec<String>],
     ) -> Result<()> {
         let database_urls = &servers.database_urls;
-        let catalog = load_catalog(&database_urls[0]).await?;
+        let processes = self.assign_processes(fleet)?;
+        let writers = self.list_writers(&processes, &catalog, node_urls)?;
         let queries_sql =
             std::fs::read_to_string(self.app_directory.join(muster_catalog::QUERIES_FILE))?;
         let probe = ConvergenceProbe::new(&queries_sql, catalog, fleet, database_urls);
         let schedule = &watch::Sender::new(Schedule::default());
         let state = &watch::Sender::new(RunState::new(self.get_roles()));
         let (sender, receiver) = mpsc::channel(1_024);
-        let writers = self.list_writers(node_urls).into_iter().map(async |arguments| {
+        let writers = writers.into_iter().map(async |arguments| {
             let mut command = ChildRole::create_command(self.get_roles().cpus.devices.as_deref());
             command.args(&arguments).envs([DatabaseUrls::to_variable(database_urls)]);
             let schedule = ScheduleReceiver(schedule.subscribe());
             let name = format!("muster-sim {}", arguments[0]);
             ChildRole::start(name, command, schedule, sender.clone())?.wait_for_exit().await
         });
-        let processes = self.get_device_share().map(|share| share.assign_processes(fleet));
-        let devices = processes.unwrap_or_default().concat();
+        let devices = processes.concat();
         let phases = Phases { machine: self, servers, fleet, devices, schedule, state };
         let run_writers = async {
             tokio::try_join!(try_join_all(writers), phases.run_phases(probe))?;

@@ -8,6 +8,7 @@ mod convergence;
 mod database;
 mod exchange;
 mod faults;
+mod hosts;
 mod machine;
 mod member;
 mod nodes;

@@ -18,6 +18,7 @@ use super::servers::Servers;
 use super::{Machine, print_progress};
 use crate::child::{Progress, ResultSummary};
 use crate::fleet::DevicePlan;
+use crate::reservations::Backlog;
 use crate::schedule::{Schedule, add_duration, add_seconds, get_deadline_us, sleep_until};
 use crate::workload::Views;
 
@@ -37,8 +38,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct RunState {
     synced: HashSet<u32>,
-    backlog_count: usize,
-    has_backlogs: bool,
+    backlogs: Vec<Backlog>,
     has_outage_writes: bool,
     has_dispatcher_stopped: bool,
     settled: HashSet<u32>,
@@ -50,7 +50,6 @@ impl RunState {
     pub fn new(roles: &Roles) -> Self {
         let has_dispatcher = roles.database_servers.contains(&0);
         Self {
-            has_backlogs: roles.device_host.is_none(),
             has_outage_writes: !has_dispatcher,
             has_dispatcher_stopped: !has_dispatcher,
             ..Self::default()
@@ -66,8 +65,7 @@ pub async fn collect_progress(
     while let Some(progress) = receiver.recv().await {
         state.send_modify(|state| match progress {
             Progress::Synced { device } => _ = state.synced.insert(device),
-            Progress::BacklogWritten(_) => state.backlog_count += 1,
-            Progress::BacklogsStored => state.has_backlogs = true,
+            Progress::BacklogWritten(backlog) => state.backlogs.push(backlog),
             Progress::OutageWritten => state.has_outage_writes = true,
             Progress::DispatcherStopped => state.has_dispatcher_stopped = true,
             Progress::Settled { device } => _ = state.settled.insert(device),
@@ -130,9 +128,11 @@ impl Phases<'_> {
         ));
         self.schedule.send_modify(|schedule| schedule.outage_us = Some(outage_us));
         let describe = |state: &RunState| {
-            format!("{} devices are writing", self.devices.len() - state.backlog_count)
+            format!("{} devices are writing", self.devices.len() - state.backlogs.len())
         };
-        self.wait_until(|state| state.has_backlogs, describe).await;
+        self.wait_until(|state| state.backlogs.len() == self.devices.len(), describe).await;
+        let backlogs = self.state.borrow().backlogs.clone();
+        self.machine.share_backlogs(&backlogs).await?;
 
         let dispatch_us = self.agree_on_time("dispatch").await?;
         print_progress(&format!(
@@ -187,7 +187,10 @@ impl Phases<'_> {
             let wait = self.wait_until(is_quiet, describe).map(Ok);
             tokio::try_join!(inject_faults(self.machine, self.servers, start_us), wait)?;
             exchange.wait_at_barrier("quiet").await?;
-            self.wait_for_convergence(probe).await?;
+            self.machine.run_database_step("probed", self.wait_for_convergence(probe)).await?;
+            if self.fleet.iter().any(|plan| !plan.is_full) {
+                tokio::time::sleep(LIGHT_SET_DELAY).await;
+            }
             exchange.wait_at_barrier("converged").await
         };
         tokio::select! {
@@ -236,9 +239,6 @@ impl Phases<'_> {
                 last_text = text;
             }
             tokio::time::sleep(PROBE_INTERVAL).await;
-        }
-        if self.fleet.iter().any(|plan| !plan.is_full) {
-            tokio::time::sleep(LIGHT_SET_DELAY).await;
         }
         Ok(())
     }

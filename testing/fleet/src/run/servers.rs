@@ -40,7 +40,7 @@ impl Servers {
         ));
         if machine.plan.has_separate_servers() {
             servers.separate_server = SeparateServer::start(machine).await?;
-            if roles.device_host.is_some() {
+            if machine.get_checker_index().is_some() {
                 machine.obtain_seed_archive().await?;
             }
         } else if !roles.database_servers.is_empty() {

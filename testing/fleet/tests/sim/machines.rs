@@ -16,9 +16,9 @@ const SHARED_SERVERS: &str =
     "machines = [{ database_servers = 2, nodes = 2 }, { count = 2, has_devices = true }]";
 const MACHINE_COUNT: usize = 3;
 
-struct Machines([TempDir; MACHINE_COUNT]);
+struct Machines<const COUNT: usize>([TempDir; COUNT]);
 
-impl Machines {
+impl<const COUNT: usize> Machines<COUNT> {
     fn create(plan: &str) -> Self {
         Self(std::array::from_fn(|_| {
             let directory = tempfile::tempdir().unwrap();
@@ -29,10 +29,10 @@ impl Machines {
         }))
     }
 
-    fn run_plan(&self, options: [&str; MACHINE_COUNT]) -> [Outcome; MACHINE_COUNT] {
+    fn run_plan(&self, options: [&str; COUNT]) -> [Outcome; COUNT] {
         let ports = options.map(|_| PortReservation::reserve().unwrap());
         let hosts = ports.each_ref().map(|port| format!("localhost:{}", port.get_port())).join(",");
-        let threads: [_; MACHINE_COUNT] = std::array::from_fn(|index| {
+        let threads: [_; COUNT] = std::array::from_fn(|index| {
             let (directory, options) = (self.0[index].path().display(), options[index]);
             let mut command = create_command(&format!(
                 "machine {WORKLOAD} {GENEROUS_TIMEOUT} --hosts={hosts} --index={index} \
@@ -76,6 +76,17 @@ fn device_hosts_check_a_shard_whose_servers_share_a_machine() {
     let [first, ..] = Machines::create(SHARED_SERVERS).run_plan([""; MACHINE_COUNT]);
     first.assert_passed();
     assert_eq!(first.get_count("/mutations/pushed"), 40);
+    assert_eq!(first.get_count("/results_checked"), first.get_count("/results_shown"));
+}
+
+#[test]
+fn device_hosts_can_outnumber_the_checkers() {
+    let _cores = reserve_cores();
+    let plan = "machines = [{ database_servers = 2, nodes = 2 }, { count = 12, has_devices = true }]";
+    let [first, others @ ..] = Machines::create(plan).run_plan(["--set=dataset.devices=12"; 13]);
+    others.iter().for_each(|other| assert!(other.has_passed, "{}{}", first.text, other.text));
+    first.assert_passed();
+    assert_eq!(first.get_count("/mutations/pushed"), 120);
     assert_eq!(first.get_count("/results_checked"), first.get_count("/results_shown"));
 }
 
