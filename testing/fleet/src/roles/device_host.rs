@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use futures_util::{FutureExt, TryStreamExt};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, TryStreamExt};
 use muster_checker::log::StoreOrigin;
 use muster_cluster::{TemporaryDirectory, copy_directory};
-use nix::sys::signal::Signal;
 use muster_plan::Catalog;
+use nix::sys::signal::Signal;
 use rand::seq::IteratorRandom;
 use tokio::sync::{mpsc, watch};
 

@@ -33,7 +33,10 @@ impl Machine {
 
     /// The devices of each of this machine's processes. Consecutive devices share their large sets,
     /// which each process downloads once. Full and light devices are in separate processes.
-    pub fn assign_processes<'a>(&self, fleet: &'a [DevicePlan]) -> Result<Vec<Vec<&'a DevicePlan>>> {
+    pub fn assign_processes<'a>(
+        &self,
+        fleet: &'a [DevicePlan],
+    ) -> Result<Vec<Vec<&'a DevicePlan>>> {
         let Some(host_index) = self.get_roles().device_host else { return Ok(Vec::new()) };
         let process_size = match self.plan.devices_per_process {
             Some(count) => count.get() as usize,
@@ -45,7 +48,10 @@ impl Machine {
         let processes = light.chunks(process_size).chain(full.chunks(process_size));
         let processes = processes.skip(host_index).step_by(self.list_device_hosts().len());
         let processes = Vec::from_iter(processes.map(Vec::from));
-        ensure!(!processes.is_empty(), "host {host_index} has no devices: lower devices_per_process");
+        ensure!(
+            !processes.is_empty(),
+            "host {host_index} has no devices: lower devices_per_process"
+        );
         Ok(processes)
     }
 

@@ -82,7 +82,8 @@ fn device_hosts_check_a_shard_whose_servers_share_a_machine() {
 #[test]
 fn device_hosts_can_outnumber_the_checkers() {
     let _cores = reserve_cores();
-    let plan = "machines = [{ database_servers = 2, nodes = 2 }, { count = 12, has_devices = true }]";
+    let plan =
+        "machines = [{ database_servers = 2, nodes = 2 }, { count = 12, has_devices = true }]";
     let [first, others @ ..] = Machines::create(plan).run_plan(["--set=dataset.devices=12"; 13]);
     others.iter().for_each(|other| assert!(other.has_passed, "{}{}", first.text, other.text));
     first.assert_passed();
