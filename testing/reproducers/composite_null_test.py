@@ -1,6 +1,6 @@
 """P4: `IS NULL` and `IS NOT NULL` test each attribute of a composite value, whereas `count` and `coalesce` test the whole value.
 
-A plan of 0.3.0 with such a condition fails, and a derived query with one is refused.
+A plan of 0.3.0 with such a test fails wherever it has it, and a derived query with one is refused.
 
 Control: every attribute of every address has a value.
 """
@@ -27,6 +27,14 @@ QUERIES = {f"condition_{index}": f"SELECT id, {condition} AS value {OWN_SITES} A
     "counts": f"SELECT count(address) AS present, count(*) FILTER (WHERE address IS NOT NULL) AS complete {OWN_SITES}",
     "totals": f"-- inputs: sites\nSELECT count(address) AS present, max(id) FILTER (WHERE address IS NOT NULL) AS last_id {OWN_SITES}",
 }
+RELEASED_QUERIES = {
+    "addressed": QUERIES["addressed"],
+    "selected": f"SELECT id, address IS NULL AS is_missing {OWN_SITES} ORDER BY id",
+    "combined": f"SELECT id, coalesce(address, postal) IS NOT NULL AS is_complete {OWN_SITES} ORDER BY id",
+    "filtered_count": f"SELECT count(*) FILTER (WHERE address IS NOT NULL) AS complete {OWN_SITES}",
+    "text_form": f"SELECT id, address {OWN_SITES}",
+    "last": f"-- inputs: sites\nSELECT (SELECT address {OWN_SITES} ORDER BY id DESC LIMIT 1) IS NULL AS is_missing",
+}
 TEXT_FORMS = {
     "derived": {"parent": f"SELECT id, address {OWN_SITES}", "child": "SELECT id FROM parent WHERE address IS NULL"},
     "subquery": {"last": f"-- inputs: sites\nSELECT (SELECT address {OWN_SITES} ORDER BY id DESC LIMIT 1) IS NULL AS is_missing"},
@@ -35,14 +43,16 @@ TEXT_FORMS = {
 
 def check(cluster, has_trigger):
     cluster.start_database(SCHEMA.format(flat="NULL" if has_trigger else "'7'"))
-    released_queries = {name: QUERIES[name] for name in ("addressed", "condition_4")}
+    released_queries = RELEASED_QUERIES | {"condition_4": QUERIES["condition_4"], "child": "SELECT id FROM text_form WHERE address IS NULL"}
     run_command(os.environ["MUSTER_LAST_RELEASE"], "deploy", cluster.write_application(released_queries, {}), "--database-url", cluster.database.url)
     cluster.queries = released_queries
     cluster.start_node()
     device = cluster.open_device("condition_4")
-    device.subscribe("addressed")
+    for name in RELEASED_QUERIES:
+        device.subscribe(name)
     device.wait_for_commits()
-    require_promise("composite column address" in device.last_results["addressed"].get("message", ""), device.last_results["addressed"])
+    for name in RELEASED_QUERIES:
+        require_promise("miscompiled IS NULL on" in device.last_results[name].get("message", ""), device.last_results[name])
     device.stop()
 
     for name, queries in TEXT_FORMS.items():

@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use muster_plan::{Catalog, QueryPlan};
+use muster_plan::{Catalog, Expr, QueryPlan};
 use tokio_postgres::Client;
 use tokio_postgres::error::ErrorPosition;
 
 use crate::access::{ACCESS_FILE, AccessDeclarations};
 use crate::annotations::{REPLACES_POLICIES, format_table_name};
 use crate::case_check::check_case_mappings;
+use crate::catalog_source::{CatalogSource, QueryStatement};
 use crate::compile::{Compilation, Compiler, MUTATIONS_FILE, QUERIES_FILE, ServerStatement};
 use crate::diagnostic::{Problem, Severity};
+use crate::overloads::{check_overloads, resolve_statement};
 use crate::probes::is_statement_error;
 use crate::role_access::find_role_problem;
 use crate::schema::Schema;
@@ -48,7 +50,7 @@ pub async fn check_application(
     let mut compilation = match AccessDeclarations::parse(&schema, &access_text) {
         Ok(access) => {
             schema.access = access;
-            check_definitions(client, &schema, &sql).await?
+            check_definitions(client, &schema, &sql, &access_text).await?
         }
         Err(diagnostics) => Compilation { diagnostics, ..Compilation::default() },
     };
@@ -85,6 +87,7 @@ async fn check_definitions(
     client: &Client,
     schema: &Schema,
     sql: &[String; 2],
+    access_text: &str,
 ) -> Result<Compilation, CheckError> {
     let mut compiler = run_compiler(client, schema, sql).await?;
     for statement in &compiler.statements {
@@ -119,7 +122,55 @@ async fn check_definitions(
             compilation.catalog = None;
         }
     }
+    let Some(catalog) = &mut compilation.catalog else { return Ok(compilation) };
+    let mut source = CatalogSource {
+        queries_sql: sql[0].clone(),
+        mutations_sql: sql[1].clone(),
+        access_text: access_text.into(),
+        query_statements: Vec::new(),
+        known_identities: schema.overloads.iter().map(|overload| overload.identity.clone()).collect(),
+    };
+    let mut refusals = Vec::new();
+    for statement in statements.iter().filter(|statement| statement.file == QUERIES_FILE) {
+        let problem = add_query_statement(client, schema, catalog, statement, &mut source).await?;
+        refusals.extend(problem.map(|own| own.into_diagnostic(Severity::Error, QUERIES_FILE, Some(&statement.definition))));
+    }
+    catalog.source = Some(serde_json::json!(source).to_string().into());
+    compilation.catalog.take_if(|_| !refusals.is_empty());
+    compilation.diagnostics.extend(refusals);
     Ok(compilation)
+}
+
+/// Adds a query to `source`. Returns its refusal if its plans lack an overload that PostgreSQL applies.
+async fn add_query_statement(
+    client: &Client,
+    schema: &Schema,
+    catalog: &Catalog,
+    statement: &ServerStatement,
+    source: &mut CatalogSource,
+) -> Result<Option<Problem>, tokio_postgres::Error> {
+    let (name, line) = (statement.definition.as_str(), statement.text.get_line(0));
+    let sql = format!("{}{}", statement.prefix, statement.text.sql);
+    let parameter_types = Vec::from_iter(statement.parameters.iter().map(|own| own.value_type.clone()));
+    let is_delegated = |root: &Expr| root.contains(|expr| matches!(expr, Expr::Sql(_)));
+    let needs_resolution = catalog.iter_parts(name).any(|plan| plan.iter_expressions().any(is_delegated))
+        || !schema.overloads.is_empty();
+    let resolution = match needs_resolution {
+        true => resolve_statement(client, &sql, &parameter_types, None).await?,
+        false => Ok(BTreeSet::new()),
+    };
+    source.query_statements.push(QueryStatement { name: name.into(), sql, parameter_types });
+    let identities = match resolution {
+        Ok(identities) => identities,
+        Err(objection) => {
+            let fix = "correct the SQL, or grant the role TEMPORARY on the database";
+            return Ok(Some(Problem::new(line, format!("PostgreSQL reports: {objection}"), fix)));
+        }
+    };
+    let rewritten_names = &statement.text.rewritten_names;
+    let result = check_overloads(catalog, (name, line), &schema.overloads, &identities, rewritten_names);
+    source.known_identities.extend(identities);
+    Ok(result.err())
 }
 
 /// Refuses a query that PostgreSQL would not run with the policies of its role.

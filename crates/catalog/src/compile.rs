@@ -185,6 +185,7 @@ impl<'a> Compiler<'a> {
             mutations,
             secured_tables,
             composed_queries,
+            source: None,
         };
         Compilation { catalog: Some(catalog), ..compilation }
     }

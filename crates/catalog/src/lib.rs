@@ -7,6 +7,7 @@ mod access;
 mod annotations;
 mod binder;
 mod case_check;
+mod catalog_source;
 mod changed_calls;
 mod check;
 mod compile;
@@ -20,6 +21,7 @@ pub mod fixtures;
 mod generate;
 mod guard_order;
 mod mutation;
+mod overloads;
 mod predicate;
 mod probes;
 mod query;
@@ -36,6 +38,7 @@ mod syntax;
 mod unmatched_values;
 
 pub use access::{ACCESS_FILE, AccessDeclarations};
+pub use catalog_source::{CatalogSource, QueryStatement};
 pub use changed_calls::find_changed_call;
 pub use check::{CheckError, check_application};
 pub use compile::{Compilation, MUTATIONS_FILE, QUERIES_FILE, compile};
@@ -44,11 +47,12 @@ pub use explain::explain_catalog;
 pub use generate::{Language, NameCollision, generate_code};
 pub use guard_order::{order_guards, order_guards_without_repeated_calls};
 pub use mutation::list_shadowing_columns;
+pub use overloads::{Overload, resolve_statement};
 pub use predicate::{ExposedColumns, Predicate};
 pub use reprinting::normalize_expression;
 pub use role_access::find_role_problem;
 pub use schema::*;
-pub use schema_loader::{PRINT_SETTINGS_SQL, load_schema};
+pub use schema_loader::{PRINT_SETTINGS_SQL, load_overloads, load_schema};
 pub use set_statement::{SetStatement, create_set_statement};
 pub use source::{
     DefinitionSource, RewrittenSql, TokenError, rewrite_parameters, split_definitions,

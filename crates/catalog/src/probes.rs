@@ -10,6 +10,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{Kind, Type as PostgresType};
 use tokio_postgres::{Client, Error, Row};
 
+use crate::overloads::resolve_statement;
 use crate::schema_loader::PRINT_SETTINGS_SQL;
 
 /// The stable functions that read nothing but their arguments and [`SETTINGS_SQL`].
@@ -55,6 +56,8 @@ pub struct Probes {
     parameter_types: Questions<Vec<Option<Type>>>,
     /// By name: whether a function returns a set or is an aggregate.
     set_functions: Questions<bool>,
+    /// By the SQL of an expression: whether it uses an operator, a function or a cast of the application.
+    application_objects: Questions<bool>,
 }
 
 #[derive(Clone, Debug)]
@@ -108,6 +111,10 @@ impl Probes {
         self.set_functions.find_answer(name.into()).unwrap_or(false)
     }
 
+    pub(crate) fn has_application_object(&self, sql: String) -> bool {
+        self.application_objects.find_answer(sql).unwrap_or(false)
+    }
+
     /// Answers the recorded questions, and returns whether there were any. It changes nothing.
     pub async fn answer_questions(&self, client: &Client) -> Result<bool, Error> {
         let resolve = |sql: String| async move {
@@ -129,14 +136,18 @@ impl Probes {
             let sql = "SELECT FROM pg_proc WHERE proname = $1 AND (proretset OR prokind = 'a')";
             Ok(!client.query(sql, &[&name]).await?.is_empty())
         };
-        Ok(self.expressions.answer_all(resolve).await?
+        let find_object = |sql: String| async move {
+            let identities = resolve_statement(client, &format!("SELECT {sql}"), &[], None).await?;
+            Ok(!identities.is_ok_and(|identities| identities.is_empty()))
+        };
+        Ok(self.application_objects.answer_all(find_object).await? | self.expressions.answer_all(resolve).await?
             | self.parameter_types.answer_all(infer).await?
             | self.set_functions.answer_all(classify).await?)
     }
 }
 
 /// Returns the message of `error` if the statement has caused it.
-fn read_objection(error: Error) -> Result<String, Error> {
+pub(crate) fn read_objection(error: Error) -> Result<String, Error> {
     match error.as_db_error() {
         Some(details) if is_statement_error(details.code()) => Ok(details.message().into()),
         _ => Err(error),
@@ -201,7 +212,7 @@ async fn probe_expression(client: &Client, sql: &str) -> Result<Answer, Error> {
     }))
 }
 
-fn get_name(value_type: &PostgresType) -> QualifiedName {
+pub(crate) fn get_name(value_type: &PostgresType) -> QualifiedName {
     QualifiedName::new(value_type.schema(), value_type.name())
 }
 

@@ -56,6 +56,8 @@ pub struct Schema {
     /// The functions and procedures that are not PostgreSQL's own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub routines: Vec<RoutineSchema>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overloads: Vec<crate::Overload>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,6 +135,9 @@ pub struct ColumnSchema {
     pub value_type: Option<Type>,
     /// The type as PostgreSQL prints it.
     pub type_name: String,
+    /// The declared type, if that is a domain or an array of one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub domain: Option<QualifiedName>,
     pub is_nullable: bool,
     pub collation: Option<QualifiedName>,
     pub default: ColumnDefault,
@@ -161,6 +166,7 @@ impl ColumnSchema {
         Self {
             name,
             type_name: value_type.to_sql(),
+            domain: None,
             value_type: Some(value_type),
             is_nullable,
             collation,
@@ -209,6 +215,8 @@ pub struct ForeignKey {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NamedType {
     pub name: QualifiedName,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_domain: bool,
     pub value_type: Type,
     pub collation: Option<QualifiedName>,
     /// The modifier of a domain that rounds a time or an interval, which `value_type` does not show.

@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use muster_plan::{EnumType, Name, QualifiedName, Type, has_type_modifier};
+use muster_plan::{EnumType, Name, QualifiedName, SqlCall, Type, has_type_modifier};
 use tokio_postgres::{Client, Error, Row};
 
+use crate::overloads::Overload;
 use crate::schema::*;
 
 /// A FROM item that makes PostgreSQL print constants without loss, and in the forms that the compiler
@@ -88,6 +89,18 @@ FROM pg_proc p JOIN pg_namespace n ON n.oid = p.pronamespace,
 WHERE p.oid >= 16384 AND coalesce(a.mode, 'i') IN ('i', 'b')
 GROUP BY 1, 2, p.oid ORDER BY 1, 2, p.oid";
 
+// `muster.table_states` has a version of the same objects.
+const OVERLOADS_SQL: &str = "
+SELECT (pg_identify_object(class_id, id, 0)).identity COLLATE \"C\", name, types FROM (
+    SELECT p.tableoid, p.oid, proname::text, ARRAY(SELECT unnest(proargtypes))
+    FROM pg_proc AS p JOIN pg_namespace AS n ON n.oid = pronamespace
+    WHERE p.oid >= 16384 AND nspname !~ '^(muster$|pg_temp)' AND pronargs > 0 AND EXISTS (
+        SELECT FROM pg_proc AS other WHERE other.proname = p.proname AND other.oid <> p.oid)
+    UNION ALL SELECT tableoid, oid, oprname::text, array_remove(ARRAY[oprleft, oprright], 0)
+    FROM pg_operator WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid, $1, ARRAY[castsource, casttarget] FROM pg_cast WHERE oid >= 16384 AND castmethod = 'f'
+) AS objects (class_id, id, name, types) ORDER BY 1";
+
 const GENERATIONS_SQL: &str = "
 SELECT attrelid AS table_oid, attname::text AS name, pg_get_expr(adbin, adrelid) AS sql
 FROM {settings}, set_config('search_path', 'pg_catalog', true), pg_attribute
@@ -159,8 +172,7 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
         .map(|row| (row.get("oid"), read_collation(row)))
         .collect();
     let get_collation = |oid: u32| collations.get(&oid).map(|collation| collation.name.clone());
-    let type_rows: HashMap<u32, Row> =
-        client.query(TYPES_SQL, &[]).await?.into_iter().map(|row| (row.get("oid"), row)).collect();
+    let type_rows = load_type_rows(client).await?;
     let mut tables: HashMap<u32, TableSchema> = (client.query(TABLES_SQL, &[]).await?)
         .iter()
         .map(|row| (row.get("oid"), read_table(row)))
@@ -174,6 +186,7 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
             opaque_type: resolve_other_type(&type_rows, row.get("atttypid"))
                 .filter(|_| value_type.is_none()),
             generation: None,
+            domain: find_domain(&type_rows, row.get("atttypid")),
             type_modifier: find_modifier(&type_rows, row.get("atttypid"), row.get("atttypmod")),
             name: row.get::<_, &str>("name").into(),
             value_type,
@@ -223,7 +236,8 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
         let value_type = resolve_type(&type_rows, oid, -1)?;
         let collation = get_collation(row.get("typcollation"));
         let type_modifier = find_modifier(&type_rows, oid, -1);
-        Some(NamedType { name: read_name(row), value_type, collation, type_modifier })
+        let is_domain = row.get::<_, &str>("kind") == "d";
+        Some(NamedType { name: read_name(row), is_domain, value_type, collation, type_modifier })
     });
     let read_routine = |row: &tokio_postgres::Row| {
         let types =
@@ -236,6 +250,7 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
     };
     let mut schema = Schema {
         routines: client.query(ROUTINES_SQL, &[]).await?.iter().map(read_routine).collect(),
+        overloads: load_overloads(client).await?,
         probes: Default::default(),
         access: Default::default(),
         encoding: settings.get(0),
@@ -255,6 +270,41 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
     schema.composite_types.sort();
     schema.collations.sort_by(|left, right| left.name.cmp(&right.name));
     Ok(schema)
+}
+
+async fn load_type_rows(client: &Client) -> Result<HashMap<u32, Row>, Error> {
+    Ok(client.query(TYPES_SQL, &[]).await?.into_iter().map(|row| (row.get("oid"), row)).collect())
+}
+
+/// Reads the application's overloads, sorted by their identity.
+pub async fn load_overloads(client: &Client) -> Result<Vec<Overload>, Error> {
+    let rows = client.query(OVERLOADS_SQL, &[&SqlCall::CAST]).await?;
+    let type_rows = if rows.is_empty() { HashMap::new() } else { load_type_rows(client).await? };
+    let resolve_parameter_type = |oid: &u32| {
+        let row = type_rows.get(oid)?;
+        let value_type = match row.get("kind") {
+            "e" => Some(Type::Enum(EnumType { name: read_name(row), labels: Vec::new() }.into())),
+            _ => resolve_type(&type_rows, *oid, -1).or_else(|| resolve_other_type(&type_rows, *oid)),
+        };
+        value_type.or_else(|| Some(Type::from_other_name(read_name(row))))
+    };
+    let read_overload = |row: &Row| {
+        let type_ids: Vec<u32> = row.get("types");
+        Overload {
+            identity: row.get("identity"),
+            name: row.get("name"),
+            parameter_types: type_ids.iter().map(resolve_parameter_type).collect(),
+            has_domain: type_ids.iter().any(|&oid| find_domain(&type_rows, oid).is_some()),
+        }
+    };
+    Ok(rows.iter().map(read_overload).collect())
+}
+
+/// The name of the type `oid`, if it is a domain or an array of one.
+fn find_domain(type_rows: &HashMap<u32, Row>, oid: u32) -> Option<QualifiedName> {
+    let row = type_rows.get(&oid)?;
+    let has_domain = row.get::<_, &str>("kind") == "d" || find_domain(type_rows, row.get("element")).is_some();
+    has_domain.then(|| read_name(row))
 }
 
 fn add_settings(sql: &str) -> String {

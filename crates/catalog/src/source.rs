@@ -1,5 +1,6 @@
 //! Splits a SQL file into definitions, and a definition into statements with numbered parameters.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use sqlparser::dialect::PostgreSqlDialect;
@@ -45,6 +46,8 @@ pub(crate) struct StatementText {
     pub sql: String,
     /// Each table that the statement names, with its line, once the statement is parsed.
     pub table_names: Vec<(Vec<String>, usize)>,
+    /// The operators and functions that the syntax tree has although the SQL does not, or the reverse.
+    pub rewritten_names: BTreeSet<String>,
     /// The byte offset of each token in `sql`.
     offsets: Vec<usize>,
 }

@@ -28,6 +28,9 @@ pub struct Catalog {
     /// Their parts are among `queries`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub composed_queries: Vec<Arc<ComposedQuery>>,
+    /// The JSON of the SQL that it has just been compiled from, which a deployment stores beside it.
+    #[serde(skip)]
+    pub source: Option<Arc<str>>,
 }
 
 /// A query may read this table although it has row-level security.

@@ -179,7 +179,55 @@ impl ComposedQuery {
     }
 }
 
+/// What [`Block::visit_items`] finds.
+pub enum BlockItem<'a> {
+    Expression(&'a Expr),
+    Aggregate(&'a Aggregate),
+}
+
+impl BlockInput {
+    fn visit_items(&self, visitor: &mut dyn FnMut(BlockItem)) {
+        match self {
+            Self::Part(_) | Self::EmptyRow => {}
+            Self::Union(blocks) => blocks.iter().for_each(|block| block.visit_items(visitor)),
+            Self::LeftJoin { matched, parents, .. } => {
+                matched.visit_items(visitor);
+                parents.visit_items(visitor);
+            }
+        }
+    }
+}
+
 impl Block {
+    /// Calls `visitor` on each outermost expression and each aggregate of this block and of those inside it.
+    pub fn visit_items(&self, visitor: &mut dyn FnMut(BlockItem)) {
+        self.input.visit_items(visitor);
+        self.subqueries.iter().for_each(|subquery| subquery.block.visit_items(visitor));
+        let optional = [&self.filter, &self.offset, &self.limit].into_iter().flatten();
+        let mut roots = Vec::from_iter(optional.chain(&self.columns).chain(&self.distinct));
+        let (mut order, mut aggregates) = (Vec::from_iter(&self.order), Vec::new());
+        if let Some(grouping) = &self.grouping {
+            roots.extend(grouping.keys.iter().chain(&grouping.having));
+            aggregates.extend(&grouping.aggregates);
+        }
+        for window in &self.windows {
+            roots.extend(&window.partition);
+            order.extend(&window.order);
+            match &window.function {
+                WindowFunction::Shift { value, default, .. } => roots.extend([value, default]),
+                WindowFunction::Aggregate { aggregate, .. } => aggregates.push(aggregate),
+                _ => {}
+            }
+        }
+        for aggregate in aggregates {
+            roots.extend(aggregate.arguments.iter().chain(&aggregate.filter));
+            order.extend(&aggregate.order);
+            visitor(BlockItem::Aggregate(aggregate));
+        }
+        roots.extend(order.into_iter().map(|item| &item.expr));
+        roots.into_iter().for_each(|root| visitor(BlockItem::Expression(root)));
+    }
+
     /// The block whose OFFSET and LIMIT decide how many rows of `part` the query needs.
     pub fn find_reader(&self, part: usize) -> Option<&Block> {
         match &self.input {

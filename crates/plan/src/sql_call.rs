@@ -55,7 +55,7 @@ impl SqlCall {
     }
 
     /// Whether `name` has resolved to a function outside `pg_catalog`.
-    pub(crate) fn is_user_function(&self) -> bool {
+    pub fn is_user_function(&self) -> bool {
         let is_qualified = |text: &str| {
             text.match_indices(&*self.name).any(|(start, name)| {
                 text[..start].trim_end_matches('"').ends_with('.')

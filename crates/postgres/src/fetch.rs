@@ -22,7 +22,7 @@ use crate::error::Error;
 use crate::fair_pool::{FairPool, Turn};
 use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Pool, Primary};
 use crate::schema::{
-    RECORD_SQL, TableFacts, check_calls, check_generated_columns, check_policies, check_row_tests,
+    RECORD_SQL, TableFacts, check_calls, check_generated_columns, check_policies,
 };
 use crate::sql::{has_sql_expression, has_user_collation, join};
 
@@ -367,7 +367,6 @@ async fn read_slices(
     }
     check_calls(session.get_client(), &request.plan).await?;
     session.reset_search_path().await?;
-    check_row_tests(session.get_client(), &request.plan, request.source).await?;
     // It comes last, so that it sees every change that the snapshot sees.
     check_generated_columns(session.get_client(), &request.plan, request.source).await?;
     check_policies(session.get_client(), &request.plan, request.source, adaptations).await?;

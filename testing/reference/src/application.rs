@@ -38,6 +38,7 @@ pub(crate) fn create_table_schema(
             _ => Type::Int8,
         };
         ColumnSchema {
+            domain: None,
             generation: None,
             type_modifier: None,
             opaque_type: None,
@@ -100,6 +101,7 @@ pub(crate) fn compile_for_tables(
     let schema = Schema {
         composite_types: Vec::new(),
         routines: Vec::new(),
+        overloads: Vec::new(),
         probes: Default::default(),
         access: muster_catalog::AccessDeclarations::allow_all(),
         encoding: "UTF8".to_owned(),

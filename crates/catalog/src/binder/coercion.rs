@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use muster_plan::{Expr, Type, Value, can_cast, cast_value};
 
+use super::overloads::create_overload_problem;
 use super::{Binder, Derivation, Mode, Typed};
 use crate::diagnostic::{Problem, Result};
 use crate::syntax::TypeName;
@@ -11,7 +12,7 @@ use crate::syntax::TypeName;
 impl Binder<'_> {
     /// Converts `typed` to `target`. An untyped literal or parameter takes that type.
     pub fn coerce(&mut self, typed: Typed, target: &Type) -> Result<Expr> {
-        let Typed { expr, value_type, line, .. } = typed;
+        let Typed { expr, value_type, is_varchar, line, .. } = typed;
         let base = target.strip_modifier();
         let (expr, from) = match (expr, value_type) {
             (expr, Some(from)) => (expr, from),
@@ -28,8 +29,13 @@ impl Binder<'_> {
         if from == *target || from.strip_modifier() == *target {
             return Ok(expr);
         }
-        if !can_cast(&from, target) && self.can_delegate() {
-            return Ok(self.delegate_cast(Typed::new(expr, from, line), &target.to_sql())?.expr);
+        let is_overloaded = self.has_application_cast(&from, target);
+        if (is_overloaded || !can_cast(&from, target)) && self.can_delegate() {
+            let operand = Typed { is_varchar: is_varchar && is_overloaded, ..Typed::new(expr, from, line) };
+            return Ok(self.delegate_cast(operand, &target.to_sql())?.expr);
+        }
+        if is_overloaded {
+            return Err(create_overload_problem("the cast", line));
         }
         if !can_cast(&from, target) {
             if let Some(cast) = self.bind_write_cast(&expr, &from, target) {

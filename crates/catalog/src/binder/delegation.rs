@@ -6,9 +6,11 @@ use muster_plan::{
 };
 use sqlparser::tokenizer::Token;
 
-use super::{Binder, Derivation, Mode, Namespace, Typed};
+use super::overloads::find_domain;
+use super::{Binder, DeclaredType, Derivation, Mode, Namespace, Typed};
 use crate::diagnostic::{Problem, Result};
 use crate::expr_tree::collect_columns;
+use crate::overloads::{Overload, get_lookup_name};
 use crate::source::tokenize;
 use crate::syntax::{NullAttributes, parse_expression};
 
@@ -27,21 +29,7 @@ impl Binder<'_> {
         arguments: Vec<Typed>,
         line: usize,
     ) -> Result<Typed> {
-        let is_operator = !name.contains(char::is_alphanumeric);
-        self.delegate(name, arguments, line, |operands| match (name, operands) {
-            ("like" | "ilike", [left, right]) => format!("{left} {name} {right}"),
-            ("array", _) => format!("ARRAY[{}]", operands.join(", ")),
-            ("coalesce" | "nullif" | "greatest" | "least", _) => {
-                format!("{name}({})", operands.join(", "))
-            }
-            (_, [operand]) if is_operator => format!("{name} {operand}"),
-            (_, [left, right]) if is_operator => format!("{left} {name} {right}"),
-            _ => format!(
-                "{}({})",
-                Vec::from_iter(name.split('.').map(quote_identifier)).join("."),
-                operands.join(", ")
-            ),
-        })
+        self.delegate(name, arguments, line, |operands| format_call(name, operands))
     }
 
     pub(super) fn delegate_cast(&mut self, operand: Typed, type_sql: &str) -> Result<Typed> {
@@ -118,7 +106,10 @@ impl Binder<'_> {
         let mut types = arguments.iter().filter_map(|own| own.value_type.as_ref());
         let has_char = types.any(|own| matches!(own.get_scalar_type(), Type::Char(_)));
         let is_built_in = resolve_function(name, &vec![None; arguments.len()]).is_some();
-        let is_overloaded = self.schema.iter_routines(name).count() + usize::from(is_built_in) > 1;
+        let overloads = || self.schema.overloads.iter().filter(|own| own.name == get_lookup_name(name));
+        let is_overloaded = self.schema.iter_routines(name).count() + usize::from(is_built_in) > 1
+            || overloads().any(Overload::has_only_native_types);
+        let has_domain_overload = overloads().any(|overload| overload.has_domain);
         let mut format_operand = |(index, argument): (usize, &Typed)| {
             if let (None, Expr::Literal(value, value_type)) = (&argument.value_type, &argument.expr)
             {
@@ -130,13 +121,13 @@ impl Binder<'_> {
             let placeholder = format!("${}", numbered_indexes.len());
             let Some(value_type) = &argument.value_type else { return placeholder };
             let type_sql = value_type.strip_modifier().to_sql();
-            let varchar_sql = type_sql.replace("text", "varchar");
-            let is_varchar =
-                argument.is_varchar || matches!(value_type.get_scalar_type(), Type::Text(Some(_)));
-            let operand = match is_varchar {
-                // A node supplies a text, so only a cast in the template keeps the overload.
-                true if is_overloaded => {
-                    format!("CAST(CAST({placeholder} AS {type_sql}) AS {varchar_sql})")
+            let varchar_sql = argument.format_base_type(value_type);
+            let domain = find_domain(name, &arguments, index).filter(|_| has_domain_overload);
+            let operand = match varchar_sql != type_sql {
+                // A node supplies the base type, so only a cast in the template keeps the overload.
+                is_varchar if domain.is_some() || (is_varchar && is_overloaded) => {
+                    let declared_sql = domain.map_or(varchar_sql, QualifiedName::to_sql);
+                    format!("CAST(CAST({placeholder} AS {type_sql}) AS {declared_sql})")
                 }
                 true if has_char => format!("CAST({placeholder} AS {varchar_sql})"),
                 _ => format!("CAST({placeholder} AS {type_sql})"),
@@ -236,6 +227,7 @@ impl Binder<'_> {
         Ok(Typed {
             collation: Derivation::from_name(schema.collation.as_ref()),
             is_varchar: schema.type_name.starts_with("character varying"),
+            declared_type: DeclaredType::from_domain(schema.domain.as_ref()),
             ..Typed::new(expr, value_type, line)
         })
     }
@@ -252,6 +244,22 @@ impl Binder<'_> {
         // citext changes case under the database's collation, and compares under its own.
         let text = if is_citext { self.bind_call("lower", vec![text], line)? } else { text };
         Ok(Typed { collation, ..text })
+    }
+}
+
+/// The SQL of the function or operator `name`, from that of its `operands`.
+pub(super) fn format_call(name: &str, operands: &[String]) -> String {
+    let is_operator = !name.contains(char::is_alphanumeric) || name.starts_with("OPERATOR(");
+    match (name, operands) {
+        ("like" | "ilike", [left, right]) => format!("{left} {name} {right}"),
+        ("array", _) => format!("ARRAY[{}]", operands.join(", ")),
+        ("coalesce" | "nullif" | "greatest" | "least", _) => format!("{name}({})", operands.join(", ")),
+        (_, [operand]) if is_operator => format!("{name} {operand}"),
+        (_, [left, right]) if is_operator => format!("{left} {name} {right}"),
+        _ => {
+            let name = Vec::from_iter(name.split('.').map(quote_identifier)).join(".");
+            format!("{name}({})", operands.join(", "))
+        }
     }
 }
 

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use muster_plan::{
-    Collation, CompareOperator, Comparison, Expr, Function, Signature, Type, Value,
+    Collation, CompareOperator, Comparison, Expr, Function, Type, Value,
     find_common_type, find_comparison_type, resolve_function,
 };
 
 use super::coercion::bind_number;
-use super::{Binder, CollationUse, Derivation, Mode, Polarity, Typed};
+use super::delegation::format_call;
+use super::overloads::create_overload_problem;
+use super::{Binder, CollationUse, DeclaredType, Derivation, Mode, Polarity, Typed};
 use crate::diagnostic::{Problem, Result};
 use crate::expr_tree::reads_rows;
 use crate::syntax::{Node, NodeKind, TypeName};
@@ -90,10 +92,7 @@ impl Binder<'_> {
                 ))
             }
             NodeKind::Column(name) => self.read_named_column(name, line),
-            NodeKind::Parameter(index) => Ok(Typed {
-                value_type: self.parameter_types[*index].clone(),
-                ..Typed::create_untyped(Expr::Parameter(*index), line)
-            }),
+            NodeKind::Parameter(index) => Ok(Typed::create_parameter(*index, self.parameter_types[*index].clone(), line)),
             NodeKind::Null => create_literal(Value::Null),
             NodeKind::TypedNull(own, collation) => Ok(Typed {
                 collation: Derivation::from_name(collation.as_ref()),
@@ -217,13 +216,15 @@ impl Binder<'_> {
         left: Typed,
         right: Typed,
     ) -> Result<Expr> {
-        let resolution = self.resolve_comparison(operator, &left, &right);
+        let (name, line) = (operator.to_sql(), right.line);
+        let format_sql = |operands: &[String]| operands.join(&format!(" {name} "));
+        let operands = [left, right];
+        let resolution = self.resolve_comparison(operator, &operands[0], &operands[1]);
+        let resolution = self.exclude_overload(resolution, name, &operands, format_sql);
         if resolution.is_err() && self.can_delegate() {
-            let (name, line) = (operator.to_sql(), right.line);
-            return Ok(self
-                .delegate(name, vec![left, right], line, |own| own.join(&format!(" {name} ")))?
-                .expr);
+            return Ok(self.delegate(name, operands.into(), line, format_sql)?.expr);
         }
+        let [left, right] = operands;
         let (operand_type, collation) = resolution?;
         let left = Box::new(self.coerce_operand(left, &operand_type)?);
         let right = Box::new(self.coerce_operand(right, &operand_type)?);
@@ -248,23 +249,34 @@ impl Binder<'_> {
         let element_type = array.value_type.as_ref().map(|array| array.get_scalar_type().clone());
         let element = Typed { value_type: element_type, ..array.clone() };
         let resolution = self.resolve_comparison(operator, &left, &element);
+        let name = format!("{} {}", operator.to_sql(), if is_all { "ALL" } else { "ANY" });
+        let format_sql = |operands: &[String]| format!("{} {name} ({})", operands[0], operands[1]);
+        let (line, operands) = (left.line, [left, array]);
+        let resolution = self.exclude_overload(resolution, &name, &operands, format_sql);
         if resolution.is_err() && self.can_delegate() {
-            let (name, line) = (
-                format!("{} {}", operator.to_sql(), if is_all { "ALL" } else { "ANY" }),
-                left.line,
-            );
-            return Ok(self
-                .delegate(&name, vec![left, array], line, |own| {
-                    format!("{} {name} ({})", own[0], own[1])
-                })?
-                .expr);
+            return Ok(self.delegate(&name, operands.into(), line, format_sql)?.expr);
         }
+        let [left, array] = operands;
         let (operand_type, collation) = resolution?;
         let array_type = Type::Array(Arc::new(operand_type.clone()));
         let left = Box::new(self.coerce_operand(left, &operand_type)?);
         let array = Box::new(self.coerce_operand(array, &array_type)?);
         let comparison = Comparison { operator, operand_type, collation: collation? };
         Ok(Expr::CompareArray { comparison, is_all, left, array })
+    }
+
+    /// Fails if PostgreSQL prefers an overload to the built-in comparison of `resolution`.
+    fn exclude_overload<T>(
+        &self,
+        resolution: Result<T>,
+        name: &str,
+        operands: &[Typed; 2],
+        format_sql: impl Fn(&[String]) -> String,
+    ) -> Result<T> {
+        match resolution.is_ok() && self.is_overloaded(name, operands, format_sql) {
+            true => Err(create_overload_problem(name, operands[1].line)),
+            false => resolution,
+        }
     }
 
     /// The collation has its own result, because a mutation's parameters take the operand type even
@@ -340,7 +352,8 @@ impl Binder<'_> {
             Some(Type::Text(_)) => (items.into_iter())
                 .map(|item| {
                     let expr = self.coerce(item.clone(), &Type::Text(None))?;
-                    Ok(Typed { expr, value_type: Some(Type::Text(None)), ..item })
+                    let (value_type, declared_type) = (Some(Type::Text(None)), DeclaredType::Base);
+                    Ok(Typed { expr, value_type, declared_type, ..item })
                 })
                 .collect(),
             Some(Type::Char(_)) => {
@@ -401,8 +414,11 @@ impl Binder<'_> {
         // No table's version changes if a domain without columns is dropped and created again.
         let has_unused_domain =
             operand.expr.has_column() && self.schema.is_unused_domain(&type_name.name);
-        if (target.is_err() || has_unused_domain) && self.can_delegate() {
-            return self.delegate_cast(operand, &type_name.to_sql());
+        let domain = self.schema.find_type(&type_name.name).filter(|named| named.is_domain && !type_name.is_array);
+        let declared_type = DeclaredType::from_domain(domain.map(|named| &named.name));
+        let is_overloaded = matches!((&operand.value_type, &target), (Some(from), Ok((to, _))) if self.has_application_cast(from, to));
+        if (target.is_err() || has_unused_domain || is_overloaded) && self.can_delegate() {
+            return Ok(Typed { declared_type, ..self.delegate_cast(operand, &type_name.to_sql())? });
         }
         let (target, domain_collation) = target?;
         let collation = match (domain_collation, target.is_collatable()) {
@@ -433,7 +449,7 @@ impl Binder<'_> {
         };
         let is_varchar =
             type_name.name.last().is_some_and(|own| own == "varchar" || own == "character varying");
-        Ok(Typed { collation, is_varchar, ..Typed::new(expr, target, line) })
+        Ok(Typed { collation, is_varchar, declared_type, ..Typed::new(expr, target, line) })
     }
 
     fn bind_case(
@@ -476,27 +492,6 @@ impl Binder<'_> {
         Ok(Typed { collation, is_varchar, ..Typed::new(expr, result_type, line) })
     }
 
-    /// Whether the application has a function that takes `arguments` as they are, and `signature` does not.
-    fn has_better_routine(&self, name: &str, arguments: &[Typed], signature: &Signature) -> bool {
-        let types = Vec::from_iter(
-            arguments.iter().map(|argument| argument.value_type.as_ref().map(Type::strip_modifier)),
-        );
-        let is_converted = arguments.iter().any(|argument| argument.is_varchar)
-            || types
-                .iter()
-                .zip(&signature.argument_types)
-                .any(|(given, target)| given.as_ref().is_some_and(|given| given != target));
-        is_converted
-            && self.schema.iter_routines(name).any(|routine| {
-                routine.arguments.len() == types.len()
-                    && routine
-                        .arguments
-                        .iter()
-                        .zip(&types)
-                        .all(|((_, declared), given)| given.is_none() || declared == given)
-            })
-    }
-
     pub(super) fn bind_call(
         &mut self,
         name: &str,
@@ -513,14 +508,17 @@ impl Binder<'_> {
         let is_varchar = has_common_type && has_varchar_type(&arguments);
         let is_native = name == "||" || !arguments.iter().any(Typed::has_foreign_type);
         let signature = resolve_function(name, &types).filter(|_| is_native);
-        let Some(signature) =
-            signature.filter(|found| !self.has_better_routine(name, &arguments, found))
-        else {
+        let is_overloaded = (signature.is_some() || self.is_device_form)
+            && self.is_overloaded(name, &arguments, |operands| format_call(name, operands));
+        if is_overloaded && signature.is_some() && !self.can_delegate() {
+            return Err(create_overload_problem(name, line));
+        }
+        let Some(signature) = signature.filter(|_| !is_overloaded) else {
             if self.can_delegate() && !CLOCK_FUNCTIONS.contains(&name) {
                 let typed = self.delegate_call(name, arguments, line)?;
                 return Ok(Typed { is_varchar: typed.is_varchar || is_varchar, ..typed });
             }
-            let call = self.bind_write_call(name, &arguments, line);
+            let call = self.bind_write_call(name, &arguments, line).filter(|_| !is_overloaded);
             return call.ok_or_else(|| create_function_problem(name, &arguments, line));
         };
         let (function, result_type) = (signature.function, signature.result_type);

@@ -11,6 +11,7 @@ mod device_form;
 mod expression;
 mod from;
 mod internal_calls;
+mod overloads;
 mod subquery;
 mod writes;
 
@@ -21,6 +22,7 @@ use muster_plan::{ColumnRef, Expr, Type, Value};
 pub(crate) use collation::{CollationUse, Derivation};
 pub(crate) use from::check_table_is_streamed;
 pub(crate) use internal_calls::{FAILURE, JSON_ROW, NULL_ON_ERROR, SUBQUERY_COLUMN};
+pub(crate) use overloads::DeclaredType;
 use subquery::Polarity;
 pub(crate) use writes::replace_excluded;
 
@@ -56,6 +58,7 @@ pub(crate) struct Typed {
     pub collation: Derivation,
     /// `value_type` does not tell `varchar` from `text`, but beside a `char(n)` they resolve differently.
     pub is_varchar: bool,
+    pub declared_type: DeclaredType,
     pub line: usize,
 }
 
@@ -109,17 +112,12 @@ pub(crate) struct Binder<'a> {
 
 impl Typed {
     pub fn new(expr: Expr, value_type: Type, line: usize) -> Self {
-        Self {
-            expr,
-            value_type: Some(value_type),
-            collation: Derivation::Default,
-            is_varchar: false,
-            line,
-        }
+        Self { value_type: Some(value_type), ..Self::create_untyped(expr, line) }
     }
 
     fn create_untyped(expr: Expr, line: usize) -> Self {
-        Self { expr, value_type: None, collation: Derivation::Default, is_varchar: false, line }
+        let (collation, declared_type) = (Derivation::Default, DeclaredType::Base);
+        Self { expr, value_type: None, collation, is_varchar: false, declared_type, line }
     }
 
     pub fn create_unknown(line: usize) -> Self {
@@ -363,7 +361,8 @@ impl<'a> Binder<'a> {
                 self.bind_generated_column(column, value_type, sql, line)
             }
             (Some(value_type), None) if value_type.is_opaque() => {
-                Ok(Typed::new(Expr::Column(column), value_type, line))
+                let declared_type = DeclaredType::from_domain(schema.domain.as_ref());
+                Ok(Typed { declared_type, ..Typed::new(Expr::Column(column), value_type, line) })
             }
             _ => self.bind_column(column, line),
         }
@@ -383,7 +382,8 @@ impl<'a> Binder<'a> {
         }
         let collation = Derivation::from_name(schema.collation.as_ref());
         let is_varchar = schema.type_name.starts_with("character varying");
-        Ok(Typed { collation, is_varchar, ..Typed::new(Expr::Column(column), value_type, line) })
+        let declared_type = DeclaredType::from_domain(schema.domain.as_ref());
+        Ok(Typed { collation, is_varchar, declared_type, ..Typed::new(Expr::Column(column), value_type, line) })
     }
 }
 

@@ -41,6 +41,7 @@ impl<'a> Composer<'_, 'a> {
                     value_type,
                     collation,
                     is_varchar: false,
+                    declared_type: Default::default(),
                     line: node.line,
                 });
             }

@@ -41,6 +41,7 @@ impl Converter {
     fn convert_kind(&mut self, expression: &Expr) -> Result<NodeKind> {
         use Expr::*;
         let kind = self.convert_without_negation(expression)?;
+        self.record_rewritten_names(list_rewritten_names(expression));
         let is_negated = matches!(
             expression,
             IsNotNull(_)
@@ -306,7 +307,9 @@ impl Converter {
 
     fn convert_function(&mut self, function: &ast::Function) -> Result<NodeKind> {
         let name = self.convert_name(&function.name)?.join(".");
-        let name = name.strip_prefix("pg_catalog.").unwrap_or(&name);
+        let built_in_name = name.strip_prefix("pg_catalog.");
+        self.record_rewritten_names(built_in_name.as_slice());
+        let name = built_in_name.unwrap_or(&name);
         self.refuse_if(
             function.over.is_some() && !self.is_query,
             "a window function",
@@ -401,6 +404,23 @@ impl Converter {
             }
         };
         Ok(TypeName { name, modifiers, is_array })
+    }
+}
+
+/// The names that only one of `expression` and its conversion looks up. The two are equal for the built-in
+/// operators and functions.
+fn list_rewritten_names(expression: &Expr) -> &'static [&'static str] {
+    match expression {
+        Expr::In { negated: true, .. } => &["=", "<>"],
+        Expr::AllOp { right, .. } if matches!(**right, Expr::Subquery(_)) => &["=", "<>"],
+        Expr::Between { negated: true, .. } => &["<", "<=", ">", ">="],
+        Expr::BinaryOp { left, .. } if matches!(**left, Expr::Tuple(_)) => &["=", "<", "<=", ">", ">="],
+        Expr::Like { negated: true, .. } => &["~~", "!~~"],
+        Expr::ILike { negated: true, .. } => &["~~*", "!~~*"],
+        Expr::Trim { .. } => &["btrim", "ltrim", "rtrim"],
+        Expr::Position { .. } => &["position"],
+        Expr::Substring { special: false, .. } => &["substring"],
+        _ => &[],
     }
 }
 

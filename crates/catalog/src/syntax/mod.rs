@@ -11,6 +11,7 @@ mod subqueries;
 mod walk;
 mod windows;
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use muster_plan::CompareOperator;
@@ -278,6 +279,7 @@ pub(crate) fn parse_statement(text: &mut StatementText) -> Result<Statement> {
         text.table_names.extend(converter.convert_name(name).map(|name| (name, converter.line)));
         ControlFlow::Continue(())
     });
+    text.rewritten_names = converter.rewritten_names;
     Ok(statement)
 }
 
@@ -356,6 +358,8 @@ struct Converter {
     common_tables: Vec<subqueries::CommonTable>,
     /// The WINDOW clauses of the queries that are being converted.
     named_windows: Vec<ast::NamedWindowDefinition>,
+    /// See [`StatementText::rewritten_names`].
+    rewritten_names: BTreeSet<String>,
 }
 
 impl Converter {
@@ -364,6 +368,10 @@ impl Converter {
             self.line = span.start.line as usize;
         }
         self.line
+    }
+
+    fn record_rewritten_names(&mut self, names: &[&str]) {
+        self.rewritten_names.extend(names.iter().map(|&name| name.to_owned()));
     }
 
     fn convert_identifier(&mut self, identifier: &ast::Ident) -> String {

@@ -8,6 +8,7 @@ use sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
 use super::expression::convert_comparison;
 use super::{Converter, DEPTH_MAX, Node, NodeKind};
 use crate::diagnostic::{Problem, Result};
+use crate::overloads::get_lookup_name;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Precedence {
@@ -84,6 +85,7 @@ impl Converter {
                     BinaryOperator::PGNotILikeMatch => "ilike",
                     _ => return Ok(NodeKind::Call(operator.to_string(), operands)),
                 };
+                self.record_rewritten_names(&[&operator.to_string(), get_lookup_name(name)]);
                 let kind = NodeKind::Call(name.into(), operands);
                 NodeKind::Not(Node { kind, line: self.line }.into())
             }

@@ -116,6 +116,7 @@ fn an_entry_key_has_the_key_fields_in_key_order() {
 #[test]
 fn a_catalog_of_another_format_version_is_refused() {
     let catalog = Catalog {
+        source: None,
         composed_queries: Vec::new(),
         secured_tables: Vec::new(),
         format_version: Catalog::FORMAT_VERSION,

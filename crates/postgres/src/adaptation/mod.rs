@@ -4,6 +4,7 @@ mod collations;
 mod composed;
 mod earlier_plans;
 mod labels;
+mod overloads;
 mod plans;
 mod policies;
 mod retyping;
@@ -120,6 +121,8 @@ impl Adaptations {
         let retired_ids: Vec<&[u8]> = retired.get(0);
         let declarations = policies::list_declarations(catalogs, &retired_ids);
         let references = ReferenceCatalogs::load(client, catalogs).await?;
+        // It follows the facts, so it sees the overloads of their versions.
+        let mut overload_problems = overloads::find_problems(client, catalogs).await?;
         let get_facts = |name: &QualifiedName| Some(&tables.get(name)?.1);
         let mut adaptations = Self { version, declarations, ..Self::default() };
         for catalog in catalogs {
@@ -143,7 +146,8 @@ impl Adaptations {
                     adaptations.labels.entry(plan.id).or_default().extend(requirements);
                 }
             }
-            let problems = references.find_problems(catalog, &get_facts);
+            let mut problems = references.find_problems(catalog, &get_facts);
+            problems.extend(overload_problems.by_catalog.remove(&catalog.id).unwrap_or_default());
             let columns = &adaptations.device_columns;
             let Some(adapted) =
                 plans::adapt_catalog(catalog, &problems, &enum_types, columns, get_facts)
@@ -155,7 +159,7 @@ impl Adaptations {
                 adaptations.queries.insert(plan.id, (deployed.id, plan.clone()));
                 let Some(problem) = problems.get(plan.get_definition_name()) else { continue };
                 adaptations.problems.insert(plan.id, problem.clone());
-                if references.sends_hidden_rows(catalog, deployed) {
+                if overload_problems.wrong_plan_ids.contains(&deployed.id) || references.sends_hidden_rows(catalog, deployed) {
                     adaptations.problems.insert(deployed.id, problem.clone());
                 }
                 if row.get(2) && !retired_ids.contains(&&deployed.id.0[..]) {
@@ -222,7 +226,9 @@ impl Adaptations {
             .and_then(|()| labels.try_for_each(|label| label.check(name, facts, &self.enum_types)))
             .and_then(|()| self.problems.get(&plan.id).cloned().map_or(Ok(()), Err))
             .map_err(|problem| Error::UnsupportedTable { table: name.to_string(), problem })?;
-        if plans::is_outdated(plan, self.device_columns.get(&deployed_id), name, facts) {
+        let has_other_overloads =
+            self.tables.get(name).is_some_and(|(_, known)| known.overload_version != facts.overload_version);
+        if has_other_overloads || plans::is_outdated(plan, self.device_columns.get(&deployed_id), name, facts) {
             Err(Error::OutdatedPlan)
         } else {
             Ok(())

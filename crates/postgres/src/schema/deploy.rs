@@ -125,19 +125,20 @@ fn create_catalog_sql(
     decisions: &[(DefinitionId, Decision)],
 ) -> String {
     format!(
-        "{}\n{}{}INSERT INTO muster.catalogs (id, deployment, deployed_at, compiler_version, content)\n\
-         SELECT decode('{:016x}', 'hex'), coalesce(max(deployment), 0) + 1, now(), {COMPILER_VERSION}, {}\n\
+        "{}\n{}{}INSERT INTO muster.catalogs (id, deployment, deployed_at, compiler_version, content, source)\n\
+         SELECT decode('{:016x}', 'hex'), coalesce(max(deployment), 0) + 1, now(), {COMPILER_VERSION}, {}, {}::jsonb\n\
          FROM muster.catalogs\n\
          ON CONFLICT (id) DO UPDATE SET deployment = excluded.deployment, deployed_at = now(),\n    \
              collations = excluded.collations, search_path = excluded.search_path,\n    \
-             compiler_version = excluded.compiler_version;\n\
+             compiler_version = excluded.compiler_version, source = excluded.source;\n\
          SELECT muster.accept_load(), muster.record_policy_texts();\n\
          SELECT muster.advance_clock() WHERE EXISTS (SELECT FROM muster.clock WHERE instant = '-infinity');\n\n{OWNERSHIP_SQL}\n{RECORD_SQL}",
         create_resumption_sql(decisions) + &create_push_sql(catalog),
         create_calls_sql(catalog),
         states.create_recheck_sql() + &create_states_sql(catalog, decisions),
         u64::from_be_bytes(catalog.id.0),
-        quote_literal(&String::from_utf8_lossy(&catalog.to_json()))
+        quote_literal(&String::from_utf8_lossy(&catalog.to_json())),
+        catalog.source.as_deref().map_or("NULL".into(), quote_literal)
     )
 }
 

@@ -17,6 +17,8 @@ pub(crate) struct TableFacts {
     pub unique_keys: Vec<Vec<Name>>,
     /// The validated foreign keys.
     pub foreign_keys: Vec<ForeignKey>,
+    /// It changes with the application's overloads, and is `None` without any.
+    pub overload_version: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]

@@ -7,7 +7,6 @@ mod facts;
 mod generated_columns;
 mod privileges;
 mod requirements;
-mod row_tests;
 mod subscribers;
 
 use std::time::Duration;
@@ -21,7 +20,6 @@ pub(crate) use generated_columns::check_generated_columns;
 use muster_plan::quote_identifier;
 use muster_protocol::DatabaseId;
 pub(crate) use requirements::{check_calls, check_policies, check_source};
-pub(crate) use row_tests::check_row_tests;
 pub use subscribers::{check_subscribers, create_subscriber_sql};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, GenericClient, Transaction};
@@ -47,6 +45,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/14_commits.sql"),
     include_str!("migrations/15_restore_rule.sql"),
     include_str!("migrations/16_position_times.sql"),
+    include_str!("migrations/17_overloads.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the

@@ -16,7 +16,7 @@ use super::{BOUNDS_COLUMNS, SetDatabase, parse_bounds};
 use crate::error::{Error, run_with_timeout};
 use crate::fetch::{RowDecoder, check_table, classify_result, create_filter_sql};
 use crate::pool::{APPLICATION_PATH_SQL, CONTROL_TIMEOUT, DatabaseSession, Primary};
-use crate::schema::{check_calls, check_generated_columns, check_policies, check_row_tests};
+use crate::schema::{check_calls, check_generated_columns, check_policies};
 use crate::sql::{has_sql_expression, join};
 
 const TIMEOUT: Duration = Duration::from_secs(3600);
@@ -108,7 +108,6 @@ impl SetDatabase {
         let row = client.query_one(&sql, &[&&*name.schema, &&*name.name, &known_version]).await?;
         check_table(&adaptations, &query.plan, 0, row.get(3))?;
         check_generated_columns(client, &query.plan, 0).await?;
-        check_row_tests(client, &query.plan, 0).await?;
         check_policies(client, &query.plan, 0, &adaptations).await?;
         if has_sql_expression(&query.plan) {
             client.batch_execute(APPLICATION_PATH_SQL).await?;

@@ -10,6 +10,7 @@ mod expressions;
 mod left_joins;
 mod omissions;
 mod possible_omissions;
+mod row_tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,11 +20,14 @@ use muster_plan::{Catalog, DefinitionId, Parameter, QualifiedName, QueryPlan, qu
 use tokio_postgres::Client;
 
 use self::possible_omissions::DatabaseObjects;
+use self::row_tests::CompositeTypes;
 use crate::error::Error;
 use crate::schema::TableFacts;
 
 /// The value of `muster.catalogs.compiler_version` for the catalogs that this version deploys.
-pub(crate) const COMPILER_VERSION: i32 = 1;
+pub(crate) const COMPILER_VERSION: i32 = 2;
+/// That of 0.3.0, which compiles everything correctly but the tests of `row_tests`.
+const REFERENCE_COMPILER_VERSION: i32 = 1;
 
 /// A part of a query's plans.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -39,8 +43,11 @@ pub(super) type Problems = BTreeMap<String, String>;
 
 /// What the database knows about the SQL behind the plans of earlier releases.
 pub(super) struct ReferenceCatalogs {
-    /// Those that today's compiler has deployed, oldest first.
+    /// Those that 0.3.0 or a later release has deployed, oldest first.
     catalogs: Vec<Arc<Catalog>>,
+    /// Those that today's compiler has deployed.
+    current_catalogs: Vec<Arc<Catalog>>,
+    composite_types: CompositeTypes,
     /// The table and the condition of each policy that a deployment or the migration has recorded.
     policies: Vec<(QualifiedName, String)>,
     objects: DatabaseObjects,
@@ -48,18 +55,24 @@ pub(super) struct ReferenceCatalogs {
 
 impl ReferenceCatalogs {
     pub async fn load(client: &Client, catalogs: &[Arc<Catalog>]) -> Result<Self, Error> {
-        let sql = "SELECT ARRAY(SELECT id FROM muster.catalogs WHERE compiler_version >= $1)";
-        let row = client.query_one(sql, &[&COMPILER_VERSION]).await?;
-        let ids: Vec<&[u8]> = row.get(0);
-        let catalogs =
-            catalogs.iter().filter(|own| ids.contains(&&own.id.0[..])).cloned().collect();
+        let rows = client.query("SELECT id, compiler_version FROM muster.catalogs", &[]).await?;
+        let list_catalogs = |version_min: i32| {
+            let has_version = |catalog: &&Arc<Catalog>| {
+                rows.iter().any(|row| {
+                    row.get::<_, &[u8]>(0) == catalog.id.0 && row.get::<_, Option<i32>>(1) >= Some(version_min)
+                })
+            };
+            Vec::from_iter(catalogs.iter().filter(has_version).cloned())
+        };
+        let (current_catalogs, catalogs) = (list_catalogs(COMPILER_VERSION), list_catalogs(REFERENCE_COMPILER_VERSION));
+        let composite_types = CompositeTypes::load(client).await?;
         let sql =
             "SELECT DISTINCT schema_name, table_name, unnest(conditions) FROM muster.policy_texts";
         let rows = client.query(sql, &[]).await?;
         let policies =
             rows.iter().map(|row| (QualifiedName::new(row.get(0), row.get(1)), row.get(2)));
         let policies = policies.collect();
-        Ok(Self { catalogs, policies, objects: DatabaseObjects::load(client).await? })
+        Ok(Self { catalogs, current_catalogs, composite_types, policies, objects: DatabaseObjects::load(client).await? })
     }
 
     /// The conditions that may be compiled into the query `name`. They include those of other roles.
@@ -97,29 +110,12 @@ impl ReferenceCatalogs {
         get_facts: &impl Fn(&QualifiedName) -> Option<&'a TableFacts>,
     ) -> Problems {
         let mut problems = Problems::new();
-        if self.has_catalog(catalog.id) {
-            return problems;
-        }
         let plans = catalog.queries.iter().map(|plan| (plan.get_definition_name(), plan));
         for (name, plan) in BTreeMap::from_iter(plans) {
-            let confirmed = BTreeSet::from_iter(
-                self.catalogs.iter().flat_map(|own| list_ambiguities(own, name)),
-            );
-            let ambiguity =
-                list_ambiguities(catalog, name).into_iter().find(|own| !confirmed.contains(own));
-            let policy = self
-                .has_policy_on_device(catalog, name)
-                .then_some("a policy with a scalar subquery");
-            let description =
-                policy.or(ambiguity.map(|own| own.description)).or_else(|| {
-                    match self.catalogs.iter().find(|own| own.has_query(name)) {
-                        Some(reference) => {
-                            omissions::find_omission(catalog, reference, name, get_facts)
-                        }
-                        None => self.objects.find_possible_omission(catalog, name, get_facts),
-                    }
-                });
-            let Some(description) = description else { continue };
+            let is_confirmed = self.current_catalogs.iter().any(|own| has_same_query(own, catalog, name));
+            let tested_value = self.composite_types.find_tested_value(catalog, name).filter(|_| !is_confirmed);
+            let description = self.find_construct(catalog, name, get_facts).map(String::from);
+            let Some(description) = description.or(tested_value.map(|value| format!("IS NULL on {value}"))) else { continue };
             // A node never sees a derived query, so its parent fails.
             let parent = catalog.queries.iter().find(|own| Some(own.id) == plan.parent);
             let problem = format!(
@@ -129,6 +125,27 @@ impl ReferenceCatalogs {
             problems.insert(parent.map_or(name, |own| &own.name).into(), problem);
         }
         problems
+    }
+
+    /// Describes what 0.2.0 may have miscompiled in the query `name`.
+    fn find_construct<'a>(
+        &self,
+        catalog: &Catalog,
+        name: &str,
+        get_facts: &impl Fn(&QualifiedName) -> Option<&'a TableFacts>,
+    ) -> Option<&'static str> {
+        if self.has_catalog(catalog.id) {
+            return None;
+        }
+        let confirmed = BTreeSet::from_iter(self.catalogs.iter().flat_map(|own| list_ambiguities(own, name)));
+        let ambiguity = list_ambiguities(catalog, name).into_iter().find(|own| !confirmed.contains(own));
+        let policy = self.has_policy_on_device(catalog, name).then_some("a policy with a scalar subquery");
+        policy.or(ambiguity.map(|own| own.description)).or_else(|| {
+            match self.catalogs.iter().find(|own| own.has_query(name)) {
+                Some(reference) => omissions::find_omission(catalog, reference, name, get_facts),
+                None => self.objects.find_possible_omission(catalog, name, get_facts),
+            }
+        })
     }
 
     /// Sets [`Parameter::has_literal_dots`] in the other `catalogs`, whose plans lack it.
@@ -158,6 +175,12 @@ impl ReferenceCatalogs {
             }
         }
     }
+}
+
+/// Whether the query `name` has the same plans in both catalogs.
+pub(super) fn has_same_query(left: &Catalog, right: &Catalog, name: &str) -> bool {
+    left.iter_parts(name).map(|plan| plan.id).eq(right.iter_parts(name).map(|plan| plan.id))
+        && left.find_composed_query(name) == right.find_composed_query(name)
 }
 
 /// The ambiguous constructs of the query `name`.
