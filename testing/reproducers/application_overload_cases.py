@@ -32,8 +32,8 @@ CREATE FUNCTION upper(code) RETURNS text IMMUTABLE RETURN 'CODE';
 CREATE FUNCTION lower(varchar) RETURNS text IMMUTABLE RETURN 'label';
 CREATE FUNCTION round(float8, int) RETURNS numeric IMMUTABLE RETURN 7;
 CREATE FUNCTION describe(code) RETURNS text IMMUTABLE RETURN 'a code';
-CREATE FUNCTION format_quantity(int) RETURNS text IMMUTABLE RETURN repeat('I', $1);
-CREATE CAST (int AS text) WITH FUNCTION format_quantity(int);
+CREATE FUNCTION format_quantity(smallint) RETURNS text IMMUTABLE RETURN repeat('I', $1);
+CREATE CAST (smallint AS text) WITH FUNCTION format_quantity(smallint);
 CREATE FUNCTION merge_codes(code, code) RETURNS code STRICT IMMUTABLE RETURN 'many';
 CREATE AGGREGATE max(code) (SFUNC = merge_codes, STYPE = code);
 """
@@ -47,7 +47,7 @@ def create_queries(prefix, expressions):
 AFFECTED_QUERIES = create_queries("affected", [
     "quantity = weight", "code = old_code", "code = 'A'", "code IN (old_code, 'x')", "code IS DISTINCT FROM old_code",
     "nullif(code, old_code)", "CASE code WHEN old_code THEN 1 END", "name::code = code", "code || old_code", "sizes && ARRAY[9]",
-    "grade = old_grade", "upper(code)", "lower(label)", "round(quantity, 1)", "describe(code)", "quantity::text",
+    "grade = old_grade", "upper(code)", "lower(label)", "round(quantity, 1) > 5", "describe(code)", "quantity::smallint::text",
 ]) | {"close_parts": f"SELECT id {OWN_PARTS} AND quantity = weight ORDER BY id",
       "searched_parts": f"SELECT id {OWN_PARTS} AND (code = :code OR old_code = :code) ORDER BY id"}
 UNAFFECTED_QUERIES = create_queries("unaffected", ["quantity = 2", "name = code", "upper(name)", "lower(name)", "name NOT IN ('A', 'x')",
@@ -63,7 +63,7 @@ UNDELEGATED_QUERIES = create_queries("undelegated", [
 def open_device(cluster, queries):
     device = cluster.open_device()
     for name, sql in queries.items():
-        device.subscribe(name, **({"code": "B"} if ":code" in sql else {}))
+        device.subscribe(name, **({"code": "B"} if " :code" in sql else {}))
     return device
 
 

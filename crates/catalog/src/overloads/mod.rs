@@ -135,9 +135,13 @@ pub(crate) fn check_overloads(
     rewritten_names: &BTreeSet<String>,
 ) -> Result<(), Problem> {
     let operations = list_operations(catalog, name);
-    // The binder delegates each cast that has an overload.
+    // The binder delegates each cast that has a function, and that function can be an overload too.
+    let casts = overloads.iter().filter(|own| own.is_cast() && used_identities.contains(&own.identity));
+    let cast_types = Vec::from_iter(casts.map(|cast| &cast.parameter_types[..1]));
     let candidates = overloads.iter().filter(|overload| {
-        !overload.is_cast() && overload.parameter_types.iter().any(is_native_type)
+        let may_be_cast_function = cast_types.contains(&&overload.parameter_types[..])
+            && !operations.iter().any(|operation| operation.has_name(&overload.name));
+        !overload.is_cast() && !may_be_cast_function && overload.parameter_types.iter().any(is_native_type)
     });
     for overload in candidates {
         let calls = operations.iter().filter(|operation| operation.has_name(&overload.name));

@@ -30,5 +30,5 @@ async fn wicklow_passes_the_check_without_warnings() {
     assert_eq!(compilation.diagnostics, []);
     let catalog = compilation.catalog.unwrap();
     assert_eq!((catalog.queries.len(), catalog.mutations.len()), (36, 12));
-    assert!(catalog == compile_wicklow());
+    assert!(catalog.to_json() == compile_wicklow().to_json());
 }
