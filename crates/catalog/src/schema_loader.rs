@@ -91,7 +91,7 @@ GROUP BY 1, 2, p.oid ORDER BY 1, 2, p.oid";
 
 // `muster.table_states` has a version of the same objects.
 const OVERLOADS_SQL: &str = "
-SELECT (pg_identify_object(class_id, id, 0)).identity COLLATE \"C\", name, types FROM (
+SELECT identity COLLATE \"C\", (parse_ident(schema))[1] AS schema, objects.name, types FROM (
     SELECT p.tableoid, p.oid, proname::text, ARRAY(SELECT unnest(proargtypes))
     FROM pg_proc AS p JOIN pg_namespace AS n ON n.oid = pronamespace
     WHERE p.oid >= 16384 AND nspname !~ '^(muster$|pg_temp)' AND pronargs > 0 AND EXISTS (
@@ -99,7 +99,7 @@ SELECT (pg_identify_object(class_id, id, 0)).identity COLLATE \"C\", name, types
     UNION ALL SELECT tableoid, oid, oprname::text, array_remove(ARRAY[oprleft, oprright], 0)
     FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT tableoid, oid, $1, ARRAY[castsource, casttarget] FROM pg_cast WHERE oid >= 16384 AND castmethod = 'f'
-) AS objects (class_id, id, name, types) ORDER BY 1";
+) AS objects (class_id, id, name, types), pg_identify_object(class_id, id, 0) ORDER BY 1";
 
 const GENERATIONS_SQL: &str = "
 SELECT attrelid AS table_oid, attname::text AS name, pg_get_expr(adbin, adrelid) AS sql
@@ -292,6 +292,7 @@ pub async fn load_overloads(client: &Client) -> Result<Vec<Overload>, Error> {
         let type_ids: Vec<u32> = row.get("types");
         Overload {
             identity: row.get("identity"),
+            schema: row.get("schema"),
             name: row.get("name"),
             parameter_types: type_ids.iter().map(resolve_parameter_type).collect(),
             has_domain: type_ids.iter().any(|&oid| find_domain(&type_rows, oid).is_some()),

@@ -30,6 +30,8 @@ const DEPENDENCIES_SQL: &str = "
 pub struct Overload {
     /// Its qualified signature, as `pg_identify_object` prints it.
     pub identity: String,
+    /// `None` for a cast.
+    pub schema: Option<String>,
     /// [`SqlCall::CAST`] for a cast, whose parameters are its source and its target.
     pub name: String,
     /// A domain is its base type, and `None` is a pseudo-type.
@@ -57,10 +59,13 @@ impl Overload {
     }
 
     /// Like [`Self::may_affect_query`], for a plan whose SQL is unknown. It also compares the types.
-    pub fn matches_query(&self, catalog: &Catalog, name: &str) -> bool {
+    /// `search_path` is that of its deployment.
+    pub fn matches_query(&self, catalog: &Catalog, name: &str, search_path: &[String]) -> bool {
+        let is_visible = self.schema.iter().all(|own| own == "pg_catalog" || search_path.contains(own));
         list_operations(catalog, name).iter().any(|operation| {
             // PostgreSQL has resolved a delegated call, but for the base types of its operands.
-            (operation.call.is_none() || self.has_domain) && operation.accepts(self)
+            let is_candidate = if operation.call.is_some() { self.has_domain } else { is_visible };
+            is_candidate && operation.accepts(self)
         })
     }
 }

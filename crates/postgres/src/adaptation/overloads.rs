@@ -4,16 +4,21 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use muster_catalog::{CatalogSource, Overload, load_overloads, resolve_statement};
-use muster_plan::{Catalog, DefinitionId};
+use muster_plan::{Catalog, DefinitionId, quote_identifier};
 use tokio_postgres::Client;
 use tokio_postgres::types::Json;
 
 use super::earlier_plans::{Problems, has_same_query};
 use crate::error::Error;
+use crate::sql::join;
 
-const SOURCES_SQL: &str = "
-    SELECT id, source, array_to_string(ARRAY(SELECT quote_ident(unnest(search_path))), ', ')
-    FROM muster.catalogs WHERE source IS NOT NULL ORDER BY deployment DESC";
+const DEPLOYMENTS_SQL: &str = "SELECT id, search_path::text[], source FROM muster.catalogs ORDER BY deployment DESC";
+
+struct Deployment<'a> {
+    catalog: &'a Catalog,
+    search_path: Vec<String>,
+    source: Option<CatalogSource>,
+}
 
 #[derive(Default)]
 pub(super) struct OverloadProblems {
@@ -28,22 +33,22 @@ pub(super) async fn find_problems(client: &Client, catalogs: &[Arc<Catalog>]) ->
     if overloads.is_empty() {
         return Ok(problems);
     }
-    let mut sources = Vec::new();
-    for row in client.query_typed(SOURCES_SQL, &[]).await? {
-        let Json::<CatalogSource>(source) = row.try_get(1)?;
+    let mut deployments = Vec::new();
+    for row in client.query_typed(DEPLOYMENTS_SQL, &[]).await? {
+        let source = row.try_get::<_, Option<Json<CatalogSource>>>(2)?.map(|json| json.0);
         let catalog = catalogs.iter().find(|catalog| catalog.id.0 == row.get::<_, &[u8]>(0));
-        sources.extend(catalog.map(|catalog| (catalog, source, row.get::<_, String>(2))));
+        deployments.extend(catalog.map(|catalog| Deployment { catalog, search_path: row.get(1), source }));
     }
     let mut answers = HashMap::default();
-    for catalog in catalogs {
+    for deployment @ Deployment { catalog, .. } in &deployments {
         for plan in &catalog.queries {
             let name = plan.get_definition_name();
             // The newest deployment of these plans has shown what their SQL is.
-            let source = sources.iter().find(|source| has_same_query(source.0, catalog, name));
-            let key = (source.map_or(catalog.id, |source| source.0.id), name);
+            let has_sql = |other: &&Deployment| other.source.is_some() && has_same_query(other.catalog, catalog, name);
+            let reference = deployments.iter().find(has_sql).unwrap_or(deployment);
+            let key = (reference.catalog.id, name);
             if !answers.contains_key(&key) {
-                let source = source.map(|(_, source, search_path)| (source, search_path.as_str()));
-                answers.insert(key, find_new_overload(client, catalog, name, source, &overloads).await?);
+                answers.insert(key, find_new_overload(client, reference, name, &overloads).await?);
             }
             let Some(overload) = answers[&key] else { continue };
             // A node never sees a derived query, so its parent fails.
@@ -60,24 +65,23 @@ pub(super) async fn find_problems(client: &Client, catalogs: &[Arc<Catalog>]) ->
     Ok(problems)
 }
 
-/// `source` has the SQL of the query `name`, and the search path of its deployment.
 async fn find_new_overload<'a>(
     client: &Client,
-    catalog: &Catalog,
+    Deployment { catalog, search_path, source }: &Deployment<'_>,
     name: &str,
-    source: Option<(&CatalogSource, &str)>,
     overloads: &'a [Overload],
 ) -> Result<Option<&'a Overload>, Error> {
     let candidates = Vec::from_iter(overloads.iter().filter(|overload| {
-        source.is_none_or(|(source, _)| !source.known_identities.contains(&overload.identity))
+        source.iter().all(|source| !source.known_identities.contains(&overload.identity))
             && overload.may_affect_query(catalog, name)
     }));
-    if let Some((source, search_path)) = source.filter(|_| !candidates.is_empty())
+    let path_sql = join(search_path, |schema| quote_identifier(schema));
+    if let Some(source) = source.as_ref().filter(|_| !candidates.is_empty())
         && let Some(statement) = source.query_statements.iter().find(|own| own.name == name)
         && let Ok(identities) =
-            resolve_statement(client, &statement.sql, &statement.parameter_types, Some(search_path)).await?
+            resolve_statement(client, &statement.sql, &statement.parameter_types, Some(&path_sql)).await?
     {
         return Ok(candidates.into_iter().find(|overload| identities.contains(&overload.identity)));
     }
-    Ok(candidates.into_iter().find(|overload| overload.matches_query(catalog, name)))
+    Ok(candidates.into_iter().find(|overload| overload.matches_query(catalog, name, search_path)))
 }

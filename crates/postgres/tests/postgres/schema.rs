@@ -124,7 +124,8 @@ async fn defaults_of_the_database_do_not_change_a_fetch() {
     let fixture = Fixture::start_with(schema, queries, "").await;
     fixture.run_sql(
         "INSERT INTO items VALUES (1, 'a');
-        CREATE FUNCTION public.length(varchar) RETURNS integer LANGUAGE sql RETURN 0",
+        CREATE SCHEMA other; ALTER DATABASE postgres SET search_path = other, public;
+        CREATE FUNCTION other.length(varchar) RETURNS integer LANGUAGE sql RETURN 0",
     );
     let client = fixture.connect().await;
     if fixture.run_sql("SHOW server_version_num").parse::<u32>().unwrap() >= 170_000 {
