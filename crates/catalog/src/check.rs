@@ -128,12 +128,18 @@ async fn check_definitions(
         mutations_sql: sql[1].clone(),
         access_text: access_text.into(),
         query_statements: Vec::new(),
-        known_identities: schema.overloads.iter().map(|overload| overload.identity.clone()).collect(),
+        known_identities: schema
+            .overloads
+            .iter()
+            .map(|overload| overload.identity.clone())
+            .collect(),
     };
     let mut refusals = Vec::new();
     for statement in statements.iter().filter(|statement| statement.file == QUERIES_FILE) {
         let problem = add_query_statement(client, schema, catalog, statement, &mut source).await?;
-        refusals.extend(problem.map(|own| own.into_diagnostic(Severity::Error, QUERIES_FILE, Some(&statement.definition))));
+        refusals.extend(problem.map(|own| {
+            own.into_diagnostic(Severity::Error, QUERIES_FILE, Some(&statement.definition))
+        }));
     }
     catalog.source = Some(serde_json::json!(source).to_string().into());
     compilation.catalog.take_if(|_| !refusals.is_empty());
@@ -151,10 +157,12 @@ async fn add_query_statement(
 ) -> Result<Option<Problem>, tokio_postgres::Error> {
     let (name, line) = (statement.definition.as_str(), statement.text.get_line(0));
     let sql = format!("{}{}", statement.prefix, statement.text.sql);
-    let parameter_types = Vec::from_iter(statement.parameters.iter().map(|own| own.value_type.clone()));
+    let parameter_types =
+        Vec::from_iter(statement.parameters.iter().map(|own| own.value_type.clone()));
     let is_delegated = |root: &Expr| root.contains(|expr| matches!(expr, Expr::Sql(_)));
-    let needs_resolution = catalog.iter_parts(name).any(|plan| plan.iter_expressions().any(is_delegated))
-        || !schema.overloads.is_empty();
+    let needs_resolution =
+        catalog.iter_parts(name).any(|plan| plan.iter_expressions().any(is_delegated))
+            || !schema.overloads.is_empty();
     let resolution = match needs_resolution {
         true => resolve_statement(client, &sql, &parameter_types, None).await?,
         false => Ok(BTreeSet::new()),
@@ -168,7 +176,8 @@ async fn add_query_statement(
         }
     };
     let rewritten_names = &statement.text.rewritten_names;
-    let result = check_overloads(catalog, (name, line), &schema.overloads, &identities, rewritten_names);
+    let result =
+        check_overloads(catalog, (name, line), &schema.overloads, &identities, rewritten_names);
     source.known_identities.extend(identities);
     Ok(result.err())
 }

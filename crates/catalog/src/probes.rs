@@ -140,7 +140,8 @@ impl Probes {
             let identities = resolve_statement(client, &format!("SELECT {sql}"), &[], None).await?;
             Ok(!identities.is_ok_and(|identities| identities.is_empty()))
         };
-        Ok(self.application_objects.answer_all(find_object).await? | self.expressions.answer_all(resolve).await?
+        Ok(self.application_objects.answer_all(find_object).await?
+            | self.expressions.answer_all(resolve).await?
             | self.parameter_types.answer_all(infer).await?
             | self.set_functions.answer_all(classify).await?)
     }

@@ -284,7 +284,9 @@ pub async fn load_overloads(client: &Client) -> Result<Vec<Overload>, Error> {
         let row = type_rows.get(oid)?;
         let value_type = match row.get("kind") {
             "e" => Some(Type::Enum(EnumType { name: read_name(row), labels: Vec::new() }.into())),
-            _ => resolve_type(&type_rows, *oid, -1).or_else(|| resolve_other_type(&type_rows, *oid)),
+            _ => {
+                resolve_type(&type_rows, *oid, -1).or_else(|| resolve_other_type(&type_rows, *oid))
+            }
         };
         value_type.or_else(|| Some(Type::from_other_name(read_name(row))))
     };
@@ -304,7 +306,8 @@ pub async fn load_overloads(client: &Client) -> Result<Vec<Overload>, Error> {
 /// The name of the type `oid`, if it is a domain or an array of one.
 fn find_domain(type_rows: &HashMap<u32, Row>, oid: u32) -> Option<QualifiedName> {
     let row = type_rows.get(&oid)?;
-    let has_domain = row.get::<_, &str>("kind") == "d" || find_domain(type_rows, row.get("element")).is_some();
+    let has_domain =
+        row.get::<_, &str>("kind") == "d" || find_domain(type_rows, row.get("element")).is_some();
     has_domain.then(|| read_name(row))
 }
 

@@ -21,9 +21,7 @@ use crate::connection::Connector;
 use crate::error::Error;
 use crate::fair_pool::{FairPool, Turn};
 use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Pool, Primary};
-use crate::schema::{
-    RECORD_SQL, TableFacts, check_calls, check_generated_columns, check_policies,
-};
+use crate::schema::{RECORD_SQL, TableFacts, check_calls, check_generated_columns, check_policies};
 use crate::sql::{has_sql_expression, has_user_collation, join};
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);

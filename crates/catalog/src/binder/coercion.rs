@@ -31,7 +31,8 @@ impl Binder<'_> {
         }
         let is_overloaded = self.has_application_cast(&from, target);
         if (is_overloaded || !can_cast(&from, target)) && self.can_delegate() {
-            let operand = Typed { is_varchar: is_varchar && is_overloaded, ..Typed::new(expr, from, line) };
+            let operand =
+                Typed { is_varchar: is_varchar && is_overloaded, ..Typed::new(expr, from, line) };
             return Ok(self.delegate_cast(operand, &target.to_sql())?.expr);
         }
         if is_overloaded {

@@ -106,7 +106,8 @@ impl Binder<'_> {
         let mut types = arguments.iter().filter_map(|own| own.value_type.as_ref());
         let has_char = types.any(|own| matches!(own.get_scalar_type(), Type::Char(_)));
         let is_built_in = resolve_function(name, &vec![None; arguments.len()]).is_some();
-        let overloads = || self.schema.overloads.iter().filter(|own| own.name == get_lookup_name(name));
+        let overloads =
+            || self.schema.overloads.iter().filter(|own| own.name == get_lookup_name(name));
         let is_overloaded = self.schema.iter_routines(name).count() + usize::from(is_built_in) > 1
             || overloads().any(Overload::has_only_native_types);
         let has_domain_overload = overloads().any(|overload| overload.has_domain);
@@ -253,7 +254,9 @@ pub(super) fn format_call(name: &str, operands: &[String]) -> String {
     match (name, operands) {
         ("like" | "ilike", [left, right]) => format!("{left} {name} {right}"),
         ("array", _) => format!("ARRAY[{}]", operands.join(", ")),
-        ("coalesce" | "nullif" | "greatest" | "least", _) => format!("{name}({})", operands.join(", ")),
+        ("coalesce" | "nullif" | "greatest" | "least", _) => {
+            format!("{name}({})", operands.join(", "))
+        }
         (_, [operand]) if is_operator => format!("{name} {operand}"),
         (_, [left, right]) if is_operator => format!("{left} {name} {right}"),
         _ => {

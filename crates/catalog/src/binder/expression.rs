@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use muster_plan::{
-    Collation, CompareOperator, Comparison, Expr, Function, Type, Value,
-    find_common_type, find_comparison_type, resolve_function,
+    Collation, CompareOperator, Comparison, Expr, Function, Type, Value, find_common_type,
+    find_comparison_type, resolve_function,
 };
 
 use super::coercion::bind_number;
@@ -92,7 +92,9 @@ impl Binder<'_> {
                 ))
             }
             NodeKind::Column(name) => self.read_named_column(name, line),
-            NodeKind::Parameter(index) => Ok(Typed::create_parameter(*index, self.parameter_types[*index].clone(), line)),
+            NodeKind::Parameter(index) => {
+                Ok(Typed::create_parameter(*index, self.parameter_types[*index].clone(), line))
+            }
             NodeKind::Null => create_literal(Value::Null),
             NodeKind::TypedNull(own, collation) => Ok(Typed {
                 collation: Derivation::from_name(collation.as_ref()),
@@ -414,11 +416,17 @@ impl Binder<'_> {
         // No table's version changes if a domain without columns is dropped and created again.
         let has_unused_domain =
             operand.expr.has_column() && self.schema.is_unused_domain(&type_name.name);
-        let domain = self.schema.find_type(&type_name.name).filter(|named| named.is_domain && !type_name.is_array);
+        let domain = self
+            .schema
+            .find_type(&type_name.name)
+            .filter(|named| named.is_domain && !type_name.is_array);
         let declared_type = DeclaredType::from_domain(domain.map(|named| &named.name));
         let is_overloaded = matches!((&operand.value_type, &target), (Some(from), Ok((to, _))) if self.has_application_cast(from, to));
         if (target.is_err() || has_unused_domain || is_overloaded) && self.can_delegate() {
-            return Ok(Typed { declared_type, ..self.delegate_cast(operand, &type_name.to_sql())? });
+            return Ok(Typed {
+                declared_type,
+                ..self.delegate_cast(operand, &type_name.to_sql())?
+            });
         }
         let (target, domain_collation) = target?;
         let collation = match (domain_collation, target.is_collatable()) {

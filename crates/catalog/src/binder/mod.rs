@@ -383,7 +383,12 @@ impl<'a> Binder<'a> {
         let collation = Derivation::from_name(schema.collation.as_ref());
         let is_varchar = schema.type_name.starts_with("character varying");
         let declared_type = DeclaredType::from_domain(schema.domain.as_ref());
-        Ok(Typed { collation, is_varchar, declared_type, ..Typed::new(Expr::Column(column), value_type, line) })
+        Ok(Typed {
+            collation,
+            is_varchar,
+            declared_type,
+            ..Typed::new(Expr::Column(column), value_type, line)
+        })
     }
 }
 

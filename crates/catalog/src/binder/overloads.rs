@@ -108,6 +108,8 @@ impl Typed {
 
 /// The refusal of an overloaded operation where it cannot be delegated.
 pub(super) fn create_overload_problem(name: &str, line: usize) -> Problem {
-    let message = format!("the application overloads {name} for these types, and a device cannot evaluate that");
+    let message = format!(
+        "the application overloads {name} for these types, and a device cannot evaluate that"
+    );
     Problem::unsupported(line, message, "apply it in a query of tables, outside aggregates")
 }

@@ -61,7 +61,8 @@ impl Overload {
     /// Like [`Self::may_affect_query`], for a plan whose SQL is unknown. It also compares the types.
     /// `search_path` is that of its deployment.
     pub fn matches_query(&self, catalog: &Catalog, name: &str, search_path: &[String]) -> bool {
-        let is_visible = self.schema.iter().all(|own| own == "pg_catalog" || search_path.contains(own));
+        let is_visible =
+            self.schema.iter().all(|own| own == "pg_catalog" || search_path.contains(own));
         list_operations(catalog, name).iter().any(|operation| {
             // PostgreSQL has resolved a delegated call, but for the base types of its operands.
             let is_candidate = if operation.call.is_some() { self.has_domain } else { is_visible };
@@ -141,12 +142,15 @@ pub(crate) fn check_overloads(
 ) -> Result<(), Problem> {
     let operations = list_operations(catalog, name);
     // The binder delegates each cast that has a function, and that function can be an overload too.
-    let casts = overloads.iter().filter(|own| own.is_cast() && used_identities.contains(&own.identity));
+    let casts =
+        overloads.iter().filter(|own| own.is_cast() && used_identities.contains(&own.identity));
     let cast_types = Vec::from_iter(casts.map(|cast| &cast.parameter_types[..1]));
     let candidates = overloads.iter().filter(|overload| {
         let may_be_cast_function = cast_types.contains(&&overload.parameter_types[..])
             && !operations.iter().any(|operation| operation.has_name(&overload.name));
-        !overload.is_cast() && !may_be_cast_function && overload.parameter_types.iter().any(is_native_type)
+        !overload.is_cast()
+            && !may_be_cast_function
+            && overload.parameter_types.iter().any(is_native_type)
     });
     for overload in candidates {
         let calls = operations.iter().filter(|operation| operation.has_name(&overload.name));
@@ -161,7 +165,9 @@ pub(crate) fn check_overloads(
                     || calls.next().is_none()
                     || (overload.has_domain && operations.iter().any(is_uncertain))
             }
-            false => is_rewritten && overload.has_only_native_types() && calls.any(is_overloaded_call),
+            false => {
+                is_rewritten && overload.has_only_native_types() && calls.any(is_overloaded_call)
+            }
         };
         if is_unproven {
             let message = format!(
@@ -178,8 +184,7 @@ pub(crate) fn check_overloads(
 
 /// Whether `call` uses an application's operator or function on types that the evaluator has.
 fn is_overloaded_call(call: &SqlCall) -> bool {
-    let is_qualified =
-        |part: &TemplatePart| matches!(part, TemplatePart::Text(text) if text.contains("OPERATOR("));
+    let is_qualified = |part: &TemplatePart| matches!(part, TemplatePart::Text(text) if text.contains("OPERATOR("));
     (call.is_user_function() || call.template.iter().any(is_qualified))
         && !call.argument_types.iter().any(|value_type| matches!(value_type, Type::Other(_)))
 }

@@ -33,16 +33,17 @@ impl Operand {
     fn accepts(&self, parameter_type: &Option<Type>) -> bool {
         let Some(parameter_type) = parameter_type else { return true };
         let is_time = |own: &Type| matches!(own, Type::Date | Type::Timestamp | Type::TimestampTz);
-        let is_related = |own: &Type| match (own.get_scalar_type(), parameter_type.get_scalar_type()) {
-            (Type::Enum(left), Type::Enum(right)) => left.name == right.name,
-            (Type::Other(left), Type::Other(right)) => left.name == right.name,
-            (left, right) => {
-                discriminant(left) == discriminant(right)
-                    || (left.is_number() && right.is_number())
-                    || (left.is_collatable() && right.is_collatable())
-                    || (is_time(left) && is_time(right))
-            }
-        };
+        let is_related =
+            |own: &Type| match (own.get_scalar_type(), parameter_type.get_scalar_type()) {
+                (Type::Enum(left), Type::Enum(right)) => left.name == right.name,
+                (Type::Other(left), Type::Other(right)) => left.name == right.name,
+                (left, right) => {
+                    discriminant(left) == discriminant(right)
+                        || (left.is_number() && right.is_number())
+                        || (left.is_collatable() && right.is_collatable())
+                        || (is_time(left) && is_time(right))
+                }
+            };
         match self.types.as_slice() {
             [] => !matches!(parameter_type, Type::Other(_)),
             types => types.iter().any(is_related),
@@ -64,13 +65,20 @@ impl Operation {
     pub fn accepts(&self, overload: &Overload) -> bool {
         // Every two integer types have built-in operators, and an exact match ends the search.
         let has_exact_match = self.operands.len() == 2
-            && self.operands.iter().all(|operand| matches!(operand.types.as_slice(), [only] if only.is_integer()))
-            && !overload.parameter_types.iter().all(|own| own.as_ref().is_some_and(Type::is_integer));
+            && self
+                .operands
+                .iter()
+                .all(|operand| matches!(operand.types.as_slice(), [only] if only.is_integer()))
+            && !overload
+                .parameter_types
+                .iter()
+                .all(|own| own.as_ref().is_some_and(Type::is_integer));
         let mut pairs = self.operands.iter().zip(&overload.parameter_types);
         self.has_name(&overload.name)
             && self.operands.len() <= overload.parameter_types.len()
             && pairs.all(|(operand, parameter_type)| operand.accepts(parameter_type))
-            && (!has_exact_match || self.names.first().is_none_or(|name| name.contains(char::is_alphabetic)))
+            && (!has_exact_match
+                || self.names.first().is_none_or(|name| name.contains(char::is_alphabetic)))
     }
 }
 
@@ -97,7 +105,11 @@ pub(super) fn list_operations(catalog: &Catalog, name: &str) -> Vec<Operation> {
 fn add_plan(plan: &QueryPlan, operations: &mut Vec<Operation>) {
     plan.iter_expressions().for_each(|root| add_expression(root, Some(plan), operations));
     let mut add_comparison = |names, types: [&Type; 2]| {
-        operations.push(Operation { names, operands: types.map(Operand::from_type).into(), call: None });
+        operations.push(Operation {
+            names,
+            operands: types.map(Operand::from_type).into(),
+            call: None,
+        });
     };
     for source in &plan.sources {
         let Some(link) = &source.link else { continue };
@@ -143,13 +155,17 @@ fn add_expression(root: &Expr, plan: Option<&QueryPlan>, operations: &mut Vec<Op
         let (names, operands) = match expr {
             Expr::Compare { comparison, left, right }
             | Expr::CompareArray { comparison, left, array: right, .. } => {
-                let operands = [left, right].map(|own| describe(own, Some(&comparison.operand_type)));
+                let operands =
+                    [left, right].map(|own| describe(own, Some(&comparison.operand_type)));
                 (list_comparison_names(comparison.operator), operands.into())
             }
-            Expr::Call { function, arguments, .. } => {
-                (list_function_names(*function), arguments.iter().map(|own| describe(own, None)).collect())
+            Expr::Call { function, arguments, .. } => (
+                list_function_names(*function),
+                arguments.iter().map(|own| describe(own, None)).collect(),
+            ),
+            Expr::Cast { from, to, .. } => {
+                (&[SqlCall::CAST][..], [from, to].map(Operand::from_type).into())
             }
-            Expr::Cast { from, to, .. } => (&[SqlCall::CAST][..], [from, to].map(Operand::from_type).into()),
             Expr::Sql(call) => {
                 let pairs = call.arguments.iter().zip(&call.argument_types);
                 (&[][..], pairs.map(|(own, value_type)| describe(own, Some(value_type))).collect())

@@ -414,7 +414,9 @@ fn list_rewritten_names(expression: &Expr) -> &'static [&'static str] {
         Expr::In { negated: true, .. } => &["=", "<>"],
         Expr::AllOp { right, .. } if matches!(**right, Expr::Subquery(_)) => &["=", "<>"],
         Expr::Between { negated: true, .. } => &["<", "<=", ">", ">="],
-        Expr::BinaryOp { left, .. } if matches!(**left, Expr::Tuple(_)) => &["=", "<", "<=", ">", ">="],
+        Expr::BinaryOp { left, .. } if matches!(**left, Expr::Tuple(_)) => {
+            &["=", "<", "<=", ">", ">="]
+        }
         Expr::Like { negated: true, .. } => &["~~", "!~~"],
         Expr::ILike { negated: true, .. } => &["~~*", "!~~*"],
         Expr::Trim { .. } => &["btrim", "ltrim", "rtrim"],

@@ -159,7 +159,9 @@ impl Adaptations {
                 adaptations.queries.insert(plan.id, (deployed.id, plan.clone()));
                 let Some(problem) = problems.get(plan.get_definition_name()) else { continue };
                 adaptations.problems.insert(plan.id, problem.clone());
-                if overload_problems.wrong_plan_ids.contains(&deployed.id) || references.sends_hidden_rows(catalog, deployed) {
+                if overload_problems.wrong_plan_ids.contains(&deployed.id)
+                    || references.sends_hidden_rows(catalog, deployed)
+                {
                     adaptations.problems.insert(deployed.id, problem.clone());
                 }
                 if row.get(2) && !retired_ids.contains(&&deployed.id.0[..]) {
@@ -226,9 +228,13 @@ impl Adaptations {
             .and_then(|()| labels.try_for_each(|label| label.check(name, facts, &self.enum_types)))
             .and_then(|()| self.problems.get(&plan.id).cloned().map_or(Ok(()), Err))
             .map_err(|problem| Error::UnsupportedTable { table: name.to_string(), problem })?;
-        let has_other_overloads =
-            self.tables.get(name).is_some_and(|(_, known)| known.overload_version != facts.overload_version);
-        if has_other_overloads || plans::is_outdated(plan, self.device_columns.get(&deployed_id), name, facts) {
+        let has_other_overloads = self
+            .tables
+            .get(name)
+            .is_some_and(|(_, known)| known.overload_version != facts.overload_version);
+        if has_other_overloads
+            || plans::is_outdated(plan, self.device_columns.get(&deployed_id), name, facts)
+        {
             Err(Error::OutdatedPlan)
         } else {
             Ok(())

@@ -12,7 +12,8 @@ use super::earlier_plans::{Problems, has_same_query};
 use crate::error::Error;
 use crate::sql::join;
 
-const DEPLOYMENTS_SQL: &str = "SELECT id, search_path::text[], source FROM muster.catalogs ORDER BY deployment DESC";
+const DEPLOYMENTS_SQL: &str =
+    "SELECT id, search_path::text[], source FROM muster.catalogs ORDER BY deployment DESC";
 
 struct Deployment<'a> {
     catalog: &'a Catalog,
@@ -27,7 +28,10 @@ pub(super) struct OverloadProblems {
     pub wrong_plan_ids: Vec<DefinitionId>,
 }
 
-pub(super) async fn find_problems(client: &Client, catalogs: &[Arc<Catalog>]) -> Result<OverloadProblems, Error> {
+pub(super) async fn find_problems(
+    client: &Client,
+    catalogs: &[Arc<Catalog>],
+) -> Result<OverloadProblems, Error> {
     let mut problems = OverloadProblems::default();
     let overloads = load_overloads(client).await?;
     if overloads.is_empty() {
@@ -37,14 +41,20 @@ pub(super) async fn find_problems(client: &Client, catalogs: &[Arc<Catalog>]) ->
     for row in client.query_typed(DEPLOYMENTS_SQL, &[]).await? {
         let source = row.try_get::<_, Option<Json<CatalogSource>>>(2)?.map(|json| json.0);
         let catalog = catalogs.iter().find(|catalog| catalog.id.0 == row.get::<_, &[u8]>(0));
-        deployments.extend(catalog.map(|catalog| Deployment { catalog, search_path: row.get(1), source }));
+        deployments.extend(catalog.map(|catalog| Deployment {
+            catalog,
+            search_path: row.get(1),
+            source,
+        }));
     }
     let mut answers = HashMap::default();
     for deployment @ Deployment { catalog, .. } in &deployments {
         for plan in &catalog.queries {
             let name = plan.get_definition_name();
             // The newest deployment of these plans has shown what their SQL is.
-            let has_sql = |other: &&Deployment| other.source.is_some() && has_same_query(other.catalog, catalog, name);
+            let has_sql = |other: &&Deployment| {
+                other.source.is_some() && has_same_query(other.catalog, catalog, name)
+            };
             let reference = deployments.iter().find(has_sql).unwrap_or(deployment);
             let key = (reference.catalog.id, name);
             if !answers.contains_key(&key) {
@@ -79,7 +89,8 @@ async fn find_new_overload<'a>(
     if let Some(source) = source.as_ref().filter(|_| !candidates.is_empty())
         && let Some(statement) = source.query_statements.iter().find(|own| own.name == name)
         && let Ok(identities) =
-            resolve_statement(client, &statement.sql, &statement.parameter_types, Some(&path_sql)).await?
+            resolve_statement(client, &statement.sql, &statement.parameter_types, Some(&path_sql))
+                .await?
     {
         return Ok(candidates.into_iter().find(|overload| identities.contains(&overload.identity)));
     }

@@ -59,12 +59,14 @@ impl ReferenceCatalogs {
         let list_catalogs = |version_min: i32| {
             let has_version = |catalog: &&Arc<Catalog>| {
                 rows.iter().any(|row| {
-                    row.get::<_, &[u8]>(0) == catalog.id.0 && row.get::<_, Option<i32>>(1) >= Some(version_min)
+                    row.get::<_, &[u8]>(0) == catalog.id.0
+                        && row.get::<_, Option<i32>>(1) >= Some(version_min)
                 })
             };
             Vec::from_iter(catalogs.iter().filter(has_version).cloned())
         };
-        let (current_catalogs, catalogs) = (list_catalogs(COMPILER_VERSION), list_catalogs(REFERENCE_COMPILER_VERSION));
+        let (current_catalogs, catalogs) =
+            (list_catalogs(COMPILER_VERSION), list_catalogs(REFERENCE_COMPILER_VERSION));
         let composite_types = CompositeTypes::load(client).await?;
         let sql =
             "SELECT DISTINCT schema_name, table_name, unnest(conditions) FROM muster.policy_texts";
@@ -72,7 +74,13 @@ impl ReferenceCatalogs {
         let policies =
             rows.iter().map(|row| (QualifiedName::new(row.get(0), row.get(1)), row.get(2)));
         let policies = policies.collect();
-        Ok(Self { catalogs, current_catalogs, composite_types, policies, objects: DatabaseObjects::load(client).await? })
+        Ok(Self {
+            catalogs,
+            current_catalogs,
+            composite_types,
+            policies,
+            objects: DatabaseObjects::load(client).await?,
+        })
     }
 
     /// The conditions that may be compiled into the query `name`. They include those of other roles.
@@ -112,10 +120,16 @@ impl ReferenceCatalogs {
         let mut problems = Problems::new();
         let plans = catalog.queries.iter().map(|plan| (plan.get_definition_name(), plan));
         for (name, plan) in BTreeMap::from_iter(plans) {
-            let is_confirmed = self.current_catalogs.iter().any(|own| has_same_query(own, catalog, name));
-            let tested_value = self.composite_types.find_tested_value(catalog, name).filter(|_| !is_confirmed);
+            let is_confirmed =
+                self.current_catalogs.iter().any(|own| has_same_query(own, catalog, name));
+            let tested_value =
+                self.composite_types.find_tested_value(catalog, name).filter(|_| !is_confirmed);
             let description = self.find_construct(catalog, name, get_facts).map(String::from);
-            let Some(description) = description.or(tested_value.map(|value| format!("IS NULL on {value}"))) else { continue };
+            let Some(description) =
+                description.or(tested_value.map(|value| format!("IS NULL on {value}")))
+            else {
+                continue;
+            };
             // A node never sees a derived query, so its parent fails.
             let parent = catalog.queries.iter().find(|own| Some(own.id) == plan.parent);
             let problem = format!(
@@ -137,9 +151,12 @@ impl ReferenceCatalogs {
         if self.has_catalog(catalog.id) {
             return None;
         }
-        let confirmed = BTreeSet::from_iter(self.catalogs.iter().flat_map(|own| list_ambiguities(own, name)));
-        let ambiguity = list_ambiguities(catalog, name).into_iter().find(|own| !confirmed.contains(own));
-        let policy = self.has_policy_on_device(catalog, name).then_some("a policy with a scalar subquery");
+        let confirmed =
+            BTreeSet::from_iter(self.catalogs.iter().flat_map(|own| list_ambiguities(own, name)));
+        let ambiguity =
+            list_ambiguities(catalog, name).into_iter().find(|own| !confirmed.contains(own));
+        let policy =
+            self.has_policy_on_device(catalog, name).then_some("a policy with a scalar subquery");
         policy.or(ambiguity.map(|own| own.description)).or_else(|| {
             match self.catalogs.iter().find(|own| own.has_query(name)) {
                 Some(reference) => omissions::find_omission(catalog, reference, name, get_facts),

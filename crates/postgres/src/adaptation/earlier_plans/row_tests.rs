@@ -32,7 +32,9 @@ impl CompositeTypes {
             let parent = catalog.queries.iter().find(|other| Some(other.id) == plan.parent);
             let mut inspect = |expr: &Expr| {
                 if let Expr::IsNull(operand) = expr {
-                    found = found.take().or_else(|| self.describe_operand(plan, parent.map(|own| &**own), operand));
+                    found = found
+                        .take()
+                        .or_else(|| self.describe_operand(plan, parent.map(|own| &**own), operand));
                 }
             };
             plan.iter_expressions().for_each(|root| root.visit(&mut inspect));
@@ -53,11 +55,17 @@ impl CompositeTypes {
         expr.find_printed_type().is_some_and(|value_type| self.contains(value_type))
     }
 
-    fn describe_operand(&self, plan: &QueryPlan, parent: Option<&QueryPlan>, operand: &Expr) -> Option<String> {
+    fn describe_operand(
+        &self,
+        plan: &QueryPlan,
+        parent: Option<&QueryPlan>,
+        operand: &Expr,
+    ) -> Option<String> {
         match operand {
             &Expr::Column(ColumnRef { source, column: index }) => {
                 let column = &plan.sources[source].table.columns[index];
-                let is_text_form = parent.is_some_and(|parent| self.is_text_form(&parent.fields[index].expr));
+                let is_text_form =
+                    parent.is_some_and(|parent| self.is_text_form(&parent.fields[index].expr));
                 (is_text_form || self.contains(&column.value_type))
                     .then(|| format!("the composite column {}", column.name))
             }
