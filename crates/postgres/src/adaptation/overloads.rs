@@ -1,5 +1,6 @@
 //! Finds the queries whose SQL resolves to an overload that their plans were not compiled for.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -57,8 +58,8 @@ pub(super) async fn find_problems(
             };
             let reference = deployments.iter().find(has_sql).unwrap_or(deployment);
             let key = (reference.catalog.id, name);
-            if !answers.contains_key(&key) {
-                answers.insert(key, find_new_overload(client, reference, name, &overloads).await?);
+            if let Entry::Vacant(entry) = answers.entry(key) {
+                entry.insert(find_new_overload(client, reference, name, &overloads).await?);
             }
             let Some(overload) = answers[&key] else { continue };
             // A node never sees a derived query, so its parent fails.
