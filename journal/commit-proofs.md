@@ -45,7 +45,9 @@ Four scripts restored a backup that lacked nothing. Their writes became ordinary
 ## Cost
 
 About 25 bytes before a checkpoint, by the encoding, and one more page in its transaction on the device. One statement per connection whose last commit is
-of another epoch. No time was measured. Neon cannot be configured, so it stays on the marks.
+of another epoch. No time was measured. Neon was exempt from the setting at first, and stayed on the marks.
+Its page on compatibility (the stored copy of January 2024) lists `fsync = off` and says that users have no superuser. It does not mention commit times.
+Without them, a crash can hide a restore and an open transaction counts as older, so nothing showed the exemption to be safe, and it is gone.
 
 ## Writes from before 0.3.0
 

@@ -61,4 +61,5 @@ At first a version was older if its xid preceded a mark *or* its commit time was
 version: a transaction that is open or prepared at a mark commits later, and a replication origin commits with the publisher's time.
 Now the commit time decides, the xid stands in only where there is none, and a transaction of an origin needs both. The other option,
 an upper bound at the declaration's xid, misses prepared transactions and writes before the declaration. A transaction of an origin
-that is open or prepared at a mark can still count as older, because PostgreSQL keeps no local time for it.
+that was prepared at a mark still counted as older, and a replay overwrote it. Each clock mark now has the oldest running xid, which such a
+transaction must precede. [Five more ways](bugs/replay-was-applied-on-a-later-write.md) in which a newer version counted as older were found later.

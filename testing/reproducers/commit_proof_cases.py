@@ -1,19 +1,11 @@
 """What a commit's time proves after a crash or an undeclared restore, and what happens without one."""
 
-import os
-
 import cold_copy_skips_check_of_reissued_key
 import restart_hides_undeclared_restore
-from harness import Device, poll_until, require_promise, run_cases, run_command, wait_until
+from harness import poll_until, require_promise, run_cases, run_command, wait_until
 from invoice_support import MUTATIONS, OTHER_INVOICE_SQL, QUERIES, SCHEMA, require_other_total
 from operator_support import create_base_backup, list_rejection_codes, restore_base_backup, run_muster, wait_for_database, wipe_node
-
-
-class LastReleaseDevice(Device):
-    """Has the SDK of 0.3.0, which sends no commit."""
-
-    def get_command(self):
-        return [os.environ["MUSTER_LAST_RELEASE"], *super().get_command()[1:]]
+from release_support import LastReleaseDevice
 
 
 def reader_of_a_lost_commit_waits_alone(cluster, has_trigger):

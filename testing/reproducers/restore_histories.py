@@ -1,8 +1,9 @@
-"""Seeded histories with three restores, through which the nodes run. No write changes what it has not seen, and each is applied or reported.
+"""Seeded histories with four restores, through which the nodes run. No write changes what it has not seen, and each is applied or reported.
 
 Each seed has its own tables, with random column names, a guard in the statement or in a function, a version that the statement
 or a trigger raises, and keys from a counter or a sequence. Each write carries a token, and the token that its device saw in the row.
-A trigger logs the token that the write really found. HISTORY_SEED and HISTORY_COUNT choose the seeds.
+A trigger logs the token that the write really found. One device has the SDK of 0.3.0, and the office's
+edit also exists as a mutation with `-- after restore: apply`. HISTORY_SEED and HISTORY_COUNT choose the seeds.
 Control: no restore.
 """
 
@@ -13,8 +14,9 @@ import shutil
 import string
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import require_promise, run_command, run_reproducer, wait_until
+from harness import Device, require_promise, run_command, run_reproducer, wait_until
 from operator_support import create_base_backup, run_muster, wait_for_database
+from release_support import LastReleaseDevice
 
 FIRST_SEED, SEED_COUNT = int(os.environ.get("HISTORY_SEED", "0")), int(os.environ.get("HISTORY_COUNT", "12"))
 DEVICE_COUNT, NOTE_COUNT, STEP_COUNT = 3, 3, 10
@@ -39,6 +41,7 @@ CREATE FUNCTION @log_invoice() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 CREATE TRIGGER log_invoice AFTER INSERT OR UPDATE ON @invoices FOR EACH ROW EXECUTE FUNCTION @log_invoice();"""
 KEY_SQLS = ["UPDATE @counter SET value = value + 1 WHERE id = 1 RETURNING value", "SELECT coalesce(max(id), 0) + 1 FROM @invoices", "SELECT nextval('@numbers')"]
 EDIT_SQLS = ["UPDATE @notes SET {text} = :token {increment} WHERE id = :id AND {number} = :seen", "SELECT @edit(:id::int, :seen::int, :token::text)"]
+OVERWRITE_SQL = "UPDATE @notes SET {text} = :token {increment} WHERE id = :id"
 
 Write = collections.namedtuple("Write", "device_index mutation_id token seen_token")
 
@@ -52,7 +55,7 @@ class History:
                        "trigger_increment": f"NEW.{number} := OLD.{number} + 1;" * has_trigger_increment,
                        "key_sql": self.random.choice(KEY_SQLS), "note_count": NOTE_COUNT}
         self.mutations = {"edit": self.random.choice(EDIT_SQLS), "create": "INSERT INTO @invoices ({label}) VALUES (:token)",
-                          "charge": "UPDATE @invoices SET {text} = :token WHERE id = :id"}
+                          "charge": "UPDATE @invoices SET {text} = :token WHERE id = :id", "overwrite": "-- after restore: apply\n" + OVERWRITE_SQL}
         self.queries = {"notes": "SELECT id, {number} AS number, {text} AS token FROM @notes ORDER BY id",
                         "invoices": "SELECT id, {label} AS token FROM @invoices ORDER BY id"}
         self.writes, self.token_count, self.is_online = [], 0, [True] * DEVICE_COUNT
@@ -64,8 +67,14 @@ class History:
         return {self.prefix + name: "-- access: public\n" + self.expand(sql) for name, sql in definitions.items()}
 
     def open_devices(self):
-        self.devices = [self.cluster.open_device(*self.list_definitions(self.queries), owner_id=self.seed * DEVICE_COUNT + index)
-                        for index in range(DEVICE_COUNT)]
+        owner_ids = range(self.seed * DEVICE_COUNT, (self.seed + 1) * DEVICE_COUNT)
+        self.devices = [(Device if index else LastReleaseDevice)(self.cluster, owner_id, self.cluster.create_token(owner_id))
+                        for index, owner_id in enumerate(owner_ids)]
+        for device in self.devices:
+            device.start()
+            for query in self.list_definitions(self.queries):
+                device.subscribe(query)
+            device.wait_until_settled()
 
     def set_online(self, index, is_online):
         self.devices[index].set_online(is_online)
@@ -78,22 +87,22 @@ class History:
         return f"t{self.token_count}"
 
     def write_as_office(self):
-        sql = self.random.choice(["UPDATE @notes SET {text} = :token {increment} WHERE id = :id"] * 2 + [self.mutations["create"]])
+        sql = self.random.choice([OVERWRITE_SQL] * 2 + [self.mutations["create"]])
         sql = self.expand(sql).replace(":token", f"'{self.create_token()}'").replace(":id", str(self.random.randint(1, NOTE_COUNT)))
         self.cluster.run_sql(sql)
 
     def write_as_device(self, index):
         """The device edits a row without a pending write, because it cannot predict what a function or a trigger assigns."""
         device, token = self.devices[index], self.create_token()
-        pending_ids = {write["args"].get("id") for write in device.send_request("get_pending_writes")["writes"] if write["mutation"].endswith("edit")}
+        pending_ids = {write["args"].get("id") for write in device.send_request("get_pending_writes")["writes"] if write["mutation"].endswith(("edit", "overwrite"))}
         notes = [row for row in device.get_rows(self.prefix + "notes") if row["id"] not in pending_ids]
         invoices = [row for row in device.get_rows(self.prefix + "invoices") if row["id"] is not None]
-        name = self.random.choice(["create"] + ["edit"] * 3 * bool(notes) + ["charge"] * 2 * bool(invoices))
-        row = {"create": [{}], "edit": notes, "charge": invoices[-2:]}[name]
+        name = self.random.choice(["create"] + ["edit", "edit", "edit", "overwrite"] * bool(notes) + ["charge"] * 2 * bool(invoices))
+        row = {"create": [{}], "edit": notes, "overwrite": notes, "charge": invoices[-2:]}[name]
         row = self.random.choice(row)
-        arguments = {key: row[column] for key, column in (("id", "id"), ("seen", "number")) if column in row}
+        arguments = {key: row[column] for key, column in (("id", "id"), ("seen", "number"))[:1 + (name == "edit")] if column in row}
         device.run_mutation(self.prefix + name, token=token, **arguments)
-        self.writes.append(Write(index, device.get_status()["last_mutation_id"], token, row.get("token", "")))
+        self.writes.append(Write(index, device.get_status()["last_mutation_id"], token, None if name == "overwrite" else row.get("token", "")))
 
     def run_steps(self):
         for _ in range(STEP_COUNT):
@@ -124,7 +133,8 @@ class History:
             found_tokens = [found_token for token, found_token in log if token == write.token]
             code = codes[write.device_index].get(write.mutation_id)
             counts[code or "applied"] += 1
-            if found_tokens != ([] if code else [write.seen_token]):
+            expected_tokens = [] if code else [write.seen_token]
+            if found_tokens != expected_tokens if write.seen_token is not None else code or len(found_tokens) != 1:
                 problems.append(f"seed {self.seed}: {write} has the verdict {code or 'applied'}, and found {found_tokens}")
         return problems, counts
 
@@ -149,10 +159,10 @@ def check(cluster, has_trigger):
             return list(executor.map(method, histories))
         run_on_each(History.open_devices)
         backup_directory = create_base_backup(cluster)
-        for restore_index in range(3):
+        for restore_index in range(4):
             run_on_each(History.run_steps)
-            # The second restore uses the first backup again, and the third one that has a part of the replays.
-            if restore_index == 2:
+            # Three restores use the first backup, and the fourth one that has a part of the replays.
+            if restore_index == 3:
                 backup_directory = create_base_backup(cluster, "second_backup")
                 run_on_each(History.run_steps)
             run_on_each(History.disconnect_devices)

@@ -147,6 +147,10 @@ REPLAY_CASES = {
     "edit that the backup has as prepared": Case(
         NOTES, {"set": SET_BODY}, ["ROLLBACK PREPARED '@edit'", confirm("set", id=1, body="device")], BODY_SQL, ["office", "set"],
         recovery_sql="COMMIT PREPARED '@edit'", backup_sql=f"BEGIN; {OFFICE_SQL}; PREPARE TRANSACTION '@edit'"),
+    "edit of a replication origin that is open at the backup's last clock mark": Case(
+        NOTES, {"set": SET_BODY}, ["ROLLBACK PREPARED '@edit'", confirm("set", id=1, body="device")], BODY_SQL, ["office", "set"],
+        recovery_sql=ORIGIN_SQL.replace("BEGIN;", "").replace("{}; COMMIT", "COMMIT PREPARED '@edit'"),
+        backup_sql=f"BEGIN; {OFFICE_SQL}; PREPARE TRANSACTION '@edit'"),
     "value that is set and set back after an earlier replay": Case(
         NOTES, {"set": SET_BODY, "add": INCREMENT}, [confirm("add", 1, id=1), confirm("set", id=1, body="device")], BODY_SQL, ["device"],
         [1, OFFICE_SQL, "UPDATE @notes SET body = 'backup', n = 1"], ["backup", "set"]),

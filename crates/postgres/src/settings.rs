@@ -26,9 +26,7 @@ const SETTINGS_SQL: &str = "
            -- Neon's compute keeps nothing, and its WAL service takes the role of a synchronous standby.
            current_setting('fsync')::boolean OR current_setting('neon.timeline_id', true) IS NOT NULL
                AND current_setting('synchronous_standby_names') = 'walproposer' AS has_fsync,
-           -- Neon's users cannot change the setting. Its commits have no time, and so prove no position.
-           current_setting('track_commit_timestamp')::boolean
-               OR current_setting('neon.timeline_id', true) IS NOT NULL AS has_commit_times,
+           current_setting('track_commit_timestamp')::boolean AS has_commit_times,
            current_setting('synchronous_standby_names') AS standby_names,
            current_setting('max_replication_slots')::integer AS slot_count_max,
            current_setting('max_wal_senders')::integer AS sender_count_max,

@@ -15,7 +15,7 @@ use crate::node::Node;
 use crate::session::Session;
 
 const SAVE_INTERVAL: Duration = Duration::from_millis(20);
-const RECORD_SIZE_MAX: usize = 256;
+const RECORD_SIZE_MAX: usize = 384;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const FILE_NAME: &str = "released-history";
 
@@ -25,8 +25,8 @@ pub(crate) fn read_history(data_directory: &Path) -> Option<ReleasedHistory> {
     let (checksum, content) = bytes.split_first_chunk()?;
     let length = (0..=content.len().min(RECORD_SIZE_MAX))
         .find(|&length| blake3::hash(&content[..length]) == *checksum)?;
-    // A record of 0.3.0 lacks the commit.
-    postcard::from_bytes(&[&content[..length], &[0; 3]].concat()).ok()
+    // A record of 0.3.0 lacks the commit and the branches.
+    postcard::from_bytes(&[&content[..length], &[0; 15]].concat()).ok()
 }
 
 /// It needs no fsync, because the record that it overwrites is true as well.
@@ -91,6 +91,6 @@ mod tests {
             [blake3::hash(&content).as_bytes(), &content[..], b"end of a longer record"].concat();
         std::fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
         let actual = postcard::to_extend(&read_history(directory.path()).unwrap(), Vec::new());
-        assert_eq!(actual, postcard::to_extend(&(fields, (0u64, 0u32, 0i64)), Vec::new()));
+        assert_eq!(actual, postcard::to_extend(&(fields, (0u64, 0u32, 0i64), [0i64; 12]), Vec::new()));
     }
 }

@@ -1,4 +1,4 @@
--- Advances the stream of each push, then runs the mutations in order. `claims` and the first eight arrays have an
+-- Runs the mutations in order, and advances the stream of each push. `claims` and the first eight arrays have an
 -- element per push, and the next seven one per mutation; `checks` may end early. `arguments` has every
 -- mutation's values after its argument offset. A mutation with a code is rejected without being run;
 -- one without an id is a tombstone. One with a set length above 1 begins that many calls of one
@@ -29,6 +29,8 @@ DECLARE
     decided_sequence bigint;
     -- Per push, the last sequence that must not run; NULL if all run.
     skipped_sequences bigint[];
+    -- Per push that advances its stream, the first sequence that it decides.
+    first_decided_sequences bigint[];
     mutation_count integer := cardinality(mutation_ids);
     mutation_index integer := 1;
     step_length integer;
@@ -115,9 +117,8 @@ BEGIN
             END IF;
             decided_sequence := 0;
             EXIT WHEN first_sequence > 1 OR last_sequence = 0 OR NOT is_replay_allowed;
-            INSERT INTO muster.write_streams (subject, device_id, stream_id, sequence, decisions)
-            VALUES (push_subject, push_device_id, push_stream_id, last_sequence,
-                    ARRAY[1, muster.get_microseconds(clock_timestamp())])
+            INSERT INTO muster.write_streams (subject, device_id, stream_id, sequence)
+            VALUES (push_subject, push_device_id, push_stream_id, last_sequence)
             ON CONFLICT DO NOTHING;
             EXIT WHEN FOUND;
         END LOOP;
@@ -137,11 +138,7 @@ BEGIN
         END IF;
         IF statuses[push_index] = 'committed' AND decided_sequence < last_sequence THEN
             sequences[push_index] := last_sequence;
-            -- The clock is read under the advisory locks, so it orders the writes to each row.
-            UPDATE muster.write_streams SET sequence = last_sequence, updated_at = now(),
-                decisions = ARRAY[sequence + 1, muster.get_microseconds(clock_timestamp())] || decisions[:30]
-            WHERE subject = push_subject AND device_id = push_device_id
-              AND stream_id = push_stream_id AND sequence < last_sequence;
+            first_decided_sequences[push_index] := decided_sequence + 1;
         END IF;
     END LOOP;
 
@@ -405,6 +402,13 @@ BEGIN
         RAISE lock_not_available USING MESSAGE = 'the write waits for a lock, or exceeds the time limit',
             CONSTRAINT = 'muster_wait', COLUMN = 'muster_lock_timeout';
     END IF;
+    -- The clock is read while the transaction has the lock of each row that it has changed, so it orders the writes to a row.
+    FOR push_index IN 1 .. cardinality(subjects) LOOP
+        CONTINUE WHEN first_decided_sequences[push_index] IS NULL;
+        UPDATE muster.write_streams SET sequence = sequences[push_index], updated_at = now(),
+            decisions = ARRAY[first_decided_sequences[push_index], muster.get_microseconds(clock_timestamp())] || decisions[:30]
+        WHERE subject = subjects[push_index] AND device_id = device_ids[push_index] AND stream_id = stream_ids[push_index];
+    END LOOP;
     -- Each write from a lost history reads the marks, so a new one would conflict with all of them.
     IF NOT is_serializable THEN
         PERFORM muster.mark_push();

@@ -1,9 +1,9 @@
 -- Decides whether a pending write is from a lost history: whether the database lacks a commit that its device has seen.
 
--- The last mark from before the last restore, for a write whose own time is unknown.
+-- The last mark from before the first restore, for a write whose own time is unknown.
 CREATE OR REPLACE FUNCTION muster.find_backup_time() RETURNS timestamptz LANGUAGE sql AS $$
     SELECT max(marked_at) FROM muster.clock_marks
-    WHERE NOT is_start AND (marked_at < (SELECT max(declared_at) FROM muster.restores)) IS NOT FALSE AND epoch <> muster.get_epoch()
+    WHERE NOT is_start AND (marked_at < (SELECT min(declared_at) FROM muster.restores)) IS NOT FALSE AND epoch <> muster.get_epoch()
 $$;
 
 -- The last time that is known to precede the restore of a backup which has the history up to `marked_at_us`. The lost

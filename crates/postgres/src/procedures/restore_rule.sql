@@ -6,7 +6,9 @@
 --   device       the id of its device
 --   known_at_us  the versions of the backup that existed by this time are older than it
 --   earliest_us  so are those of other devices' replays that were first decided before this time
---   start_us     but not before this one: a restore between them may have kept its device from seeing those
+--   start_us     but not before this one: a restore between them may have kept its device from seeing those, also
+--                where they only underlie an older version
+--   branched_at_us  null, or the time after which its history lacks the commits of the backup
 --   decided_us   when it was first decided, or null if it was pending
 
 -- Per relation of the application that this session has used, its `scans`, and the rows `inserted`, `updated`,
@@ -119,17 +121,19 @@ END $$;
 
 -- Inspects the rows of `table_id` that meet `condition`, as they were before the write: whether one is newer than it, whether it
 -- has changed such a one, how many it has changed, and how many of those had values in `key_columns` that no row has now.
+-- `basis_us` is the least result of muster.find_version_basis.
 -- `key_columns` is NULL if the write has changed no row of the table. The xmax of a changed row is recent, or a MultiXact.
 CREATE OR REPLACE FUNCTION muster.inspect_rows(
     table_id regclass, condition text, key_columns name[], lost_write jsonb,
-    OUT has_newer_row boolean, OUT has_newer_change boolean, OUT changed_count bigint, OUT lost_key_count bigint)
+    OUT has_newer_row boolean, OUT has_newer_change boolean, OUT changed_count bigint, OUT lost_key_count bigint, OUT basis_us bigint)
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    backup record := muster.find_backup_xids(table_id, (lost_write -> 'known_at_us')::bigint);
+    backup record := muster.find_backup_xids(table_id, muster.get_shared_time(lost_write));
 BEGIN
     EXECUTE format($sql$
-        SELECT bool_or(is_newer), bool_or(is_newer AND changed_count > 0), coalesce(sum(changed_count), 0), coalesce(sum(lost_key_count), 0) FROM (
-            SELECT NOT muster.is_older_version(row_xid, $1, $2, $5, $6) AS is_newer, count(key_condition) AS changed_count,
+        SELECT bool_or(basis_us IS NULL), bool_or(basis_us IS NULL AND changed_count > 0), coalesce(sum(changed_count), 0),
+               coalesce(sum(lost_key_count), 0), min(basis_us) FROM (
+            SELECT muster.find_version_basis(row_xid, $1, $2, $5, $6, $7) AS basis_us, count(key_condition) AS changed_count,
                    count(*) FILTER (WHERE CASE WHEN key_condition <> '' THEN NOT muster.has_row_now($1, key_condition) END) AS lost_key_count
             FROM (SELECT xmin AS row_xid, CASE
                       WHEN NOT ($3 AND xmax <> 0 AND (age(xmax) <= $4 OR mxid_age(xmax) BETWEEN 1 AND 1000000)) THEN NULL
@@ -138,13 +142,14 @@ BEGIN
             GROUP BY row_xid OFFSET 0) AS transactions $sql$,
         (SELECT string_agg(format($sql$, %L || coalesce(' = ' || quote_literal(%I), ' IS NULL')$sql$, quote_ident(name), name), '')
          FROM unnest(key_columns) AS name), table_id, condition)
-    INTO has_newer_row, has_newer_change, changed_count, lost_key_count
-    USING table_id, lost_write, key_columns IS NOT NULL, age(pg_current_xact_id()::xid), backup.marked_xid, backup.loaded_xid;
+    INTO has_newer_row, has_newer_change, changed_count, lost_key_count, basis_us
+    USING table_id, lost_write, key_columns IS NOT NULL, age(pg_current_xact_id()::xid), backup.marked_xid, backup.finished_xid, backup.loaded_xid;
 END $$;
 
 -- Adds to the result of muster.trace_write the `conflict`, which is a table in which the write may have read a newer version,
--- and the `rekeyed_ids` of the tables in which it has updated a key. Being STABLE, it has the snapshot from before the write
--- if both are called in one statement. A table that it cannot read within `timeout` is a conflict.
+-- the `basis_us` of the versions that it has read, and the `rekeyed_ids` of the tables in which it has updated a key. Being STABLE,
+-- it has the snapshot from before the write if both are called in one statement.
+-- A table that it cannot read within `timeout` is a conflict.
 CREATE OR REPLACE FUNCTION muster.find_conflict(trace jsonb, lost_write jsonb, timeout interval) RETURNS jsonb
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
 DECLARE
@@ -160,6 +165,7 @@ DECLARE
     end_page bigint;
     lost_key_count bigint;
     rekeyed_ids oid[] := '{}';
+    basis_us bigint;
 BEGIN
     PERFORM muster.check_node_role();
     FOR used IN
@@ -172,7 +178,7 @@ BEGIN
         END IF;
         key_columns := CASE WHEN used.updated > 0 THEN muster.list_reissuable_columns(used.id, lost_write) WHEN used.deleted > 0 THEN '{}' END;
         SELECT bool_or(result.has_newer_row) AS has_newer_row, coalesce(sum(result.changed_count), 0) AS changed_count,
-               coalesce(sum(result.lost_key_count), 0) AS lost_key_count INTO inspected
+               coalesce(sum(result.lost_key_count), 0) AS lost_key_count, min(result.basis_us) AS basis_us INTO inspected
         FROM (SELECT format('ctid = ANY (%L)', used.tuples) WHERE used.tuples IS NOT NULL
               UNION ALL SELECT format(range_sql, page, page + 1) FROM unnest(used.pages) AS page) AS ranges (condition),
              muster.inspect_rows(used.id, condition, key_columns, lost_write) AS result;
@@ -180,6 +186,7 @@ BEGIN
             RETURN trace;
         END IF;
         lost_key_count := inspected.lost_key_count;
+        basis_us := least(basis_us, inspected.basis_us);
         -- ON CONFLICT in a function reads or changes a row that no predicate lock names. So does a second change of one row.
         IF used.is_whole OR used.unlocked_count > 0 OR inspected.changed_count < used.updated + used.deleted THEN
             SELECT false, 0, 0 INTO has_newer_row, changed_count, lost_key_count;
@@ -190,8 +197,9 @@ BEGIN
                 IF chunk.has_newer_change OR chunk.has_newer_row AND used.is_whole OR end_page > 0 AND clock_timestamp() > deadline THEN
                     RETURN trace;
                 END IF;
-                SELECT has_newer_row OR chunk.has_newer_row, changed_count + chunk.changed_count, lost_key_count + chunk.lost_key_count
-                INTO has_newer_row, changed_count, lost_key_count;
+                SELECT has_newer_row OR chunk.has_newer_row, changed_count + chunk.changed_count, lost_key_count + chunk.lost_key_count,
+                       least(basis_us, chunk.basis_us)
+                INTO has_newer_row, changed_count, lost_key_count, basis_us;
             END LOOP;
             -- A row that was read without a lock and not changed can be any.
             IF has_newer_row AND changed_count - inspected.changed_count < used.unlocked_count THEN
@@ -202,7 +210,7 @@ BEGIN
             rekeyed_ids := rekeyed_ids || used.id;
         END IF;
     END LOOP;
-    RETURN trace - 'conflict' || jsonb_build_object('rekeyed_ids', rekeyed_ids::text);
+    RETURN trace - 'conflict' || jsonb_build_object('rekeyed_ids', rekeyed_ids::text, 'basis_us', basis_us);
 EXCEPTION WHEN insufficient_privilege THEN
     IF NOT trace ? 'conflict' THEN
         RAISE;
@@ -262,6 +270,7 @@ BEGIN
         SELECT id FROM jsonb_to_recordset(trace -> 'tables') AS tables (id oid, inserted bigint, updated bigint)
         WHERE CASE WHEN inserted + updated > 0 AND (updated = 0 OR id <> ALL ((trace ->> 'rekeyed_ids')::oid[]))
                    THEN NOT muster.may_use_counter(id, trace -> 'tables', lost_write)
-                        OR muster.has_given_keys(id, inserted, mutation.statements, arguments, lost_write) END));
+                        OR muster.has_given_keys(id, inserted, mutation.statements, arguments, lost_write) END),
+        coalesce((trace ->> 'basis_us')::bigint, muster.get_empty_basis()));
     RETURN NULL;
 END $$;

@@ -16,14 +16,15 @@ CREATE OR REPLACE FUNCTION muster.find_dump_time(known_at_us bigint) RETURNS tim
             SELECT min(muster.get_epoch_time(epoch)) FROM muster.clock_marks WHERE xmin = own_xid)))
 $$;
 
--- The transactions with an xid before `marked_xid` began by `known_at_us`. The versions of `table_id` with an xid before
--- `loaded_xid` are those of a loaded dump that is as old.
-CREATE OR REPLACE FUNCTION muster.find_backup_xids(table_id oid, known_at_us bigint, OUT marked_xid bigint, OUT loaded_xid bigint)
+-- The transactions with an xid before `marked_xid` began by `known_at_us`, and those before `finished_xid` ended by then. The
+-- versions of `table_id` with an xid before `loaded_xid` are those of a loaded dump that is as old.
+CREATE OR REPLACE FUNCTION muster.find_backup_xids(
+    table_id oid, known_at_us bigint, OUT marked_xid bigint, OUT finished_xid bigint, OUT loaded_xid bigint)
 LANGUAGE sql STABLE AS $$
-    SELECT max(next_xid) FILTER (WHERE NOT is_loaded), max(next_xid) FILTER (WHERE is_loaded) FROM (
-        SELECT marked_at, next_xid, false AS is_loaded FROM muster.clock_marks WHERE xmin = own_xid
-        UNION ALL SELECT marked_at, next_xid, false FROM muster.push_marks WHERE xmin = own_xid
-        UNION ALL SELECT muster.find_dump_time(known_at_us), next_xid, true FROM muster.load_marks
+    SELECT max(next_xid) FILTER (WHERE NOT is_loaded), max(marks.finished_xid), max(next_xid) FILTER (WHERE is_loaded) FROM (
+        SELECT marked_at, next_xid, clock_marks.finished_xid, false AS is_loaded FROM muster.clock_marks WHERE xmin = own_xid
+        UNION ALL SELECT marked_at, next_xid, NULL, false FROM muster.push_marks WHERE xmin = own_xid
+        UNION ALL SELECT muster.find_dump_time(known_at_us), next_xid, NULL, true FROM muster.load_marks
         WHERE load_marks.table_id = find_backup_xids.table_id AND xmin = own_xid) AS marks
     WHERE muster.get_microseconds(marked_at) <= known_at_us AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - next_xid < 2147483648
 $$;
@@ -32,27 +33,42 @@ $$;
 CREATE OR REPLACE FUNCTION muster.extend_xid(id xid) RETURNS bigint LANGUAGE sql STRICT
 RETURN pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - age(id);
 
+-- The basis of a version that rests on no replay of another device.
+CREATE OR REPLACE FUNCTION muster.get_empty_basis() RETURNS bigint LANGUAGE sql IMMUTABLE RETURN 9223372036854775807;
+
 CREATE OR REPLACE FUNCTION muster.describe_lost_write(checks jsonb, device uuid) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
     -- A device has no time for the writes that version 0.1.0 confirmed.
     decided_us bigint := nullif((checks -> 'latest_us')::bigint, 0);
     earliest_us bigint := coalesce(checks -> 'earliest_us', checks -> 'known_at_us');
+    -- A replay can have been decided in a later history than that of its position. Without the epoch, it has seen no other replay.
+    own_epoch bigint := checks ->> CASE WHEN checks ? 'latest_us' THEN 'first_epoch' ELSE 'known_epoch' END;
 BEGIN
     RETURN jsonb_build_object(
         'device', device, 'decided_us', decided_us, 'earliest_us', earliest_us,
-        'start_us', greatest(0, muster.get_epoch_time(coalesce(checks ->> 'first_epoch', checks ->> 'known_epoch')::bigint), (
+        'start_us', greatest(coalesce(muster.get_epoch_time(own_epoch), muster.get_empty_basis()), (
             SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores WHERE muster.get_microseconds(declared_at) < earliest_us)),
+        'branched_at_us', (
+            SELECT min(branched_at_us) FROM muster.lost_branches
+            WHERE CASE WHEN own_epoch IS NULL THEN muster.get_epoch_time(first_epoch) < coalesce(decided_us, earliest_us)
+                                                   AND NOT checks ?| '{is_in_doubt,is_current}'
+                       ELSE own_epoch BETWEEN first_epoch AND last_epoch AND own_epoch NOT IN (SELECT epoch FROM muster.clock_marks) END),
         'known_at_us', CASE WHEN checks ? 'latest_us' THEN coalesce(decided_us, muster.get_microseconds(muster.find_backup_time()), 0)
                             ELSE earliest_us END);
 END $$;
+
+-- The time up to which the history of `lost_write` has the commits of this database.
+CREATE OR REPLACE FUNCTION muster.get_shared_time(lost_write jsonb) RETURNS bigint LANGUAGE sql IMMUTABLE
+RETURN least((lost_write ->> 'known_at_us')::bigint, (lost_write ->> 'branched_at_us')::bigint);
 
 CREATE OR REPLACE FUNCTION muster.find_commit_time(id xid) RETURNS timestamptz LANGUAGE sql
 RETURN CASE WHEN current_setting('track_commit_timestamp')::boolean THEN pg_xact_commit_timestamp(id) END;
 
 -- Whether the transaction `row_xid` committed by `known_at_us`. Its commit time decides, because an open or prepared transaction
 -- can commit long after it got its xid. `marked_xid` stands in for the times that PostgreSQL lacks: those of frozen rows, and from
--- before track_commit_timestamp was on. A replication origin supplies another server's time, so its transactions need both.
-CREATE OR REPLACE FUNCTION muster.is_committed_by(row_xid xid, known_at_us bigint, marked_xid bigint) RETURNS boolean
+-- before track_commit_timestamp was on. A replication origin supplies another server's time, so its transactions must also
+-- precede `finished_xid`.
+CREATE OR REPLACE FUNCTION muster.is_committed_by(row_xid xid, known_at_us bigint, marked_xid bigint, finished_xid bigint) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     committed_at_us bigint := muster.get_microseconds(muster.find_commit_time(row_xid));
@@ -61,30 +77,36 @@ BEGIN
         RETURN muster.is_xid_before(row_xid, marked_xid);
     END IF;
     RETURN committed_at_us <= known_at_us
-        AND ((pg_xact_commit_timestamp_origin(row_xid)).roident = 0 OR muster.is_xid_before(row_xid, marked_xid));
+        AND ((pg_xact_commit_timestamp_origin(row_xid)).roident = 0 OR muster.is_xid_before(row_xid, finished_xid));
 END $$;
 
--- `marked_xid` and `loaded_xid` are the results of muster.find_backup_xids.
-CREATE OR REPLACE FUNCTION muster.is_older_version(row_xid xid, table_id oid, lost_write jsonb, marked_xid bigint, loaded_xid bigint)
-RETURNS boolean LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+-- NULL if the version is newer than `lost_write`. Otherwise its basis: the first decision of the earliest replay of another device
+-- that made it, or on which it rests. The three xids are the results of muster.find_backup_xids.
+CREATE OR REPLACE FUNCTION muster.find_version_basis(
+    row_xid xid, table_id oid, lost_write jsonb, marked_xid bigint, finished_xid bigint, loaded_xid bigint)
+RETURNS bigint LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    IF muster.is_xid_before(row_xid, loaded_xid) OR muster.is_committed_by(row_xid, (lost_write -> 'known_at_us')::bigint, marked_xid) THEN
-        RETURN true;
+    IF muster.is_xid_before(row_xid, loaded_xid) AND lost_write -> 'branched_at_us' = 'null'
+        OR muster.is_committed_by(row_xid, muster.get_shared_time(lost_write), marked_xid, finished_xid)
+    THEN
+        RETURN muster.get_empty_basis();
     END IF;
-    RETURN EXISTS (
-        SELECT FROM muster.recovered_versions
-        WHERE id = (SELECT muster.extend_xid(row_xid)) AND table_id = ANY (table_ids)
-          -- A subtransaction has the commit time of its transaction.
-          AND (xmin = row_xid OR muster.find_commit_time(xmin) = muster.find_commit_time(row_xid))
-          AND (device_id = (lost_write ->> 'device')::uuid
-               OR decided_at_us >= (lost_write -> 'start_us')::bigint AND decided_at_us < (lost_write -> 'earliest_us')::bigint));
+    RETURN (
+        SELECT min(own_basis_us) FROM muster.recovered_versions, muster.find_commit_time(row_xid) AS committed_at, LATERAL (
+            SELECT CASE WHEN device_id = (lost_write ->> 'device')::uuid THEN basis_us
+                        WHEN decided_at_us < (lost_write -> 'earliest_us')::bigint THEN least(basis_us, decided_at_us) END) AS basis (own_basis_us)
+        WHERE id = (SELECT muster.extend_xid(row_xid)) AND table_id = ANY (table_ids) AND own_basis_us >= (lost_write -> 'start_us')::bigint
+          -- A subtransaction has the commit time of its transaction, but two transactions can commit in one microsecond.
+          AND (xmin = row_xid OR muster.find_commit_time(xmin) = committed_at AND NOT EXISTS (
+              SELECT FROM unnest(concurrent_xids) AS other_xid WHERE muster.find_commit_time(other_xid) = committed_at)));
 END $$;
 
--- Records that the versions which this transaction has made in `table_ids` are as old as `lost_write`. Its
--- subtransactions are among the running xids from its own to a new one.
-CREATE OR REPLACE FUNCTION muster.record_versions(lost_write jsonb, table_ids oid[]) RETURNS void LANGUAGE plpgsql AS $$
+-- Records that the versions which this transaction has made in `table_ids` are as old as `lost_write`, and rest on `basis_us`. Its
+-- subtransactions are among the running xids from its own to a new one. Each other such xid belongs to a transaction that is running.
+CREATE OR REPLACE FUNCTION muster.record_versions(lost_write jsonb, table_ids oid[], basis_us bigint) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     last_xid xid;
+    concurrent_xids xid[];
 BEGIN
     IF table_ids = '{}' THEN
         RETURN;
@@ -96,8 +118,12 @@ BEGIN
     EXCEPTION WHEN SQLSTATE 'MU100' THEN
         NULL;
     END;
-    INSERT INTO muster.recovered_versions (id, device_id, decided_at_us, table_ids)
-    SELECT id, (lost_write ->> 'device')::uuid, (lost_write ->> 'decided_us')::bigint, table_ids
+    PERFORM pg_stat_clear_snapshot();
+    concurrent_xids := ARRAY(SELECT backend_xid FROM pg_stat_get_activity(NULL) WHERE backend_xid IS NOT NULL AND pid <> pg_backend_pid());
+    -- A transaction is prepared before it leaves its session.
+    concurrent_xids := concurrent_xids || ARRAY(SELECT transaction FROM pg_prepared_xact());
+    INSERT INTO muster.recovered_versions (id, device_id, decided_at_us, table_ids, basis_us, concurrent_xids)
+    SELECT id, (lost_write ->> 'device')::uuid, (lost_write ->> 'decided_us')::bigint, table_ids, basis_us, concurrent_xids
     FROM generate_series(pg_current_xact_id()::text::bigint + 1, muster.extend_xid(last_xid)) AS id
-    WHERE pg_xact_status(id::text::xid8) = 'in progress';
+    WHERE pg_xact_status(id::text::xid8) = 'in progress' AND id::text::xid8::xid <> ALL (concurrent_xids);
 END $$;

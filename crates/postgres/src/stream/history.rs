@@ -30,6 +30,8 @@ pub struct ReleasedHistory {
     reserved: [u64; 8],
     /// The LSN, the xid and the time of the last commit of that epoch, or zeros.
     commit: (u64, u32, i64),
+    /// The histories that the last restores have begun, as `muster.exchange_branches` returns them, or zeros.
+    branches: [[i64; 3]; 4],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,7 +119,7 @@ impl HistoryMonitor {
             }
         }
         let (commit_lsn, commit_xid, commit_time_us) = released.commit;
-        client
+        let detection = client
             .query_typed_one(
                 DETECTION_SQL,
                 &[
@@ -131,8 +133,18 @@ impl HistoryMonitor {
                 ],
             )
             .await?;
+        let restored_epoch = (!detection.get::<_, bool>(0)).then_some(position.epoch.cast_signed());
+        let parameters = [
+            (&released.branches.as_flattened() as _, Type::INT8_ARRAY),
+            (&restored_epoch as _, Type::INT8),
+        ];
+        let sql = "SELECT * FROM muster.exchange_branches($1, $2)";
+        let rows = client.query_typed(sql, &parameters).await?;
         {
             let mut state = self.0.lock().unwrap();
+            state.released.branches = std::array::from_fn(|index| {
+                rows.get(index).map_or([0; 3], |row| std::array::from_fn(|column| row.get(column)))
+            });
             state.primary_timeline = timeline;
             if state.last_commits.last().is_none_or(|(followed, _)| *followed != epoch) {
                 state.last_commits.push((epoch, None));

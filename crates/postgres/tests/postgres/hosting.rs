@@ -24,8 +24,18 @@ async fn member_of_the_replication_role_of_rds_passes_the_check() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn server_without_commit_times_is_refused_on_neon_too() {
+    let settings = [("track_commit_timestamp", "off"), ("neon.timeline_id", "1")];
+    let server = TestDatabase::start_with_settings(&settings);
+    server.run_sql(SCHEMA);
+    deploy(&server.get_url(), QUERIES, MUTATIONS).await;
+    let error = Database::open(Options::new(&server.get_url())).await.err().unwrap();
+    assert!(error.to_string().contains("track_commit_timestamp is off"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn server_without_fsync_is_accepted_if_it_commits_to_the_wal_service_of_neon() {
-    let settings = [("fsync", "off"), ("track_commit_timestamp", "off"), ("neon.timeline_id", "1")];
+    let settings = [("fsync", "off"), ("neon.timeline_id", "1")];
     let server = TestDatabase::start_with_settings(&settings);
     server.run_sql(SCHEMA);
     let url = server.get_url();

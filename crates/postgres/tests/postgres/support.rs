@@ -202,7 +202,8 @@ pub fn create_fetch(catalog: &Catalog, name: &str, slices: Vec<SliceRequest>) ->
 }
 
 /// `items +1` is an insert, `items -1` a delete, `items 1>2` an update and `items !` an
-/// invalidation, by the value of the first column. Muster's own tables have only their name.
+/// invalidation, by the value of the first column. Muster's own tables have only their name, and the
+/// changes of `write_streams` come first, as one.
 pub fn summarize(transaction: &Transaction) -> String {
     let get_id = |row: &[Value]| match row[0] {
         Value::Int(id) => id,
@@ -217,7 +218,10 @@ pub fn summarize(transaction: &Transaction) -> String {
             (name, None, new) => format!("{name} +{}", get_id(new.as_ref().unwrap())),
         },
     });
-    summaries.collect::<Vec<_>>().join(", ")
+    let mut summaries = Vec::from_iter(summaries);
+    summaries.sort_by_key(|summary| summary != "write_streams");
+    summaries.dedup_by(|summary, previous| summary == previous && summary == "write_streams");
+    summaries.join(", ")
 }
 
 /// A call of mutation `name` with named integer arguments.

@@ -1,11 +1,13 @@
 -- A copy of a database within its cluster has the same rows, and the cluster has the times of the original's later commits.
-ALTER TABLE muster.clock_marks ADD database_oid oid;
+-- Every transaction below `finished_xid` had ended by `marked_at`.
+ALTER TABLE muster.clock_marks ADD database_oid oid, ADD finished_xid bigint;
 
 CREATE OR REPLACE FUNCTION muster.advance_mark(current_epoch bigint) RETURNS void LANGUAGE sql AS $$
     UPDATE muster.clock_marks
     SET next_xid = pg_current_xact_id()::text::bigint, marked_at = clock_timestamp(), own_xid = DEFAULT,
         start_lsn = coalesce(start_lsn, muster.get_start_lsn()), epochs_id = 'muster.epochs'::regclass,
-        marked_lsn = pg_current_wal_insert_lsn(), database_oid = (SELECT oid FROM pg_database WHERE datname = current_database())
+        marked_lsn = pg_current_wal_insert_lsn(), database_oid = (SELECT oid FROM pg_database WHERE datname = current_database()),
+        finished_xid = pg_snapshot_xmin(pg_current_snapshot())::text::bigint
     WHERE epoch = current_epoch AND NOT is_start
 $$;
 

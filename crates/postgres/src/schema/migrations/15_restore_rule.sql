@@ -4,14 +4,53 @@ ALTER TABLE muster.mutations ADD applies_after_restore boolean NOT NULL DEFAULT 
 -- The versions that subtransaction `id` has made in `table_ids` are those of a write from a lost history, which was
 -- first decided at `decided_at_us`, or was pending. A hash index keeps concurrent writes from reading each other's page.
 CREATE TABLE muster.recovered_versions (
-    id            bigint NOT NULL,
-    device_id     uuid NOT NULL,
-    decided_at_us bigint,
-    table_ids     oid[] NOT NULL,
-    recorded_at   timestamptz NOT NULL DEFAULT now()
+    id              bigint NOT NULL,
+    device_id       uuid NOT NULL,
+    decided_at_us   bigint,
+    table_ids       oid[] NOT NULL,
+    -- The first decision of the earliest replay of another device on which the versions rest, or the greatest bigint.
+    basis_us        bigint,
+    -- The other running transactions, to one of which `id` may belong instead.
+    concurrent_xids xid[],
+    recorded_at     timestamptz NOT NULL DEFAULT now()
 );
 CREATE INDEX ON muster.recovered_versions USING hash (id);
 ALTER TABLE muster.recovered_versions REPLICA IDENTITY FULL;
+
+-- The lost epochs from `first_epoch` to `last_epoch` continued a backup from `branched_at_us`. This database has later commits
+-- than that backup, which the writes of those epochs never had before them.
+CREATE TABLE muster.lost_branches (
+    first_epoch    bigint PRIMARY KEY,
+    last_epoch     bigint NOT NULL,
+    branched_at_us bigint NOT NULL
+);
+
+-- A node keeps the branches that restores have begun, as triples in `known_branches`, and calls this before it serves an epoch.
+-- `restored_epoch` is the last one that it has served, if a restore has ended that. Returns the four newest branches.
+CREATE FUNCTION muster.exchange_branches(known_branches bigint[], restored_epoch bigint) RETURNS SETOF muster.lost_branches
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    current_epoch bigint := muster.get_epoch();
+BEGIN
+    PERFORM muster.check_node_role();
+    RETURN QUERY
+    WITH known (first_epoch, last_epoch, branched_at_us, is_kept) AS (
+        SELECT known_branches[index], known_branches[index + 1], known_branches[index + 2],
+               known_branches[index] IN (SELECT epoch FROM muster.clock_marks)
+        FROM generate_series(1, cardinality(known_branches), 3) AS index WHERE known_branches[index] <> 0),
+    insertion AS (
+        INSERT INTO muster.lost_branches AS old SELECT first_epoch, last_epoch, branched_at_us FROM known
+        WHERE NOT is_kept AND EXISTS (
+            SELECT FROM muster.clock_marks WHERE epoch <= last_epoch AND muster.get_microseconds(marked_at) > branched_at_us)
+        ON CONFLICT (first_epoch) DO UPDATE
+        SET last_epoch = greatest(old.last_epoch, excluded.last_epoch), branched_at_us = least(old.branched_at_us, excluded.branched_at_us))
+    SELECT first_epoch, CASE WHEN is_kept THEN greatest(last_epoch, current_epoch) ELSE last_epoch END, branched_at_us FROM known
+    UNION
+    SELECT min(epoch) FILTER (WHERE epoch > restored_epoch), current_epoch,
+           coalesce(muster.get_microseconds(max(marked_at) FILTER (WHERE epoch <= restored_epoch)), 0)
+    FROM muster.clock_marks HAVING current_epoch > restored_epoch
+    ORDER BY 1 DESC LIMIT 4;
+END $$;
 
 -- The sequences that `muster restore` has advanced to `last_value`, by the whole requested count.
 CREATE TABLE muster.advanced_sequences (
@@ -131,7 +170,7 @@ BEGIN
         WHERE oid = 'muster.rejections'::regclass AND privilege_type = 'INSERT' AND grantee NOT IN (0, relowner)
     LOOP
         EXECUTE format('GRANT SELECT, INSERT ON muster.recovered_versions, muster.deletions TO %1$s;
-                        GRANT SELECT ON muster.advanced_sequences TO %1$s', node_role);
+                        GRANT SELECT ON muster.advanced_sequences, muster.lost_branches TO %1$s', node_role);
     END LOOP;
 END $$;
 
