@@ -69,8 +69,8 @@ impl Restored {
     /// Returns the verdict on the only write of a device. A higher `number` made its write later.
     async fn replay(&self, number: u8, name: &str, id: i64) -> String {
         let time_us = self.backup_us + i64::from(number);
-        let first_decision =
-            Some(DecisionTime { earliest_us: time_us, latest_us: time_us, epoch: None });
+        let epoch = Some((1 << 52) + self.backup_us.cast_unsigned());
+        let first_decision = Some(DecisionTime { earliest_us: time_us, latest_us: time_us, epoch });
         let mutation = create_mutation(&self.fixture.catalog, name, &[("id", id)]);
         let request = PushRequest {
             conditions: [(0, Conditions { first_decision, ..Conditions::default() })].into(),
