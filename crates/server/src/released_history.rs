@@ -91,6 +91,9 @@ mod tests {
             [blake3::hash(&content).as_bytes(), &content[..], b"end of a longer record"].concat();
         std::fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
         let actual = postcard::to_extend(&read_history(directory.path()).unwrap(), Vec::new());
-        assert_eq!(actual, postcard::to_extend(&(fields, (0u64, 0u32, 0i64), [0i64; 12]), Vec::new()));
+        assert_eq!(
+            actual,
+            postcard::to_extend(&(fields, (0u64, 0u32, 0i64), [0i64; 12]), Vec::new())
+        );
     }
 }
