@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use muster_plan::Truth;
+use muster_plan::{Truth, Value};
 
 use super::{Display, Environment};
 use crate::Row;
@@ -14,6 +14,7 @@ use crate::mutation::LoggedMutation;
 use crate::proof::{Prover, RecentChanges, Snapshot, Standard};
 use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
+use crate::row_state::Phase;
 use crate::tables::{Key, RowId};
 
 /// What a checkpoint would do to a result, if some of that has no proof.
@@ -209,8 +210,9 @@ impl Gate<'_> {
         if self.trial.is_shown(key, self.members) {
             let is_new_retention = self.trial.entries[key].is_unproven
                 && former_entry.is_none_or(|entry| !entry.is_unproven);
-            return self.get_former_member(key).is_none() && !is_new_retention
-                || self.has_written_parent(key, shown)
+            let is_kept = self.get_former_member(key).is_none() && !is_new_retention
+                || self.has_written_parent(key, shown);
+            return is_kept && self.has_known_links(key)
                 || prover.test_root(key).after == Truth::True;
         }
         if self.unpredicted.iter().any(|mutation| mutation.may_admit_root(query, Some(key))) {
@@ -223,6 +225,17 @@ impl Gate<'_> {
             || !outcome.may_gain
                 && (self.members.is_exhaustive
                     || !self.trial.is_window_exhausted(self.members) && !is_order_changed())
+    }
+
+    /// Whether a former member is known to lead to the rows for which it stays. A later write to
+    /// one of those would take it out.
+    fn has_known_links(&self, key: &Key) -> bool {
+        let retention = self.trial.entries[key].get_retention();
+        let columns = Vec::from_iter(self.rows.query.iter_link_columns(0));
+        self.former.shown_ordinal >= self.link_ordinal
+            || retention.is_none_or(|own| !own.was_member)
+            || !(self.snapshot.get_proven_values(&self.get_root_id(key), &columns, Phase::After))
+                .contains(&Value::Unknown)
     }
 
     fn has_written_parent(&self, key: &Key, shown: &Row) -> bool {

@@ -163,11 +163,10 @@ impl<'a> Decider<'a> {
         {
             return false;
         }
-        // A written row that has left a window may match beyond it, by other links than it had.
+        // A written row that has left the membership may have other links than it had.
         let may_have_other_links = || {
             let mut prover = Prover::without_assumptions(self.get_retention_snapshot());
-            !members.is_exhaustive
-                && retention.was_member
+            retention.was_member
                 && rollbacks.mutations.is_empty()
                 && is_written_after(watermark)
                 && prover.test_root(key).after != Truth::NotTrue
@@ -198,7 +197,8 @@ impl<'a> Decider<'a> {
         let is_admitted_beyond_window = !retention.was_member
             && previous.ordinal == ordinal
             && (!members.is_inside_window(retention.former_entry.get_sort_key())
-                || !members.is_exhaustive && outcome.after == Truth::True);
+                || !members.is_exhaustive
+                    && proof_rows.iter().any(|row| self.has_order_write(row)));
         // The newer data on which a row has outlasted the rejection of a write to it may be gone.
         let has_outlasted_rejection = rows.find_dispute(&root).is_some()
             && previous.entry.is_some_and(|own| own.get_retention().is_some())
@@ -216,6 +216,13 @@ impl<'a> Decider<'a> {
         entry.is_disproved = is_retained && !may_match;
         entry.watched_rows.extend(proof_rows);
         is_retained
+    }
+
+    /// Whether a pending write assigns a column of `row` that the query is sorted by.
+    fn has_order_write(&self, row: &RowId) -> bool {
+        let (query, state) = (self.rows.query, self.rows.get_state(row));
+        (query.iter_sources(row.table).flat_map(|source| &query.sources[source].order_columns))
+            .any(|&column| state.get_write_id(column) > 0)
     }
 
     /// Whether a write since the last result is proven to take the root out. Unlike a checkpoint, it does

@@ -85,11 +85,15 @@ impl Case<'_> {
         }
     }
 
-    /// Whether the unwritten root `key` matches beyond the window, so that a refill makes it a member.
+    /// Whether the root `key` matches beyond the window, so that a refill makes it a member. A write can
+    /// bring in a root too, so a written one counts only if the refill has it.
     fn follows_window(&self, key: &[u8]) -> bool {
-        let database = &self.history.versions[self.version].database;
+        let (database, device) =
+            (&self.history.versions[self.version].database, &self.history.device);
+        let mut queries = device.queries.iter().filter(|own| std::ptr::eq(own.1, self.query));
         !self.confirmed.is_exhaustive
-            && self.iter_root_writes(key).next().is_none()
+            && (self.iter_root_writes(key).next().is_none()
+                || queries.any(|(&id, _)| device.overlay.get_entry(id, key).is_some()))
             && (database.run_query(&self.query.plan, &self.query.parameters).get_unlimited_result())
                 .iter()
                 .any(|row| row.key == key)
