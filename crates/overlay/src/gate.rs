@@ -119,8 +119,8 @@ impl Overlay {
                 Environment { evidence_version, ..self.create_environment(&memberships) };
             display.refresh(members, &environment);
         };
-        let is_behind_rejection = self.log.get_last_rejected_id() > members.progress.watermark;
-        if is_behind_rejection {
+        let has_rollback = display.has_new_rollback();
+        if has_rollback {
             let memberships = self.list_memberships().into_iter().chain(new_members.values());
             refresh(&mut display, memberships.collect(), self.evidence_version - 1);
         }
@@ -130,7 +130,7 @@ impl Overlay {
         let memberships = self.queries.keys().filter_map(get_stored_members);
         refresh(&mut display, memberships.collect(), self.evidence_version);
         display.is_better_than(&transitions[&id], members).then_some(())?;
-        if is_behind_rejection {
+        if has_rollback {
             self.queries.get_mut(&id)?.display.as_mut()?.continue_from(display);
         }
         Some(())

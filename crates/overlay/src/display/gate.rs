@@ -101,6 +101,11 @@ impl Display {
         !self.evidence_roots.is_empty()
     }
 
+    /// Whether a write that the last result shows has been rejected since.
+    pub fn has_new_rollback(&self) -> bool {
+        self.changes.rollbacks.iter().any(|own| !own.mutations.is_empty())
+    }
+
     fn is_shown(&self, key: &Key, members: &Members) -> bool {
         self.find_shown_row(self.entries.get(key), members.get_row(key)).is_some()
     }

@@ -14,7 +14,7 @@ impl Case<'_> {
         let (history, key) = (self.history, row.get_key());
         let describe = || format!("row {:?}", row.get_values());
         let was_shown = self.previous.is_some_and(|previous| has_row(&previous.result, key));
-        let is_member = self.confirmed.entries.contains_key(key);
+        let is_member = self.confirmed.entries.contains_key(key) || self.is_refilled(key);
         let has_key = |rows: &[ResultRow]| rows.iter().any(|own| own.key == key);
         if !(is_member || self.follows_window(key) || was_shown && self.has_undecided_write(key)) {
             let disproof = history.find_disproof(self.query, key);
@@ -85,15 +85,23 @@ impl Case<'_> {
         }
     }
 
-    /// Whether the root `key` matches beyond the window, so that a refill makes it a member. A write can
-    /// bring in a root too, so a written one counts only if the refill has it.
+    /// Whether the unwritten root `key` matches beyond the window, so that a refill makes it a member.
     fn follows_window(&self, key: &[u8]) -> bool {
-        let (database, device) =
-            (&self.history.versions[self.version].database, &self.history.device);
+        self.iter_root_writes(key).next().is_none() && self.matches_without_limit(key)
+    }
+
+    /// Whether a refill has added the root `key`, and a node with more spare rows would have sent it.
+    fn is_refilled(&self, key: &[u8]) -> bool {
+        let device = &self.history.device;
         let mut queries = device.queries.iter().filter(|own| std::ptr::eq(own.1, self.query));
+        queries.any(|(&id, _)| device.overlay.get_entry(id, key).is_some())
+            && self.matches_without_limit(key)
+    }
+
+    /// Whether the window is cut, and the root `key` matches at the query's position without any write.
+    fn matches_without_limit(&self, key: &[u8]) -> bool {
+        let database = &self.history.versions[self.version].database;
         !self.confirmed.is_exhaustive
-            && (self.iter_root_writes(key).next().is_none()
-                || queries.any(|(&id, _)| device.overlay.get_entry(id, key).is_some()))
             && (database.run_query(&self.query.plan, &self.query.parameters).get_unlimited_result())
                 .iter()
                 .any(|row| row.key == key)
