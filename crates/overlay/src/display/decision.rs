@@ -279,11 +279,17 @@ impl<'a> Decider<'a> {
             log.iter_rollbacks(row, range).all(|own| own.keeps_conditions(query, row))
         };
         let (root, decided_id) = (self.get_root_id(key), self.environment.decided_id);
+        // A write that was made after a rejection has kept no row at it.
+        let precedes_rejection = |id: &MutationId| {
+            let mut disputes = disputed_rows.iter().map(|(_, row)| self.rows.find_dispute(row));
+            log.get_mutation(*id).is_some_and(|own| disputes.any(|id| Some(own.decided_id) < id))
+        };
         let may_have_been_shown = self.is_resumed
             && !self.has_hashed_removal
             && previous.entry.is_none_or(|own| own.history.is_none())
             && !disputed_rows.is_empty()
             && disputed_rows.iter().all(is_unaffected)
+            && log.get_stored_write_ids(&root, decided_id).iter().any(precedes_rejection)
             && (log.is_written(&root, &log.get_range(decided_id))
                 || log.has_hidden_write(&root, decided_id));
         let rows = may_have_been_shown.then(|| QueryRows::new(members, log, &[]))?;

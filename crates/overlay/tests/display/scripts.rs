@@ -153,6 +153,7 @@ test_scripts! {
     values_that_another_list_allows_prove_a_comparison,
     window_is_held_although_a_needless_write_is_rejected,
     window_is_held_although_a_new_list_shows_its_written_partner,
+    write_after_a_rejection_returns_no_disproved_row_to_a_reopened_list,
     write_outside_the_predicate_admits_no_row_at_a_restart,
     write_reaches_a_copy_through_the_new_link_of_its_origin,
     write_removes_a_disputed_row_by_the_newer_data,
