@@ -25,3 +25,17 @@ A node that leaves ranks the slow offer after all new ones. Otherwise each node 
 
 A node whose own source is slow by the same rule sends its devices away, but only while another node is up to date. Lag from its own
 load moves no device, because the next node would get that load.
+
+## Lost connections
+
+A fetch may rightly take 300 s, so no timeout tells it from one on a connection that a proxy has dropped. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| A shorter statement timeout | It fails slow queries |
+| A ping before each use of an idle connection | It costs a round trip, needs a timeout that a busy server can exceed, and misses a loss during the statement |
+| Closing connections that have been idle | The proxy's limit is unknown, and a storm after a quiet night would start without warm sessions |
+| **Asking the server what the backend does** | If the backend waits for the node while the node waits for it, and no byte arrives, the path between them is gone |
+
+The scheduler already sampled backends for time slices. The question goes over the change stream's control connection, which is never idle.
+A large request gets more time, because the kernel accepts megabytes before the server has them. In the script, the device settled after 2.8 s (one run, debug build).

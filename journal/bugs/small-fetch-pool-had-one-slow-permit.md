@@ -8,9 +8,9 @@
 
 **Fix.** A pool of three to five connections for fetches has two slow permits, and a user gets one of them.
 
-**Open, for one or two connections.** With two, a second permit would leave no connection to quick fetches. If the only slow fetch
-gave way instead, two that take over 5 s would cancel each other for ever. Neither was built.
+**With one or two connections,** a second permit would leave no connection to quick fetches, and with a fixed turn two slow fetches would
+cancel each other for ever. So the only slow fetch gives way after 1 s, and each of its owner's further turns is twice as long.
 
 **Cost.** While two users have slow fetches, such a pool has one connection less for quick ones.
 
-**Tests.** `small_fetch_pool_starves_other_user.py`. `two_fetch_connections_starve_other_user.py` is expected to fail.
+**Tests.** `small_fetch_pool_starves_other_user.py` and `two_fetch_connections_starve_other_user.py`.

@@ -11,4 +11,4 @@ def check(cluster, has_trigger):
     require_room_beside_slow_fetch(cluster, 2 if has_trigger else 6)
 
 
-run_reproducer(check, known_failure="search is loading")
+run_reproducer(check)

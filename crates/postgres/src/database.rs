@@ -1,6 +1,7 @@
 //! The handle through which a node uses its shard.
 
 mod evaluation;
+mod statements;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,11 +15,14 @@ use tokio::sync::{mpsc, watch};
 use tokio_postgres::Client;
 
 use self::evaluation::Evaluator;
+pub use self::statements::PooledStatement;
+use self::statements::StatementPools;
 use crate::adaptation::{Adaptations, Deployments};
 use crate::connection::Connector;
 use crate::fetch::Fetcher;
 use crate::pool::{DatabaseSession, Primary};
 use crate::push::{Pusher, read_key_count_max};
+use crate::scheduler::{Scheduler, ShardSize};
 use crate::schema::read_database_id;
 use crate::settings::{Topology, check_initial_settings, check_standby_settings};
 use crate::stream::{ChangeStream, HistoryMonitor, Relay, ReleasedHistory};
@@ -51,6 +55,8 @@ struct Inner {
     stream: ChangeStream,
     fetcher: Fetcher,
     sets: SetDatabase,
+    scheduler: Arc<Scheduler>,
+    statement_pools: StatementPools,
     evaluator: Evaluator,
     pusher: Pusher,
 }
@@ -82,28 +88,27 @@ impl Database {
             epoch,
             generation: 0,
         });
+        let scheduler = Scheduler::new(connector.clone(), primary.clone(), &options);
         let (stream, events) = ChangeStream::start(
             connector.clone(),
+            scheduler.clone(),
             &options,
             relay,
             primary_sender,
             deployments.clone(),
             history.clone(),
         );
-        let fetcher = Fetcher::new(
-            connector.clone(),
-            primary.clone(),
-            deployments.adaptations.subscribe(),
-            &options,
-        );
+        let fetcher = Fetcher::new(&scheduler, deployments.adaptations.subscribe());
         let sets = SetDatabase::new(
             connector.clone(),
+            scheduler.clone(),
             primary.clone(),
             deployments.adaptations.subscribe(),
         );
-        let evaluator = Evaluator::new(connector.clone(), primary.clone());
+        let evaluator = Evaluator::new(&scheduler);
+        let statement_pools = StatementPools::new(&scheduler);
         let pusher = Pusher::start(
-            connector.clone(),
+            &scheduler,
             primary.clone(),
             stream.get_handle(),
             &options,
@@ -118,6 +123,8 @@ impl Database {
             stream,
             fetcher,
             sets,
+            scheduler,
+            statement_pools,
             evaluator,
             pusher,
         };
@@ -145,6 +152,16 @@ impl Database {
         let candidate =
             candidate.ok_or_else(|| Error::NoPrimary(format!("{endpoint} is a standby")))?;
         Ok(candidate.connection.into_client())
+    }
+
+    /// Sets the node's part of the shard's connections. Call it periodically.
+    pub fn set_shard_size(&self, shard: ShardSize) {
+        self.inner.scheduler.set_shard_size(shard);
+    }
+
+    /// Chooses the runtime that does the I/O of the connections for reads. Only the first call counts.
+    pub fn set_read_runtime(&self, runtime: &tokio::runtime::Handle) {
+        let _ = self.inner.scheduler.read_runtime.set(runtime.clone());
     }
 
     /// The deployed catalogs, oldest first. The value changes within a second of a deployment.

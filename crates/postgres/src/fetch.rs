@@ -9,19 +9,19 @@ use muster_plan::{
     Column, ColumnRef, Expr, Function, QueryPlan, SqlNames, Table, Type, Value, quote_identifier,
     quote_literal,
 };
-use muster_stream::{FetchError, FetchRequest, FetchResult, Lane, Owner, Snapshot};
+use muster_stream::{FetchError, FetchLimits, FetchRequest, FetchResult, Owner, Snapshot};
 use tokio::sync::watch;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{self as postgres_types, FromSql, Kind};
 use tokio_postgres::{Row, Statement};
 
-use crate::Options;
 use crate::adaptation::Adaptations;
-use crate::connection::Connector;
 use crate::error::Error;
-use crate::fair_pool::{FairPool, Turn};
-use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Pool, Primary};
-use crate::schema::{RECORD_SQL, TableFacts, check_calls, check_generated_columns, check_policies};
+use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession};
+use crate::scheduler::{Class, Lease, Pool, Request, Scheduler};
+use crate::schema::{
+    RECORD_SQL, TableFacts, check_calls, check_generated_columns, check_policies,
+};
 use crate::sql::{has_sql_expression, has_user_collation, join};
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -30,35 +30,18 @@ const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
 const SETTINGS: &str = "SET lock_timeout = '10ms'; SET row_security = off";
 /// A fetch that returns rows at this rate is not slow. A row usually takes a hundredth of it.
 const ROW_TIME_SLICE: Duration = Duration::from_micros(250);
-/// A larger result needs a slow permit, so only a few are in memory at a time.
+/// A larger result counts as slow, so only a few are in memory at a time.
 const SMALL_RESULT_BYTES_MAX: usize = 12 << 20;
 
 pub(crate) struct Fetcher {
-    pool: FairPool,
+    pool: Pool,
     adaptations: watch::Receiver<Arc<Adaptations>>,
 }
 
 impl Fetcher {
-    pub fn new(
-        connector: Arc<Connector>,
-        primary: watch::Receiver<Primary>,
-        adaptations: watch::Receiver<Arc<Adaptations>>,
-        options: &Options,
-    ) -> Self {
-        let size = options.fetch_connection_count;
-        Self {
-            pool: FairPool::with_slow_count(
-                Lane::get_slow_fetch_count_max(size),
-                Pool::new(
-                    connector.clone(),
-                    primary.clone(),
-                    size,
-                    STATEMENT_TIMEOUT,
-                    &format!("{SETTINGS}; {CONNECTION_CHECK_SQL}"),
-                ),
-            ),
-            adaptations,
-        }
+    pub fn new(scheduler: &Arc<Scheduler>, adaptations: watch::Receiver<Arc<Adaptations>>) -> Self {
+        let settings = format!("{SETTINGS}; {CONNECTION_CHECK_SQL}");
+        Self { pool: scheduler.create_pool(Class::Read, STATEMENT_TIMEOUT, &settings), adaptations }
     }
 
     pub async fn fetch(
@@ -66,11 +49,14 @@ impl Fetcher {
         request: FetchRequest,
         owner: Option<&Owner>,
     ) -> Result<FetchResult, FetchError> {
-        let (adaptations, lane) = (self.adaptations.borrow().clone(), request.limits.lane);
-        let operation = async move |session: &mut DatabaseSession, turn: &Turn| {
-            run_request(session, &request, &adaptations, turn).await
+        let adaptations = self.adaptations.borrow().clone();
+        let FetchLimits { lane, is_foreground, .. } = request.limits;
+        let operation = async move |session: &mut DatabaseSession, lease: &Lease| {
+            run_request(session, &request, &adaptations, lease).await
         };
-        flatten_result(self.pool.run_for_owner(lane, owner, operation).await)
+        flatten_result(
+            self.pool.run_statement(Request { lane, owner, is_foreground }, operation).await,
+        )
     }
 }
 
@@ -91,7 +77,7 @@ async fn run_request(
     session: &mut DatabaseSession,
     request: &FetchRequest,
     adaptations: &Adaptations,
-    turn: &Turn,
+    lease: &Lease,
 ) -> PoolResult {
     if request.slices.is_empty() {
         let snapshot = take_snapshot(session).await?;
@@ -101,7 +87,7 @@ async fn run_request(
     let (sql, mut arrays) = create_statement(request);
     let table = adaptations.get_table(&request.plan.sources[request.source].table.name);
     arrays.push(vec![table.map(|(version, _)| version.clone())]);
-    let mut result = read_slices(session, request, adaptations, &sql, &arrays, turn).await;
+    let mut result = read_slices(session, request, adaptations, &sql, &arrays, lease).await;
     // Both failures precede the first row, and one change of the schema can cause both.
     for _ in 0..2 {
         match &result {
@@ -113,7 +99,7 @@ async fn run_request(
             _ => break,
         }
         session.discard_statement(&sql);
-        result = read_slices(session, request, adaptations, &sql, &arrays, turn).await;
+        result = read_slices(session, request, adaptations, &sql, &arrays, lease).await;
     }
     finish_statement(session, result)
 }
@@ -136,14 +122,14 @@ pub(crate) fn finish_statement<T>(
 /// Fails if a fetch may not hold `row_count` rows of `byte_count` bytes.
 fn check_result_size(
     request: &FetchRequest,
-    turn: &Turn,
+    lease: &Lease,
     row_count: u32,
     byte_count: usize,
 ) -> Result<(), Error> {
-    turn.set_time_slice(ROW_TIME_SLICE * row_count);
+    lease.set_time_slice(ROW_TIME_SLICE * row_count);
     if byte_count > request.limits.byte_count_max {
         Err(Error::ResultTooLarge)
-    } else if byte_count > SMALL_RESULT_BYTES_MAX && !turn.try_extend() {
+    } else if byte_count > SMALL_RESULT_BYTES_MAX && !lease.try_extend() {
         Err(Error::Preempted)
     } else {
         Ok(())
@@ -342,7 +328,7 @@ async fn read_slices(
     adaptations: &Adaptations,
     sql: &str,
     arrays: &[Vec<Option<String>>],
-    turn: &Turn,
+    lease: &Lease,
 ) -> Result<FetchResult, Error> {
     let table = &request.plan.sources[request.source].table;
     let statement = match has_sql_expression(&request.plan) || has_user_collation(&request.plan) {
@@ -361,7 +347,7 @@ async fn read_slices(
         let values = decoder.decode_row(&row)?;
         (row_count, byte_count) = (row_count + 1, byte_count + estimate_row_size(&values));
         slices[row.get::<_, i64>(0) as usize - 1].push(values);
-        check_result_size(request, turn, row_count, byte_count)?;
+        check_result_size(request, lease, row_count, byte_count)?;
     }
     check_calls(session.get_client(), &request.plan).await?;
     session.reset_search_path().await?;

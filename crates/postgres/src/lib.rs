@@ -5,12 +5,12 @@ mod audit;
 mod connection;
 mod database;
 mod error;
-mod fair_pool;
 mod fetch;
 mod options;
 mod pool;
 mod procedures;
 mod push;
+mod scheduler;
 mod schema;
 mod semaphore_map;
 mod sets;
@@ -22,13 +22,14 @@ mod uninstall;
 pub use adaptation::Adaptations;
 pub use audit::{RowExplanation, explain_row, run_query_plan};
 pub use connection::connect;
-pub use database::{Database, Statistics};
+pub use database::{Database, PooledStatement, Statistics};
 pub use error::Error;
 pub use options::*;
 pub use push::{
     Conditions, DecisionTime, EffectCheck, KnownState, Mutation, PushOutcome, PushRequest,
     list_target_keys,
 };
+pub use scheduler::{Lease, ShardSize};
 pub use schema::{
     Decision, DefinitionStates, OutdatedDefinition, check_subscribers, create_deployment_sql,
     create_grant_sql, create_subscriber_sql, deploy_catalog, deploy_with_decisions, load_catalogs,

@@ -22,7 +22,11 @@ pub struct Options {
     pub url: String,
     /// [`Options::new`] declares a single server. A node takes this from its configuration instead.
     pub durability: Durability,
+    /// The connections that the nodes of the shard share for reads and pushes. The default is half
+    /// of `max_connections`, and at most 80. The next three limit one node's part.
+    pub shard_connection_count: Option<usize>,
     pub fetch_connection_count: usize,
+    pub scan_connection_count: usize,
     pub push_connection_count: usize,
     /// The most mutations in one transaction, from one device or several. A larger value spreads a
     /// slow commit over more mutations and holds row locks for longer.
@@ -77,7 +81,9 @@ impl Options {
         Self {
             url: url.to_owned(),
             durability: Durability::SingleServer,
+            shard_connection_count: None,
             fetch_connection_count: 8,
+            scan_connection_count: 4,
             push_connection_count: 9,
             push_transaction_size_max: 512,
             push_savepoint_interval: 8,

@@ -1,14 +1,11 @@
-//! Connections that follow the primary.
+//! Sessions on the primary, and their settings. The scheduler pools them.
 
-use std::panic::AssertUnwindSafe;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use futures_util::FutureExt;
 use muster_plan::quote_literal;
 use muster_protocol::DatabaseId;
-use tokio::sync::{Semaphore, watch};
 use tokio_postgres::{Client, Statement};
 
 use crate::connection::{Connection, Connector, Endpoint};
@@ -63,7 +60,7 @@ pub(crate) struct Primary {
 /// A connection to a primary. The epoch cannot change while it is open: a restart closes it, and
 /// a standby is never accepted.
 pub(crate) struct DatabaseSession {
-    connection: Connection,
+    connection: Arc<Connection>,
     pub epoch: u64,
     /// That of the backend.
     pub process_id: i32,
@@ -97,7 +94,7 @@ impl DatabaseSession {
                 "SET SESSION AUTHORIZATION DEFAULT; RESET ROLE; RESET ALL; {SESSION_SETTINGS}
                  {DISABLE_TRANSACTION_TIMEOUT_SQL}; SET muster.epochs_id = {epochs_id}; {settings}"
             ),
-            connection,
+            connection: connection.into(),
             epoch,
             process_id,
             is_reusable: true,
@@ -122,6 +119,31 @@ impl DatabaseSession {
 
     pub fn get_client(&self) -> &Client {
         &self.connection.client
+    }
+
+    pub fn get_connection(&self) -> &Arc<Connection> {
+        &self.connection
+    }
+
+    /// Another handle of the same connection, whose statements are pipelined with this one's. Neither
+    /// may begin a transaction or change a setting.
+    pub fn share_connection(&self) -> Self {
+        Self {
+            connection: self.connection.clone(),
+            statements: HashMap::default(),
+            reset_sql: self.reset_sql.clone(),
+            ..*self
+        }
+    }
+
+    /// Prepares a session that has only read for another kind of read.
+    pub async fn replace_settings(&mut self, settings: &str) -> Result<(), Error> {
+        self.set_row_size_max(usize::MAX);
+        self.has_application_path = false;
+        let sql = format!(
+            "RESET row_security; RESET client_connection_check_interval; {SESSION_SETTINGS} {settings}"
+        );
+        Ok(self.get_client().batch_execute(&sql).await?)
     }
 
     /// Undoes whatever the application's SQL has done to the session.
@@ -190,76 +212,5 @@ impl DatabaseSession {
 
     pub fn discard_statement(&mut self, sql: &str) {
         self.statements.remove(sql);
-    }
-}
-
-/// A bounded set of sessions, opened on demand.
-pub(crate) struct Pool {
-    pub size: usize,
-    connector: Arc<Connector>,
-    primary: watch::Receiver<Primary>,
-    settings: String,
-    /// Longer than the `statement_timeout` of `settings`.
-    timeout: Duration,
-    permits: Semaphore,
-    idle_sessions: Mutex<Vec<(Primary, DatabaseSession)>>,
-}
-
-impl Pool {
-    pub fn new(
-        connector: Arc<Connector>,
-        primary: watch::Receiver<Primary>,
-        size: usize,
-        statement_timeout: Duration,
-        settings: &str,
-    ) -> Self {
-        let timeout_ms = statement_timeout.as_millis();
-        Self {
-            size,
-            connector,
-            primary,
-            settings: format!("SET statement_timeout = {timeout_ms}; {settings}"),
-            timeout: statement_timeout + CONTROL_TIMEOUT,
-            permits: Semaphore::new(size.max(1)),
-            idle_sessions: Mutex::default(),
-        }
-    }
-
-    /// A pool of one connection to the same server.
-    pub fn create_monitor(&self) -> Self {
-        Self::new(self.connector.clone(), self.primary.clone(), 1, CONTROL_TIMEOUT, "")
-    }
-
-    /// Waits for a session and runs `operation` on it. A change of primary cancels the operation.
-    /// A panic becomes an error, and closes the session.
-    pub async fn run<T>(
-        &self,
-        operation: impl AsyncFnOnce(&mut DatabaseSession) -> Result<T, Error>,
-    ) -> Result<T, Error> {
-        let _permit = self.permits.acquire().await;
-        let mut changes = self.primary.clone();
-        let primary = changes.borrow_and_update().clone();
-        let work = async {
-            let mut session = match self.take_idle_session(&primary) {
-                Some(session) => session,
-                None => DatabaseSession::open(&self.connector, &primary, &self.settings).await?,
-            };
-            let result = AssertUnwindSafe(operation(&mut session)).catch_unwind().await;
-            let result = result.map_err(|_| Error::Panicked)?;
-            if session.is_reusable {
-                self.idle_sessions.lock().unwrap().push((primary.clone(), session));
-            }
-            result
-        };
-        tokio::select! {
-            result = run_with_timeout("a statement", self.timeout, work) => result,
-            _ = changes.changed() => Err(Error::Interrupted("the node has reconnected to the database".into())),
-        }
-    }
-
-    fn take_idle_session(&self, primary: &Primary) -> Option<DatabaseSession> {
-        let mut sessions = self.idle_sessions.lock().unwrap();
-        sessions.retain(|(server, session)| server == primary && !session.get_client().is_closed());
-        sessions.pop().map(|(_, session)| session)
     }
 }

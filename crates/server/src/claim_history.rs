@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use muster_plan::{ISSUANCE_CLAIMS, JsonObject};
+use muster_postgres::PooledStatement;
 use muster_protocol::ServerMessage;
 use muster_views::PendingMessage;
 use tokio_postgres::types::Type;
@@ -102,7 +103,7 @@ pub(crate) async fn load_decision_claims(
         (&device_id as _, Type::UUID),
         (&times_us as _, Type::INT8_ARRAY),
     ];
-    match Box::pin(node.effect_connection.query(sql, &parameters)).await {
+    match Box::pin(node.database.query(PooledStatement::FOREGROUND, sql, &parameters)).await {
         Ok(rows) => {
             *lock(&session.decision_claims) = (rows.iter())
                 .filter_map(|row| {

@@ -168,6 +168,8 @@ pub struct Limits {
     pub push_memory_mb: usize,
     /// Above this lag, long backlogs run one transaction at a time.
     pub stream_lag_ms_max: u64,
+    /// See `muster_postgres::Options::shard_connection_count`.
+    pub shard_connection_count: Option<usize>,
     pub fetch_connection_count: usize,
     pub push_connection_count: usize,
     /// See `muster_postgres::Options::has_pipelined_commits`.
@@ -214,6 +216,7 @@ impl Default for Limits {
             set_build_count: 4,
             push_memory_mb: 512,
             stream_lag_ms_max: 500,
+            shard_connection_count: None,
             fetch_connection_count: 8,
             push_connection_count: 9,
             pipelined_commits: false,

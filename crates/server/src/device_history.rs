@@ -4,6 +4,7 @@
 use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 
+use muster_postgres::PooledStatement;
 use muster_protocol::{Commit, ErrorCode, Position, SeenCommits, ServerMessage, WireError};
 use tokio_postgres::types::{PgLsn, Type};
 
@@ -76,7 +77,7 @@ async fn find_undeclared_loss(
         (&i64::from(xid) as _, Type::INT8),
         (&time_us as _, Type::INT8),
     ];
-    let rows = node.effect_connection.query(LOSS_SQL, &parameters).await;
+    let rows = node.database.query(PooledStatement::FOREGROUND, LOSS_SQL, &parameters).await;
     let rows =
         rows.inspect_err(|error| tracing::warn!(%error, "cannot check a device's last commit"));
     let row = rows.ok().and_then(|mut rows| rows.pop());

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use muster_plan::{MutationPlan, Statement};
+use muster_postgres::PooledStatement;
 use muster_protocol::{Receipt, ServerMessage, StreamId};
 use muster_views::PendingMessage;
 use tokio_postgres::types::{Json, Type};
@@ -115,7 +116,7 @@ async fn read_effects(
         (&firsts as _, Type::INT8_ARRAY),
         (&lasts as _, Type::INT8_ARRAY),
     ];
-    let rows = node.effect_connection.query(sql, &parameters).await?;
+    let rows = node.database.query(PooledStatement::FOREGROUND, sql, &parameters).await?;
     let effects = rows.iter().map(|row| row.get::<_, Json<Effects>>(0).0);
     Ok((rows.len() == receipts.len()).then(|| effects.collect()))
 }

@@ -51,8 +51,6 @@ pub(crate) struct Node {
     pub database: Database,
     pub control: ControlConnection,
     pub claim_record_permits: tokio::sync::Semaphore,
-    /// Each checkpoint of a storm can add a statement, which must not delay the reading of revocations.
-    pub effect_connection: ControlConnection,
     pub partitions: Partitions,
     pub directory: Mutex<Directory>,
     pub sets: Arc<Sets>,
@@ -132,7 +130,6 @@ impl Node {
             ),
             control: ControlConnection::follow_stream(&database, Durability::Disposable)
                 .with_runtime(stream_runtime),
-            effect_connection: ControlConnection::follow_stream(&database, Durability::Disposable),
             admission: Admission::new(limits),
             definitions: ArcSwap::default(),
             used_definition_ids: Mutex::default(),
@@ -165,6 +162,8 @@ impl Node {
     ) -> Result<(Database, tokio::sync::mpsc::Receiver<muster_stream::StreamEvent>), ServerError>
     {
         let mut options = muster_postgres::Options::new(&config.database_url);
+        options.shard_connection_count = config.limits.shard_connection_count;
+        options.scan_connection_count = config.limits.set_build_count;
         options.fetch_connection_count = config.limits.fetch_connection_count;
         options.transaction_bytes_max = get_transaction_bytes_max(&config.limits);
         options.push_stream_lag_max = Duration::from_millis(config.limits.stream_lag_ms_max);

@@ -2,7 +2,7 @@
 //! catalogs with their usage.
 
 mod files;
-mod peer_lag;
+mod peers;
 mod retirements;
 mod revocations;
 
@@ -115,7 +115,6 @@ impl<'a> Registry<'a> {
                 .is_some_and(|position| epoch.replace(position.epoch) != Some(position.epoch))
             {
                 self.node.control.disconnect();
-                self.node.effect_connection.disconnect();
             }
             if let Err(error) = self.refresh().await {
                 tracing::warn!(%error, "cannot exchange the cluster's state with the database");
@@ -125,7 +124,7 @@ impl<'a> Registry<'a> {
     }
 
     async fn refresh(&mut self) -> Result<(), ServerError> {
-        peer_lag::compare_lag(self.node).await?;
+        peers::read_peers(self.node).await?;
         self.refresh_access().await?;
         self.node.replace_unknown_catalogs().await?;
         if self.usage_reported_at.elapsed() >= USAGE_INTERVAL {

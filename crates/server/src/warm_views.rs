@@ -11,11 +11,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use muster_plan::{DefinitionId, encode_row};
+use muster_postgres::PooledStatement;
 use muster_views::{Priority, ViewName};
 use tokio_postgres::types::Type;
 
 use crate::ServerError;
-use crate::control::{ControlConnection, Durability};
 use crate::node::Node;
 use crate::placement::{Profile, Role, Route};
 use crate::registry::POLL_INTERVAL;
@@ -66,13 +66,7 @@ pub(crate) async fn wait_for_peer_prefetches(node: &Node) -> Result<(), ServerEr
 }
 
 pub(crate) async fn keep_views_warm(node: Arc<Node>) {
-    let mut exchange = HintExchange {
-        connection: ControlConnection::follow_stream(&node.database, Durability::Disposable),
-        node,
-        reset_count: None,
-        epoch: None,
-        expired_at: None,
-    };
+    let mut exchange = HintExchange { node, reset_count: None, epoch: None, expired_at: None };
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         if exchange.node.find_problem().is_none()
@@ -85,7 +79,6 @@ pub(crate) async fn keep_views_warm(node: Arc<Node>) {
 
 struct HintExchange {
     node: Arc<Node>,
-    connection: ControlConnection,
     /// The stream's reset count and epoch at the last exchange.
     reset_count: Option<u64>,
     epoch: Option<u64>,
@@ -115,7 +108,6 @@ impl HintExchange {
     async fn recover_hints(&mut self) -> Result<(), ServerError> {
         let epoch = self.node.partitions.get_statistics().position.map(|position| position.epoch);
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
-            self.connection.disconnect();
             for session in self.node.sessions.list_sessions() {
                 lock(&session.hint).written_at = None;
             }
@@ -123,12 +115,15 @@ impl HintExchange {
         let reset_count = Some(self.node.metrics.count_resets());
         if self.reset_count != reset_count {
             let sql = "UPDATE muster.view_hints SET is_loaded = false WHERE url = $1";
-            self.connection.query(sql, &[(&self.node.url, Type::TEXT)]).await?;
+            self.node
+                .database
+                .query(PooledStatement::BACKGROUND, sql, &[(&self.node.url, Type::TEXT)])
+                .await?;
             self.reset_count = reset_count;
         }
         if self.expired_at.is_none_or(|time| time.elapsed() > RENEWAL_INTERVAL) {
             let sql = "DELETE FROM muster.view_hints WHERE written_at < now() - interval '1 day'";
-            self.connection.query(sql, &[]).await?;
+            self.node.database.query(PooledStatement::BACKGROUND, sql, &[]).await?;
             self.expired_at = Some(Instant::now());
         }
         Ok(())
@@ -182,7 +177,7 @@ impl HintExchange {
             (&views as _, Type::BYTEA_ARRAY),
         ];
         if !hints.is_empty() {
-            self.connection.query(sql, &parameters).await?;
+            self.node.database.query(PooledStatement::BACKGROUND, sql, &parameters).await?;
         }
         Ok(())
     }
@@ -197,7 +192,7 @@ impl HintExchange {
             UPDATE muster.view_hints SET is_loaded = true
             WHERE (subject, is_second) IN (TABLE batch) RETURNING subject, is_second, views";
         let parameters = [(&self.node.url as _, Type::TEXT), (&LOAD_BATCH_SIZE as _, Type::INT8)];
-        let rows = self.connection.query(sql, &parameters).await?;
+        let rows = self.node.database.query(PooledStatement::BACKGROUND, sql, &parameters).await?;
         let definitions = self.node.definitions.load_full();
         let mut views_by_partition = vec![Vec::new(); self.node.partitions.len()];
         for row in &rows {

@@ -29,13 +29,15 @@ pub struct FetchRequest {
 #[derive(Clone, Copy, Debug)]
 pub struct FetchLimits {
     pub lane: Lane,
+    /// Whether a connected device's results are stale until the fetch ends.
+    pub is_foreground: bool,
     /// A larger result is abandoned with [`FetchError::TooLarge`].
     pub byte_count_max: usize,
 }
 
 impl Default for FetchLimits {
     fn default() -> Self {
-        Self { lane: Lane::Single, byte_count_max: usize::MAX }
+        Self { lane: Lane::Single, is_foreground: true, byte_count_max: usize::MAX }
     }
 }
 
@@ -55,9 +57,10 @@ pub struct FetchResult {
     pub slices: Vec<Vec<Vec<Value>>>,
 }
 
-/// The connections for evaluations.
+/// The quick evaluations that an engine has in flight.
 pub const EVALUATION_COUNT_MAX: usize = 3;
-pub const SLOW_EVALUATION_COUNT_MAX: usize = EVALUATION_COUNT_MAX - 1;
+/// The slow fetches and evaluations that a node runs at once.
+pub const SLOW_READ_COUNT_MAX: usize = 3;
 /// Only a slow evaluation has more rows.
 pub const EVALUATION_ROW_COUNT_MAX: usize = 8_000;
 

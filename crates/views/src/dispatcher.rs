@@ -159,14 +159,22 @@ impl Dispatcher {
             |lane: Lane| self.iter_batches().filter(|batch| batch.lane == lane).count();
         let count_max = self.options.fetch_count_max;
         match lane {
-            Lane::Shared | Lane::Single => {
-                count_lane(Lane::Shared) + count_lane(Lane::Single) < count_max
-            }
+            Lane::Shared | Lane::Single => self.iter_first_attempts().count() < count_max,
             // The retries that have become slow leave one slot to the others.
             Lane::Retry => count_lane(lane) <= Lane::get_slow_fetch_count_max(count_max),
             // One more waits in the pool, which then ends another's turn.
             Lane::Slow => count_lane(lane) <= Lane::get_slow_fetch_count_max(count_max),
         }
+    }
+
+    fn iter_first_attempts(&self) -> impl Iterator<Item = &QueuedBatch> {
+        self.iter_batches().filter(|batch| !RETRY_LANES.contains(&batch.lane))
+    }
+
+    /// An update does not wait for the slots of hydrations, because it passes them in the scheduler.
+    fn has_due_update(&self, registry: &Registry) -> bool {
+        let updates = self.iter_first_attempts().filter(|own| own.key.priority == Priority::Update);
+        registry.scheduler.has_update() && updates.count() < self.options.fetch_count_max
     }
 
     /// Slow fetches beyond an owner's share would only wait in the pool, and keep the others' slots.
@@ -190,8 +198,8 @@ impl Dispatcher {
     pub fn get_deadline(&self, registry: &Registry) -> Option<Duration> {
         let is_queued = !registry.scheduler.is_empty();
         let deadline = is_queued.then_some(Duration::ZERO).or(self.blocked_tables.get_deadline());
-        let retry_deadline = self.find_due_retry_queue().map(|_| Duration::ZERO);
-        retry_deadline.or(deadline.filter(|_| self.has_slot(Lane::Shared)))
+        let is_due = self.find_due_retry_queue().is_some() || self.has_due_update(registry);
+        is_due.then_some(Duration::ZERO).or(deadline.filter(|_| self.has_slot(Lane::Shared)))
     }
 
     /// Starts a fetch without slices, for which any plan will do.
@@ -222,22 +230,23 @@ impl Dispatcher {
         if let Some((index, requester)) = self.find_due_retry_queue() {
             return self.retry_queues[index].pop(requester);
         }
-        if !self.has_slot(Lane::Shared) {
-            return None;
-        }
-        if let Some(batch) = self.blocked_tables.pop_probe(registry.now) {
+        let has_slot = self.has_slot(Lane::Shared);
+        if has_slot && let Some(batch) = self.blocked_tables.pop_probe(registry.now) {
             return Some(batch);
         }
         let busy_routes = self.list_busy_routes();
-        loop {
+        while has_slot || self.has_due_update(registry) {
+            let priority_max = if has_slot { Priority::Prefetch } else { Priority::Update };
+            let is_below_share = self.is_background_below_share();
             let (key, slices) =
-                registry.scheduler.pop_batch(&busy_routes, self.is_background_below_share())?;
+                registry.scheduler.pop_batch(priority_max, &busy_routes, is_below_share)?;
             let batch = QueuedBatch { key, lane: Lane::Shared, slices };
             if !self.blocked_tables.contains(get_table(&batch, registry)) {
                 return Some(batch);
             }
             self.block_table(batch, registry);
         }
+        None
     }
 
     /// Its batches are full and those of a storm's arrivals are small, so a share of the batches alone
@@ -299,7 +308,11 @@ impl Dispatcher {
             order: key.row_count.map(|_| program.plan.order.clone()).unwrap_or_default(),
             row_limit: (!has_set)
                 .then(|| key.row_count.map_or(row_limit, |count| count.min(row_limit))),
-            limits: FetchLimits { lane: batch.lane, byte_count_max },
+            limits: FetchLimits {
+                lane: batch.lane,
+                is_foreground: key.priority == Priority::Update,
+                byte_count_max,
+            },
             slices,
             id: self.add_fetch(Some(RunningBatch {
                 batch,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use muster_stream::{
     EVALUATION_COUNT_MAX, EVALUATION_ROW_COUNT_MAX, EvaluationRequest, Lane, Owner,
-    SLOW_EVALUATION_COUNT_MAX,
+    SLOW_READ_COUNT_MAX,
 };
 
 use crate::delegation::Question;
@@ -91,9 +91,9 @@ impl EvaluationQueue {
             return running.count() < EVALUATION_COUNT_MAX;
         }
         // One more waits in the pool, which then ends another's turn.
-        running.clone().count() <= SLOW_EVALUATION_COUNT_MAX
+        running.clone().count() <= SLOW_READ_COUNT_MAX
             && running.filter(|own| own.owner == queued.owner).count()
-                < Lane::get_owner_count_max(SLOW_EVALUATION_COUNT_MAX)
+                < Lane::get_owner_count_max(SLOW_READ_COUNT_MAX)
     }
 
     pub fn poll_request(&mut self, now: Duration) -> Option<EvaluationRequest> {

@@ -110,6 +110,10 @@ impl FetchScheduler {
         self.queues.is_empty()
     }
 
+    pub fn has_update(&self) -> bool {
+        self.queues.keys().next().is_some_and(|key| key.priority == Priority::Update)
+    }
+
     pub fn record_result(&mut self, route: usize, result: &EncodedFetch) {
         self.fetched_slice_count += result.slices.len() as u64;
         let row_count: usize = result.slices.iter().map(|(row_count, _)| row_count).sum();
@@ -120,12 +124,14 @@ impl FetchScheduler {
     /// The `busy_routes` give way to the others, so that one query's many views delay no other query.
     pub fn pop_batch(
         &mut self,
+        priority_max: Priority,
         busy_routes: &[usize],
         is_background_below_share: bool,
     ) -> Option<(BatchKey, Vec<QueuedSlice>)> {
         let is_background_turn = is_background_below_share
             && self.foreground_batch_count + 1 >= BACKGROUND_TURN_INTERVAL;
-        let (&key, queue) = self.queues.iter_mut().min_by_key(|(key, queue)| {
+        let queues = self.queues.iter_mut().filter(|(key, _)| key.priority <= priority_max);
+        let (&key, queue) = queues.min_by_key(|(key, queue)| {
             (
                 busy_routes.contains(&key.route),
                 key.priority.is_background() != is_background_turn,

@@ -4,6 +4,7 @@ mod configuration;
 mod message_limit;
 mod parameters;
 mod password_file;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
@@ -27,6 +28,7 @@ use self::configuration::Configuration;
 pub(crate) use self::configuration::Endpoint;
 use self::message_limit::{LimitedReader, MessageLimit};
 use self::parameters::Parameters;
+pub(crate) use self::traffic::Traffic;
 use crate::error::{Error, run_with_timeout};
 
 /// How long the other hosts may take to answer after one has claimed to be the primary.
@@ -52,6 +54,7 @@ pub(crate) struct Connection {
     /// This end's address, or loopback for a Unix socket.
     pub local_ip: IpAddr,
     pub message_limit: Arc<MessageLimit>,
+    pub traffic: Arc<Traffic>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -135,7 +138,8 @@ impl Connector {
         if let Some(password) = self.configuration.get_password(endpoint) {
             config.password(password);
         }
-        let (reader, writer) = tokio::io::split(socket);
+        let traffic = Arc::new(Traffic::default());
+        let (reader, writer) = tokio::io::split(traffic.observe_socket(socket));
         let reader = LimitedReader::new(reader);
         let (message_limit, socket) = (reader.limit.clone(), tokio::io::join(reader, writer));
         let (client, connection) = config.connect_raw(socket, NoTls).await.map_err(|error| {
@@ -149,7 +153,13 @@ impl Connector {
                 tracing::debug!(error = %Error::from(error), "a database connection ended");
             }
         });
-        Ok(Connection { client, local_ip, message_limit, task: AbortOnDropHandle::new(task) })
+        Ok(Connection {
+            client,
+            local_ip,
+            message_limit,
+            traffic,
+            task: AbortOnDropHandle::new(task),
+        })
     }
 
     /// Asks every host. A deposed primary may still answer, so the highest timeline wins. While a

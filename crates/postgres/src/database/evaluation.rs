@@ -7,17 +7,13 @@ use bytes::BytesMut;
 use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use muster_plan::{Operation, Type, Value};
-use muster_stream::{
-    EVALUATION_COUNT_MAX, EvaluationRequest, FetchError, Lane, Owner, SLOW_EVALUATION_COUNT_MAX,
-};
-use tokio::sync::watch;
+use muster_stream::{EvaluationRequest, FetchError, Lane, Owner};
 use tokio_postgres::types::{IsNull, ToSql, Type as PostgresType, to_sql_checked};
 
-use crate::connection::Connector;
 use crate::error::Error;
-use crate::fair_pool::{FairPool, Turn};
 use crate::fetch::{Binary, finish_statement, flatten_result};
-use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Pool, Primary};
+use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession};
+use crate::scheduler::{Class, Lease, Pool, Request, Scheduler};
 use crate::sql::is_user_collation;
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -25,21 +21,13 @@ const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
 const ROW_TIME_SLICE: Duration = Duration::from_micros(100);
 const PIPELINE_LENGTH: usize = 256;
 
-/// An evaluation takes no lock, so it has connections on which no fetch waits for one.
 pub(super) struct Evaluator {
-    pool: FairPool,
+    pool: Pool,
 }
 
 impl Evaluator {
-    pub fn new(connector: Arc<Connector>, primary: watch::Receiver<Primary>) -> Self {
-        let pool = Pool::new(
-            connector,
-            primary,
-            EVALUATION_COUNT_MAX,
-            STATEMENT_TIMEOUT,
-            CONNECTION_CHECK_SQL,
-        );
-        Self { pool: FairPool::with_slow_count(SLOW_EVALUATION_COUNT_MAX, pool) }
+    pub fn new(scheduler: &Arc<Scheduler>) -> Self {
+        Self { pool: scheduler.create_pool(Class::Read, STATEMENT_TIMEOUT, CONNECTION_CHECK_SQL) }
     }
 
     pub async fn evaluate(
@@ -48,14 +36,16 @@ impl Evaluator {
         lane: Lane,
         owner: Option<&Owner>,
     ) -> Result<Vec<Value>, FetchError> {
-        let operation = async move |session: &mut DatabaseSession, turn: &Turn| {
-            turn.set_time_slice(ROW_TIME_SLICE * request.rows.len() as u32);
+        let operation = async move |session: &mut DatabaseSession, lease: &Lease| {
+            lease.set_time_slice(ROW_TIME_SLICE * request.rows.len() as u32);
             let result = run_request(session, &request).await;
             // The rest of a pipeline would still run.
             session.is_reusable &= result.is_ok() || request.operation.to_row_sql().is_none();
             finish_statement(session, result)
         };
-        flatten_result(self.pool.run_for_owner(lane, owner, operation).await)
+        // Its rows have been fetched, or have changed in a view that a device shows.
+        let request = Request { lane, owner, is_foreground: true };
+        flatten_result(self.pool.run_statement(request, operation).await)
     }
 }
 

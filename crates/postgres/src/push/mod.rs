@@ -20,10 +20,9 @@ pub(crate) use self::locks::read_key_count_max;
 use self::queue::{Group, GroupLimits, Job, Queue};
 pub use self::request::{Mutation, PushOutcome, PushRequest};
 use crate::Options;
-use crate::connection::Connector;
 use crate::error::Error;
-use crate::fair_pool::{FairPool, Turn};
-use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Pool, Primary};
+use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Primary};
+use crate::scheduler::{Class, Lease, Pool, Scheduler};
 use crate::stream::StreamHandle;
 
 /// The deadline of a push transaction. The database enforces it and commits without waiting for
@@ -42,7 +41,7 @@ pub(crate) struct Pusher {
 
 struct Shared {
     options: Options,
-    pool: FairPool,
+    pool: Pool,
     primary: watch::Receiver<Primary>,
     stream: StreamHandle,
     queue: Mutex<Queue>,
@@ -51,7 +50,7 @@ struct Shared {
 
 impl Pusher {
     pub fn start(
-        connector: Arc<Connector>,
+        scheduler: &Arc<Scheduler>,
         primary: watch::Receiver<Primary>,
         stream: StreamHandle,
         options: &Options,
@@ -65,14 +64,8 @@ impl Pusher {
         );
         let shared = Arc::new(Shared {
             options: options.clone(),
-            primary: primary.clone(),
-            pool: FairPool::new(Pool::new(
-                connector,
-                primary,
-                connection_count,
-                STATEMENT_TIMEOUT,
-                &settings,
-            )),
+            primary,
+            pool: scheduler.create_pool(Class::Write, STATEMENT_TIMEOUT, &settings),
             stream,
             queue: Mutex::new(Queue::new(GroupLimits {
                 group_count_max: connection_count,
@@ -164,8 +157,8 @@ async fn apply_batch(
 }
 
 async fn apply_group(shared: &Shared, group: &Group) -> Result<BatchOutcome, Error> {
-    let apply = async move |session: &mut DatabaseSession, turn: &Turn| {
-        turn.set_time_slice(group.get_time_slice());
+    let apply = async move |session: &mut DatabaseSession, lease: &Lease| {
+        lease.set_time_slice(group.get_time_slice());
         // A session's epoch never changes, so the transaction runs in the one that is checked.
         match group.epoch.is_none_or(|expected| expected == session.epoch) {
             true => apply_batch(shared, &Batch::new(group, &shared.options), session).await,
@@ -191,6 +184,8 @@ async fn run_worker(shared: Arc<Shared>) {
             false => shared.stream.get_decoding_lag(),
         };
         let is_throttled = lag >= shared.options.push_stream_lag_max;
+        let connection_count = shared.pool.get_size();
+        shared.queue.lock().unwrap().set_group_count_max(connection_count);
         let Some(group) = shared.queue.lock().unwrap().take_group(is_throttled) else {
             tokio::select! {
                 () = shared.work_available.notified() => {}

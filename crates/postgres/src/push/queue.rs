@@ -230,6 +230,10 @@ impl Queue {
         self.mutation_count
     }
 
+    pub fn set_group_count_max(&mut self, count: usize) {
+        self.limits.group_count_max = count;
+    }
+
     pub fn add_job(&mut self, mut job: Job) {
         self.arrival_count += 1;
         self.mutation_count += job.get_size();

@@ -37,7 +37,7 @@ impl SetDatabase {
         sql: &str,
         parameters: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, Error> {
-        let operation = self.blobs.run(async |session| {
+        let operation = self.blobs.run_bounded(false, async |session| {
             let statement = session.prepare(sql).await?;
             Ok(session.get_client().query(&statement, parameters).await?)
         });

@@ -22,21 +22,20 @@ use crate::adaptation::Adaptations;
 use crate::connection::Connector;
 use crate::error::Error;
 use crate::fetch::parse_snapshot;
-use crate::pool::{Pool, Primary};
+use crate::pool::Primary;
+use crate::scheduler::{Class, Lease, Pool, Scheduler};
 
 const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 const BLOB_TIMEOUT: Duration = Duration::from_secs(60);
-const BLOB_CONNECTION_COUNT: usize = 2;
 /// The insert position is an upper bound of the commits that a snapshot sees.
 const BOUNDS_COLUMNS: &str = "pg_current_snapshot()::text, pg_current_wal_insert_lsn(),
     pg_snapshot_xmin(pg_current_snapshot())::text::bigint";
 
-/// Its connections are apart from those of lists and pushes.
 pub struct SetDatabase {
     connector: Arc<Connector>,
+    scheduler: Arc<Scheduler>,
     primary: watch::Receiver<Primary>,
     adaptations: watch::Receiver<Arc<Adaptations>>,
-    /// One connection, whose process id identifies the node as a writer of snapshots.
     records: Pool,
     blobs: Pool,
     /// When a scan last found each table locked.
@@ -46,18 +45,28 @@ pub struct SetDatabase {
 impl SetDatabase {
     pub(crate) fn new(
         connector: Arc<Connector>,
+        scheduler: Arc<Scheduler>,
         primary: watch::Receiver<Primary>,
         adaptations: watch::Receiver<Arc<Adaptations>>,
     ) -> Self {
-        let create_pool =
-            |size, timeout| Pool::new(connector.clone(), primary.clone(), size, timeout, "");
-        let records = create_pool(1, RECORD_TIMEOUT);
-        let blobs = create_pool(BLOB_CONNECTION_COUNT, BLOB_TIMEOUT);
-        Self { connector, primary, adaptations, records, blobs, locked_tables: Mutex::default() }
+        let records = scheduler.create_pool(Class::SetRecord, RECORD_TIMEOUT, "");
+        let blobs = scheduler.create_pool(Class::Read, BLOB_TIMEOUT, "");
+        let locked_tables = Mutex::default();
+        Self { connector, scheduler, primary, adaptations, records, blobs, locked_tables }
+    }
+
+    /// Waits until the node may open a connection with [`Self::start_scan`].
+    pub async fn acquire_scan_lease(&self) -> Lease {
+        self.scheduler.acquire_scan_lease().await
+    }
+
+    /// The same for a further range of a scan, if that leaves a connection for another set.
+    pub fn try_acquire_scan_lease(&self) -> Option<Lease> {
+        self.scheduler.try_acquire_scan_lease()
     }
 
     pub async fn take_snapshot(&self) -> Result<SnapshotBounds, Error> {
-        let operation = self.records.run(async |session| {
+        let operation = self.records.run_bounded(false, async |session| {
             let statement = session.prepare(&format!("SELECT {BOUNDS_COLUMNS}")).await?;
             parse_bounds(&session.get_client().query_one(&statement, &[]).await?, session.epoch)
         });

@@ -16,6 +16,7 @@ use super::{BOUNDS_COLUMNS, SetDatabase, parse_bounds};
 use crate::error::{Error, run_with_timeout};
 use crate::fetch::{RowDecoder, check_table, classify_result, create_filter_sql};
 use crate::pool::{APPLICATION_PATH_SQL, CONTROL_TIMEOUT, DatabaseSession, Primary};
+use crate::scheduler::Scheduler;
 use crate::schema::{check_calls, check_generated_columns, check_policies};
 use crate::sql::{has_sql_expression, join};
 
@@ -52,6 +53,7 @@ pub struct RowSelection {
 /// A read-only transaction on a connection of its own, which belongs to the runtime that starts it.
 pub struct SetScan {
     session: DatabaseSession,
+    scheduler: Arc<Scheduler>,
     primary: watch::Receiver<Primary>,
     query: SetQuery,
     pub bounds: SnapshotBounds,
@@ -114,7 +116,8 @@ impl SetDatabase {
             check_calls(client, &query.plan).await?;
         }
         let (bounds, table_version) = (parse_bounds(&row, session.epoch)?, row.get(4));
-        Ok(SetScan { session, primary, query: query.clone(), bounds, table_version })
+        let scheduler = self.scheduler.clone();
+        Ok(SetScan { session, scheduler, primary, query: query.clone(), bounds, table_version })
     }
 }
 
@@ -284,7 +287,7 @@ impl SetScan {
         Ok((statement, rows))
     }
 
-    /// A change of primary cancels `statement`.
+    /// A change of primary or a lost connection ends `statement`.
     async fn run_statement<T>(
         &self,
         statement: impl Future<Output = Result<T, Error>>,
@@ -292,6 +295,7 @@ impl SetScan {
         let mut primary = self.primary.clone();
         let result = tokio::select! {
             result = run_with_timeout("a scan", TIMEOUT + CONTROL_TIMEOUT, statement) => result,
+            error = self.scheduler.monitor.wait_until_lost(&self.session) => Err(error),
             _ = primary.changed() => Err(Error::Interrupted("the node has reconnected to the database".into())),
         };
         match result.map_err(|error| self.session.explain_error(error)) {

@@ -180,7 +180,7 @@ impl SetDatabase {
         sql: &str,
         parameters: &[&(dyn ToSql + Sync)],
     ) -> Result<Vec<Row>, Error> {
-        let operation = self.records.run(async |session| {
+        let operation = self.records.run_bounded(false, async |session| {
             if session.epoch != epoch {
                 return Err(Error::Interrupted(format!("the database has left epoch {epoch}")));
             }

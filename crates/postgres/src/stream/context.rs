@@ -17,11 +17,13 @@ use crate::adaptation::Deployments;
 use crate::connection::Connector;
 use crate::options::Options;
 use crate::pool::{DatabaseSession, Primary};
+use crate::scheduler::Scheduler;
 use crate::settings::SlotKind;
 
 /// What the tasks of the stream share.
 pub(super) struct Context {
     pub connector: Arc<Connector>,
+    pub scheduler: Arc<Scheduler>,
     pub options: Options,
     /// Random; it tells this node's barriers from those of other nodes.
     pub node_id: u64,

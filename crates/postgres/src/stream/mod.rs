@@ -50,6 +50,7 @@ use crate::adaptation::Deployments;
 use crate::connection::Connector;
 use crate::error::{Error, run_with_timeout};
 use crate::pool::Primary;
+use crate::scheduler::Scheduler;
 
 const EVENT_COUNT_MAX: usize = 64;
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
@@ -105,6 +106,7 @@ pub(crate) struct ChangeStream {
 impl ChangeStream {
     pub fn start(
         connector: Arc<Connector>,
+        scheduler: Arc<Scheduler>,
         options: &Options,
         relay: Option<Relay>,
         primary: watch::Sender<Primary>,
@@ -113,6 +115,7 @@ impl ChangeStream {
     ) -> (Self, mpsc::Receiver<StreamEvent>) {
         let context = Arc::new(Context {
             connector,
+            scheduler,
             options: options.clone(),
             node_id: rand::random(),
             start_time: Instant::now(),

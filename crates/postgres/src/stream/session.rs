@@ -124,8 +124,10 @@ impl Follower {
         let check = check_settings(control.get_client(), topology);
         let slot_kind = run_with_timeout("reading the settings", CONTROL_TIMEOUT, check).await?;
         let open = |settings| DatabaseSession::open(&context.connector, primary, settings);
-        let (barrier_session, gate_session, maintenance_session) =
-            tokio::try_join!(open(""), open(""), open(maintenance::SESSION_SETTINGS),)?;
+        let (barrier_session, maintenance_session) =
+            tokio::try_join!(open(""), open(maintenance::SESSION_SETTINGS))?;
+        let gate_session = control.share_connection();
+        context.scheduler.monitor.set_session(&control);
 
         // The barriers also detect a server that hangs while the slot is being created.
         let mut tasks = JoinSet::new();

@@ -207,6 +207,10 @@ pub(super) async fn drop_abandoned_slots(
     loop {
         tokio::time::sleep(timeout / 12).await;
         let previous = std::mem::take(&mut unused_since);
+        // The relaying node does this for all, which saves each other node a connection.
+        if context.get_slot().is_some_and(|slot| !slot.is_own) {
+            continue;
+        }
         let round = async {
             let connection = context.connector.open(&endpoint).await?;
             for row in connection.client.query(&sql, &[]).await? {

@@ -161,6 +161,7 @@ impl Partitions {
             metrics,
             watchdogs: (0..count).map(create_watchdog).collect(),
         });
+        context.database.set_read_runtime(context.runtime.get_handle());
         let start_partition = |index| {
             let ((sender, commands), context) =
                 (mpsc::channel(COMMAND_QUEUE_SIZE), context.clone());

@@ -59,8 +59,6 @@ pub(crate) struct Sets {
     queued_byte_count: AtomicUsize,
     report_senders: Mutex<Vec<mpsc::UnboundedSender<SetReport>>>,
     load_permits: Semaphore,
-    /// One per connection that reads a table.
-    scan_permits: Arc<Semaphore>,
     /// A load takes its table's permit before one of the node's, so no table has all of those.
     table_load_permits: SemaphoreMap<QualifiedName>,
     table_scan_permits: SemaphoreMap<QualifiedName>,
@@ -109,7 +107,6 @@ impl Sets {
             queued_byte_count: 0.into(),
             report_senders: Mutex::default(),
             load_permits: Semaphore::new(LOAD_COUNT_MAX),
-            scan_permits: Semaphore::new(config.limits.set_build_count.max(1)).into(),
             table_load_permits: SemaphoreMap::new(LOAD_COUNT_MAX / 2),
             table_scan_permits: SemaphoreMap::new(Lane::get_owner_count_max(
                 config.limits.set_build_count,

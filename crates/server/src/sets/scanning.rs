@@ -1,7 +1,7 @@
 //! Reads a set from its table. Each connection has a thread that receives, decodes and stores one row
 //! at a time, so a scan's memory does not depend on the number or the size of the rows.
 
-use muster_postgres::{RowSelection, SetScan};
+use muster_postgres::{Lease, RowSelection, SetScan};
 use muster_sets::{
     Anchor, CatchUp, LoadRequest, LoadedSet, RangeWriter, SetError, SetLoader, SetSummary,
     SetVersion,
@@ -59,14 +59,12 @@ impl Sets {
         loader: SetLoader,
         query: &SetQuery,
     ) -> Result<LoadedSet, SetError> {
-        let [_table_permit, permit] = self.acquire_scan_permits(query)?;
-        let mut permits = vec![permit];
+        let (_table_permit, lease) = self.acquire_scan_permits(query)?;
         let first = self.start_scan(query, None)?;
-        while self.scan_permits.available_permits() > 1 {
-            permits.extend(self.scan_permits.clone().try_acquire_owned());
-        }
-        let ranges = first.runtime.block_on(first.scan.split_keys(permits.len()))?;
-        permits.truncate(ranges.len());
+        let mut leases = vec![lease];
+        leases.extend(std::iter::from_fn(|| self.database.get_sets().try_acquire_scan_lease()));
+        let ranges = first.runtime.block_on(first.scan.split_keys(leases.len()))?;
+        leases.truncate(ranges.len());
         let writers = std::thread::scope(|scope| {
             let read = |range| self.start_scan(query, Some(range))?.read_range(range, &loader);
             let threads =
@@ -78,16 +76,17 @@ impl Sets {
         Ok(describe_load(&first.scan, loader.finish_scan(writers)?))
     }
 
-    /// Returns the permit of the set's table, and that of the node.
+    /// Returns the permit of the set's table, and the lease of a connection.
     fn acquire_scan_permits(
         &self,
         query: &SetQuery,
-    ) -> Result<[OwnedSemaphorePermit; 2], SetError> {
+    ) -> Result<(OwnedSemaphorePermit, Lease), SetError> {
         let table = self.table_scan_permits.get_semaphore(&query.plan.sources[0].table.name);
-        let node = self.scan_permits.clone();
-        let acquire = async { [table.acquire_owned().await, node.acquire_owned().await] };
-        let permits = wait_for_task(&self.runtime, acquire)?;
-        Ok(permits.map(|permit| permit.expect("the semaphore is never closed")))
+        let database = self.database.clone();
+        wait_for_task(&self.runtime, async move {
+            let permit = table.acquire_owned().await.expect("the semaphore is never closed");
+            (permit, database.get_sets().acquire_scan_lease().await)
+        })
     }
 
     fn start_scan(

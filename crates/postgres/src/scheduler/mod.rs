@@ -1,0 +1,264 @@
+//! Shares a node's part of the shard's database connections among all its statements.
+//!
+//! `budget` sets the number of connections, `queue` decides who gets the next one, `pool` runs a
+//! statement and preempts it if it is slow, and `monitor` observes it (journal/connection-budget.md).
+
+mod budget;
+mod monitor;
+mod pool;
+mod queue;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
+
+use muster_stream::{Lane, Owner};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+pub use self::budget::ShardSize;
+use self::budget::{Limits, divide_budget};
+use self::monitor::Monitor;
+pub(crate) use self::pool::{Pool, Request};
+use self::queue::{Queue, Share, StatementId};
+use crate::Options;
+use crate::connection::Connector;
+use crate::error::Error;
+use crate::pool::{DatabaseSession, Primary};
+
+/// After a connection could not be opened, the node uses only its open ones for this long.
+const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The statements of one class share connections. Neither reads nor writes can take the other's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    Read,
+    /// Its sessions run the application's triggers, and keep state that is costly to build.
+    Write,
+    /// One connection, whose process id identifies the node as a writer of set snapshots.
+    SetRecord,
+}
+
+struct IdleSession {
+    primary: Primary,
+    /// Those of the pool that last used it.
+    settings: Arc<str>,
+    session: DatabaseSession,
+}
+
+/// Invariant: no session becomes idle while the idle and the leased ones fill the limit.
+struct ClassState {
+    budget: Limits,
+    queue: Queue,
+    /// The most recently used one is last.
+    idle_sessions: Vec<IdleSession>,
+    /// The leases that have an open session.
+    busy_count: usize,
+    /// Until then the queue's limits are below `budget`, because the server has refused a connection.
+    restricted_until: Option<Instant>,
+}
+
+impl ClassState {
+    fn update_limits(&mut self, now: Instant) {
+        self.restricted_until.take_if(|time| *time <= now);
+        if self.restricted_until.is_none() && self.queue.get_limits() != self.budget {
+            self.queue.set_limits(self.budget, now);
+        }
+        let scan_count = self.queue.count_running(Share::Scan);
+        let idle_count_max = self.budget.size.saturating_sub(self.busy_count + scan_count);
+        self.idle_sessions.drain(..self.idle_sessions.len().saturating_sub(idle_count_max));
+    }
+}
+
+pub(crate) struct Scheduler {
+    connector: Arc<Connector>,
+    primary: watch::Receiver<Primary>,
+    options: Options,
+    pub monitor: Monitor,
+    classes: [Mutex<ClassState>; 3],
+    /// Runs the connections of [`Class::Read`], in place of the runtime of whoever opens one.
+    pub read_runtime: OnceLock<Handle>,
+}
+
+impl Scheduler {
+    pub fn new(
+        connector: Arc<Connector>,
+        primary: watch::Receiver<Primary>,
+        options: &Options,
+    ) -> Arc<Self> {
+        let budgets = divide_budget(options, ShardSize { node_count: 1, max_connections: 1000 });
+        let create_state = |budget| ClassState {
+            budget,
+            queue: Queue::new(budget),
+            idle_sessions: Vec::new(),
+            busy_count: 0,
+            restricted_until: None,
+        };
+        Arc::new(Self {
+            connector,
+            primary,
+            options: options.clone(),
+            monitor: Monitor::default(),
+            classes: budgets.map(|budget| create_state(budget).into()),
+            read_runtime: OnceLock::new(),
+        })
+    }
+
+    /// Call it periodically. It closes the idle connections beyond the node's new part.
+    pub fn set_shard_size(&self, shard: ShardSize) {
+        for (state, budget) in self.classes.iter().zip(divide_budget(&self.options, shard)) {
+            let (mut state, now) = (state.lock().unwrap(), Instant::now());
+            state.budget = budget;
+            state.update_limits(now);
+            state.queue.remove_old_accounts(now);
+        }
+    }
+
+    /// Reserves one read connection for a scan, which opens it itself.
+    pub async fn acquire_scan_lease(self: &Arc<Self>) -> Lease {
+        self.acquire_lease(Class::Read, Share::Scan, Request::new(Lane::Slow)).await
+    }
+
+    /// A further lease for a scan that has one, if that leaves one for another scan.
+    pub fn try_acquire_scan_lease(self: &Arc<Self>) -> Option<Lease> {
+        let state = self.lock_class(Class::Read);
+        let count = state.queue.count_running(Share::Scan) + state.queue.count_waiting(Share::Scan);
+        let has_room = count + 1 < state.queue.get_limits().scan_count;
+        drop(state);
+        futures_util::FutureExt::now_or_never(has_room.then(|| self.acquire_scan_lease())?)
+    }
+
+    fn lock_class(&self, class: Class) -> MutexGuard<'_, ClassState> {
+        self.classes[class as usize].lock().unwrap()
+    }
+
+    async fn acquire_lease(
+        self: &Arc<Self>,
+        class: Class,
+        share: Share,
+        Request { lane, owner, is_foreground }: Request<'_>,
+    ) -> Lease {
+        let (owner, now) = (owner.map(Owner::clone), Instant::now());
+        let (id, admission) =
+            self.lock_class(class).queue.add_statement(share, owner, is_foreground, now);
+        let lease = Lease {
+            scheduler: self.clone(),
+            class,
+            id,
+            lane,
+            time_slice_us: 0.into(),
+            is_slow: (share == Share::Slow).into(),
+            is_preempted: false.into(),
+            has_session: false.into(),
+        };
+        admission.await.expect("only the lease removes its statement");
+        self.lock_class(class).update_limits(Instant::now());
+        lease
+    }
+
+    async fn open_session(
+        &self,
+        class: Class,
+        primary: &Primary,
+        settings: &Arc<str>,
+    ) -> Result<DatabaseSession, Error> {
+        let (connector, primary, settings) =
+            (self.connector.clone(), primary.clone(), settings.clone());
+        let open = async move { DatabaseSession::open(&connector, &primary, &settings).await };
+        match self.read_runtime.get().filter(|_| class == Class::Read) {
+            Some(runtime) => (AbortOnDropHandle::new(runtime.spawn(open)).await)
+                .map_err(|_| Error::Interrupted("the node is stopping".into()))?,
+            None => open.await,
+        }
+    }
+
+    /// After a failure to open a connection, as at `max_connections`: returns whether the class has
+    /// one that the statement can wait for. If not, another class closes one to make room.
+    fn restrict_to_open_sessions(&self, class: Class) -> bool {
+        let (mut state, now) = (self.lock_class(class), Instant::now());
+        let open_count = state.busy_count + state.idle_sessions.len();
+        if open_count > 0 {
+            let limits = state.budget.restrict(open_count + state.queue.count_running(Share::Scan));
+            state.restricted_until = Some(now + OPEN_RETRY_DELAY);
+            state.queue.set_limits(limits, now);
+            return true;
+        }
+        drop(state);
+        let mut other =
+            self.lock_class(if class == Class::Read { Class::Write } else { Class::Read });
+        if other.busy_count + other.idle_sessions.len() > 1 {
+            other.idle_sessions.pop();
+        }
+        false
+    }
+
+    /// Whatever has silently cut one connection has probably cut the idle ones too.
+    fn close_idle_sessions(&self) {
+        self.classes.iter().for_each(|state| state.lock().unwrap().idle_sessions.clear());
+    }
+}
+
+/// A claim to one connection. Dropping it admits the next statement.
+pub struct Lease {
+    scheduler: Arc<Scheduler>,
+    class: Class,
+    id: StatementId,
+    lane: Lane,
+    time_slice_us: AtomicU64,
+    is_slow: AtomicBool,
+    is_preempted: AtomicBool,
+    /// Whether it is counted in `busy_count`.
+    has_session: AtomicBool,
+}
+
+impl Lease {
+    /// Values below 100 ms have no effect.
+    pub(crate) fn set_time_slice(&self, time_slice: Duration) {
+        self.time_slice_us.store(time_slice.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    /// Moves to the slow share if it can, and returns whether the statement may continue.
+    pub(crate) fn try_extend(&self) -> bool {
+        let is_slow = self.is_slow.load(Ordering::Relaxed)
+            || self.lane != Lane::Shared
+                && self.lock_class().queue.try_extend(self.id, Instant::now());
+        self.is_slow.store(is_slow, Ordering::Relaxed);
+        is_slow
+    }
+
+    fn lock_class(&self) -> MutexGuard<'_, ClassState> {
+        self.scheduler.lock_class(self.class)
+    }
+
+    /// Prefers a session that has `settings`.
+    fn take_idle_session(&self, primary: &Primary, settings: &Arc<str>) -> Option<IdleSession> {
+        let mut state = self.lock_class();
+        let sessions = &mut state.idle_sessions;
+        sessions.retain(|own| own.primary == *primary && !own.session.get_client().is_closed());
+        let index = sessions.iter().rposition(|own| Arc::ptr_eq(&own.settings, settings));
+        let session = (!sessions.is_empty()).then(|| sessions.remove(index.unwrap_or(0)))?;
+        self.set_has_session(&mut state, true);
+        Some(session)
+    }
+
+    fn return_session(&self, session: IdleSession) {
+        let mut state = self.lock_class();
+        self.set_has_session(&mut state, false);
+        state.idle_sessions.push(session);
+    }
+
+    fn set_has_session(&self, state: &mut ClassState, has_session: bool) {
+        let had_session = self.has_session.swap(has_session, Ordering::Relaxed);
+        state.busy_count = state.busy_count + usize::from(has_session) - usize::from(had_session);
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        let (mut state, now) = (self.lock_class(), Instant::now());
+        self.set_has_session(&mut state, false);
+        state.queue.remove_statement(self.id, self.is_preempted.load(Ordering::Relaxed), now);
+        state.update_limits(now);
+    }
+}

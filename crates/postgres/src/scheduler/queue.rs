@@ -1,0 +1,313 @@
+//! Decides which statement gets the next connection of one class. It does no I/O and reads no clock.
+//!
+//! Statements start in the order of their deadlines. A deadline is the time of arrival, plus the
+//! owner's debt of database time, plus a delay unless a connected device waits for the statement.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use muster_stream::{Lane, Owner};
+use tokio::sync::oneshot;
+
+use super::budget::Limits;
+
+/// A statement adds this multiple of its duration to its owner's debt, which falls in real time. An
+/// owner that uses over a quarter of a connection therefore waits behind the others.
+const CHARGE_FACTOR: u32 = 4;
+const DEBT_MAX: Duration = Duration::from_secs(2);
+/// How long a statement gives way to those that update a connected device's results.
+const BACKGROUND_DELAY: Duration = Duration::from_secs(1);
+/// The turn of the newest slow statement while another owner waits.
+const SLOW_TURN: Duration = Duration::from_secs(5);
+/// The first turn of the only slow statement. Each further one is twice as long, so that it can end.
+const FIRST_EXCLUSIVE_TURN: Duration = Duration::from_secs(1);
+/// Longer than any statement, so an account outlives the wait for a turn.
+const ACCOUNT_LIFETIME: Duration = Duration::from_secs(600);
+
+/// The limit within which a statement holds its connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Share {
+    Quick,
+    /// At most half of the connections: statements that have failed before, or have no time slice.
+    Limited,
+    Slow,
+    Scan,
+}
+
+/// Names a statement, and orders the waiting ones of a share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct StatementId {
+    deadline: Instant,
+    number: u64,
+    first_share: Share,
+}
+
+struct WaitingStatement {
+    owner: Option<Owner>,
+    admission: oneshot::Sender<()>,
+}
+
+struct RunningStatement {
+    id: StatementId,
+    share: Share,
+    owner: Option<Owner>,
+    started_at: Instant,
+}
+
+struct Account {
+    paid_at: Instant,
+    /// The duration of the owner's last slow statement, if that had to give way.
+    preempted_duration: Duration,
+}
+
+pub(super) struct Queue {
+    limits: Limits,
+    /// By share. Each device of a storm can add one.
+    waiting: [BTreeMap<StatementId, WaitingStatement>; 4],
+    /// In the order of their starts.
+    running: Vec<RunningStatement>,
+    accounts: HashMap<Owner, Account>,
+    statement_count: u64,
+}
+
+impl Queue {
+    pub fn new(limits: Limits) -> Self {
+        let (waiting, running, accounts) = Default::default();
+        Self { limits, waiting, running, accounts, statement_count: 0 }
+    }
+
+    pub fn get_limits(&self) -> Limits {
+        self.limits
+    }
+
+    /// Running statements keep their connections.
+    pub fn set_limits(&mut self, limits: Limits, now: Instant) {
+        self.limits = limits;
+        self.admit_statements(now);
+    }
+
+    pub fn remove_old_accounts(&mut self, now: Instant) {
+        self.accounts.retain(|_, account| match account.preempted_duration {
+            Duration::ZERO => now < account.paid_at,
+            _ => now < account.paid_at + ACCOUNT_LIFETIME,
+        });
+    }
+
+    /// Returns the statement's id, and a channel that reports its admission.
+    pub fn add_statement(
+        &mut self,
+        share: Share,
+        owner: Option<Owner>,
+        is_foreground: bool,
+        now: Instant,
+    ) -> (StatementId, oneshot::Receiver<()>) {
+        let account = owner.as_ref().and_then(|owner| self.accounts.get(owner));
+        let deadline = account.map_or(now, |account| account.paid_at.max(now))
+            + if is_foreground { Duration::ZERO } else { BACKGROUND_DELAY };
+        let (admission, receiver) = oneshot::channel();
+        self.statement_count += 1;
+        let id = StatementId { deadline, number: self.statement_count, first_share: share };
+        self.waiting[share as usize].insert(id, WaitingStatement { owner, admission });
+        self.admit_statements(now);
+        (id, receiver)
+    }
+
+    /// Ends or withdraws a statement, and charges its owner.
+    pub fn remove_statement(&mut self, id: StatementId, is_preempted: bool, now: Instant) {
+        self.waiting[id.first_share as usize].remove(&id);
+        let statement = self.running.extract_if(.., |own| own.id == id).next();
+        if let Some(RunningStatement { share, owner: Some(owner), started_at, .. }) = statement {
+            let new_account = Account { paid_at: started_at, preempted_duration: Duration::ZERO };
+            let account = self.accounts.entry(owner).or_insert(new_account);
+            let duration = now - started_at;
+            let paid_at = account.paid_at.max(started_at) + duration * CHARGE_FACTOR;
+            account.paid_at = paid_at.min(now + DEBT_MAX);
+            if share == Share::Slow {
+                account.preempted_duration = if is_preempted { duration } else { Duration::ZERO };
+            }
+        }
+        self.admit_statements(now);
+    }
+
+    /// Moves a running statement to the slow share if that has room, and returns whether it did.
+    pub fn try_extend(&mut self, id: StatementId, now: Instant) -> bool {
+        let index = self.running.iter().position(|own| own.id == id);
+        let index = index.filter(|&index| self.has_room(Share::Slow, &self.running[index].owner));
+        let Some(index) = index else { return false };
+        self.running[index].share = Share::Slow;
+        self.admit_statements(now);
+        true
+    }
+
+    /// Whether the slow statement `id` must give way to another owner. Only the newest one does.
+    pub fn is_turn_over(&self, id: StatementId, now: Instant) -> bool {
+        let newest = self.iter_running(Share::Slow).last().filter(|own| own.id == id);
+        let Some(RunningStatement { owner, started_at, .. }) = newest else { return false };
+        let account = owner.as_ref().and_then(|owner| self.accounts.get(owner));
+        let last_turn = account.map_or(Duration::ZERO, |account| account.preempted_duration);
+        let turn = match self.count_running(Share::Slow) {
+            1 => FIRST_EXCLUSIVE_TURN.max(2 * last_turn),
+            _ => SLOW_TURN,
+        };
+        let is_statement_waiting = self.waiting[Share::Slow as usize].values().any(|other| {
+            other.owner != *owner
+                && self.has_owner_room(&other.owner)
+                && !self.has_room(Share::Slow, &other.owner)
+        });
+        let is_scan_waiting = self.count_running(Share::Scan) == 0
+            && self.count_waiting(Share::Scan) > 0
+            && !self.has_room(Share::Scan, &None);
+        now >= *started_at + turn && (is_statement_waiting || is_scan_waiting)
+    }
+
+    pub fn count_running(&self, share: Share) -> usize {
+        self.iter_running(share).count()
+    }
+
+    pub fn count_waiting(&self, share: Share) -> usize {
+        self.waiting[share as usize].len()
+    }
+
+    fn iter_running(&self, share: Share) -> impl Iterator<Item = &RunningStatement> {
+        self.running.iter().filter(move |own| own.share == share)
+    }
+
+    /// One owner never has all of several slow connections.
+    fn has_owner_room(&self, owner: &Option<Owner>) -> bool {
+        let own_statements = self.iter_running(Share::Slow).filter(|own| own.owner == *owner);
+        owner.is_none()
+            || own_statements.count() < Lane::get_owner_count_max(self.limits.slow_count)
+    }
+
+    fn has_room(&self, share: Share, owner: &Option<Owner>) -> bool {
+        let (limits, count) = (&self.limits, |share| self.count_running(share));
+        let has_long_room = || count(Share::Slow) + count(Share::Scan) < limits.get_long_count();
+        match share {
+            Share::Quick => true,
+            Share::Limited => count(share) < Lane::get_retry_count_max(limits.size),
+            Share::Slow => {
+                count(share) < limits.slow_count && has_long_room() && self.has_owner_room(owner)
+            }
+            Share::Scan => count(share) < limits.scan_count && has_long_room(),
+        }
+    }
+
+    fn find_next_statement(&self) -> Option<StatementId> {
+        let shares = [Share::Quick, Share::Limited, Share::Slow, Share::Scan].into_iter();
+        let find_first = |share| {
+            let mut statements = self.waiting[share as usize].iter();
+            statements.find(|(_, own)| self.has_room(share, &own.owner)).map(|(&id, _)| id)
+        };
+        shares.filter(|&share| self.has_room(share, &None)).filter_map(find_first).min()
+    }
+
+    fn admit_statements(&mut self, now: Instant) {
+        while self.running.len() < self.limits.size
+            && let Some(id) = self.find_next_statement()
+            && let Some(WaitingStatement { owner, admission }) =
+                self.waiting[id.first_share as usize].remove(&id)
+        {
+            self.running.push(RunningStatement {
+                id,
+                share: id.first_share,
+                owner,
+                started_at: now,
+            });
+            let _ = admission.send(());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    fn create_queue(size: usize) -> Queue {
+        Queue::new(Limits { size, slow_count: 3, scan_count: 4 }.restrict(size))
+    }
+
+    fn add(queue: &mut Queue, share: Share, owner: &str, now: Instant) -> StatementId {
+        queue.add_statement(share, Some(owner.into()), false, now).0
+    }
+
+    fn is_running(queue: &Queue, id: StatementId) -> bool {
+        queue.running.iter().any(|own| own.id == id)
+    }
+
+    #[test]
+    fn update_passes_other_statements_but_does_not_starve_them() {
+        let (mut queue, mut now) = (create_queue(1), Instant::now());
+        let (start_time, mut running) = (now, add(&mut queue, Share::Quick, "first", now));
+        let background = add(&mut queue, Share::Quick, "other", now);
+        while !is_running(&queue, background) {
+            now += 10 * MILLISECOND;
+            let update = queue.add_statement(Share::Quick, None, true, now).0;
+            queue.remove_statement(std::mem::replace(&mut running, update), false, now);
+        }
+        assert_eq!(now - start_time, BACKGROUND_DELAY);
+    }
+
+    #[test]
+    fn owner_that_has_used_the_database_waits_behind_later_arrivals() {
+        let (mut queue, now) = (create_queue(1), Instant::now());
+        let first = add(&mut queue, Share::Quick, "heavy", now);
+        let now = now + 90 * MILLISECOND;
+        queue.remove_statement(first, false, now);
+        let running = add(&mut queue, Share::Quick, "other", now);
+        let heavy = add(&mut queue, Share::Quick, "heavy", now);
+        let light = add(&mut queue, Share::Quick, "light", now + 100 * MILLISECOND);
+        queue.remove_statement(running, false, now + 100 * MILLISECOND);
+        assert!(is_running(&queue, light) && !is_running(&queue, heavy));
+        queue.remove_old_accounts(now + DEBT_MAX);
+        assert!(queue.accounts.is_empty());
+    }
+
+    #[test]
+    fn slow_statements_and_scans_leave_a_connection_to_quick_ones() {
+        for size in 2..=16 {
+            let (mut queue, now) = (create_queue(size), Instant::now());
+            for index in 0..size {
+                add(&mut queue, Share::Scan, "", now);
+                add(&mut queue, Share::Slow, &index.to_string(), now);
+            }
+            let quick = add(&mut queue, Share::Quick, "other", now);
+            assert!(is_running(&queue, quick), "size {size}");
+        }
+    }
+
+    #[test]
+    fn two_long_statements_on_the_only_slow_connection_both_end() {
+        let (mut queue, mut now) = (create_queue(2), Instant::now());
+        let (start_time, duration) = (now, Duration::from_secs(20));
+        let mut pending =
+            Vec::from(["a", "b"].map(|own| (own, add(&mut queue, Share::Slow, own, now))));
+        while let Some(index) = pending.iter().position(|&(_, id)| is_running(&queue, id)) {
+            now += 100 * MILLISECOND;
+            assert!(now - start_time < 8 * duration, "{pending:?} have not ended");
+            let (owner, id) = pending[index];
+            if now - queue.running[0].started_at >= duration {
+                queue.remove_statement(id, false, now);
+                pending.remove(index);
+            } else if queue.is_turn_over(id, now) {
+                queue.remove_statement(id, true, now);
+                pending[index].1 = add(&mut queue, Share::Slow, owner, now);
+            }
+        }
+        assert!(pending.is_empty() && now - start_time > 2 * duration);
+    }
+
+    #[test]
+    fn only_the_newest_of_several_slow_statements_gives_way() {
+        let (mut queue, now) = (create_queue(11), Instant::now());
+        let ids = [0, 1, 2].map(|index| {
+            add(&mut queue, Share::Slow, &index.to_string(), now + index * MILLISECOND)
+        });
+        let later = now + 2 * SLOW_TURN;
+        assert_eq!(ids.map(|id| queue.is_turn_over(id, later)), [false; 3]);
+        add(&mut queue, Share::Slow, "waiting", later);
+        assert_eq!(ids.map(|id| queue.is_turn_over(id, later)), [false, false, true]);
+    }
+}
