@@ -9,7 +9,11 @@ const HISTORY_COUNT: u64 = 600;
 #[test]
 fn promises_hold_and_every_branch_is_reached() {
     let mut coverage = Coverage::default();
-    for seed in 0..HISTORY_COUNT {
+    // Every change of the code draws other histories, and the rarest branches need hundreds.
+    for seed in 0..10 * HISTORY_COUNT {
+        if seed >= HISTORY_COUNT && coverage.get_unreached().is_empty() {
+            break;
+        }
         let outcome = run_history(seed, Options::default());
         assert!(outcome.violations.is_empty(), "seed {seed}: {:?}", outcome.violations);
         coverage.merge(&outcome.coverage);
