@@ -19,9 +19,7 @@ use crate::adaptation::Adaptations;
 use crate::error::Error;
 use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession};
 use crate::scheduler::{Class, Lease, Pool, Request, Scheduler};
-use crate::schema::{
-    RECORD_SQL, TableFacts, check_calls, check_generated_columns, check_policies,
-};
+use crate::schema::{RECORD_SQL, TableFacts, check_calls, check_generated_columns, check_policies};
 use crate::sql::{has_sql_expression, has_user_collation, join};
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(300);
