@@ -9,7 +9,16 @@ Control: the application takes no connection.
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import SETTLE_TIMEOUT_S, TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, poll_until, require_promise, run_reproducer, start_process
+from harness import (
+    SETTLE_TIMEOUT_S,
+    TICKET_MUTATIONS,
+    TICKET_QUERIES,
+    TICKET_SCHEMA,
+    poll_until,
+    require_promise,
+    run_reproducer,
+    start_process,
+)
 
 DEVICE_COUNT = 12
 WRITE_COUNT = 10
