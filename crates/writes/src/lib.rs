@@ -1,0 +1,19 @@
+//! Decides how a node runs pushes, without I/O or a clock.
+//!
+//! A driver adds each push to a [`Queue`], takes [`Transaction`]s while it has connections, and runs each
+//! in the database. [`Attempts`] says whether an error ends the transaction or needs another attempt.
+//! The driver returns the [`TransactionResult`] to the queue, which answers the push or continues it.
+
+mod attempts;
+mod backlog;
+mod errors;
+mod locks;
+mod outcome;
+mod queue;
+
+pub use attempts::{Attempts, NextStep};
+pub use backlog::{DeviceKey, Push};
+pub use errors::{CauseTest, DatabaseError, Diagnosis};
+pub use locks::{LockKey, LockSet};
+pub use outcome::{Failure, Progress, PushOutcome, StopReason, TransactionResult};
+pub use queue::{Limits, Queue, Transaction};
