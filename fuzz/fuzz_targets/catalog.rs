@@ -1,23 +1,16 @@
-//! Queries and mutations, compiled against the Wicklow schema and rewritten as set-based statements.
+//! Queries and mutations, compiled against the Wicklow schema.
 #![no_main]
 
 use std::sync::LazyLock;
 
-use muster_catalog::{Schema, compile, create_set_statement, fixtures};
+use muster_catalog::{Schema, compile, fixtures};
 use muster_plan::Catalog;
 
-const SOURCE: &str = "muster_arguments";
 static SCHEMA: LazyLock<Schema> = LazyLock::new(fixtures::get_wicklow_schema);
 
 fn check_catalog(catalog: &Catalog) {
     // Nodes and devices must be able to load whatever is deployed.
     assert_eq!(&Catalog::from_json(&catalog.to_json()).unwrap(), catalog);
-    for plan in &catalog.mutations {
-        for statement in &plan.statements {
-            let rewritten = create_set_statement(&statement.sql, &plan.parameters, SOURCE);
-            assert!(rewritten.is_none_or(|rewritten| rewritten.sql.contains(SOURCE)));
-        }
-    }
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

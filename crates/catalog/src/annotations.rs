@@ -1,5 +1,7 @@
 //! The comments that Muster reads, and the comments that look like a misspelled one.
 
+use std::collections::BTreeSet;
+
 use muster_plan::{QualifiedName, RowCount, quote_identifier};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -25,6 +27,7 @@ pub(crate) const INPUTS: &str = "inputs";
 const DEFAULT_PREFIX: &str = "default ";
 pub(crate) const SPARE_ROWS: &str = "spare rows";
 pub(crate) const AFTER_RESTORE: &str = "after restore";
+pub(crate) const SHARED_TRANSACTION: &str = "shared transaction";
 pub(crate) const UNRESTRICTED: &str = "unrestricted";
 pub(crate) const REPLACES_POLICIES: &str = "replaces policies";
 
@@ -47,6 +50,8 @@ pub(crate) struct Annotations {
     pub spare_count: Option<u32>,
     /// The line of `-- after restore: apply`, which says that a mutation's guard suffices for a lost write.
     pub after_restore_line: Option<usize>,
+    /// These functions give the right result although several writes of a device share a transaction.
+    pub shared_functions: NameList,
     /// The line of each `-- rows:`, and how many rows the statement after it may affect.
     pub row_counts: Vec<(usize, DeclaredRows)>,
 }
@@ -73,6 +78,16 @@ impl NameList {
     pub fn has_column(&self, relation: &Relation, column: usize) -> bool {
         let mut names = self.0.iter().map(|(name, _)| name);
         names.any(|name| name.is_empty() || find_named_column(name, relation) == Some(column))
+    }
+
+    pub fn list_sorted_names(&self) -> Vec<Vec<String>> {
+        let names = BTreeSet::from_iter(self.0.iter().map(|(name, _)| name));
+        names.into_iter().cloned().collect()
+    }
+
+    /// The line of the first name that is no default.
+    pub fn find_first_line(&self) -> Option<usize> {
+        self.0.iter().find_map(|(_, line)| *line)
     }
 
     /// Returns the first name for which `is_known` is false, and its line.
@@ -132,8 +147,9 @@ impl Annotations {
             .for_each(|(_, line)| *line = None);
     }
 
-    fn list_names_mut(&mut self) -> [&mut NameList; 4] {
-        [&mut self.keys, &mut self.inputs, &mut self.unrestricted, &mut self.replaced_policies]
+    fn list_names_mut(&mut self) -> [&mut NameList; 5] {
+        let Self { keys, inputs, unrestricted, replaced_policies, shared_functions, .. } = self;
+        [keys, inputs, unrestricted, replaced_policies, shared_functions]
     }
 
     fn from_comments(comments: Vec<Comment>, name_line: usize) -> Result<Self> {
@@ -215,6 +231,14 @@ impl Annotations {
                     annotations.spare_count = Some(count.into());
                     continue;
                 }
+                SHARED_TRANSACTION
+                    if parse_names(value)
+                        .is_some_and(|names| names.iter().any(|name| !matches!(name.len(), 1 | 2))) =>
+                {
+                    let message = format!("\"-- {key}:\" must name each function");
+                    return Err(Problem::new(line, message, "muster check prints their names"));
+                }
+                SHARED_TRANSACTION => &mut annotations.shared_functions,
                 INPUTS => &mut annotations.inputs,
                 KEYS => &mut annotations.keys,
                 UNRESTRICTED => &mut annotations.unrestricted,
@@ -279,7 +303,8 @@ impl Comment {
         let (prefix, text) = self.text.trim_start().split_at_checked(DEFAULT_PREFIX.len())?;
         let key = text.split_once(':')?.0.trim().to_lowercase();
         let is_default = prefix.eq_ignore_ascii_case(DEFAULT_PREFIX) && !self.is_block;
-        (is_default && [ROLE, KEYS, INPUTS, UNRESTRICTED].contains(&key.as_str())).then_some(text)
+        let keys = [ROLE, KEYS, INPUTS, UNRESTRICTED, SHARED_TRANSACTION];
+        (is_default && keys.contains(&key.as_str())).then_some(text)
     }
 
     /// Returns the key and the value of an annotation, and `None` for an ordinary comment.
@@ -295,6 +320,7 @@ impl Comment {
             SPARE_ROWS,
             ROWS,
             AFTER_RESTORE,
+            SHARED_TRANSACTION,
         ];
         if let Some((word, value)) = self.text.split_once(':').filter(|_| !self.is_block)
             && let Some(key) = keys.into_iter().find(|key| word.trim().eq_ignore_ascii_case(key))
@@ -374,7 +400,8 @@ pub(crate) fn format_table_name(table: &QualifiedName) -> String {
     format_identifier(&table.name)
 }
 
-pub(crate) fn format_identifier(name: &str) -> String {
+/// A name as an annotation accepts it.
+pub fn format_identifier(name: &str) -> String {
     let is_plain = parse_names(name).is_some_and(|names| names == [[name]]);
     if is_plain { name.to_owned() } else { quote_identifier(name) }
 }

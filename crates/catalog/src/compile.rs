@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::access::{AccessDeclarations, ClaimKeys, References};
-use crate::annotations::{AFTER_RESTORE, Annotations};
+use crate::annotations::{AFTER_RESTORE, SHARED_TRANSACTION, Annotations};
 use crate::composition::{
     compile_composed_query, has_converted_using_column, may_need_composition, qualify_names,
 };
@@ -151,6 +151,10 @@ impl<'a> Compiler<'a> {
             }
             if plan.applies_after_restore {
                 ids.push(hash_bytes(json!((plan.id, AFTER_RESTORE)).to_string().as_bytes()));
+            }
+            if !plan.shared_functions.is_empty() {
+                let declaration = json!((plan.id, SHARED_TRANSACTION, &plan.shared_functions));
+                ids.push(hash_bytes(declaration.to_string().as_bytes()));
             }
             let defaults =
                 Vec::from_iter(plan.statements.iter().flat_map(|own| &own.default_assignments));
@@ -384,6 +388,7 @@ impl<'a> Compiler<'a> {
         compute_id(&mutation.plan, source.line)?;
         let mut identity = mutation.plan.clone();
         identity.applies_after_restore = false;
+        identity.shared_functions.clear();
         for statement in &mut identity.statements {
             statement.predictions.clear();
             statement.default_assignments.clear();

@@ -6,7 +6,7 @@ use muster_plan::{Parameter, QualifiedName, Type};
 use sqlparser::tokenizer::Token;
 
 use crate::access::{Access, AccessRules, check_row_security};
-use crate::annotations::{AFTER_RESTORE, Annotations, ROWS};
+use crate::annotations::{AFTER_RESTORE, SHARED_TRANSACTION, Annotations, ROWS};
 use crate::binder::Relation;
 use crate::diagnostic::{Problem, Result};
 use crate::source::{DefinitionSource, StatementText, split_statements};
@@ -112,9 +112,14 @@ impl ParsedDefinition {
                 return Err(Problem::new(line, format!("\"-- {ROWS}:\" has no effect here"), fix));
             }
         }
-        if let Some(line) = self.annotations.after_restore_line.filter(|_| is_query) {
-            let message = format!("\"-- {AFTER_RESTORE}:\" has no effect on a query");
-            return Err(Problem::new(line, message, "put it before the SQL of a mutation"));
+        for (key, line) in [
+            (AFTER_RESTORE, self.annotations.after_restore_line),
+            (SHARED_TRANSACTION, self.annotations.shared_functions.find_first_line()),
+        ] {
+            if let Some(line) = line.filter(|_| is_query) {
+                let message = format!("\"-- {key}:\" has no effect on a query");
+                return Err(Problem::new(line, message, "put it before the SQL of a mutation"));
+            }
         }
         check_row_security(&self.annotations, relations)?;
         let replaced =

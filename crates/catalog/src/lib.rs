@@ -29,7 +29,6 @@ mod reprinting;
 mod role_access;
 mod schema;
 mod schema_loader;
-mod set_statement;
 mod source;
 mod statement_text;
 mod stored;
@@ -40,6 +39,7 @@ mod unmatched_values;
 pub use access::{ACCESS_FILE, AccessDeclarations};
 pub use catalog_source::{CatalogSource, QueryStatement};
 pub use changed_calls::find_changed_call;
+pub use annotations::format_identifier;
 pub use check::{CheckError, check_application};
 pub use compile::{Compilation, MUTATIONS_FILE, QUERIES_FILE, compile};
 pub use diagnostic::{Diagnostic, Severity};
@@ -53,7 +53,6 @@ pub use reprinting::normalize_expression;
 pub use role_access::find_role_problem;
 pub use schema::*;
 pub use schema_loader::{PRINT_SETTINGS_SQL, load_overloads, load_schema};
-pub use set_statement::{SetStatement, create_set_statement};
 pub use source::{
     DefinitionSource, RewrittenSql, TokenError, rewrite_parameters, split_definitions,
 };

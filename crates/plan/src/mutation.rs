@@ -16,6 +16,9 @@ pub struct MutationPlan {
     /// counts for the writes that are older than the annotation.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub applies_after_restore: bool,
+    /// The names of `-- shared transaction:`, each possibly after its schema. The id does not cover them either.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shared_functions: Vec<Vec<String>>,
 }
 
 impl MutationPlan {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use muster_writes::{DatabaseError, Failure};
 use pgwire_replication::PgWireError;
+use tokio_postgres::error::Severity;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -38,6 +40,8 @@ pub enum Error {
     InvalidCatalog(String),
     #[error("the statement was slow, and gave up its connection")]
     Preempted,
+    #[error("{}", .0.reason)]
+    Push(Failure),
     #[error("the result exceeds the byte limit of its fetch")]
     ResultTooLarge,
     #[error("the node failed internally; its log has the cause")]
@@ -62,35 +66,20 @@ impl Error {
         }
     }
 
-    /// Whether `muster.check_column_version` has refused a push.
-    pub(crate) fn is_outdated_session(&self) -> bool {
-        self.get_code().is_some_and(|state| state.code() == "MU103")
-    }
-
-    /// The pushes, counted from 1, that `muster.apply_pushes` has refused for a write from a lost history.
-    pub(crate) fn list_lost_pushes(&self) -> Vec<usize> {
-        let Self::Postgres(error) = self else { return Vec::new() };
-        let refusal = (error.as_db_error())
-            .filter(|error| error.code().code() == "MU104" && error.constraint().is_none());
-        let detail = refusal.and_then(|error| error.detail()).unwrap_or_default();
-        detail.split(' ').filter_map(|number| number.parse().ok()).collect()
-    }
-
-    /// The value of `muster.raised_errors` for an error of a push that `muster.is_own_error` could not decide.
-    pub(crate) fn describe_raised_error(&self) -> Option<String> {
+    /// The fields of an error that the server has reported and survived.
+    pub(crate) fn get_fields(&self) -> Option<DatabaseError<'_>> {
         let Self::Postgres(error) = self else { return None };
-        let error = error.as_db_error().filter(|own| own.constraint() != Some("muster_wait"))?;
-        let (code, frame) = (error.code().code(), error.where_()?.lines().next()?);
-        let is_raised = error.routine() == Some("exec_stmt_raise");
-        let classes = ["0A", "21", "22", "2F", "3F", "42", "54", "55"];
-        (frame.contains("RAISE") && classes.contains(&&code[..2]))
-            .then(|| format!(r#"{{"{code}": {is_raised}}}"#))
-    }
-
-    /// Whether a push has been refused because it has outlasted `lock_timeout`.
-    pub(crate) fn may_have_caught_lock_timeout(&self) -> bool {
-        matches!(self, Self::Postgres(cause)
-            if cause.as_db_error().and_then(|own| own.column()) == Some("muster_lock_timeout"))
+        let error = error.as_db_error()?;
+        (error.parsed_severity() == Some(Severity::Error)).then(|| DatabaseError {
+            sqlstate: error.code().code(),
+            message: error.message(),
+            detail: error.detail().unwrap_or_default(),
+            column: error.column().unwrap_or_default(),
+            constraint: error.constraint().unwrap_or_default(),
+            routine: error.routine().unwrap_or_default(),
+            file: error.file().unwrap_or_default(),
+            has_position: error.position().is_some(),
+        })
     }
 
     /// Whether the server or the link failed, so that the same call can succeed later.

@@ -25,6 +25,7 @@ pub use connection::connect;
 pub use database::{Database, PooledStatement, Statistics};
 pub use error::Error;
 pub use options::*;
+pub use procedures::{SolitaryMutation, list_solitary_mutations};
 pub use push::{
     Conditions, DecisionTime, EffectCheck, KnownState, Mutation, PushOutcome, PushRequest,
     list_target_keys,

@@ -28,17 +28,9 @@ pub struct Options {
     pub fetch_connection_count: usize,
     pub scan_connection_count: usize,
     pub push_connection_count: usize,
-    /// The most mutations in one transaction, from one device or several. A larger value spreads a
+    /// The most mutations in one transaction. A larger value spreads a
     /// slow commit over more mutations and holds row locks for longer.
     pub push_transaction_size_max: usize,
-    /// The mutations that share a savepoint. When one fails, those before it run again, so 1 is
-    /// better if many are rejected at random (journal/push-throughput.md).
-    pub push_savepoint_interval: usize,
-    /// Consecutive calls of one mutation run as one statement if they cannot observe one another.
-    /// `false` runs each singly, with the plan of the statement as it was written. That is not the
-    /// default because it takes more of the primary's CPU (journal/push-throughput.md). Use it if
-    /// PostgreSQL plans a rewritten statement badly, or if most runs of calls contain a rejection.
-    pub has_set_based_pushes: bool,
     /// Long backlogs run one transaction at a time while the change stream lags this much, because
     /// writes that outrun it only make every device's lists older.
     pub push_stream_lag_max: Duration,
@@ -86,8 +78,6 @@ impl Options {
             scan_connection_count: 4,
             push_connection_count: 9,
             push_transaction_size_max: 512,
-            push_savepoint_interval: 8,
-            has_set_based_pushes: true,
             push_stream_lag_max: Duration::from_millis(500),
             has_pipelined_commits: false,
             queued_mutation_count_max: 500_000,

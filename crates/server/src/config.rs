@@ -174,7 +174,7 @@ pub struct Limits {
     pub push_connection_count: usize,
     /// See `muster_postgres::Options::has_pipelined_commits`.
     pub pipelined_commits: bool,
-    /// See `muster_postgres::Options::has_set_based_pushes`.
+    /// It has no effect, and stays accepted for existing files.
     pub set_based_pushes: bool,
     /// See `muster_postgres::Options::has_relay`.
     pub relay: bool,

@@ -168,7 +168,6 @@ impl Node {
         options.transaction_bytes_max = get_transaction_bytes_max(&config.limits);
         options.push_stream_lag_max = Duration::from_millis(config.limits.stream_lag_ms_max);
         options.has_pipelined_commits = config.limits.pipelined_commits;
-        options.has_set_based_pushes = config.limits.set_based_pushes;
         options.has_relay = config.limits.relay;
         options.durability = config.durability;
         options.released_history = released_history;

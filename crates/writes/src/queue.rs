@@ -151,6 +151,10 @@ impl<T> Queue<T> {
         }
     }
 
+    pub fn set_transaction_count_max(&mut self, count: usize) {
+        self.limits.transaction_count_max = count;
+    }
+
     /// The writes of all unanswered pushes.
     pub fn get_write_count(&self) -> usize {
         self.write_count

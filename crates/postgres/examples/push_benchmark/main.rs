@@ -52,13 +52,6 @@ struct Arguments {
     /// The most mutations in one transaction.
     #[arg(long, default_value_t = Options::new("").push_transaction_size_max)]
     transaction_size: usize,
-    /// The mutations that share a savepoint.
-    #[arg(long, default_value_t = Options::new("").push_savepoint_interval)]
-    savepoint_interval: usize,
-    /// This many of the nodes run every mutation singly, and the others use set-based statements.
-    /// With half of them, both methods are timed under the same noise.
-    #[arg(long, default_value_t = 0)]
-    loop_nodes: usize,
     /// Make the depot the contention key, instead of the device.
     #[arg(long)]
     contend_by_depot: bool,
@@ -116,19 +109,14 @@ async fn main() -> Result<()> {
     }
 
     let (mut nodes, mut receivers) = (Vec::new(), Vec::new());
-    let get_method = |index| if index < arguments.loop_nodes { "loop" } else { "sets" };
-    for index in 0..arguments.nodes {
-        let url = cluster.get_url();
-        let separator = if url.contains('?') { '&' } else { '?' };
+    for _ in 0..arguments.nodes {
         let options = Options {
             push_connection_count: arguments.connections,
             push_transaction_size_max: arguments.transaction_size,
-            push_savepoint_interval: arguments.savepoint_interval,
-            has_set_based_pushes: index >= arguments.loop_nodes,
             has_relay: !arguments.own_slots,
             has_pipelined_commits: arguments.pipelined_commits,
             push_stream_lag_max: Duration::from_millis(arguments.lag_ms_max),
-            ..Options::new(&format!("{url}{separator}application_name={}", get_method(index)))
+            ..Options::new(&cluster.get_url())
         };
         let (database, mut events) = Database::open(options).await?;
         events.recv().await;
@@ -157,10 +145,6 @@ async fn main() -> Result<()> {
     let start_lsn: String =
         client.query_one("SELECT pg_current_wal_lsn()::text", &[]).await?.get(0);
     let lengths = Vec::from_iter(requests.iter().map(|request| request.mutations.len()));
-    let mut method_counts = BTreeMap::<_, usize>::new();
-    for (index, length) in lengths.iter().enumerate() {
-        *method_counts.entry(get_method(index % nodes.len())).or_default() += length;
-    }
     eprintln!("pushing {mutation_count} mutations");
     let start_cpu_times = CpuTimes::read(&client).await?;
     let start_node_time = read_own_cpu_time()?;
@@ -214,8 +198,7 @@ async fn main() -> Result<()> {
     let row_count: usize = freshness.transactions.iter().map(|&(_, row_count)| row_count).sum();
     println!("outcome: {row_count} rows changed, rejections' hash {:08x}", row.get::<_, i32>(3));
     let stages = cpu_times.sum_by_stage(&start_cpu_times).into_iter().map(|(stage, time)| {
-        let count = method_counts.get(stage).unwrap_or(&mutation_count);
-        format!("{stage} {:.1}", 1e6 * time.as_secs_f64() / *count as f64)
+        format!("{stage} {:.1}", 1e6 * time.as_secs_f64() / mutation_count as f64)
     });
     println!("primary's us per mutation: {}", Vec::from_iter(stages).join(", "));
     println!(

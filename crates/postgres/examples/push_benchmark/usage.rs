@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use muster_postgres::Client;
 
-const PUSH_CONDITION: &str = "query LIKE 'CALL muster.push%'";
+const PUSH_CONDITION: &str = "(query LIKE 'CALL muster.push%' OR query LIKE '%muster.release_session_state%')";
 
 /// The stage and the CPU time so far of each process of the primary, by process id.
 pub struct CpuTimes(BTreeMap<i32, (String, Duration)>);
@@ -15,7 +15,7 @@ pub struct CpuTimes(BTreeMap<i32, (String, Duration)>);
 impl CpuTimes {
     pub async fn read(client: &Client) -> Result<Self> {
         let sql = format!(
-            "SELECT pid, CASE WHEN {PUSH_CONDITION} THEN application_name
+            "SELECT pid, CASE WHEN {PUSH_CONDITION} THEN 'pushes'
                               WHEN application_name = 'muster_stream' THEN 'decoding'
                               WHEN backend_type = 'walsender' THEN 'standby sender'
                               WHEN backend_type = 'client backend' THEN 'barriers and gate'

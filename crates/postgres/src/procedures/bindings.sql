@@ -7,7 +7,8 @@
 --   objects       the `identity`, `name`, `schema` and `kind` of each function, operator and type that
 --                 is not built in
 --   fingerprint   the result of muster.hash_candidates
---   is_shareable, has_volatile_calls, has_application_calls    which functions it calls
+--   observers     those of its text (sharing.sql), unless it is a CALL
+--   has_volatile_calls, has_application_calls    which functions it calls
 
 -- A hash of all that the names could resolve to. While it is unchanged, so is the binding.
 CREATE OR REPLACE FUNCTION muster.hash_candidates(names jsonb, tables jsonb) RETURNS text
@@ -103,7 +104,7 @@ BEGIN
             'objects', ARRAY(
                 SELECT DISTINCT muster.describe_object(refclassid, refobjid) FROM uses
                 WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass) AND refobjid >= 16384),
-            'is_shareable', muster.is_shareable_expression(tree),
+            'observers', ARRAY(SELECT muster.list_expression_observers(tree) ORDER BY 1),
             'has_volatile_calls', bool_or(provolatile = 'v'), 'has_application_calls', bool_or(NOT muster.is_native(own)))
         INTO binding FROM muster.list_called_functions(tree) AS own;
         binding := binding || jsonb_build_object('fingerprint', muster.hash_candidates(names, binding -> 'tables'));

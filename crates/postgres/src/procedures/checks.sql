@@ -19,7 +19,6 @@
 --   rejected_writes     the rejections that it rests on, unless a trial shows that it is independent
 --   assumptions         those of such a trial
 --   tracing             further assumptions, with which such trials are traced (read_tracing.sql)
---   is_leading          the node has scheduled it as a leading write; muster.apply_pushes removes this
 --   shown_rows          the rows for which its device predicted it, which its rejection records
 
 CREATE OR REPLACE FUNCTION muster.run_statements(

@@ -14,10 +14,7 @@ BEGIN
     END;
 END $$;
 
--- muster.run_mutation calls the function of any deployed mutation, and muster.run_mutation_set its
--- set-based function. The latter returns false, and changes nothing, if the calls must run singly,
--- and NULL if a call has failed and the caller must roll them back. muster.get_cached_state has
--- the result of muster.read_state.
+-- muster.run_mutation calls the function of any deployed mutation, and muster.get_cached_state has the result of muster.read_state.
 DO $$
 BEGIN
     EXECUTE format(
@@ -27,18 +24,7 @@ BEGIN
         concat('BEGIN ',
                (SELECT muster.create_dispatch_sql(array_agg(id ORDER BY id), array_agg(call_sql ORDER BY id))
                 FROM muster.mutations),
-               ' RAISE undefined_function USING MESSAGE = ''the mutation is not deployed''; END'));
-    EXECUTE format(
-        'CREATE OR REPLACE FUNCTION muster.run_mutation_set(
-             mutation_id bigint, arguments text[], argument_offsets integer[])
-         RETURNS boolean LANGUAGE plpgsql AS %L',
-        concat('BEGIN ',
-               (SELECT muster.create_dispatch_sql(
-                    array_agg(id ORDER BY id), array_agg(name_sql || '(arguments, argument_offsets)' ORDER BY id))
-                FROM muster.mutations,
-                     concat('muster.mutation_set_', lpad(to_hex(id), 16, '0')) AS name_sql
-                WHERE to_regproc(name_sql) IS NOT NULL),
-               ' RETURN false; END'));
+               ' RAISE undefined_function USING MESSAGE = ''the mutation is not deployed'', CONSTRAINT = ''muster_wait''; END'));
     EXECUTE format(
         'CREATE OR REPLACE FUNCTION muster.get_cached_state(mutation_id bigint)
          RETURNS jsonb LANGUAGE plpgsql AS %L',

@@ -6,7 +6,7 @@
 -- Recording reads no table of the application.
 
 -- Whether a statement in a WITH clause can return the `key_columns` of its table. It is evaluated once
--- per plan, as muster.are_calls_independent is.
+-- per plan, as muster.cache_table_versions is.
 CREATE OR REPLACE FUNCTION muster.can_return_keys(table_id regclass, key_columns name[]) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN

@@ -1,5 +1,5 @@
--- Finds what has caused an error, in any language of `lc_messages`: from the catalogs, from what was
--- recorded at the deployment, and by provoking the same error. Translations keep names and their quotes.
+-- Observes what has caused an error: by comparing the schema with a record from the deployment, and by running the write again
+-- with other arguments. A message is only ever compared with that of another run, so `lc_messages` does not matter.
 
 -- The enum `labels` of the database, the names of its `checks`, and by table its NOT NULL columns as `required`. The `needed` ones
 -- are those without a default, and those of a domain that has none. Returns the key of their record.
@@ -29,52 +29,12 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.list_needed_columns(schema_record jsonb, table_name text) RETURNS jsonb LANGUAGE sql IMMUTABLE
 RETURN coalesce(coalesce(schema_record -> 'needed', schema_record -> 'required') -> table_name, '[]');
 
-CREATE OR REPLACE FUNCTION muster.has_word(content text, word text) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN strpos(lower(content), lower(word)) > 0
-    AND content ~* format('(?<![\w$])%s(?![\w$])', regexp_replace(word, '[[:punct:]]', '\\\&', 'g'));
-
--- `message` in lower case, with the quotes of every translation replaced by those of ASCII.
-CREATE OR REPLACE FUNCTION muster.normalize_message(message text) RETURNS text LANGUAGE sql IMMUTABLE
-RETURN lower(regexp_replace(message, '\s?[\u00ab\u00bb\u201c-\u201e\u300c\u300d]\s?', '"', 'g'));
-
-CREATE OR REPLACE FUNCTION muster.has_quoted_name(message text, name text) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN name <> '' AND strpos(lower(message), lower(name)) > 0 AND strpos(muster.normalize_message(message), lower('"' || name || '"')) > 0;
-
-CREATE OR REPLACE FUNCTION muster.list_quoted_names(message text) RETURNS text[] LANGUAGE sql IMMUTABLE
-RETURN ARRAY(SELECT parts[1] FROM regexp_matches(muster.normalize_message(message), '"([^"]*)"', 'g') AS parts);
-
--- Whether a frame of an error's `context` is that of a function of the application.
-CREATE OR REPLACE FUNCTION muster.is_in_application_code(context text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN EXISTS (
-        SELECT FROM pg_proc, string_to_table(context, E'\n') AS frame
-        WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace AND strpos(context, proname) > 0 AND CASE
-            WHEN prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql') THEN muster.has_quoted_name(frame, proname)
-            ELSE strpos(frame, 'PL/pgSQL') > 0 AND strpos(frame, quote_ident(proname) || '(') > 0 AND muster.has_word(frame, proname) END);
-END $$;
-
--- Whether the error is that of a PL/pgSQL function's own RAISE or ASSERT, and not one in evaluating their expressions. No
--- translation of the innermost frame of `context` changes the keyword. For the classes that an expression can raise, only
--- the error's routine tells, and only the node sees that. The result is NULL until the node has set `muster.raised_errors`.
-CREATE OR REPLACE FUNCTION muster.is_own_error(state text, context text) RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE
-    frame text := split_part(context, E'\n', 1);
-BEGIN
-    RETURN CASE
-        WHEN frame !~ '^[^"]*PL/pgSQL.*\mRAISE\M' THEN state = 'P0004' AND frame ~ '^[^"]*PL/pgSQL.*\mASSERT\M'
-        WHEN state !~ '^(0A|2[12F]|3F|42|54|55)' OR state IN ('55006', '55P03') THEN true
-        ELSE (nullif(current_setting('muster.raised_errors', true), '')::jsonb -> state)::boolean END;
-END $$;
-
 -- Runs the mutation and rolls it back. `state` is NULL without an error, and `change_count` is the number of rows that it has changed.
--- The error `is_declared` if it comes from a constraint or a type, and not from the application's code.
 CREATE OR REPLACE FUNCTION muster.try_mutation(
-    mutation_id bigint, arguments text[], OUT state text, OUT message text, OUT detail text, OUT is_declared boolean,
-    OUT change_count bigint)
+    mutation_id bigint, arguments text[], OUT state text, OUT message text, OUT detail text, OUT change_count bigint)
 LANGUAGE plpgsql AS $$
 DECLARE
     old_counts jsonb := muster.count_session_changes();
-    context text;
 BEGIN
     BEGIN
         IF muster.run_mutation_dynamically(mutation_id, arguments, false, NULL) IS NOT NULL THEN
@@ -85,8 +45,7 @@ BEGIN
     EXCEPTION
     WHEN SQLSTATE 'MU100' THEN NULL;
     WHEN OTHERS OR assert_failure THEN
-        GET STACKED DIAGNOSTICS state = RETURNED_SQLSTATE, message = MESSAGE_TEXT, detail = PG_EXCEPTION_DETAIL, context = PG_EXCEPTION_CONTEXT;
-        is_declared := left(state, 2) IN ('22', '23') AND NOT muster.is_in_application_code(context);
+        GET STACKED DIAGNOSTICS state = RETURNED_SQLSTATE, message = MESSAGE_TEXT, detail = PG_EXCEPTION_DETAIL;
     END;
     change_count := (SELECT coalesce(sum(written + deleted), 0) FROM muster.list_new_changes(old_counts));
 END $$;
@@ -100,7 +59,8 @@ BEGIN
 END $$;
 
 -- Whether the arguments cause the error with `state`: it recurs with them, and with trivial values in their place the mutation succeeds
--- and changes no fewer rows. A claim is never replaced, so these are writes that the device could have made.
+-- and changes no fewer rows. A claim is never replaced, so these are writes that the device could have made. Nor is the
+-- key of an existing row, because another row proves nothing.
 CREATE OR REPLACE FUNCTION muster.has_failing_argument(mutation_id bigint, arguments text[], state text, replaces_only_nulls boolean)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
@@ -111,9 +71,10 @@ DECLARE
     changed_arguments text[];
 BEGIN
     FOR index IN 1 .. CASE WHEN failure.state = state THEN cardinality(mutation.parameter_names) ELSE 0 END LOOP
-        CONTINUE WHEN starts_with(mutation.parameter_names[index], 'auth_') OR replaces_only_nulls AND arguments[index] IS NOT NULL;
+        CONTINUE WHEN starts_with(mutation.parameter_names[index], 'auth_') OR replaces_only_nulls AND arguments[index] IS NOT NULL
+            OR jsonb_path_query_array(mutation.statements, '$[*] ? (@.action != "Insert").key.*') @> to_jsonb(index);
         changed_arguments := arguments;
-        FOREACH substitute IN ARRAY ARRAY['0', '1', '{}', 'epoch', '00000000-0000-0000-0000-000000000000', NULL] LOOP
+        FOREACH substitute IN ARRAY ARRAY['0', '1', '{}', 'epoch', '00000000-0000-0000-0000-000000000000', '', NULL] LOOP
             changed_arguments[index] := substitute;
             attempt := muster.try_mutation(mutation_id, changed_arguments);
             IF attempt.state IS NULL AND attempt.change_count >= greatest(failure.change_count, 1) THEN
@@ -128,40 +89,53 @@ BEGIN
     RETURN false;
 END $$;
 
--- Whether the error with `message` goes away if the arguments that it quotes have another value.
-CREATE OR REPLACE FUNCTION muster.has_other_error_without(mutation_id bigint, arguments text[], message text) RETURNS boolean
+-- The argument, or the word of one, that the error with `state` is about, or NULL. With a suffix on it, the write
+-- has the same error with that suffix.
+CREATE OR REPLACE FUNCTION muster.find_reported_argument(mutation_id bigint, arguments text[], state text) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
-    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+    suffix CONSTANT text := 'qzq';
+    failure record := muster.try_mutation(mutation_id, arguments);
+    attempt record;
+    index integer;
+    part text;
+    changed_arguments text[];
 BEGIN
-    RETURN message IS DISTINCT FROM (muster.try_mutation(mutation_id, ARRAY(
-        SELECT CASE WHEN muster.has_quoted_name(message, argument) AND NOT starts_with(name, 'auth_') THEN '0' ELSE argument END
-        FROM unnest(arguments, mutation.parameter_names) AS parameters (argument, name)))).message;
+    FOR index, part IN
+        SELECT number, candidate FROM muster.mutations, unnest(arguments, parameter_names) WITH ORDINALITY AS parameters (argument, parameter_name, number),
+            LATERAL (SELECT argument UNION SELECT (regexp_matches(argument, '\w+', 'g'))[1]) AS candidates (candidate)
+        WHERE id = mutation_id AND failure.state = state AND NOT starts_with(parameter_name, 'auth_')
+          AND strpos(lower(failure.message), lower(candidate)) > 0
+        ORDER BY length(candidate) DESC LIMIT 32
+    LOOP
+        changed_arguments := arguments;
+        changed_arguments[index] := CASE part WHEN arguments[index] THEN part || suffix
+            ELSE regexp_replace(arguments[index], '\m' || part || '\M', part || suffix, 'g') END;
+        attempt := muster.try_mutation(mutation_id, changed_arguments);
+        IF attempt.state = state AND attempt.message <> failure.message AND replace(lower(attempt.message), suffix, '') = replace(lower(failure.message), suffix, '') THEN
+            RETURN part;
+        END IF;
+    END LOOP;
+    RETURN NULL;
 END $$;
 
--- The columns of `table_id`, or of any table, whose sequences this write has drawn from, with the
--- last value. A node discards the values after each exclusive write.
-CREATE OR REPLACE FUNCTION muster.list_drawn_values(table_id oid) RETURNS TABLE (number smallint, type_id oid, value bigint)
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Whether the error with `state` is about an argument, and that is no table or enum label which a migration has removed.
+CREATE OR REPLACE FUNCTION muster.has_unknown_name(mutation_id bigint, arguments text[], state text, statements jsonb, schema_record jsonb)
+RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    sequence_id oid;
+    part text := lower(muster.find_reported_argument(mutation_id, arguments, state));
 BEGIN
-    FOR number, type_id, sequence_id IN
-        SELECT attnum, atttypid, seqrelid FROM pg_sequence, LATERAL (
-            SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef AS d ON (classid, objid) = (d.tableoid, d.oid)
-            WHERE (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)
-            UNION SELECT refobjid, refobjsubid FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i')
-        ) AS uses (owner_id, owner_number) JOIN pg_attribute ON (attrelid, attnum) = (owner_id, owner_number)
-        WHERE table_id IS NULL OR attrelid = table_id
-    LOOP
-        BEGIN
-            value := currval(sequence_id);
-            RETURN NEXT;
-        EXCEPTION
-        WHEN object_not_in_prerequisite_state THEN NULL;
-        WHEN insufficient_privilege THEN value := NULL; RETURN NEXT;
-        END;
-    END LOOP;
+    RETURN part IS NOT NULL AND NOT EXISTS (
+        SELECT FROM unnest(arguments) AS argument, (
+            SELECT lower(name) FROM jsonb_object_keys(schema_record -> 'required') AS name WHERE state = '42P01'
+            UNION ALL SELECT label FROM jsonb_array_elements_text(statements #> '{0,names,labels}') AS label WHERE state = '22P02'
+            UNION ALL SELECT label FROM jsonb_each(schema_record -> 'labels') AS enums (name, labels), jsonb_array_elements_text(labels) AS label
+            WHERE state = '22P02' AND NOT EXISTS (
+                SELECT FROM pg_enum JOIN pg_type AS t ON t.oid = enumtypid WHERE typname = enums.name::name AND enumlabel = label::name)
+        ) AS names (name)
+        WHERE (part = lower(name) OR part IN (SELECT (regexp_matches(lower(name), '\w+', 'g'))[1]))
+          AND (strpos(CASE state WHEN '42P01' THEN lower(argument) ELSE argument END, name) > 0
+               OR strpos(argument, trim('"' FROM to_json(name)::text)) > 0));
 END $$;
 
 -- The message of the error with `state` that reading `input` as `type_id` raises, if it does.
@@ -173,27 +147,15 @@ EXCEPTION WHEN OTHERS THEN
     RETURN CASE WHEN SQLSTATE = state THEN SQLERRM END;
 END $$;
 
--- The enum and the label that `message` reports as missing from it, if it is such a message.
-CREATE OR REPLACE FUNCTION muster.find_missing_label(message text, OUT enum_name text, OUT label text) LANGUAGE plpgsql AS $$
-BEGIN
-    SELECT typname, substr(message, length(parts[1]) + 1, greatest(length(message) - length(parts[1] || parts[2]), 0))
-    INTO enum_name, label FROM pg_type, LATERAL (SELECT CASE WHEN typtype = 'e' AND strpos(message, typname) > 0
-        THEN string_to_array(muster.provoke_input_error('muster_label', oid, '22P02'), 'muster_label') END) AS template (parts)
-    WHERE starts_with(message, parts[1]) AND right(message, length(parts[2])) = parts[2];
-END $$;
-
 -- Whether a type of an extension gives this error for an argument, or for a string in one.
 CREATE OR REPLACE FUNCTION muster.has_unreadable_argument(state text, message text, arguments text[]) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
     RETURN EXISTS (
-        SELECT FROM pg_type WHERE oid >= 16384 AND typtype = 'b' AND typelem = 0 AND (
-            state = '42601' AND muster.has_word(regexp_replace(message, '".*"', ''), typname) AND NOT muster.has_quoted_name(message, typname)
-            OR EXISTS (
-                SELECT FROM (SELECT unnest(arguments) UNION ALL
-                             SELECT regexp_replace(own[1], '\\(.)', '\1', 'g')
-                             FROM unnest(arguments) AS argument, regexp_matches(argument, '"((?:[^"\\]|\\.)*)"', 'g') AS own
-                             LIMIT 200) AS inputs (input)
-                WHERE muster.provoke_input_error(input, oid, state) = message)));
+        SELECT FROM pg_type WHERE oid >= 16384 AND typtype = 'b' AND typelem = 0 AND EXISTS (
+            SELECT FROM (SELECT unnest(arguments) UNION ALL
+                         SELECT regexp_replace(quoted[1], '\\(.)', '\1', 'g')
+                         FROM unnest(arguments) AS argument, regexp_matches(argument, '"((?:[^"\\]|\\.)*)"', 'g') AS quoted
+                         LIMIT 200) AS inputs (input)
+            WHERE muster.provoke_input_error(input, oid, state) = message));
 END $$;
-

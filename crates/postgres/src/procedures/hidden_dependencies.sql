@@ -4,7 +4,7 @@
 -- applied only if it reads and changes no row version that its device had not seen.
 --
 -- A basis is a JSON object with:
---   first_index, last_index  the mutations of the batch that have it
+--   first_index              the first write of the call that has it
 --   first_sequence           the first undecided write of their stream, or 0 if an earlier stream had one
 --   epoch, lsn               the oldest position from which their arguments may come
 --   has_unshown_guard        they call a function, or compare an argument with a value that the device did not show

@@ -1,12 +1,11 @@
 //! Generates the PL/pgSQL that runs a catalog's mutations.
 
 mod description;
+mod observers;
 mod returned_keys;
 mod upgrade;
 
-use std::collections::BTreeSet;
-
-use muster_catalog::{create_set_statement, order_guards};
+use muster_catalog::order_guards;
 use muster_plan::{
     Action, Catalog, MutationPlan, Parameter, RowCount, Statement, Type, quote_literal,
 };
@@ -15,6 +14,7 @@ use self::description::{
     create_counted_select, create_key_count_sql, describe_role, describe_statement,
     find_counted_source,
 };
+pub use self::observers::{SolitaryMutation, list_solitary_mutations};
 use self::returned_keys::create_hashing_sql;
 pub(crate) use self::upgrade::{create_push_upgrade_sql, create_row_count_sql};
 use crate::sql::join;
@@ -55,7 +55,8 @@ enum PlanOrigin<'a> {
 fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
     let (assignments, undecided_numbers) = match origin {
         PlanOrigin::Compiled => (
-            "column_lists = excluded.column_lists, applies_after_restore = excluded.applies_after_restore",
+            "column_lists = excluded.column_lists, applies_after_restore = excluded.applies_after_restore, \
+             shared_functions = excluded.shared_functions",
             &[][..],
         ),
         PlanOrigin::Stored { undecided_numbers } => (
@@ -83,14 +84,9 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
     }));
     let plan = &move_enum_casts(plan);
     let function_name = format!("muster.mutation_{id:016x}");
-    let arguments = join(plan.parameters.iter().zip(1..), |(parameter, number)| {
-        let value_type = parameter.value_type.strip_modifier().to_sql();
-        format!("arguments[argument_offset + {number}]::{value_type}")
-    });
     let names = join(&plan.parameters, |parameter| quote_literal(&parameter.get_sql_name()));
     let mut sql =
         create_mutation_function(plan, &function_name, undecided_numbers, &key_counts) + ";\n";
-    sql.extend(create_set_function(plan, &format!("muster.mutation_set_{id:016x}")));
     if let PlanOrigin::Stored { .. } = origin {
         // If the type of a parameter has been moved or dropped, the mutation's writes wait.
         let block =
@@ -98,22 +94,24 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
         sql = format!("DO {};\n", quote_literal(&block));
     }
     format!(
-        "{sql}INSERT INTO muster.mutations (id, name, parameter_names, call_sql, statements, column_lists, applies_after_restore)\n\
-         SELECT '{id}', {}, ARRAY[{names}]::text[], {}, own, muster.format_column_lists(own), {}\n\
+        "{sql}INSERT INTO muster.mutations (id, name, parameter_names, call_sql, statements, column_lists, applies_after_restore, shared_functions)\n\
+         SELECT '{id}', {}, ARRAY[{names}]::text[], {}, own, muster.format_column_lists(own), {}, {}\n\
          FROM CAST({statements} AS jsonb) AS own\n\
          ON CONFLICT (id) DO UPDATE \
          SET call_sql = excluded.call_sql, statements = excluded.statements, \
          {assignments};\n\n",
         quote_literal(&plan.name),
-        quote_literal(&format!("{function_name}({arguments})")),
+        quote_literal(&format!("{function_name}(arguments, argument_offset)")),
         plan.applies_after_restore,
+        quote_literal(&serde_json::json!(plan.shared_functions).to_string()),
     )
 }
 
 /// `plans_sql` comes from [`create_plan_sql`], and `compiled_ids` are its plans of [`PlanOrigin::Compiled`].
 fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = i64>) -> String {
-    let sql = SEARCH_PATH_SQL.to_owned() + include_str!("independence.sql") + plans_sql;
+    let sql = SEARCH_PATH_SQL.to_owned() + plans_sql;
     sql + include_str!("error_causes.sql")
+        + include_str!("violations.sql")
         + include_str!("errors.sql")
         + include_str!("dependencies.sql")
         + include_str!("read_tracing.sql")
@@ -130,21 +128,25 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("restore_rule.sql")
         + include_str!("checks.sql")
         + include_str!("sharing.sql")
-        + include_str!("leading_writes.sql")
+        + include_str!("declarations.sql")
+        + include_str!("sessions.sql")
+        + include_str!("schema_versions.sql")
         + include_str!("bindings.sql")
         + include_str!("claims.sql")
         + include_str!("states.sql")
         + &format!(
-            "CALL muster.bind_mutations('{{{}}}');\n",
+            "CALL muster.bind_mutations('{{{0}}}');\nCALL muster.bind_declarations('{{{0}}}');\n",
             join(compiled_ids, |id| id.to_string())
         )
         + "CALL muster.expire_restore_records();\n"
         + include_str!("dispatch.sql")
-        + include_str!("apply_pushes.sql")
+        + include_str!("streams.sql")
+        + include_str!("apply_push.sql")
+        + include_str!("released_push.sql")
 }
 
-/// Makes each enum parameter text, which the statements cast. A signature or a variable of the
-/// application's type would keep that type from being dropped or replaced.
+/// Makes each enum parameter text, which the statements cast. A session keeps the type of a variable,
+/// also after that type is replaced.
 fn move_enum_casts(plan: &MutationPlan) -> MutationPlan {
     let is_enum = |own: &Parameter| matches!(own.value_type.get_scalar_type(), Type::Enum(_));
     let mut moved = plan.clone();
@@ -164,7 +166,9 @@ fn move_enum_casts(plan: &MutationPlan) -> MutationPlan {
     moved
 }
 
-/// The function's parameters have no names, so `$n` in a statement refers to them unchanged. It
+/// The function has the parameters of `muster.run_mutation`, because PostgreSQL allows only 100, and
+/// because a type in its signature could not be dropped. PL/pgSQL looks `$n` up by that name, so the
+/// statements find its variables unchanged. It
 /// returns NULL, or why the caller must roll it back if a statement affected no row. It does not
 /// raise that error, because PL/pgSQL evaluates each expression that an error has interrupted
 /// through the whole executor until the transaction ends.
@@ -174,8 +178,16 @@ fn create_mutation_function(
     undecided_numbers: &[usize],
     key_counts: &[Option<String>],
 ) -> String {
-    let mut body =
-        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_key_count bigint; muster_hash bigint; muster_role text := current_setting('role');\nBEGIN\n".to_owned();
+    let mut body = "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_key_count bigint; \
+        muster_hash bigint; muster_role text := current_setting('role');\n"
+        .to_owned();
+    for (parameter, number) in plan.parameters.iter().zip(1..) {
+        let value_type = parameter.value_type.strip_modifier().to_sql();
+        body += &format!(
+            "\"${number}\" {value_type} := muster_arguments[muster_offset + {number}]::{value_type};\n"
+        );
+    }
+    body += "BEGIN\n";
     if let Some(role) = &plan.policy_role {
         body += &format!(
             "muster_role := muster.assume_role({});\n",
@@ -223,8 +235,8 @@ fn create_mutation_function(
         plan.policy_role.is_some()
     );
     format!(
-        "CREATE OR REPLACE FUNCTION {function_name}({}) RETURNS text LANGUAGE plpgsql AS {}",
-        join(&plan.parameters, |parameter| parameter.value_type.strip_modifier().to_sql()),
+        "CREATE OR REPLACE FUNCTION {function_name}(muster_arguments text[], muster_offset integer) \
+         RETURNS text LANGUAGE plpgsql AS {}",
         quote_literal(&body)
     )
 }
@@ -257,81 +269,4 @@ fn create_counting_sql(statement: &Statement, parameters: &[Parameter]) -> Strin
         sql = format!("EXECUTE {} {clause} {arguments}", quote_literal(&sql));
     }
     format!("{sql}\n;\nGET DIAGNOSTICS muster_row_count = ROW_COUNT;\n")
-}
-
-/// The function runs each statement once for all calls, whose arguments follow the offsets `$2` in
-/// the array `$1` and whose claims are equal. A call affects at most one row, because its arguments
-/// give the primary key, so the total proves that each affected exactly one and no two the same.
-/// Returns `None` if the text of the statements lets one call read what another writes.
-fn create_set_function(plan: &MutationPlan, function_name: &str) -> Option<String> {
-    if plan.policy_role.is_some() || !plan.statements.iter().all(Statement::is_plain) {
-        return None;
-    }
-    let (mut claims, mut columns) = (String::new(), Vec::new());
-    for (parameter, number) in plan.parameters.iter().zip(1..) {
-        let value_type = parameter.value_type.strip_modifier().to_sql();
-        if parameter.is_claim {
-            claims +=
-                &format!(" muster_{number} {value_type} := $1[$2[1] + {number}]::{value_type};");
-        } else {
-            columns.push(format!("$1[muster_offset + {number}]::{value_type} AS muster_{number}"));
-        }
-    }
-    let (columns, check) = (columns.join(", "), create_independence_check(plan)?);
-    // The check is a constant of each statement's plan too, because only that plan is discarded when
-    // a function or a table that the statement reads is redefined. OFFSET keeps the planner from
-    // repeating a cast at each use of its column.
-    let source = format!(
-        "(SELECT {columns} FROM unnest($2) AS muster_offset WHERE {check} OFFSET 0) \
-         AS muster_arguments"
-    );
-    let mut statements = String::new();
-    for statement in &plan.statements {
-        statements += &format!(
-            "{}\n;\nGET DIAGNOSTICS muster_row_count = ROW_COUNT;\n\
-             IF muster_row_count <> cardinality($2) THEN RETURN NULL; END IF;\n",
-            create_set_statement(&statement.sql, &plan.parameters, &source)?.sql
-        );
-    }
-    // The lock keeps triggers and constraints from being added after the check.
-    let body = format!(
-        "#variable_conflict use_column\nDECLARE muster_row_count bigint;{claims}\nBEGIN\n\
-         LOCK {} IN ROW EXCLUSIVE MODE;\n\
-         IF NOT {check} THEN RETURN false; END IF;\n{statements}RETURN true;\nEND",
-        join(&plan.statements, |own| format!("ONLY {}", own.rows[0].table.name.to_sql())),
-    );
-    Some(format!(
-        "CREATE OR REPLACE FUNCTION {function_name}(text[], integer[]) RETURNS boolean \
-         LANGUAGE plpgsql AS {};\n\n",
-        quote_literal(&body)
-    ))
-}
-
-/// The call of `muster.are_calls_independent`. Returns `None` if a statement names a target other
-/// than as its own target, or has no set-based form.
-fn create_independence_check(plan: &MutationPlan) -> Option<String> {
-    let mut words = Vec::new();
-    for statement in &plan.statements {
-        words.extend(create_set_statement(&statement.sql, &plan.parameters, "")?.words);
-    }
-    let targets = Vec::from_iter(plan.statements.iter().map(|own| &own.rows[0].table));
-    let count_mentions = |name: &str| words.iter().filter(|word| *word == name).count();
-    if targets.iter().any(|table| count_mentions(&table.name.name) != 1) {
-        return None;
-    }
-    let events = join(&plan.statements, |statement| match statement.action {
-        Action::Insert => "4".to_owned(),
-        Action::Delete => "8".to_owned(),
-        Action::Update => "16".to_owned(),
-        Action::Call => unreachable!("a call has no set-based form"),
-    });
-    let keys = join(&targets, |table| {
-        let names = table.key.iter().map(|&index| &*table.columns[index].name);
-        quote_literal(&serde_json::Value::from_iter(names).to_string())
-    });
-    Some(format!(
-        "muster.are_calls_independent(ARRAY[{events}], ARRAY[{keys}]::jsonb[], ARRAY[{}]::name[], {})",
-        join(BTreeSet::from_iter(&words), |word| quote_literal(word)),
-        join(&targets, |table| format!("{}::regclass", quote_literal(&table.name.to_sql()))),
-    ))
 }

@@ -17,8 +17,8 @@ pub(crate) async fn create_push_upgrade_sql(
     client: &Client,
     next_catalog: Option<&Catalog>,
 ) -> Result<String, Error> {
-    let sql = "SELECT substring(setting FROM '^search_path=(.*)') FROM pg_proc, unnest(proconfig) AS setting
-        WHERE pronamespace = to_regnamespace('muster') AND proname = 'apply_pushes'
+    let sql = "SELECT substring(setting FROM '^search_path=(.*)'), proname::text FROM pg_proc, unnest(proconfig) AS setting
+        WHERE pronamespace = to_regnamespace('muster') AND proname IN ('apply_pushes', 'apply_push')
           AND setting LIKE 'search_path=%'";
     let Some(row) = client.query_typed_opt(sql, &[]).await? else { return Ok(String::new()) };
     let (schema, current_ids) = (load_schema(client).await?, load_current_ids(client).await?);
@@ -34,9 +34,10 @@ pub(crate) async fn create_push_upgrade_sql(
     Ok(format!(
         "SELECT set_config('muster.search_path', current_setting('search_path'), true);\n\
          SELECT set_config('search_path', {}, true);\n\
-         DROP FUNCTION muster.apply_pushes;\n\n{}\n\
+         DROP FUNCTION muster.{};\n\n{}\n\
          SELECT set_config('search_path', current_setting('muster.search_path'), true);\n",
         quote_literal(row.get(0)),
+        row.get::<_, &str>(1),
         create_functions_sql(&plans_sql, [])
     ))
 }

@@ -61,8 +61,8 @@ pub struct DecisionTime {
 }
 
 impl Conditions {
-    /// `muster.apply_pushes` refuses the whole push if it finds that a restore has ended a known epoch.
-    pub(super) fn can_run_in_set(&self) -> bool {
+    /// Whether the mutation needs no trial, unless a restore has ended a known epoch.
+    fn is_ordinary(&self) -> bool {
         self.recorded_parameters.is_none()
             && self.first_decision.is_none()
             && self.effect.is_none()
@@ -75,8 +75,7 @@ impl Conditions {
         plan: &MutationPlan,
         parameters: &[Value],
     ) -> Option<String> {
-        let mut checks = match self.can_run_in_set() {
-            // A mutation that runs in a set reads no setting.
+        let mut checks = match self.is_ordinary() {
             true if self.recorded_claims.is_none() => {
                 if self.known_state.is_none() && self.shown_rows.is_empty() {
                     return None;

@@ -1,24 +1,21 @@
 //! Applies devices' mutations exactly once and in order.
 
-mod batch;
+mod call;
 mod conditions;
-mod exclusion;
-mod locks;
-mod queue;
 mod request;
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+pub use muster_writes::PushOutcome;
+use muster_writes::{Attempts, Limits, NextStep, Queue, TransactionResult};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio_postgres::error::SqlState;
+use tokio_postgres::Client;
 
-use self::batch::{Batch, BatchOutcome};
+use self::call::Call;
 pub use self::conditions::{Conditions, DecisionTime, EffectCheck, KnownState, list_target_keys};
-pub(crate) use self::locks::read_key_count_max;
-use self::queue::{Group, GroupLimits, Job, Queue};
-pub use self::request::{Mutation, PushOutcome, PushRequest};
+pub use self::request::{Mutation, PushRequest};
 use crate::Options;
 use crate::error::Error;
 use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession, Primary};
@@ -34,6 +31,21 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 
 const THROTTLE_INTERVAL: Duration = Duration::from_millis(25);
 
+/// A push with the sender of its outcome.
+struct Job {
+    request: PushRequest,
+    reply: oneshot::Sender<PushOutcome>,
+}
+
+type Transaction = muster_writes::Transaction<Job>;
+
+/// The most lock keys of one transaction. PostgreSQL's lock table has `max_locks_per_transaction` entries
+/// per connection, and pushes use a third of a node's connections.
+pub(crate) async fn read_key_count_max(client: &Client) -> Result<usize, Error> {
+    let sql = "SELECT 3 * current_setting('max_locks_per_transaction')::bigint";
+    Ok(client.query_one(sql, &[]).await?.get::<_, i64>(0) as usize)
+}
+
 pub(crate) struct Pusher {
     shared: Arc<Shared>,
     _workers: JoinSet<()>,
@@ -44,7 +56,8 @@ struct Shared {
     pool: Pool,
     primary: watch::Receiver<Primary>,
     stream: StreamHandle,
-    queue: Mutex<Queue>,
+    queue: Mutex<Queue<Job>>,
+    start_time: Instant,
     work_available: Notify,
 }
 
@@ -67,11 +80,12 @@ impl Pusher {
             primary,
             pool: scheduler.create_pool(Class::Write, STATEMENT_TIMEOUT, &settings),
             stream,
-            queue: Mutex::new(Queue::new(GroupLimits {
-                group_count_max: connection_count,
-                size_max: options.push_transaction_size_max.max(1),
+            queue: Mutex::new(Queue::new(Limits {
+                transaction_count_max: connection_count,
+                write_count_max: options.push_transaction_size_max.max(1),
                 key_count_max,
             })),
+            start_time: Instant::now(),
             work_available: Notify::new(),
         });
         let workers = (0..connection_count).map(|_| run_worker(shared.clone())).collect();
@@ -80,8 +94,8 @@ impl Pusher {
 
     pub fn push(&self, request: PushRequest) -> impl Future<Output = PushOutcome> + Send + use<> {
         let (reply, outcome) = oneshot::channel();
-        let job = Job::new(request, reply);
-        let request = &job.request;
+        let push = request.create_push(self.shared.start_time, |request| Job { request, reply });
+        let request = &push.payload.request;
         let mut queue = self.shared.queue.lock().unwrap();
         let count_max = self.shared.options.queued_mutation_count_max;
         let end_sequence = request.first_sequence.checked_add(request.mutations.len() as u64);
@@ -91,14 +105,14 @@ impl Pusher {
         {
             PushOutcome::Retry(format!("first_sequence {} is out of range", request.first_sequence))
         } else if request.epoch.is_some_and(|expected| expected != epoch) {
-            // This only saves the wait in the queue. The check that counts is in `apply_group`.
+            // This only saves the wait in the queue. The check that counts is in `run_transaction`.
             PushOutcome::OtherEpoch(epoch)
-        } else if queue.get_mutation_count() >= count_max {
+        } else if queue.get_write_count() >= count_max {
             PushOutcome::Retry(format!(
                 "the push queue is full: it holds {count_max} mutations or more"
             ))
         } else {
-            queue.add_job(job);
+            queue.add_push(push);
             self.shared.work_available.notify_one();
             PushOutcome::Retry("the database handle is closed".to_owned())
         };
@@ -106,69 +120,71 @@ impl Pusher {
     }
 
     pub fn get_throttled_push_count(&self) -> u64 {
-        self.shared.queue.lock().unwrap().throttled_job_count
+        self.shared.queue.lock().unwrap().get_throttled_transaction_count()
     }
 
     pub fn get_queued_mutation_count(&self) -> usize {
-        self.shared.queue.lock().unwrap().get_mutation_count()
+        self.shared.queue.lock().unwrap().get_write_count()
     }
 }
 
-/// PL/pgSQL cannot tell a RAISE from an error in its expressions. The error's routine does, so `batch` runs
-/// again with that knowledge. The reset after its exclusive or leading write removes the setting.
-async fn apply_with_error_routine(
-    batch: &Batch,
-    session: &mut DatabaseSession,
-) -> Result<BatchOutcome, Error> {
-    let result = batch.apply(session).await;
-    let Some(value) = result.as_ref().err().and_then(Error::describe_raised_error) else {
-        return result;
-    };
-    let sql = format!("SET muster.raised_errors = {}", muster_plan::quote_literal(&value));
-    session.get_client().batch_execute(&sql).await?;
-    batch.apply(session).await
-}
-
-/// If a handler may have caught the lock timeout, `batch` runs again and the node cancels its lock waits
-/// instead. `WHEN OTHERS` does not catch a cancellation.
-async fn apply_batch(
+/// Runs `transaction` on `session` until an attempt ends it.
+async fn run_attempts(
     shared: &Shared,
-    batch: &Batch,
+    transaction: &Transaction,
     session: &mut DatabaseSession,
-) -> Result<BatchOutcome, Error> {
-    let refusal = match apply_with_error_routine(batch, session).await {
-        Err(error) if error.may_have_caught_lock_timeout() && session.is_reusable => error,
-        result => return result,
-    };
-    // A cancellation can arrive after its statement has ended.
-    session.is_reusable = false;
-    session
-        .get_client()
-        .batch_execute(&format!("SET lock_timeout = 0; {CONNECTION_CHECK_SQL}"))
-        .await?;
-    let cancellation = shared.pool.cancel_lock_waits(session.process_id, LOCK_TIMEOUT);
-    let result = tokio::select! {
-        result = apply_with_error_routine(batch, session) => result,
-        never = cancellation => match never {},
-    };
-    result.map_err(|error| {
-        if error.get_code() == Some(&SqlState::QUERY_CANCELED) { refusal } else { error }
-    })
+) -> Result<TransactionResult, Error> {
+    let call = Call::new(transaction, &shared.options);
+    let mut attempts = Attempts::new(transaction.get_range().len(), transaction.is_serializable());
+    let mut cancels_lock_waits = false;
+    loop {
+        if cancels_lock_waits {
+            // A cancellation can arrive after its statement has ended.
+            session.is_reusable = false;
+            let sql = format!("SET lock_timeout = 0; {CONNECTION_CHECK_SQL}");
+            session.get_client().batch_execute(&sql).await?;
+        }
+        let cancellation = shared.pool.cancel_lock_waits(session.process_id, LOCK_TIMEOUT);
+        let error = tokio::select! {
+            result = call.run(session, &attempts) => match result {
+                Err(error) => error,
+                result => return result,
+            },
+            never = cancellation, if cancels_lock_waits => match never {},
+        };
+        let Some(fields) = error.get_fields() else { return Err(error) };
+        match attempts.handle_error(&fields) {
+            NextStep::Repeat => {}
+            NextStep::RepeatWithoutLockTimeout => cancels_lock_waits = true,
+            NextStep::Finish(TransactionResult::Failed(failure)) => return Err(Error::Push(failure)),
+            NextStep::Finish(result) => {
+                session.is_reusable &= !matches!(result, TransactionResult::OutdatedSession);
+                return Ok(result);
+            }
+        }
+    }
 }
 
-async fn apply_group(shared: &Shared, group: &Group) -> Result<BatchOutcome, Error> {
-    let apply = async move |session: &mut DatabaseSession, lease: &Lease| {
-        lease.set_time_slice(group.get_time_slice());
+async fn run_transaction(shared: &Shared, transaction: &Transaction) -> TransactionResult {
+    let request = &transaction.get_payload().request;
+    let run = async move |session: &mut DatabaseSession, lease: &Lease| {
+        lease.set_time_slice(transaction.get_time_slice());
         // A session's epoch never changes, so the transaction runs in the one that is checked.
-        match group.epoch.is_none_or(|expected| expected == session.epoch) {
-            true => apply_batch(shared, &Batch::new(group, &shared.options), session).await,
-            false => Ok(BatchOutcome {
-                outcomes: vec![PushOutcome::OtherEpoch(session.epoch); group.jobs.len()],
-                sharing: None,
-            }),
+        match request.epoch.is_none_or(|expected| expected == session.epoch) {
+            true => run_attempts(shared, transaction, session).await,
+            false => Ok(TransactionResult::Ended(PushOutcome::OtherEpoch(session.epoch))),
         }
     };
-    shared.pool.run(group.get_lane(), apply).await
+    match shared.pool.run(transaction.get_lane(), run).await {
+        Ok(result) => result,
+        Err(Error::Preempted) => TransactionResult::Preempted,
+        Err(Error::Push(failure)) => TransactionResult::Failed(failure),
+        Err(error @ Error::Panicked) => {
+            let (reason, detail) = (error.to_string(), String::new());
+            TransactionResult::Failed(muster_writes::Failure { wait_code: None, reason, detail })
+        }
+        Err(error) => TransactionResult::Ended(PushOutcome::Retry(error.to_redacted_string())),
+    }
 }
 
 async fn run_worker(shared: Arc<Shared>) {
@@ -184,9 +200,8 @@ async fn run_worker(shared: Arc<Shared>) {
             false => shared.stream.get_decoding_lag(),
         };
         let is_throttled = lag >= shared.options.push_stream_lag_max;
-        let connection_count = shared.pool.get_size();
-        shared.queue.lock().unwrap().set_group_count_max(connection_count);
-        let Some(group) = shared.queue.lock().unwrap().take_group(is_throttled) else {
+        shared.queue.lock().unwrap().set_transaction_count_max(shared.pool.get_size());
+        let Some(transaction) = shared.queue.lock().unwrap().take_transaction(is_throttled) else {
             tokio::select! {
                 () = shared.work_available.notified() => {}
                 () = tokio::time::sleep(THROTTLE_INTERVAL), if is_throttled => {}
@@ -195,10 +210,16 @@ async fn run_worker(shared: Arc<Shared>) {
         };
         // Another worker may find work too.
         shared.work_available.notify_one();
-        let result = apply_group(&shared, &group).await;
+        let result = run_transaction(&shared, &transaction).await;
         if shared.options.has_pipelined_commits {
             shared.stream.request_flush();
         }
-        shared.queue.lock().unwrap().finish_group(group, result);
+        let answer = shared.queue.lock().unwrap().finish_transaction(transaction, result);
+        if let Some((Job { request, reply }, outcome)) = answer {
+            if let PushOutcome::Retry(error) = &outcome {
+                tracing::warn!(error, subject = ?request.subject, "a push must be retried");
+            }
+            let _ = reply.send(outcome);
+        }
     }
 }

@@ -1,11 +1,12 @@
-//! What a push asks for, and how it ends.
+//! What a push asks for.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use muster_plan::{MutationPlan, Value};
-use muster_protocol::{Basis, DeviceId, StreamCursor, StreamId, Wait};
+use muster_protocol::{Basis, DeviceId, StreamCursor, StreamId};
+use muster_writes::{LockSet, Push};
 
 use super::conditions::Conditions;
 
@@ -31,7 +32,7 @@ pub struct PushRequest {
     pub bases: BTreeMap<usize, Basis>,
     /// The push is a replay, which waits for a restore that is declared after this time.
     pub lost_after_us: Option<i64>,
-    /// The device's last push had to wait, so this one shares no transaction that it could fail.
+    /// The device's last push had to wait, so the first write runs alone.
     pub is_isolated: bool,
     /// It queues as if it had arrived then, so that a retry after a failover keeps its turn.
     pub pending_since: Option<Instant>,
@@ -47,17 +48,28 @@ pub enum Mutation {
     Tombstone,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum PushOutcome {
-    /// Every mutation is decided; the stream is at this sequence or later.
-    Committed(StreamCursor),
-    /// The push left a gap in its own stream or the previous one, which is only at this sequence.
-    Behind(StreamCursor),
-    /// Every earlier mutation is decided, and this one meets a condition of the database. `detail`
-    /// is for operators, and can quote any value.
-    Waiting { wait: Wait, detail: String },
-    /// A prefix of the push may be decided. Pushing it again is safe.
-    Retry(String),
-    /// The database is in this epoch and not in the request's.
-    OtherEpoch(u64),
+impl PushRequest {
+    /// What the queue needs to know of it. Arrival times count from `start_time`.
+    pub(super) fn create_push<T>(
+        self,
+        start_time: Instant,
+        create_payload: impl FnOnce(Self) -> T,
+    ) -> Push<T> {
+        let calls = self.mutations.iter().map(|mutation| match mutation {
+            Mutation::Run { plan, parameters } => Some((&**plan, &parameters[..])),
+            _ => None,
+        });
+        let indexed_calls = (calls.clone().enumerate())
+            .filter_map(|(index, call)| call.map(|(plan, parameters)| (index, plan, parameters)));
+        Push {
+            device: (self.subject.clone(), self.device_id),
+            stream_id: self.stream_id,
+            first_sequence: self.first_sequence,
+            locks: LockSet::new(self.contention_key, indexed_calls),
+            mutation_ids: calls.map(|call| call.map(|(plan, _)| plan.id)).collect(),
+            is_isolated: self.is_isolated,
+            arrival_time: self.pending_since.unwrap_or_else(Instant::now) - start_time,
+            payload: create_payload(self),
+        }
+    }
 }

@@ -46,6 +46,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/15_restore_rule.sql"),
     include_str!("migrations/16_position_times.sql"),
     include_str!("migrations/17_overloads.sql"),
+    include_str!("migrations/18_shared_transactions.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the
@@ -54,6 +55,7 @@ const MIGRATIONS: &[&str] = &[
 const BEGIN_SQL: &str = "\
 SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
 SET LOCAL synchronous_commit = on;
+SET LOCAL standard_conforming_strings = on;
 SET LOCAL idle_in_transaction_session_timeout = '30s';
 SET LOCAL muster.is_handling_ddl = on;
 SET LOCAL lock_timeout = 0;

@@ -38,9 +38,21 @@ const TABLES_SQL: &str = "
         RETURN NEW;
     END $$;
     CREATE TRIGGER record_total BEFORE UPDATE ON timed FOR EACH ROW EXECUTE FUNCTION record_total();
+    CREATE TABLE declared (LIKE plain INCLUDING ALL);
+    CREATE TABLE sums (number serial, owner integer, total integer CHECK (total % 5 <> 0), write_number text);
+    CREATE FUNCTION count_write() RETURNS text LANGUAGE sql
+        RETURN set_config('app.count', concat(current_setting('app.count', true), 'x'), true);
+    CREATE FUNCTION get_write_number() RETURNS text LANGUAGE sql RETURN '';
+    CREATE FUNCTION record_sum() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO sums (owner, total, write_number) SELECT NEW.owner, sum(value), get_write_number() FROM declared WHERE owner = NEW.owner;
+        IF NEW.value % 9 = 0 THEN RAISE 'multiple of 9' USING ERRCODE = 'WK009'; END IF;
+        RETURN NULL;
+    END $$;
+    CREATE TRIGGER record_sum AFTER UPDATE ON declared FOR EACH ROW EXECUTE FUNCTION record_sum();
+    CREATE FUNCTION number_sum() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.write_number := count_write(); RETURN NEW; END';
     CREATE ROLE guest; GRANT ALL ON ALL TABLES IN SCHEMA public TO guest;
     INSERT INTO plain SELECT owner, id, id FROM generate_series(1, 4) AS owner, generate_series(0, 5) AS id;
-    INSERT INTO late TABLE plain; INSERT INTO audited TABLE plain; INSERT INTO stops TABLE plain;
+    INSERT INTO declared TABLE plain; INSERT INTO late TABLE plain; INSERT INTO audited TABLE plain; INSERT INTO stops TABLE plain;
     INSERT INTO keyed SELECT *, 'K' || id, 'K' || id, 'K' || id, id, id FROM plain;
     INSERT INTO links SELECT owner, id FROM plain WHERE id % 2 = 0;
     CREATE FUNCTION record_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -68,7 +80,10 @@ const TABLES_SQL: &str = "
     CREATE PROCEDURE double_value(own integer, INOUT amount integer, OUT total integer) LANGUAGE plpgsql
         AS $$ BEGIN amount := 2 * amount; total := own; END $$;";
 
-const MUTATIONS: [&str; 24] = [
+const MUTATIONS: [&str; 27] = [
+    "-- shared transaction: record_sum\nUPDATE declared SET value = :b WHERE owner = :auth_owner AND id = :a",
+    "-- shared transaction: record_sum\nUPDATE declared SET value = value + :b WHERE owner = :auth_owner AND id = :a",
+    "-- shared transaction: record_sum\nUPDATE declared SET value = 24 / :b WHERE owner = :auth_owner AND id = :a",
     "INSERT INTO timed (owner, id, value) VALUES (:auth_owner, :a, :b)",
     "UPDATE timed SET value = value + :b WHERE owner = :auth_owner AND id = :a",
     "UPDATE keyed SET value = value + :b WHERE owner = :auth_owner AND email = ('k' || :a::int)::citext",
@@ -99,12 +114,16 @@ const MUTATIONS: [&str; 24] = [
 /// Parts of the canonical SQL of the statements that may affect no row. The compiler's row counts are under test.
 const OPTIONAL_STATEMENT_PARTS: [&str; 3] = ["from links", "delete from readings", "do nothing"];
 
-/// Before the round of its index, on both servers.
+/// Before the round of its index, on both servers. Each later one lets `record_sum` observe its transaction in another way.
 const MIGRATIONS: [&str; 4] = [
     "SELECT",
-    "CREATE TRIGGER record_history AFTER UPDATE ON late FOR EACH ROW EXECUTE FUNCTION record_history()",
-    "ALTER TABLE links ADD value integer; ALTER TABLE plain ADD changed_at timestamptz DEFAULT now()",
-    "ALTER TABLE plain ALTER value TYPE bigint; DROP TRIGGER record_history ON late",
+    "CREATE TRIGGER record_history AFTER UPDATE ON late FOR EACH ROW EXECUTE FUNCTION record_history();
+     CREATE TRIGGER number_sum BEFORE INSERT ON sums FOR EACH ROW EXECUTE FUNCTION number_sum()",
+    "ALTER TABLE links ADD value integer; ALTER TABLE plain ADD changed_at timestamptz DEFAULT now();
+     DROP TRIGGER number_sum ON sums; CREATE OR REPLACE FUNCTION get_write_number() RETURNS text LANGUAGE sql RETURN count_write()",
+    "ALTER TABLE plain ALTER value TYPE bigint; DROP TRIGGER record_history ON late;
+     CREATE OR REPLACE FUNCTION record_sum() RETURNS trigger LANGUAGE plpgsql
+     AS 'BEGIN INSERT INTO sums (owner, write_number) VALUES (NEW.owner, count_write()); RETURN NULL; END'",
 ];
 
 /// Each gives a name another meaning on the tested server, until the second statement undoes it.
@@ -121,6 +140,7 @@ const DUMP_SQL: &str = "
     TABLE stops ORDER BY 1, 2; SELECT owner, id FROM readings ORDER BY owner, taken_at;
     SELECT owner, code, value FROM codes ORDER BY 1, 2, 3; TABLE keyed ORDER BY 1, 2;
     SELECT owner, id, value FROM timed ORDER BY owner, updated_at; SELECT owner, total FROM totals ORDER BY owner, number;
+    TABLE declared ORDER BY 1, 2; SELECT owner, total, write_number FROM sums ORDER BY owner, number;
     SELECT owner, id, note, role_name FROM history ORDER BY owner, transaction_id";
 
 async fn start_fixture() -> Fixture {
@@ -215,9 +235,11 @@ async fn backlogs_give_the_outcome_of_each_writes_own_sql_in_its_own_transaction
         let sql = "SELECT concat_ws(' ', right(subject, 1), sequence, code) FROM muster.rejections ORDER BY subject, sequence";
         assert_eq!(fixture.run_sql(sql), Vec::from_iter(expected).join("\n"), "round {round}");
         assert_eq!(fixture.run_sql(DUMP_SQL), reference.run_sql(DUMP_SQL), "round {round}");
+        let sql = "SELECT count(*) > count(DISTINCT pg_xact_commit_timestamp(xmin)) FROM sums";
+        assert!(round > 0 || fixture.run_sql(sql) == "t", "no declared writes have shared");
     }
     assert!(wait_count > 0);
-    for code in ["no_row", "23505", "P0001"] {
+    for code in ["no_row", "22012", "23505", "P0001", "WK009"] {
         assert!(rejections.iter().any(|own| own.2 == code), "{code}");
     }
 }

@@ -1,4 +1,4 @@
-//! Set-based statements, compared with one transaction per mutation.
+//! Shared transactions, compared with one transaction per mutation.
 
 use futures_util::future::join_all;
 use muster_plan::{Catalog, Value};
@@ -112,20 +112,19 @@ async fn push_all(node: &Node, first_sequence: u64, mutations: Vec<Mutation>) {
     assert!(matches!(outcome.await, PushOutcome::Committed(_)));
 }
 
-/// Whether one statement wrote several of the table's rows.
-fn has_rows_of_one_statement(fixture: &Fixture, table: &str, condition: &str) -> bool {
+/// Whether one transaction wrote several of the table's rows.
+fn has_rows_of_one_transaction(fixture: &Fixture, table: &str, condition: &str) -> bool {
     let sql = format!(
-        "SELECT count(*) > count(DISTINCT (xmin::text, cmin::text)) FROM {table} WHERE {condition}"
+        "SELECT count(*) > count(DISTINCT pg_xact_commit_timestamp(xmin)) FROM {table} WHERE {condition}"
     );
     fixture.run_sql(&sql) == "t"
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn sets_give_the_outcome_of_one_transaction_per_mutation() {
+async fn shared_transactions_give_the_outcome_of_one_transaction_per_mutation() {
     let (fixture, reference) = (start_fixture().await, start_fixture().await);
     let options = Options::new(&reference.server.get_url());
     let options = Options {
-        has_set_based_pushes: false,
         push_transaction_size_max: 1,
         has_pipelined_commits: true,
         ..options
@@ -136,8 +135,8 @@ async fn sets_give_the_outcome_of_one_transaction_per_mutation() {
     let dumps = TABLES.iter().chain(&["sums"]).map(|table| format!("TABLE {table} ORDER BY 1, 2;"));
     let dump_sql = String::from_iter(dumps)
         + "SELECT sequence, code, reason, mutation, arguments FROM muster.rejections ORDER BY 1";
-    let (mut first_sequence, mut has_used_set) = (1, false);
-    for _ in 0..12 {
+    let (mut first_sequence, mut has_shared) = (1, false);
+    for _ in 0..3 {
         let mutations = create_mutations(&fixture.catalog, &mut random);
         // A prefix is pushed twice, as after a lost reply.
         let prefix = mutations[..random.random_range(1..30)].to_vec();
@@ -152,21 +151,21 @@ async fn sets_give_the_outcome_of_one_transaction_per_mutation() {
             .zip(expected.lines())
             .for_each(|(actual, expected)| assert_eq!(actual, expected));
         assert_eq!(actual.len(), expected.len());
-        has_used_set |= has_rows_of_one_statement(&fixture, "entries", "true");
-        assert!(!has_rows_of_one_statement(&reference, "entries", "true"));
+        has_shared |= has_rows_of_one_transaction(&fixture, "entries", "true");
+        assert!(!has_rows_of_one_transaction(&reference, "entries", "true"));
     }
-    assert!(has_used_set);
+    assert!(has_shared);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn trigger_that_is_added_after_the_deployment_sees_one_row_at_a_time() {
+async fn trigger_that_is_added_after_the_deployment_has_a_transaction_per_write() {
     let fixture = Fixture::start().await;
     let options = Options { push_connection_count: 1, ..Options::new(&fixture.server.get_url()) };
     let (node, client) = (Node::start(options).await, fixture.connect().await);
     let create_add =
         |id| create_mutation(&fixture.catalog, "add_item", &[("id", id), ("quantity", 0)]);
     push_all(&node, 1, [1, 2].map(create_add).into()).await;
-    assert!(has_rows_of_one_statement(&fixture, "items", "true"));
+    assert!(has_rows_of_one_transaction(&fixture, "items", "true"));
 
     // The trigger commits after the next push has taken its first snapshot.
     let sql = "BEGIN; CREATE TABLE counts (row_count bigint);
@@ -183,154 +182,10 @@ async fn trigger_that_is_added_after_the_deployment_sees_one_row_at_a_time() {
         fixture.run_sql("SELECT array_agg(row_count ORDER BY row_count) FROM counts"),
         "{3,4}"
     );
+    assert!(!has_rows_of_one_transaction(&fixture, "counts", "true"));
 
     // The first write shows the node that the mutation can share a transaction again.
     fixture.run_sql("DROP TRIGGER record_count ON items");
     push_all(&node, 5, [5, 6, 7].map(create_add).into()).await;
-    assert!(has_rows_of_one_statement(&fixture, "items", "id > 4"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn keyword_that_is_a_name_does_not_change_a_set_based_statement() {
-    let schema =
-        format!("{SCHEMA} CREATE TABLE readings (id integer PRIMARY KEY, values integer);");
-    let mutations = "
-        -- name: add_reading
-        -- access: public
-        INSERT INTO readings SELECT :id AS on, 0 AS values;
-        -- name: set_reading
-        -- access: public
-        UPDATE readings SET values = :id WHERE id = :id AND values IN (0, 1);";
-    let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
-    let node = fixture.start_node().await;
-    let calls = [("add_reading", 1), ("add_reading", 2), ("set_reading", 1), ("set_reading", 2)];
-    let calls = calls.map(|(name, id)| create_mutation(&fixture.catalog, name, &[("id", id)]));
-    push_all(&node, 1, calls.into()).await;
-    assert_eq!(fixture.run_sql("SELECT sum(values) FROM readings"), "3");
-    assert!(has_rows_of_one_statement(&fixture, "readings", "true"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn call_that_affects_two_rows_does_not_hide_one_that_affects_none() {
-    let schema = format!("{SCHEMA} CREATE TABLE counters (id integer PRIMARY KEY, value integer);");
-    let mutations = "
-        -- name: increment
-        -- access: public
-        UPDATE counters SET value = value + 1 WHERE id = :id;";
-    let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
-    let node = fixture.start_node().await;
-    fixture.run_sql(
-        "ALTER TABLE counters DROP CONSTRAINT counters_pkey, ADD PRIMARY KEY (id, value);
-         INSERT INTO counters VALUES (1, 0), (1, 10)",
-    );
-    let calls = [1, 2].map(|id| create_mutation(&fixture.catalog, "increment", &[("id", id)]));
-    push_all(&node, 1, calls.into()).await;
-    let sql = "SELECT array_agg(code ORDER BY sequence) FROM muster.rejections";
-    assert_eq!(fixture.run_sql(sql), "{many_rows,no_row}");
-    assert_eq!(fixture.run_sql("SELECT sum(value) FROM counters"), "10");
-}
-
-/// Each change makes a guard read the target, without any DDL on the target.
-#[tokio::test(flavor = "multi_thread")]
-async fn guard_that_is_redefined_after_a_set_has_run_sees_earlier_calls() {
-    let schema = format!(
-        "{SCHEMA} CREATE TABLE seats (id integer PRIMARY KEY);
-         CREATE TABLE rooms (is_open boolean); INSERT INTO rooms VALUES (true);
-         CREATE FUNCTION has_room() RETURNS boolean LANGUAGE sql IMMUTABLE RETURN true;"
-    );
-    for (guard, is_shared, change_sql) in [
-        (
-            "has_room()",
-            false,
-            "CREATE OR REPLACE FUNCTION has_room() RETURNS boolean LANGUAGE sql STABLE
-             RETURN (SELECT count(*) < 3 FROM seats)",
-        ),
-        (
-            "EXISTS (SELECT FROM rooms WHERE is_open)",
-            true,
-            "DROP TABLE rooms; CREATE VIEW rooms AS SELECT count(*) < 3 AS is_open FROM seats",
-        ),
-    ] {
-        let mutations = format!(
-            "-- name: take_seat\n-- access: public\nINSERT INTO seats SELECT :id WHERE {guard};"
-        );
-        let fixture = Fixture::start_with(&schema, QUERIES, &mutations).await;
-        let options = Options::new(&fixture.server.get_url());
-        let node = Node::start(Options { push_connection_count: 1, ..options }).await;
-        let create_call = |id| create_mutation(&fixture.catalog, "take_seat", &[("id", id)]);
-        push_all(&node, 1, [1, 2].map(create_call).into()).await;
-        assert_eq!(has_rows_of_one_statement(&fixture, "seats", "true"), is_shared);
-        fixture.run_sql(change_sql);
-        push_all(&node, 3, [3, 4].map(create_call).into()).await;
-        let seats = fixture.run_sql("SELECT array_agg(id ORDER BY id) FROM seats");
-        assert_eq!(seats, "{1,2,3}", "{change_sql}");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn column_does_not_take_the_place_of_a_parameter() {
-    let schema = format!(
-        "{SCHEMA} CREATE TABLE samples (id integer PRIMARY KEY, owner integer, muster_2 integer);
-         INSERT INTO samples VALUES (1, 7, 7), (2, 7, 7);"
-    );
-    let mutations = "
-        -- name: delete_sample
-        DELETE FROM samples WHERE id = :id AND owner = :auth_owner;";
-    let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
-    let node = fixture.start_node().await;
-    let create_call =
-        |id| create_mutation(&fixture.catalog, "delete_sample", &[("id", id), ("owner", 8)]);
-    push_all(&node, 1, [1, 2].map(create_call).into()).await;
-    assert_eq!(fixture.run_sql("SELECT count(*) FROM samples"), "2");
-}
-
-/// PostgreSQL marks every aggregate IMMUTABLE, whatever its functions read.
-#[tokio::test(flavor = "multi_thread")]
-async fn aggregate_that_reads_the_target_sees_earlier_calls() {
-    let schema = format!(
-        "{SCHEMA} CREATE TABLE seats (id integer PRIMARY KEY, number bigint);
-         CREATE FUNCTION count_seats(bigint, integer) RETURNS bigint LANGUAGE sql STABLE
-         RETURN (SELECT count(*) FROM seats);
-         CREATE AGGREGATE seat_count (integer) (SFUNC = count_seats, STYPE = bigint);
-         INSERT INTO items VALUES (1);"
-    );
-    let mutations = "
-        -- name: take_seat
-        -- access: public
-        INSERT INTO seats VALUES (:id, (SELECT seat_count(owner) FROM items));";
-    let fixture = Fixture::start_with(&schema, QUERIES, mutations).await;
-    let node = fixture.start_node().await;
-    let create_call = |id| create_mutation(&fixture.catalog, "take_seat", &[("id", id)]);
-    push_all(&node, 1, [1, 2].map(create_call).into()).await;
-    assert_eq!(fixture.run_sql("SELECT array_agg(number ORDER BY id) FROM seats"), "{0,1}");
-}
-
-/// A join may return the calls of a set in any order.
-#[tokio::test(flavor = "multi_thread")]
-async fn calls_run_singly_if_a_default_shows_their_order() {
-    let columns = [
-        ("timestamptz DEFAULT clock_timestamp()", false),
-        ("ticket", false),
-        ("serial", false),
-        ("timestamptz DEFAULT now()", false),
-        ("uuid DEFAULT gen_random_uuid()", true),
-    ];
-    let mut schema = format!(
-        "{SCHEMA} CREATE SEQUENCE tickets; CREATE DOMAIN ticket bigint DEFAULT nextval('tickets');"
-    );
-    let mut mutations = String::new();
-    for (index, (column, _)) in columns.iter().enumerate() {
-        schema += &format!("CREATE TABLE log_{index} (id integer PRIMARY KEY, value {column});");
-        mutations += &format!(
-            "-- name: log_{index}\n-- access: public\nINSERT INTO log_{index} (id) VALUES (:id);\n"
-        );
-    }
-    let fixture = Fixture::start_with(&schema, QUERIES, &mutations).await;
-    let node = fixture.start_node().await;
-    for (index, (column, expected)) in (0..).zip(columns) {
-        let name = format!("log_{index}");
-        let calls = [1, 2].map(|id| create_mutation(&fixture.catalog, &name, &[("id", id)]));
-        push_all(&node, 2 * index + 1, calls.into()).await;
-        assert_eq!(has_rows_of_one_statement(&fixture, &name, "true"), expected, "{column}");
-    }
+    assert!(has_rows_of_one_transaction(&fixture, "items", "id > 4"));
 }

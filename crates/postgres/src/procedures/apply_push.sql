@@ -1,0 +1,262 @@
+-- Decides consecutive writes of one device in one transaction, with a savepoint each. It stops before a write that must not
+-- share the transaction, so the node repeats the call with the rest.
+--
+-- `mutation_ids`, `argument_offsets` and `checks` have an element per write, and `checks` may end early. `arguments` has each write's
+-- values after its offset. A write without an id is a tombstone, unless its checks have a `rejection` with a `code` and a `reason`.
+-- The three arrays of dependencies say which write rests on which earlier one. `bases` is a JSON array of those that
+-- hidden_dependencies.sql describes, in order. `diagnoses` is described in errors.sql.
+--
+-- `status` is one of these, and `decided_sequence` the last one of the stream that it concerns:
+--   committed                  the next write, if there is one, only needs another transaction
+--   error                      the next write has failed, and must run alone for its error to count
+--   needs_serializable         the next write is from a lost history or in doubt
+--   behind, previous_behind    the push leaves a gap in this or the previous stream
+--   restore_not_declared       the push is a replay, and no restore is declared
+-- `commits_alone` has an element for each of `examined_ids`.
+--
+-- If the first write must wait, the error has the constraint name `muster_wait`, and the reason as its message.
+CREATE OR REPLACE FUNCTION muster.apply_push(
+    push_subject text, push_device_id uuid, push_stream_id uuid, previous_stream_id uuid, previous_sequence bigint,
+    first_sequence bigint, loss_time bigint, claims text, lock_keys bigint[],
+    mutation_ids bigint[], argument_offsets integer[], arguments text[], checks text[],
+    dependent_indexes integer[], dependency_stream_ids uuid[], dependency_sequences bigint[], bases jsonb, diagnoses jsonb,
+    OUT status text, OUT decided_sequence bigint, OUT examined_ids bigint[], OUT commits_alone boolean[])
+-- With row_security off, a policy that applies to this role is an error and never filters rows.
+LANGUAGE plpgsql SET search_path FROM CURRENT SET row_security = off AS $$
+DECLARE
+    write_count integer := cardinality(mutation_ids);
+    decided_count integer := 0;
+    is_serializable boolean := current_setting('transaction_isolation') = 'serializable';
+    node_role text := current_setting('role');
+    lock_timeout interval := nullif(current_setting('lock_timeout'), '0');
+    -- Per element of `examined_ids`.
+    states jsonb[];
+    -- These are read for the first write that can run the application's code.
+    has_application_code boolean := false;
+    code_version text;
+    -- Of the present write.
+    mutation_id bigint;
+    write_checks jsonb;
+    state_number integer;
+    state jsonb;
+    is_exclusive boolean;
+    is_alone boolean := false;
+    lock_deadline timestamptz;
+    no_row_reason text;
+    rejection jsonb;
+    failure jsonb;
+    error_detail text;
+    error_schema text;
+    error_table text;
+    error_column text;
+    error_constraint text;
+    -- The last result of muster.find_known_time, and its input.
+    known_position jsonb;
+    known_at_us bigint;
+    basis_count integer := 0;
+    next_basis_index integer := bases #> '{0,first_index}';
+    basis jsonb;
+    -- The result of muster.describe_doubts for `basis`, or NULL if it must be read.
+    doubts jsonb;
+    is_in_doubt boolean;
+BEGIN
+    IF current_setting('muster.epochs_id', true) <> 'muster.epochs'::regclass::oid::text THEN
+        RAISE cannot_connect_now USING MESSAGE = 'the database was restored from a dump';
+    END IF;
+    -- Every node takes these in ascending order before any row lock, so pushes cannot deadlock. One is the device's.
+    PERFORM pg_advisory_xact_lock(lock_key) FROM unnest(lock_keys) AS lock_key;
+    SELECT * INTO status, decided_sequence FROM muster.check_stream(
+        push_subject, push_device_id, push_stream_id, previous_stream_id, previous_sequence, first_sequence, write_count, loss_time);
+    IF status <> 'committed' OR decided_sequence >= first_sequence THEN
+        RETURN;
+    END IF;
+    IF cardinality(dependent_indexes) > 0 THEN
+        checks := muster.add_rejected_dependencies(
+            checks, push_subject, push_device_id, mutation_ids, dependent_indexes, dependency_stream_ids, dependency_sequences, NULL);
+    END IF;
+
+    FOR index IN 1 .. write_count LOOP
+        mutation_id := mutation_ids[index];
+        write_checks := checks[index];
+        rejection := write_checks -> 'rejection';
+        IF index = next_basis_index THEN
+            basis := bases -> basis_count;
+            basis_count := basis_count + 1;
+            next_basis_index := bases -> basis_count -> 'first_index';
+            doubts := NULL;
+        END IF;
+        IF rejection IS NULL AND mutation_id IS NOT NULL THEN
+            state_number := array_position(examined_ids, mutation_id);
+            IF state_number IS NULL THEN
+                state := muster.get_state(mutation_id);
+                IF state ? 'code_version' AND write_count > 1 THEN
+                    code_version := coalesce(code_version, muster.get_code_version());
+                    IF state ->> 'code_version' <> code_version THEN
+                        DISCARD PLANS;
+                        state := muster.get_state(mutation_id);
+                    END IF;
+                END IF;
+                IF state ? 'change' THEN
+                    status := 'error';
+                    EXIT WHEN index > 1;
+                    RAISE USING ERRCODE = state #>> '{change,code}', MESSAGE = state #>> '{change,message}', CONSTRAINT = 'muster_wait',
+                                DETAIL = coalesce(state #>> '{change,detail}', state #>> '{change,message}');
+                ELSIF state ->> 'search_path' <> current_setting('search_path') THEN
+                    state := state || '{"is_exclusive": true, "commits_alone": true}';
+                END IF;
+                examined_ids := examined_ids || mutation_id;
+                commits_alone := commits_alone || (state ? 'commits_alone');
+                states := states || state;
+                state_number := cardinality(states);
+            END IF;
+            state := states[state_number];
+            is_exclusive := state -> 'is_exclusive';
+            -- The trials of changed claims replace the transaction's, and find the rows that it has written.
+            is_alone := is_serializable OR commits_alone[state_number]
+                OR is_exclusive AND (write_checks ?| '{recorded_claims,recorded_arguments,first_claims}') IS TRUE;
+            EXIT WHEN is_alone AND index > 1;
+            IF is_exclusive THEN
+                IF NOT has_application_code THEN
+                    has_application_code := true;
+                    PERFORM muster.check_column_version(), set_config('search_path', state ->> 'search_path', true),
+                            muster.set_claims(coalesce(write_checks ->> 'first_claims', claims), false);
+                END IF;
+                lock_deadline := clock_timestamp() + lock_timeout;
+            END IF;
+            IF state -> 'is_outdated' = 'true' THEN
+                write_checks := coalesce(write_checks, '{}') || '{"is_outdated": true}';
+            END IF;
+
+            IF write_checks ? 'known_epoch' AND NOT write_checks ? 'latest_us' THEN
+                IF known_position IS DISTINCT FROM jsonb_build_array(write_checks -> 'known_epoch', write_checks -> 'known_lsn', write_checks -> 'known_commits') THEN
+                    known_position := jsonb_build_array(write_checks -> 'known_epoch', write_checks -> 'known_lsn', write_checks -> 'known_commits');
+                    known_at_us := muster.find_known_time(write_checks);
+                END IF;
+                write_checks := CASE WHEN known_at_us IS NOT NULL THEN write_checks || jsonb_build_object('known_at_us', known_at_us)
+                                     ELSE nullif(write_checks - '{known_epoch, known_lsn, known_commits, is_current}'::text[], '{}') END;
+            END IF;
+            IF write_checks ?| '{latest_us,known_at_us}' THEN
+                IF NOT is_serializable THEN
+                    status := 'needs_serializable';
+                    EXIT;
+                END IF;
+            ELSIF basis IS NOT NULL AND (is_serializable OR state ? 'hidden_guards' OR basis -> 'precedes_unshown_guard' = 'true') THEN
+                doubts := coalesce(doubts, muster.describe_doubts(basis, push_subject, push_device_id, push_stream_id));
+                IF doubts ? 'rejections' THEN
+                    is_in_doubt := muster.is_in_doubt(
+                        mutation_id, arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))],
+                        state -> 'hidden_guards', doubts -> 'rejections', doubts -> 'hidden_writers');
+                    IF is_serializable THEN
+                        -- The others are traced, so that their versions count as seen for the writes in doubt that follow.
+                        write_checks := coalesce(write_checks, '{}') || jsonb_build_object(
+                            'known_at_us', muster.find_seen_time(basis), CASE WHEN is_in_doubt THEN 'is_in_doubt' ELSE 'is_current' END, true);
+                    ELSIF is_in_doubt OR doubts ? 'may_precede_doubt' THEN
+                        status := 'needs_serializable';
+                        EXIT;
+                    END IF;
+                END IF;
+            END IF;
+
+            BEGIN
+                IF index > 1 AND state ? 'constraint_modes_sql' THEN
+                    EXECUTE state ->> 'constraint_modes_sql';
+                END IF;
+                no_row_reason := CASE WHEN write_checks IS NULL THEN muster.run_mutation(mutation_id, arguments, argument_offsets[index])
+                    ELSE muster.run_checked_mutation(mutation_id, arguments, argument_offsets[index], write_checks, push_device_id) END;
+                IF no_row_reason IS NOT NULL THEN
+                    RAISE '%', no_row_reason USING ERRCODE = 'MU000';
+                END IF;
+                IF is_exclusive OR state ? 'constraint_modes_sql' THEN
+                    -- Check what the write's own commit would.
+                    SET CONSTRAINTS ALL IMMEDIATE;
+                    IF current_setting('role') <> node_role THEN
+                        PERFORM set_config('role', node_role, true);
+                    END IF;
+                    IF is_exclusive AND clock_timestamp() >= lock_deadline THEN
+                        RAISE USING ERRCODE = 'MU100';
+                    END IF;
+                END IF;
+            EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
+                -- A handler may have caught the lock timeout, so the node repeats the write without it.
+                IF is_exclusive AND clock_timestamp() >= lock_deadline AND SQLSTATE NOT IN ('40P01', '55P03', '57014') THEN
+                    status := 'error';
+                    EXIT WHEN index > 1;
+                    RAISE lock_not_available USING MESSAGE = 'the write waits for a lock, or exceeds the time limit',
+                        CONSTRAINT = 'muster_wait', COLUMN = 'muster_lock_timeout';
+                END IF;
+                GET STACKED DIAGNOSTICS error_detail = PG_EXCEPTION_DETAIL, error_schema = SCHEMA_NAME, error_table = TABLE_NAME,
+                    error_column = COLUMN_NAME, error_constraint = CONSTRAINT_NAME;
+                rejection := muster.read_verdict(SQLSTATE, SQLERRM);
+                -- The application's code may have failed because of an earlier write of the transaction.
+                IF rejection IS NULL AND error_constraint <> 'muster_wait' AND (index = 1 OR NOT is_exclusive) THEN
+                    -- The statement may have waited for the change of a column.
+                    PERFORM muster.check_column_version() WHERE is_exclusive AND left(SQLSTATE, 2) IN ('0A', '22', '42', 'XX');
+                    failure := jsonb_build_object('sqlstate', SQLSTATE, 'message', SQLERRM, 'detail', error_detail,
+                        'schema', error_schema, 'table', error_table, 'column', error_column, 'constraint', error_constraint);
+                    rejection := muster.decide_failure(failure, CASE WHEN index = 1 THEN diagnoses END, mutation_id,
+                        arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))]);
+                END IF;
+                IF rejection IS NULL THEN
+                    status := 'error';
+                    EXIT WHEN index > 1;
+                    RAISE;
+                END IF;
+            END;
+        END IF;
+
+        IF rejection IS NOT NULL THEN
+            INSERT INTO muster.rejections (subject, device_id, stream_id, sequence, code, reason, detail, mutation, arguments, shown_rows)
+            SELECT push_subject, push_device_id, push_stream_id, first_sequence + index - 1,
+                   rejection ->> 'code', rejection ->> 'reason', rejection ->> 'detail', deployed.name,
+                   jsonb_object(parameter_names, arguments[argument_offsets[index] + 1 : argument_offsets[index] + cardinality(parameter_names)]),
+                   write_checks -> 'shown_rows'
+            FROM (SELECT) AS one_row LEFT JOIN muster.mutations AS deployed ON deployed.id = mutation_id;
+            doubts := NULL;
+            IF first_sequence + index - 1 = ANY (dependency_sequences) THEN
+                checks := muster.add_rejected_dependencies(checks, push_subject, push_device_id, mutation_ids,
+                    dependent_indexes, dependency_stream_ids, dependency_sequences, first_sequence + index - 1);
+            END IF;
+        END IF;
+        decided_count := index;
+        EXIT WHEN is_alone;
+    END LOOP;
+    IF decided_count = 0 THEN
+        RETURN;
+    END IF;
+
+    decided_sequence := first_sequence + decided_count - 1;
+    PERFORM muster.advance_stream(push_subject, push_device_id, push_stream_id, first_sequence, decided_sequence);
+    -- Each write from a lost history reads the marks, so a new one would conflict with all of them.
+    IF NOT is_serializable THEN
+        PERFORM muster.mark_push();
+    END IF;
+    -- A statement may have waited for DDL that the first check could not see yet. A write that is alone may run DDL itself.
+    IF decided_count > 1 AND code_version <> muster.get_code_version() OR muster.has_changed_state(examined_ids, states, decided_count > 1) THEN
+        RAISE serialization_failure USING MESSAGE = 'the schema changed during the push', CONSTRAINT = 'muster_wait';
+    END IF;
+END $$;
+
+-- Has the parameters of muster.apply_push, and then whether its only write is from a lost history or in doubt. It commits by
+-- itself: an implicit transaction would wait for the client's Sync message, with its locks held and no timeout running.
+CREATE OR REPLACE PROCEDURE muster.push_writes(
+    text, uuid, uuid, uuid, bigint, bigint, bigint, text, bigint[], bigint[], integer[], text[], text[], integer[], uuid[], bigint[],
+    jsonb, jsonb, is_serializable boolean,
+    OUT status text, OUT decided_sequence bigint, OUT examined_ids bigint[], OUT commits_alone boolean[])
+LANGUAGE plpgsql AS $$
+BEGIN
+    -- The write's predicate locks must name no more rows than it needs, so it is planned anew, and with index scans where
+    -- those are possible. Planning a merge join reads an index without a predicate lock.
+    IF is_serializable THEN
+        COMMIT;
+        SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;
+        SET LOCAL plan_cache_mode = force_custom_plan;
+        SET LOCAL enable_seqscan = off;
+        SET LOCAL enable_indexonlyscan = off;
+        SET LOCAL enable_mergejoin = off;
+        SET LOCAL max_parallel_workers_per_gather = 0;
+        SET LOCAL jit = off;
+    END IF;
+    SELECT * INTO status, decided_sequence, examined_ids, commits_alone
+    FROM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18);
+    COMMIT;
+END $$;

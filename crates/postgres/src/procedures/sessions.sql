@@ -1,0 +1,28 @@
+-- The state of a push's session, which the application's code reads and can change.
+
+-- Lets the application's SQL read the claims, in both forms that PostgREST has had, or clears them.
+CREATE OR REPLACE FUNCTION muster.set_claims(claims text, is_cleared boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_config('request.jwt.claims', claims, true);
+    -- PostgreSQL cannot convert this escape to text. The names of settings ignore letter case.
+    IF claims LIKE '{%' AND strpos(claims, '\u0000') = 0 THEN
+        PERFORM set_config('request.jwt.claim.' || key, CASE WHEN is_cleared THEN '' ELSE value END, true)
+        FROM (SELECT * FROM json_each_text(claims::json) ORDER BY key COLLATE "C" OFFSET 0) AS own
+        WHERE key ~ '^[A-Za-z_][A-Za-z0-9_]*$';
+    END IF;
+END $$;
+
+-- Releases what an exclusive mutation can keep in its session. DISCARD ALL would also discard the
+-- node's prepared statements and all plans.
+CREATE OR REPLACE FUNCTION muster.release_session_state() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    statement_name text;
+BEGIN
+    PERFORM pg_advisory_unlock_all();
+    UNLISTEN *;
+    DISCARD TEMP;
+    DISCARD SEQUENCES;
+    FOR statement_name IN SELECT name FROM pg_prepared_statements WHERE from_sql AND NOT starts_with(name, 'muster_columns_') LOOP
+        EXECUTE format('DEALLOCATE %I', statement_name);
+    END LOOP;
+END $$;
