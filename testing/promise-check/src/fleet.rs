@@ -119,7 +119,8 @@ fn deploy_application(
     fs::create_dir_all(&app_directory)?;
     fs::write(app_directory.join("queries.sql"), query_source)?;
     let mutation_source = fs::read_to_string(arguments.app.join("mutations.sql"))?;
-    fs::write(app_directory.join("mutations.sql"), mutation_source + EXTRA_MUTATIONS)?;
+    let declaration = "-- default shared transaction: promise_check.record_change\n";
+    fs::write(app_directory.join("mutations.sql"), [declaration, &mutation_source, EXTRA_MUTATIONS].concat())?;
     for name in ["schema.sql", "access.conf", "dev.toml"] {
         fs::copy(arguments.app.join(name), app_directory.join(name))?;
     }

@@ -96,17 +96,6 @@ impl History {
             newer.push(change);
         }
         newer.sort_by_key(|change| change.commit_index);
-        // The rows of one statement have no order. The workload's clock gives that of their writes.
-        let get_note_value = |change: &Change, column: &str| {
-            let row = change.new.as_ref().filter(|_| change.is_set_based)?;
-            Some((change.commit_index, row[column].to_string()))
-        };
-        for notes in newer.chunk_by_mut(|left, right| {
-            left.is_set_based
-                && get_note_value(left, "author_id") == get_note_value(right, "author_id")
-        }) {
-            notes.sort_by_key(|change| get_note_value(change, "created_at"));
-        }
         Ok([older, newer])
     }
 

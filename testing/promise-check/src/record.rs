@@ -123,9 +123,6 @@ pub struct Change {
     pub transaction: TransactionId,
     pub table: String,
     pub is_dispatcher: bool,
-    /// Whether one statement ran several calls of its mutation.
-    #[serde(default)]
-    pub is_set_based: bool,
     pub old: Option<Row>,
     pub new: Option<Row>,
 }

@@ -100,7 +100,7 @@ BEGIN
 END $$;
 
 -- Whether a default of an inserted row fails with this error by itself, as one does that violates its domain or draws from a
--- sequence that has outgrown the column's type. If the error `is_indirect`, that row may be in any table.
+-- sequence that has outgrown the column's type. If the mutation `is_indirect`, that row may be in any table.
 CREATE OR REPLACE FUNCTION muster.has_failing_default(
     statements jsonb, schema_record jsonb, is_indirect boolean, state text, message text)
 RETURNS boolean LANGUAGE plpgsql AS $$
@@ -121,6 +121,8 @@ BEGIN
                       OR own ->> 'action' = 'Insert' AND NOT own -> 'assigned' ? attname))
                -- A volatile default of another table could use up a sequence.
                OR is_indirect AND (has_default OR NOT muster.list_needed_columns(schema_record, relname) ? attname)
+                  AND NOT EXISTS (SELECT FROM jsonb_array_elements(statements) AS own
+                                  WHERE to_regclass(own ->> 'table') = attrelid AND own -> 'assigned' ? attname)
                   AND NOT EXISTS (SELECT FROM muster.list_called_functions(concat(adbin, typdefaultbin)) WHERE provolatile = 'v'))
     LOOP
         BEGIN

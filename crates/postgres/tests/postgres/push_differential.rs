@@ -83,7 +83,7 @@ const TABLES_SQL: &str = "
 const MUTATIONS: [&str; 27] = [
     "-- shared transaction: record_sum\nUPDATE declared SET value = :b WHERE owner = :auth_owner AND id = :a",
     "-- shared transaction: record_sum\nUPDATE declared SET value = value + :b WHERE owner = :auth_owner AND id = :a",
-    "-- shared transaction: record_sum\nUPDATE declared SET value = 24 / :b WHERE owner = :auth_owner AND id = :a",
+    "-- shared transaction: record_sum\nUPDATE declared SET value = 24 / (id - id + :b) WHERE owner = :auth_owner AND id = :a",
     "INSERT INTO timed (owner, id, value) VALUES (:auth_owner, :a, :b)",
     "UPDATE timed SET value = value + :b WHERE owner = :auth_owner AND id = :a",
     "UPDATE keyed SET value = value + :b WHERE owner = :auth_owner AND email = ('k' || :a::int)::citext",

@@ -154,8 +154,12 @@ pub fn check_database(oracle: &Oracle) -> Report {
     let acknowledgements = &oracle.database.acknowledgements;
     report.add_count("transactions", commit_indexes.len());
     report.add_count("dispatcher_transactions", acknowledgements.len());
-    let set_based_changes = oracle.database.changes.iter().filter(|change| change.is_set_based);
-    report.add_count("writes_set_based", set_based_changes.count());
+    // No mutation changes two notes.
+    let note_changes = oracle.database.changes.iter().filter(|change| change.table == "notes");
+    let mut transactions = std::collections::HashSet::new();
+    let shared_changes = note_changes
+        .filter(|change| !change.is_dispatcher && !transactions.insert(change.transaction));
+    report.add_count("writes_in_shared_transactions", shared_changes.count());
     for transaction in acknowledgements.iter().map(|other| other.transaction) {
         if !commit_indexes.contains_key(&transaction) {
             let text = format!("acknowledged xid {} is lost", transaction.xid);

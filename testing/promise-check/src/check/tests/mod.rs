@@ -52,7 +52,6 @@ fn create_change(commit_index: usize, id: &str) -> Change {
         transaction: TransactionId { xid: commit_index as u64, started_at_us: 0 },
         table: "jobs".into(),
         is_dispatcher: id == "c",
-        is_set_based: false,
         old: row.as_object().cloned(),
         new: row.as_object().cloned(),
     }
