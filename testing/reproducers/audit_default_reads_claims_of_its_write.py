@@ -1,6 +1,6 @@
 """A trigger's audit rows lose their author if their table has a quoted name with capitals, as Prisma's tables have.
 
-The table's default reads the claims, which a shared transaction lacks. Control: the name is in lower case.
+The table's default reads the claims of the write's own device. Control: the name is in lower case.
 """
 
 from harness import require_promise, run_reproducer

@@ -1,6 +1,6 @@
 """Valid writes of different devices are rejected, because their triggers pass one transaction's time to a common parent's history.
 
-Control: the trigger reads now() itself, so each write has a transaction of its own.
+Control: the trigger reads now() itself.
 """
 
 from harness import require_promise, run_reproducer

@@ -142,6 +142,14 @@ BEGIN
                 END IF;
             ELSIF basis IS NOT NULL AND (is_serializable OR state ? 'hidden_guards' OR basis -> 'precedes_unshown_guard' = 'true') THEN
                 doubts := coalesce(doubts, muster.describe_doubts(basis, push_subject, push_device_id, push_stream_id));
+                IF state -> 'hidden_guards' ? 'records_versions' AND basis -> 'precedes_unshown_guard' = 'true' THEN
+                    write_checks := coalesce(write_checks, '{}') || jsonb_build_object('seen_at_us', muster.find_seen_time(basis));
+                END IF;
+                -- The checks of a hidden guard find the write's row versions by its transaction.
+                IF write_checks ? 'seen_at_us' OR doubts ? 'rejections' AND state -> 'hidden_guards' ?| '{has_function,trigger_arguments}' THEN
+                    is_alone := true;
+                    EXIT WHEN index > 1;
+                END IF;
                 IF doubts ? 'rejections' THEN
                     is_in_doubt := muster.is_in_doubt(
                         mutation_id, arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))],

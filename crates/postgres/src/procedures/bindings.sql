@@ -172,6 +172,8 @@ BEGIN
             SELECT 5, '42883', format('the mutation was deployed for %s %s, and would now use another', own ->> 'kind', own ->> 'identity'),
                    NOT is_present
             FROM old WHERE own NOT IN (TABLE new) AND NOT own ? 'argument_count' AND CASE
+                -- The statement is valid without a type that is gone, so only an argument had it.
+                WHEN own ->> 'kind' = 'type' AND NOT is_present THEN false
                 WHEN own ->> 'kind' IN ('operator', 'type') THEN NOT has_new_types
                 WHEN is_present AND NOT has_new_types THEN true
                 ELSE NOT EXISTS (SELECT FROM new WHERE new.own -> 'name' = old.own -> 'name') AND NOT has_new_types END

@@ -66,7 +66,7 @@ BEGIN
               AND (contype = 'f' OR contype = 'p' AND cardinality(conkey) = 1)
         ) AND (statement -> 'role' <> 'null'
             OR muster.has_triggers(to_regclass(statement ->> 'table'), muster.get_events(statement))
-            OR EXISTS (SELECT FROM muster.list_called_functions(muster.list_table_expressions(statement, '{}')) AS routine
+            OR EXISTS (SELECT FROM muster.list_called_functions(muster.list_table_expressions(statement)) AS routine
                        WHERE provolatile <> 'i' AND pronargs > 0 AND NOT muster.is_native(routine))));
 END $$;
 

@@ -69,7 +69,7 @@ BEGIN
 END $$;
 
 -- The expressions that the table of `statement` adds to it, as one text of pg_node_trees.
-CREATE OR REPLACE FUNCTION muster.list_table_expressions(statement jsonb, unused name[] DEFAULT NULL) RETURNS text
+CREATE OR REPLACE FUNCTION muster.list_table_expressions(statement jsonb) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     table_id oid := to_regclass(statement ->> 'table');

@@ -19,7 +19,9 @@ pub(crate) async fn create_push_upgrade_sql(
 ) -> Result<String, Error> {
     let sql = "SELECT substring(setting FROM '^search_path=(.*)'), proname::text FROM pg_proc, unnest(proconfig) AS setting
         WHERE pronamespace = to_regnamespace('muster') AND proname IN ('apply_pushes', 'apply_push')
-          AND setting LIKE 'search_path=%'";
+          AND setting LIKE 'search_path=%'
+        -- After `pg_restore --clean` of an older dump, both exist.
+        ORDER BY proname DESC LIMIT 1";
     let Some(row) = client.query_typed_opt(sql, &[]).await? else { return Ok(String::new()) };
     let (schema, current_ids) = (load_schema(client).await?, load_current_ids(client).await?);
     let mut plans_sql = String::new();
