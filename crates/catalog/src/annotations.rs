@@ -232,8 +232,9 @@ impl Annotations {
                     continue;
                 }
                 SHARED_TRANSACTION
-                    if parse_names(value)
-                        .is_some_and(|names| names.iter().any(|name| !matches!(name.len(), 1 | 2))) =>
+                    if parse_names(value).is_some_and(|names| {
+                        names.iter().any(|name| !matches!(name.len(), 1 | 2))
+                    }) =>
                 {
                     let message = format!("\"-- {key}:\" must name each function");
                     return Err(Problem::new(line, message, "muster check prints their names"));

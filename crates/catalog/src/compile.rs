@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::access::{AccessDeclarations, ClaimKeys, References};
-use crate::annotations::{AFTER_RESTORE, SHARED_TRANSACTION, Annotations};
+use crate::annotations::{AFTER_RESTORE, Annotations, SHARED_TRANSACTION};
 use crate::composition::{
     compile_composed_query, has_converted_using_column, may_need_composition, qualify_names,
 };

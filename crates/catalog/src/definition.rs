@@ -6,7 +6,7 @@ use muster_plan::{Parameter, QualifiedName, Type};
 use sqlparser::tokenizer::Token;
 
 use crate::access::{Access, AccessRules, check_row_security};
-use crate::annotations::{AFTER_RESTORE, SHARED_TRANSACTION, Annotations, ROWS};
+use crate::annotations::{AFTER_RESTORE, Annotations, ROWS, SHARED_TRANSACTION};
 use crate::binder::Relation;
 use crate::diagnostic::{Problem, Result};
 use crate::source::{DefinitionSource, StatementText, split_statements};

@@ -37,9 +37,9 @@ mod syntax;
 mod unmatched_values;
 
 pub use access::{ACCESS_FILE, AccessDeclarations};
+pub use annotations::format_identifier;
 pub use catalog_source::{CatalogSource, QueryStatement};
 pub use changed_calls::find_changed_call;
-pub use annotations::format_identifier;
 pub use check::{CheckError, check_application};
 pub use compile::{Compilation, MUTATIONS_FILE, QUERIES_FILE, compile};
 pub use diagnostic::{Diagnostic, Severity};

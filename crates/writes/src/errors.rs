@@ -178,7 +178,8 @@ mod tests {
         ];
         for (sqlstate, routine, file, has_position, expected) in cases {
             for message in ["", "violates row-level security policy \"tsquery\" RAISE"] {
-                let fields = DatabaseError { sqlstate, routine, file, message, ..Default::default() };
+                let fields =
+                    DatabaseError { sqlstate, routine, file, message, ..Default::default() };
                 let error = DatabaseError { has_position, ..fields };
                 assert_eq!(error.choose_test(), expected, "{error:?}");
             }
@@ -188,8 +189,12 @@ mod tests {
     #[test]
     fn reason_has_a_message_that_can_quote_a_value_only_if_a_function_has_raised_it() {
         for (routine, is_shown) in [("pg_strtoint32", false), ("exec_stmt_raise", true)] {
-            let error =
-                DatabaseError { sqlstate: "22P02", message: "secret", routine, ..Default::default() };
+            let error = DatabaseError {
+                sqlstate: "22P02",
+                message: "secret",
+                routine,
+                ..Default::default()
+            };
             let Diagnosis { rejection_reason, wait_reason, .. } = error.create_diagnosis();
             assert_eq!([rejection_reason, wait_reason].map(|text| text == "secret"), [is_shown; 2]);
         }

@@ -120,7 +120,10 @@ fn deploy_application(
     fs::write(app_directory.join("queries.sql"), query_source)?;
     let mutation_source = fs::read_to_string(arguments.app.join("mutations.sql"))?;
     let declaration = "-- default shared transaction: promise_check.record_change\n";
-    fs::write(app_directory.join("mutations.sql"), [declaration, &mutation_source, EXTRA_MUTATIONS].concat())?;
+    fs::write(
+        app_directory.join("mutations.sql"),
+        [declaration, &mutation_source, EXTRA_MUTATIONS].concat(),
+    )?;
     for name in ["schema.sql", "access.conf", "dev.toml"] {
         fs::copy(arguments.app.join(name), app_directory.join(name))?;
     }

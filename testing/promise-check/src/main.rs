@@ -98,7 +98,10 @@ fn run_command(arguments: Arguments) -> Result<()> {
             ensure!(exits.is_empty(), "{}", exits.join("\n"));
             report::require_counts(&report, &["results_after_restore", "writes_lost_in_restore"])?;
             if !arguments.quick {
-                report::require_counts(&report, &["writes_in_shared_transactions", "rejections_checked"])?;
+                report::require_counts(
+                    &report,
+                    &["writes_in_shared_transactions", "rejections_checked"],
+                )?;
                 scenarios::run_scenarios(&arguments, "")?;
             }
         }

@@ -22,8 +22,10 @@ fn print_solitary_mutation(mutation: &SolitaryMutation) {
         true => format!(
             "a function could observe its transaction. If these tolerate a device's other writes in it, declare\n  \
              -- shared transaction: {}",
-            Vec::from_iter(function_names.iter().map(|name| muster_catalog::format_identifier(name)))
-                .join(", ")
+            Vec::from_iter(
+                function_names.iter().map(|name| muster_catalog::format_identifier(name))
+            )
+            .join(", ")
         ),
     };
     eprintln!("note: each write of {name} commits alone, because {reason}");

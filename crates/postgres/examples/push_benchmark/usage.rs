@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::Result;
 use muster_postgres::Client;
 
-const PUSH_CONDITION: &str = "(query LIKE 'CALL muster.push%' OR query LIKE '%muster.release_session_state%')";
+const PUSH_CONDITION: &str =
+    "(query LIKE 'CALL muster.push%' OR query LIKE '%muster.release_session_state%')";
 
 /// The stage and the CPU time so far of each process of the primary, by process id.
 pub struct CpuTimes(BTreeMap<i32, (String, Duration)>);

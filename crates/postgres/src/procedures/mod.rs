@@ -178,9 +178,10 @@ fn create_mutation_function(
     undecided_numbers: &[usize],
     key_counts: &[Option<String>],
 ) -> String {
-    let mut body = "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_key_count bigint; \
+    let mut body =
+        "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_key_count bigint; \
         muster_hash bigint; muster_role text := current_setting('role');\n"
-        .to_owned();
+            .to_owned();
     for (parameter, number) in plan.parameters.iter().zip(1..) {
         let value_type = parameter.value_type.strip_modifier().to_sql();
         body += &format!(

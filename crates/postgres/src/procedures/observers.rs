@@ -53,7 +53,8 @@ pub async fn list_solitary_mutations(
         let sql = "SELECT DISTINCT observer ->> 'name', observer ->> 'obstacle'
             FROM jsonb_array_elements($1) AS statement, pg_temp.find_observers(statement, $2) AS observer
             ORDER BY 1, 2";
-        let (statements, declared_names) = (Json::from_iter(statements), json!(plan.shared_functions));
+        let (statements, declared_names) =
+            (Json::from_iter(statements), json!(plan.shared_functions));
         let rows = transaction.query(sql, &[&statements, &declared_names]).await?;
         let list_texts = |column: usize| {
             rows.iter().filter_map(|row| row.get::<_, Option<String>>(column)).collect()

@@ -184,7 +184,8 @@ impl<'a> Call<'a> {
         const REWIND_SQL: &str = "
             WITH deletion AS (DELETE FROM muster.rejections WHERE stream_id = $1 AND sequence >= $2)
             UPDATE muster.write_streams SET sequence = $2 - 1 WHERE stream_id = $1 AND sequence >= $2";
-        let (client, stream_id) = (session.get_client(), Uuid::from_bytes(self.request.stream_id.0));
+        let (client, stream_id) =
+            (session.get_client(), Uuid::from_bytes(self.request.stream_id.0));
         client.batch_execute("BEGIN").await?;
         let result = async {
             client.execute(REWIND_SQL, &[&stream_id, &self.first_sequence]).await?;

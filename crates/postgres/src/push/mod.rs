@@ -156,7 +156,9 @@ async fn run_attempts(
         match attempts.handle_error(&fields) {
             NextStep::Repeat => {}
             NextStep::RepeatWithoutLockTimeout => cancels_lock_waits = true,
-            NextStep::Finish(TransactionResult::Failed(failure)) => return Err(Error::Push(failure)),
+            NextStep::Finish(TransactionResult::Failed(failure)) => {
+                return Err(Error::Push(failure));
+            }
             NextStep::Finish(result) => {
                 session.is_reusable &= !matches!(result, TransactionResult::OutdatedSession);
                 return Ok(result);

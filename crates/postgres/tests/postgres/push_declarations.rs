@@ -132,7 +132,8 @@ async fn function_that_is_changed_during_a_shared_transaction_undoes_it() {
         client.batch_execute("COMMIT").await.unwrap();
     };
     tokio::join!(backlogs.push_round(), commit);
-    let sql = "SELECT count(*) = count(DISTINCT transaction_id) FROM history WHERE note = 'changed'";
+    let sql =
+        "SELECT count(*) = count(DISTINCT transaction_id) FROM history WHERE note = 'changed'";
     assert_eq!(backlogs.fixture.run_sql(sql), "t");
 }
 
@@ -176,7 +177,10 @@ async fn catalogs_show_each_way_in_which_a_statement_can_observe_its_transaction
         ("-- shared transaction: now\nINSERT INTO dated (id) VALUES (:id + 1)", ""),
         ("INSERT INTO dated (id) VALUES (:id)", "now"),
         ("UPDATE numbered SET due_at = now() WHERE id = :id", "now"),
-        ("UPDATE numbered SET due_at = (SELECT instant FROM times) WHERE id = :id", "statement_timestamp"),
+        (
+            "UPDATE numbered SET due_at = (SELECT instant FROM times) WHERE id = :id",
+            "statement_timestamp",
+        ),
         ("INSERT INTO typed (id, value) VALUES (:id, 2)", "get_value"),
         ("UPDATE items SET quantity = get_value() WHERE id = :id", "get_value"),
         ("DELETE FROM folders WHERE id = :id", "observe"),

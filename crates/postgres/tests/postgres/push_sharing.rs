@@ -124,11 +124,7 @@ fn has_rows_of_one_transaction(fixture: &Fixture, table: &str, condition: &str) 
 async fn shared_transactions_give_the_outcome_of_one_transaction_per_mutation() {
     let (fixture, reference) = (start_fixture().await, start_fixture().await);
     let options = Options::new(&reference.server.get_url());
-    let options = Options {
-        push_transaction_size_max: 1,
-        has_pipelined_commits: true,
-        ..options
-    };
+    let options = Options { push_transaction_size_max: 1, has_pipelined_commits: true, ..options };
     let mut nodes = [fixture.start_node().await, Node::start(options).await];
     nodes.iter_mut().for_each(|node| node.events.close());
     let mut random = StdRng::seed_from_u64(7);

@@ -148,7 +148,11 @@ async fn sequence_that_is_exhausted_too_wide_or_behind_makes_a_write_wait() {
             "2200H",
             "ALTER SEQUENCE numbers NO MAXVALUE",
         ),
-        ("INSERT INTO tickets SELECT -n, n FROM generate_series(11, 50) AS n", "23505", "SELECT setval('numbers', 100)"),
+        (
+            "INSERT INTO tickets SELECT -n, n FROM generate_series(11, 50) AS n",
+            "23505",
+            "SELECT setval('numbers', 100)",
+        ),
         (
             "SELECT setval('numbers', 2147483647)",
             "22003",
