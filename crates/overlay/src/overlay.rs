@@ -1,5 +1,6 @@
 //! The entry point: queries, mutations and results.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -45,6 +46,7 @@ pub struct Overlay {
     pub(crate) faults: Faults,
     /// Counts the changes of memberships and verdicts, which are evidence for every query.
     pub(crate) evidence_version: u64,
+    decision_count: Cell<u64>,
     unix_ms: Option<u64>,
     /// What `take_changed_results` last returned for each query.
     published_results: HashMap<QueryId, Arc<QueryResult>>,
@@ -190,7 +192,13 @@ impl Overlay {
             decided_id: self.get_decided_id(),
             evidence_version: self.evidence_version,
             faults: self.faults,
+            decision_count: &self.decision_count,
         }
+    }
+
+    /// How often a result has decided one of its rows, which is most of the overlay's work.
+    pub fn get_decision_count(&self) -> u64 {
+        self.decision_count.get()
     }
 
     /// Returns `None` if the query has no membership.

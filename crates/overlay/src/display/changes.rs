@@ -262,7 +262,11 @@ impl Display {
         let windows =
             self.window.iter().filter(|_| !self.entries.is_empty() && self.link_version > 0);
         let displacing = windows.clone().flat_map(|window| window.iter_displacing_rows());
-        (displacing.map(|row| get_root_key(&self.query, row)))
+        // While writes may remove any row, the LIMIT cuts none of these.
+        let entering = (windows.clone().filter(|_| self.unplaced_writes.may_remove_rows()))
+            .flat_map(|window| window.iter_unordered_rows())
+            .filter(|row| self.find_shown_row(None, Some(row)).is_none());
+        (displacing.chain(entering).map(|row| get_root_key(&self.query, row)))
             .chain(windows.flat_map(|window| window.iter_shown_roots().cloned()))
             .filter(|key| {
                 self.entries.get(key).is_some_and(|own| own.link_version < self.link_version)

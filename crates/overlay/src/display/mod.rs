@@ -49,6 +49,8 @@ pub(crate) struct Environment<'a> {
     pub decided_id: MutationId,
     pub evidence_version: u64,
     pub faults: Faults,
+    /// See [`crate::Overlay::get_decision_count`].
+    pub decision_count: &'a Cell<u64>,
 }
 
 /// What has happened since the last result.
@@ -391,6 +393,7 @@ impl Display {
         member: Option<&Arc<Row>>,
         rollbacks: &Rollbacks,
     ) {
+        decider.environment.decision_count.update(|count| count + 1);
         if self.has_erased_cause(decider.rows, key) {
             return;
         }

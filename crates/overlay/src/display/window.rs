@@ -116,6 +116,11 @@ impl Window {
         self.displacing_rows.iter().take(self.limit)
     }
 
+    /// The rows with an unknown or predicted sort value.
+    pub fn iter_unordered_rows(&self) -> impl Iterator<Item = &Arc<Row>> {
+        self.unordered_rows.iter().flat_map(RowList::iter)
+    }
+
     /// A written root is held, because a restart must not remove it.
     pub fn add_overflow(&mut self, key: Key) {
         let root = ShownRoot { is_beyond_limit: true, is_held: true, is_moved: false };

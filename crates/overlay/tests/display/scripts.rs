@@ -135,6 +135,7 @@ test_scripts! {
     row_that_moves_into_the_limit_has_its_position_proven_again,
     row_that_moves_into_the_window_has_the_values_of_a_hashed_partner,
     row_with_a_hashed_witness_leaves_when_other_lists_disprove_it,
+    row_with_a_predicted_rank_is_decided_again_before_it_enters_the_limit,
     row_with_an_accepted_write_stays_when_a_rejection_takes_its_image,
     row_with_an_unproven_position_brings_no_spare_row_in,
     selected_sum_reveals_its_operand,
