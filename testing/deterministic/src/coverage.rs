@@ -46,6 +46,8 @@ define_branches! {
     PushBehind,
     PushWaitsForPreviousStream,
     PushRetried,
+    PushDivided,
+    PushFailed,
     PushFromOtherEpoch,
     CommittedPushLost,
     Tombstone,

@@ -1,18 +1,35 @@
-//! The push transaction: a compare-and-set of the stream's sequence, the effects and the rejections.
+//! Runs the shipped queue of pushes over a model of their transaction: a compare-and-set of the stream's sequence, the effects and the rejections.
 
+use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
-use muster_plan::{DefinitionId, Value, decode_row};
+use muster_plan::{DefinitionId, MutationPlan, Value, decode_row};
 use muster_protocol::{
-    ErrorCode, Push, PushReply, PushedMutation, ServerMessage, StreamCursor, StreamId,
+    DeviceId, ErrorCode, Push, PushReply, PushedMutation, ServerMessage, StreamCursor, StreamId,
 };
 use muster_reference::{Database, GeneratedApplication};
+use muster_writes::{Failure, Limits, LockSet, Progress, PushOutcome, Queue, StopReason, Transaction, TransactionResult};
+use rand::Rng;
 
 use crate::Branch;
 use crate::database::{Commit, Decision, Verdict, Work};
 use crate::device::SUBJECT;
 use crate::node::create_wire_error;
 use crate::world::World;
+
+/// Small, so that pushes are divided and devices wait for each other.
+const LIMITS: Limits = Limits { transaction_count_max: 2, write_count_max: 6, key_count_max: 4 };
+
+pub(crate) type WriteQueue = Queue<Job>;
+
+pub(crate) struct Job {
+    connection: usize,
+    push: Push,
+    /// Those of its transactions so far.
+    commits: RefCell<Vec<Rc<Commit>>>,
+}
 
 fn create_stream_key(device_id: [u8; 16], stream_id: StreamId) -> [(&'static str, Value); 3] {
     [
@@ -44,7 +61,7 @@ impl World {
             // An attempt whose outcome the node did not learn can still commit much later.
             let duplicate = push.clone();
             self.schedule(move |world| {
-                world.run_push(connection, &duplicate);
+                world.run_writes(connection, &duplicate, 0..duplicate.mutations.len());
                 Ok(())
             });
         }
@@ -53,29 +70,131 @@ impl World {
         let time = self.connections[connection].last_push_at.max(time);
         self.connections[connection].last_push_at = time;
         self.schedule_at(time, move |world| {
-            let is_failed = world.draw_fault(world.profile.error_probability);
-            let outcome =
-                (!is_failed || world.draw_fault(0.5)).then(|| world.run_push(connection, &push));
-            let reply = match outcome.filter(|_| !is_failed) {
-                Some((reply, commit)) => {
-                    commit.iter().for_each(|commit| commit.work.is_acknowledged.set(true));
-                    reply
-                }
-                None => {
-                    world.coverage.record(Branch::PushRetried);
-                    PushReply::Retry(create_wire_error(ErrorCode::Unavailable))
-                }
-            };
-            world.send_to_device(connection, ServerMessage::PushReply(reply));
+            let push = world.create_queued_push(connection, push);
+            let node = world.connections[connection].node;
+            world.write_queues.entry(node).or_insert_with(|| Queue::new(LIMITS)).add_push(push);
+            world.start_transactions(node);
             Ok(())
         });
     }
 
-    fn run_push(&mut self, connection: usize, push: &Push) -> (PushReply, Option<Rc<Commit>>) {
+    fn create_queued_push(&self, connection: usize, push: Push) -> muster_writes::Push<Job> {
+        let device = self.connections[connection].device;
+        let calls = Vec::from_iter(push.mutations.iter().map(|mutation| {
+            let PushedMutation::Run { definition, parameters } = mutation else { return None };
+            let parameters = decode_row(parameters).expect("the device encodes rows");
+            Some((self.find_mutation(*definition), parameters))
+        }));
+        let indexed_calls = calls.iter().enumerate().filter_map(|(index, call)| {
+            call.as_ref().map(|(plan, parameters)| (index, *plan, &parameters[..]))
+        });
+        muster_writes::Push {
+            device: (SUBJECT.into(), DeviceId(self.devices[device].device_id)),
+            stream_id: push.stream_id,
+            first_sequence: push.first_sequence,
+            mutation_ids: calls.iter().map(|call| Some(call.as_ref()?.0.id)).collect(),
+            locks: LockSet::new(device as u64, indexed_calls),
+            is_isolated: false,
+            arrival_time: self.now,
+            payload: Job { connection, push, commits: RefCell::default() },
+        }
+    }
+
+    fn start_transactions(&mut self, node: usize) {
+        while let Some(transaction) =
+            self.write_queues.get_mut(&node).and_then(|queue| queue.take_transaction(false))
+        {
+            let is_continued = transaction.get_range().start > 0;
+            self.coverage.record_if(is_continued, Branch::PushDivided);
+            let delay = if is_continued { self.draw_delay() } else { Duration::ZERO };
+            self.schedule_at(self.now + delay, move |world| {
+                let result = world.attempt_transaction(&transaction);
+                let queue = world.write_queues.get_mut(&node).expect("it has had the transaction");
+                if let Some((job, outcome)) = queue.finish_transaction(transaction, result) {
+                    world.answer_push(&job, outcome);
+                }
+                world.start_transactions(node);
+                Ok(())
+            });
+        }
+    }
+
+    /// Runs `transaction`, or fails in one of the ways in which the database and its connection can.
+    fn attempt_transaction(&mut self, transaction: &Transaction<Job>) -> TransactionResult {
+        let (Job { connection, push, commits }, mut range) =
+            (transaction.get_payload(), transaction.get_range());
+        let (mut stop_reason, mut loses_reply) = (None, false);
+        if self.draw_fault(self.profile.error_probability) {
+            match self.rng.random_range(0..6) {
+                0 => return TransactionResult::Preempted,
+                1 => {
+                    self.coverage.record(Branch::PushFailed);
+                    let (reason, detail) = Default::default();
+                    return TransactionResult::Failed(Failure { wait_code: None, reason, detail });
+                }
+                2 if range.len() > 1 => {
+                    range.end = self.rng.random_range(range.start + 1..range.end);
+                    stop_reason = Some(StopReason::Error);
+                }
+                3 => return TransactionResult::Ended(PushOutcome::Retry(String::new())),
+                _ => loses_reply = true,
+            }
+        }
+        let commits_alone = Vec::from_iter(push.mutations[range.clone()].iter().map(|mutation| {
+            let PushedMutation::Run { definition, .. } = mutation else { return None };
+            Some((*definition, definition.0[0] % 4 == 0))
+        }));
+        let boundary = commits_alone.iter().position(|entry| matches!(entry, Some((_, true))));
+        if let Some(index) = boundary.filter(|_| range.len() > 1) {
+            (range.end, stop_reason) = (range.start + index.max(1), None);
+        }
+        let (outcome, commit) = self.run_writes(*connection, push, range);
+        commits.borrow_mut().extend(commit);
+        match outcome {
+            _ if loses_reply => TransactionResult::Ended(PushOutcome::Retry(String::new())),
+            PushOutcome::Committed(StreamCursor { sequence, .. }) => {
+                let commits_alone = commits_alone.into_iter().flatten().collect();
+                TransactionResult::Committed(Progress { sequence, stop_reason, commits_alone })
+            }
+            outcome => TransactionResult::Ended(outcome),
+        }
+    }
+
+    fn answer_push(&mut self, job: &Job, outcome: PushOutcome) {
+        let reply = match outcome {
+            PushOutcome::Committed(cursor) => {
+                let commits = job.commits.borrow();
+                commits.iter().for_each(|commit| commit.work.is_acknowledged.set(true));
+                PushReply::Committed(cursor)
+            }
+            PushOutcome::Behind(cursor) => PushReply::Behind(cursor),
+            PushOutcome::OtherEpoch(epoch) => PushReply::OtherEpoch(epoch),
+            PushOutcome::Waiting { wait, .. } => PushReply::Waiting(wait),
+            PushOutcome::Retry(_) => {
+                self.coverage.record(Branch::PushRetried);
+                PushReply::Retry(create_wire_error(ErrorCode::Unavailable))
+            }
+        };
+        self.send_to_device(job.connection, ServerMessage::PushReply(reply));
+    }
+
+    fn find_mutation(&self, id: DefinitionId) -> &'static MutationPlan {
+        let mut plans = self.application.get_catalog().mutations.iter();
+        plans.find(|plan| plan.id == id).expect("the device uses the catalog")
+    }
+
+    /// One transaction, which has the writes of `push` with the indexes in `range`.
+    fn run_writes(
+        &mut self,
+        connection: usize,
+        push: &Push,
+        range: Range<usize>,
+    ) -> (PushOutcome, Option<Rc<Commit>>) {
         if push.epoch != self.primary.get_epoch() {
             self.coverage.record(Branch::PushFromOtherEpoch);
-            return (PushReply::OtherEpoch(self.primary.get_epoch()), None);
+            return (PushOutcome::OtherEpoch(self.primary.get_epoch()), None);
         }
+        let first_sequence = push.first_sequence + range.start as u64;
         let (device, user_id) =
             (self.connections[connection].device, self.connections[connection].user_id);
         let (device_id, stream_id) = (self.devices[device].device_id, push.stream_id);
@@ -85,17 +204,17 @@ impl World {
             let sequence = get_sequence(&tables, device_id, previous.stream_id);
             if sequence < previous.sequence {
                 self.coverage.record(Branch::PushWaitsForPreviousStream);
-                return (PushReply::Behind(StreamCursor { sequence, ..previous }), None);
+                return (PushOutcome::Behind(StreamCursor { sequence, ..previous }), None);
             }
         }
-        if decided_sequence + 1 < push.first_sequence {
+        if decided_sequence + 1 < first_sequence {
             self.coverage.record(Branch::PushBehind);
             return (
-                PushReply::Behind(StreamCursor { stream_id, sequence: decided_sequence }),
+                PushOutcome::Behind(StreamCursor { stream_id, sequence: decided_sequence }),
                 None,
             );
         }
-        self.coverage.record_if(decided_sequence >= push.first_sequence, Branch::PushDeduplicated);
+        self.coverage.record_if(decided_sequence >= first_sequence, Branch::PushDeduplicated);
 
         let mut work = Work::default();
         let mut cursor = StreamCursor { stream_id, sequence: decided_sequence };
@@ -104,7 +223,7 @@ impl World {
                 .into_iter()
                 .chain([("sequence", Value::Int(sequence as i64))])
         };
-        let mutations = push.mutations.iter().zip(0..);
+        let mutations = push.mutations[..range.end].iter().zip(0..);
         for (mutation, index) in
             mutations.skip((decided_sequence + 1 - push.first_sequence) as usize)
         {
@@ -135,11 +254,11 @@ impl World {
             work.decisions.push(Decision { device, cursor, verdict });
         }
         if work.decisions.is_empty() {
-            return (PushReply::Committed(cursor), None);
+            return (PushOutcome::Committed(cursor), None);
         }
         work.changes
             .push(tables.put_row("write_streams", &Vec::from_iter(create_row(cursor.sequence))));
-        (PushReply::Committed(cursor), Some(self.commit(tables, work)))
+        (PushOutcome::Committed(cursor), Some(self.commit(tables, work)))
     }
 
     /// The error is a rejection's code.
@@ -150,13 +269,7 @@ impl World {
         tables: &mut Database,
         work: &mut Work,
     ) -> Result<Verdict, &'static str> {
-        let plan = self
-            .application
-            .get_catalog()
-            .mutations
-            .iter()
-            .find(|plan| plan.id == definition)
-            .expect("the device uses the catalog");
+        let plan = self.find_mutation(definition);
         let parameters = decode_row(parameters).expect("the device encodes rows");
         if plan
             .parameters

@@ -68,6 +68,8 @@ pub(crate) struct World {
     pub set_snapshots: BTreeMap<muster_stream::SetId, crate::set_loads::SetSnapshot>,
     pub devices: Vec<SimulatedDevice>,
     pub connections: Vec<Connection>,
+    /// By node. What a node has queued can still commit after its crash.
+    pub write_queues: BTreeMap<usize, crate::push::WriteQueue>,
     pub oracle: Oracle,
     pub coverage: Coverage,
     pub violations: Vec<Violation>,
@@ -123,6 +125,7 @@ impl World {
             set_snapshots: BTreeMap::new(),
             devices: Vec::new(),
             connections: Vec::new(),
+            write_queues: BTreeMap::new(),
             oracle: Oracle::default(),
             coverage: Coverage::default(),
             violations: Vec::new(),
