@@ -78,6 +78,8 @@ pub struct Server {
     pub standbys: Option<u32>,
     /// Between a primary and each of its standbys.
     pub standby_round_trip_ms: f64,
+    /// Deploys the mutations without their `-- shared transaction:`.
+    pub ignores_shared_transactions: bool,
     pub views: Views,
     /// The nodes of a shard share one replication slot.
     pub has_relay: bool,
@@ -94,6 +96,7 @@ impl Default for Server {
             shards: 1,
             standbys: None,
             standby_round_trip_ms: 0.0,
+            ignores_shared_transactions: false,
             views: Views::Warm,
             has_relay: muster_server::Limits::default().relay,
             limits: toml::Table::new(),

@@ -76,6 +76,12 @@ struct Arguments {
     /// A server setting, as NAME=VALUE.
     #[arg(long = "set")]
     settings: Vec<String>,
+    /// SQL that runs before the pushes, such as `UPDATE muster.mutations SET shared_functions = '[]'`.
+    #[arg(long, default_value = "")]
+    setup_sql: String,
+    /// A query whose rows are printed at the end, such as one of `pg_stat_statements`.
+    #[arg(long, default_value = "")]
+    report_sql: String,
     /// The CPUs of the database, in the syntax of taskset.
     #[arg(long)]
     cpus: Option<String>,
@@ -96,6 +102,7 @@ async fn main() -> Result<()> {
     let compilation = muster_catalog::check_application(&client, &app_directory).await?;
     let catalog = compilation.catalog.context("the application was refused")?;
     muster_postgres::deploy_catalog(&mut client, &catalog).await?;
+    client.batch_execute(&arguments.setup_sql).await?;
     let requests = create_requests(&client, &catalog, &arguments).await?;
     let sql = "CREATE EXTENSION pg_prewarm;
         SELECT pg_prewarm(oid) FROM pg_class
@@ -209,6 +216,12 @@ async fn main() -> Result<()> {
     let shares = (waits.iter().filter(|&(_, count)| 50 * count >= sample_count))
         .map(|(event, count)| format!("{event} {}%", 100 * count / sample_count));
     println!("time of the pushes: {}", Vec::from_iter(shares).join(", "));
+    for message in client.simple_query(&arguments.report_sql).await? {
+        if let tokio_postgres::SimpleQueryMessage::Row(row) = message {
+            let texts = (0..row.len()).map(|index| row.get(index).unwrap_or_default());
+            println!("{}", Vec::from_iter(texts).join(" | "));
+        }
+    }
     Ok(())
 }
 

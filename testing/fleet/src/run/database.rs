@@ -93,7 +93,7 @@ impl Database {
             ..options
         };
         let database = Self::start_from_seed(workload, app_directory, shard, options).await?;
-        deploy_application(&database.url, app_directory, metrics).await?;
+        deploy_application(&database.url, workload, app_directory, metrics).await?;
         if workload.has_database_failure() {
             let copy = |servers: &mut _| Ok(muster_checker::copy_recording_to_standbys(servers));
             database.servers.control(copy).await??;
@@ -154,6 +154,7 @@ pub async fn sample_database_usage<F: Future<Output = Result<(f64, u64)>>>(
 /// Deploys the catalog, and starts the checker's recording.
 pub async fn deploy_application(
     url: &str,
+    workload: &Workload,
     app_directory: &Path,
     metrics: &MetricsWriter,
 ) -> Result<()> {
@@ -166,6 +167,9 @@ pub async fn deploy_application(
     Simulation::load(app_directory)?.validate(&catalog)?;
     metrics.append(&Metric::TableRows(count_table_rows(&client).await?))?;
     muster_postgres::deploy_catalog(&mut client, &catalog).await?;
+    if workload.server.ignores_shared_transactions {
+        client.batch_execute("UPDATE muster.mutations SET shared_functions = '[]'").await?;
+    }
     Ok(muster_checker::start_recording(url).await?)
 }
 
