@@ -10,7 +10,10 @@ use muster_protocol::{
     DeviceId, ErrorCode, Push, PushReply, PushedMutation, ServerMessage, StreamCursor, StreamId,
 };
 use muster_reference::{Database, GeneratedApplication};
-use muster_writes::{Failure, Limits, LockSet, Progress, PushOutcome, Queue, StopReason, Transaction, TransactionResult};
+use muster_writes::{
+    Failure, Limits, LockSet, Progress, PushOutcome, Queue, StopReason, Transaction,
+    TransactionResult,
+};
 use rand::Rng;
 
 use crate::Branch;

@@ -57,7 +57,13 @@ impl SeparateServer {
     async fn deploy(&self, machine: &Machine, slots_directory: &Path) -> Result<()> {
         if self.index == 0 {
             // Its first commit waits until a standby streams.
-            deploy_application(&self.url, &machine.workload, &machine.app_directory, &machine.metrics).await?;
+            deploy_application(
+                &self.url,
+                &machine.workload,
+                &machine.app_directory,
+                &machine.metrics,
+            )
+            .await?;
             let prefixes = &[muster_checker::RECORDING_NAME];
             return machine.publish_directory("recording", slots_directory, prefixes).await;
         }
