@@ -117,4 +117,6 @@ These seeds failed later. The first five pass since a held query [rolls back on 
 | 101019110 | A write to its former partner removed a written row that had left a window, and that matched beyond it by another link |
 | 101118539, 102153605 | A write had moved a row into the window, and a second one moved it back. The row left although it could match |
 | 102156179, 103004612 | The judge did not count a refilled row as a member if it had a write |
+| Simulation 1341 | A restart loaded the rejected write that a pending one had seen, but not the rejected write that the first had seen. A retained row showed its value |
+| Simulation 880 | After an erasure, a list that omitted the row of a rejected write called itself complete |
 | None: found by reading | A row stayed for its own write or its parent's, while another writer had changed its link. A write to the former parent then removed it, although a pending claim made it match |

@@ -337,9 +337,19 @@ impl Queue {
     }
 
     /// The overlay of a membership with this watermark needs every mutation after the returned one.
+    /// The images of a rejected mutation restore later ones, and may have the values of an earlier rejected one.
     pub fn get_log_start(&self, watermark: MutationId) -> Result<MutationId, Error> {
-        let sql = "SELECT min(?1, coalesce((SELECT base_id FROM mutations WHERE id = ?1 + 1), ?1))";
-        Ok(self.connection.prepare_cached(sql)?.query_row([watermark], |row| row.get(0))?)
+        let mut statement = self.connection.prepare_cached(
+            "SELECT start_id, (SELECT min(id) - 1 FROM mutations WHERE id > start_id AND id <= ?1 AND is_rejected)
+             FROM (SELECT min(?1, coalesce((SELECT base_id FROM mutations WHERE id = ?1 + 1), ?1)) AS start_id)",
+        )?;
+        let (mut start_id, mut next_id) = (watermark, Some(watermark));
+        while let Some(id) = next_id {
+            let own_start_id;
+            (own_start_id, next_id) = statement.query_row([id], |row| row.try_into())?;
+            start_id = start_id.min(own_start_id);
+        }
+        Ok(start_id)
     }
 
     /// Deletes the mutations up to `through_id` that were decided before `before_ms`.

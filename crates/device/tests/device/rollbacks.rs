@@ -245,3 +245,44 @@ WHERE job_id IN (SELECT id FROM jobs WHERE technician_id = :auth_technician_id);
     backend.restart_offline(&["my_tasks"]);
     assert_eq!(backend.get_history("my_tasks"), ["1*"]);
 }
+
+/// The image of the last write has the title of the second, whose own image has that of the first.
+#[test]
+fn a_restart_shows_no_value_of_a_chain_of_rejected_writes() {
+    let mut backend = Backend::start(Source::List, 1, &["my_jobs"]);
+    let get_title = |backend: &Backend| {
+        backend.script.get_result("my_jobs").rows.iter_rows().next().unwrap().get_values()[1]
+            .clone()
+    };
+    let title = get_title(&backend);
+    (0..2).for_each(|_| backend.mutate("edit_job", 1));
+    backend.assign_job(1, OTHER_TECHNICIAN_ID);
+    for next_write in [Some("schedule_job"), None] {
+        backend.run_mutation(false);
+        backend.send_checkpoint();
+        backend.script.advance_time(SECOND * 2);
+        next_write.into_iter().for_each(|name| backend.mutate(name, 1));
+    }
+    assert_eq!(get_title(&backend), title);
+    backend.restart_offline(&["my_jobs"]);
+    assert_eq!(get_title(&backend), title);
+}
+
+#[test]
+fn a_query_that_omits_the_row_of_a_rejected_write_says_so_after_a_change_of_claims() {
+    let mut backend = Backend::start(Source::List, 1, &["my_jobs", "unassigned_jobs"]);
+    backend.mutate("claim_job", 0);
+    backend.run_mutation(false);
+    backend.send_partial_checkpoint(|name| name == "my_jobs");
+    backend.script.advance_time(SECOND * 2);
+    assert_is_awaiting(backend.script.get_result("unassigned_jobs"));
+
+    let token = create_token(json!({"technician_id": OTHER_TECHNICIAN_ID}));
+    backend.script.config.token = Some(token.clone());
+    backend.script.request(Request::SetToken(token)).unwrap();
+    backend.connect();
+    backend.script.advance_time(SECOND * 2);
+    assert_is_awaiting(backend.script.get_result("unassigned_jobs"));
+    backend.restart_offline(&["unassigned_jobs"]);
+    assert_is_awaiting(backend.script.get_result("unassigned_jobs"));
+}

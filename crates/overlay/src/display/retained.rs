@@ -360,6 +360,9 @@ impl Display {
             let rejected_ids = log.list_rejections_after(retained.rejected_id);
             self.record_rollbacks(&Arc::new(Rollbacks::new(log, &rejected_ids)));
         }
+        // Such an entry is not decided again, and the store does not say whether a rejection concerns it.
+        let is_undecided =
+            members.progress.watermark < self.erased_id.min(log.get_last_rejected_id());
         for RetainedRoot { key, shown_id, row } in retained.roots {
             let key = Key::from_vec(key);
             let member = members.get_row(&key);
@@ -382,6 +385,8 @@ impl Display {
             let history = Some(History { shown_id, retention });
             let entry = PendingEntry {
                 member: member.cloned(),
+                is_undecided,
+                is_omitted: is_undecided && row.is_none(),
                 row,
                 value_ordinals,
                 history,
