@@ -53,7 +53,7 @@ on a build without the rule for functions and triggers.
 | After a rejected statement over a list of keys, guarded edits of other rows of its table are `dependency_rejected` | Documented |
 | A replay over two keys is `superseded` when only a third row is newer | Documented |
 | Freezing every database hides an undeclared restore from a node with an empty directory | Documented |
-| In 4 of 22 days, a composed query's known totals became unknown when another query was opened or closed, or after a restart. They awaited confirmation, and none was wrong. | **Open**, and not reproduced with five or fewer writes |
+| In 4 of 22 days, a composed query's known totals became unknown when another query was opened or closed, or after a restart. They awaited confirmation, and none was wrong. | One cause is [fixed](pending-values.md#totals-that-became-unknown-at-a-restart), and was not checked again here |
 | Once, after the third restore of one backup, a replay was applied on top of a later replay of a 0.3.0 device with `-- after restore: apply` | **Not traced.** Six runs of that seed and six directed histories did not repeat it. [Three causes with that outcome](bugs/replay-was-applied-on-a-later-write.md) were later found by reading, and fixed. |
 
 No run lost, repeated or reordered a write, or emptied a list. Each load settled within 3 s.

@@ -72,3 +72,33 @@ The comparison of estimates found that Rust and PostgreSQL print another last di
 JSON and text therefore stay estimates.
 
 Not covered: an operator or a cast that an application defines for a domain, an enum or a pair of built-in types.
+
+## Doubts that reach every total
+
+The 240 generated queries above were not kept, so `generated_totals_cases.py` generates them again: 26 forms, 24 mutations, 8 offline writes per history.
+Its rule is strict also while a result awaits confirmation. A value that is neither unknown nor predicted is PostgreSQL's, no row enters that
+PostgreSQL lacks, and none leaves that it has. At first 63 of 240 histories failed.
+
+| Cause | Fix | Failures after it |
+|---|---|---|
+| A shown row that may no longer match counted as present. A statement without a key, or a write to a hashed row, marked nothing. Marks ended at the first grouping, so a total of totals or of a `LIMIT` was wrong. An unknown `HAVING` admitted its group | The overlay reports each such doubt. Marks pass through every step. The last step alone decides which unproven rows are shown | 25 of 520 |
+| A statement with a condition on another table counted as decided, although a device predicts it for no row | Its filter must be decidable | 3 of 780 |
+| An upsert without an image counted as an insert | It marks the totals that its row may be in | 2, then 0 of 780 |
+
+The steps keep every row that may be in the result, and `visibility.rs` leaves an unproven one where it was. The earlier design tested the condition on an
+*estimate*, the total of the rows that the device has. That needs no history, but it dropped rows that an outer total then lacked, and an estimate falls
+back to the confirmed value when a second write makes the first one's unknown. The estimates are deleted. Without a history, as at the first opening, a
+second composition of the memberships alone decides. One gap remains: if a write brings a group in, the query closes, and another write then makes its condition unknown, the
+reopened query lacks that group until the verdict.
+
+Wrong guess: to mark a total as predicted for every undecided row. A row that rests on an old image is undecided or not depending on which older queries are open, so
+totals changed when a query opened.
+
+### Totals that became unknown at a restart
+
+An outside check saw that in 4 of 22 offline days. 268 histories with redundant queries did not show it; it needs a query whose partner has a hashed key. A write moves a member to
+a partner that fails the condition. The first decision proves that with another list, and stores the disproof. Every later one found the stored disproof first, which alone
+leaves a root undecided, and never looked at the proof. A restart or any other query causes such a decision. The proof now counts (`removed_row_stays_decided`).
+
+After that fix, 4 of 240 histories of 70 writes still changed a result. In each, a query that was closed at an *older position* opened or closed beside a statement without a key, or an
+uncomputable value. Such a query gives the statement further targets, which are not stored.

@@ -33,8 +33,8 @@ A set that was closed at the write was searched only after a restart (`statement
 A target that has since left the set cannot be found again, so a restart dropped that retained row. A stored row without a known write now stays while
 such a statement is pending (`restart_drops_retained_row_of_large_statement.py`).
 
-**Open.** Each target is in memory, so a statement that takes their total over 100,000 loads none, and the set awaits confirmation. Without a limit, one write could exhaust
+**Limit.** Each target is in memory, so a statement that takes their total over 100,000 loads none, and the set is incomplete and awaits confirmation. A device could do better. Without a limit, one write could exhaust
 the memory at every start. Applying the statement as pages are read would need other order pages, indexes and checksums, and was not built.
 
 **Tests.** `statement_changes_large_set.py`, `wide_statement_misses_large_set.py`, `statement_misses_later_rows_of_set.py` and `statement_on_many_rows_changes_a_large_set`.
-`statement_exceeds_memory_limit_of_set.py` is expected to fail.
+`statement_exceeds_memory_limit_of_set.py` checks the flags beyond the limit.

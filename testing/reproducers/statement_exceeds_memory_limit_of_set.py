@@ -1,10 +1,34 @@
-"""A pending statement that matches over 100,000 rows of a large set does not show in it.
+"""A pending statement that matches over 100,000 rows of a large set is not shown, and the result says that it is incomplete.
 
-Control: the statement matches 100 rows.
+Control: the statement matches 100 rows, and is shown.
 """
 
-from harness import run_reproducer
-from set_statement_support import check_statements
+from harness import Cluster, require_promise, run_reproducer, wait_until
+from set_statement_support import MUTATIONS, QUERIES, ROW_COUNT, SCHEMA, check_statements
 
-run_reproducer(lambda cluster, has_trigger: check_statements(cluster, 100001 if has_trigger else 100),
-               known_failure="the statement is not shown")
+MATCH_COUNT = 100001
+
+
+def check_skipped_statement(cluster: Cluster) -> None:
+    cluster.start(SCHEMA.replace(str(ROW_COUNT), str(MATCH_COUNT)), QUERIES, MUTATIONS)
+    device = cluster.open_device()
+    device.subscribe("stocked_items")
+    device.wait_for_status("stocked_items", "current")
+    device.set_online(False)
+
+    def require_result(step: str, rows: list[dict[str, int]], is_exact: bool) -> None:
+        result = device.last_results["stocked_items"]
+        require_promise((result["rows"], result["is_complete"], result["is_awaiting_confirmation"]) == (rows, is_exact, not is_exact),
+                        f"after {step}, the result is {result}")
+
+    device.run_mutation("restock", last_id=MATCH_COUNT)
+    require_result("the write", [], False)
+    device.restart("--offline")
+    device.wait_for_status("stocked_items", "stale")
+    require_result("a restart", [], False)
+    device.set_online(True)
+    wait_until(lambda: device.last_results["stocked_items"]["watermark"] == 1, "the set has the write")
+    require_result("the verdict", [{"id": MATCH_COUNT - offset, "amount": 1} for offset in (0, 1)], True)
+
+
+run_reproducer(lambda cluster, has_trigger: check_skipped_statement(cluster) if has_trigger else check_statements(cluster, 100))

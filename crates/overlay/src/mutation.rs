@@ -1,5 +1,6 @@
 //! A mutation resolved into writes on single rows.
 
+mod filtered;
 mod resolution;
 mod unpredicted;
 mod writes;
@@ -12,6 +13,7 @@ use muster_plan::{
     Action, ColumnRef, Expr, Function, Scope, Statement, Truth, Type, Value, cast_value,
 };
 
+pub(crate) use self::filtered::FilteredStatement;
 pub(crate) use self::resolution::{BoundMutation, BoundStatement, ImageSource};
 pub(crate) use self::writes::Writes;
 use crate::compiled::Reads;

@@ -212,11 +212,13 @@ impl Overlay {
         display.map(Display::list_replaced_members).unwrap_or_default()
     }
 
-    /// The rows that the last result of query `id` leaves out, and that a write may bring in.
+    /// Where the last result of query `id` may differ from the exact one.
     pub fn list_undecided_rows(&self, id: QueryId) -> crate::UndecidedRows {
         match self.queries.get(&id) {
             Some(RegisteredQuery { members: Some(members), display: Some(display), .. }) => {
-                display.list_undecided_rows(members, &self.log)
+                let mut peers = self.list_memberships();
+                peers.retain(|own| own.progress == members.progress);
+                display.list_undecided_rows(members, &peers, &self.log)
             }
             _ => Default::default(),
         }

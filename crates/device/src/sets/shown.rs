@@ -33,6 +33,8 @@ pub(crate) struct ShownSet {
     loaded_entries: HashMap<Vec<u8>, LoadedEntry>,
     /// The overlay's result that `rows` was computed from.
     overlay_result: Option<Arc<QueryResult>>,
+    /// See [`Self::has_every_written_row`].
+    has_every_write: bool,
     /// The `written` rows that `summary.checksum` includes.
     summed_rows: WrittenRows,
     /// `Some` while the result has every row.
@@ -92,6 +94,7 @@ impl ShownSet {
             searched: SearchedPages::default(),
             loaded_entries: HashMap::default(),
             overlay_result: None,
+            has_every_write: false,
             summed_rows: WrittenRows::default(),
             all_rows: None,
             cache: RowCache::default(),
@@ -144,9 +147,9 @@ impl ShownSet {
         self.loaded_entries.contains_key(key)
     }
 
-    /// False while the overlay omits the row of a rejected write.
+    /// False while the overlay omits the row of a rejected write, or a statement has too many targets.
     pub fn has_every_written_row(&self) -> bool {
-        self.overlay_result.as_ref().is_some_and(|result| result.is_complete)
+        self.has_every_write
     }
 
     /// Returns the entries of those `keys` that were not loaded before. The caller gives them to the
@@ -198,7 +201,9 @@ impl ShownSet {
         row_count_max: u64,
         last_revision: &mut u64,
     ) -> Result<(), SetError> {
-        if self.overlay_result.as_ref().is_some_and(|last| Arc::ptr_eq(last, &overlay_result))
+        let has_every_write = overlay_result.is_complete && !self.has_skipped_statement();
+        if std::mem::replace(&mut self.has_every_write, has_every_write) == has_every_write
+            && self.overlay_result.as_ref().is_some_and(|last| Arc::ptr_eq(last, &overlay_result))
             && self.summed_rows.stored.len() == self.written.stored.len()
         {
             return Ok(());
@@ -230,7 +235,7 @@ impl ShownSet {
                 self.all_rows.insert(all_rows).rows.clone()
             }
         };
-        let is_complete = has_every_row && overlay_result.is_complete;
+        let is_complete = has_every_row && has_every_write;
         self.rows = Rows(Some(Arc::new(QueryResult { rows, is_complete, ..*overlay_result })));
         self.overlay_result = Some(overlay_result);
         Ok(())

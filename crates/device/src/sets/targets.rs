@@ -22,6 +22,11 @@ pub(super) struct SearchedPages {
 }
 
 impl ShownSet {
+    /// Whether a pending statement is not shown, because it has exceeded `TARGET_COUNT_MAX`.
+    pub(super) fn has_skipped_statement(&self) -> bool {
+        self.searched.skipped_ids.iter().any(|&id| id > self.query.progress.watermark)
+    }
+
     /// The entry keys for [`Overlay::add_targets`] that no earlier call has found. `id` is this set's query.
     pub fn find_new_targets(
         &mut self,

@@ -29,6 +29,8 @@ struct InputState {
     join: Join,
     sides: Option<Box<[InputState; 2]>>,
     branches: Vec<BlockState>,
+    /// Those that the branches pass on.
+    undecided_rows: Counter,
 }
 
 impl InputState {
@@ -41,11 +43,13 @@ impl InputState {
                 self.branches.resize_with(blocks.len(), BlockState::default);
                 for ((state, block), index) in self.branches.iter_mut().zip(blocks).zip(0..) {
                     for (mut tuple, is_added) in state.update_result(block, update)?.into_tuples() {
+                        self.undecided_rows.count_change(tuple.is_undecided(), is_added);
                         tuple.key.insert(0, index);
                         tuple.sort_key.insert(0, index);
                         output.push_tuple(tuple, is_added);
                     }
                 }
+                update.is_uncertain |= self.undecided_rows.is_positive();
             }
             BlockInput::LeftJoin { matched, parents, key, parent_columns } => {
                 let sides = self.sides.get_or_insert_default();
@@ -117,19 +121,31 @@ impl BlockState {
             changes = self.mark_uncertain_keys(&window.partition, changes, parameters)?;
             changes = self.windows[index].apply_changes(window, changes, parameters)?;
         }
-        changes.take_markers();
-        changes = changes.convert_tuples(|tuple, _| {
+        let range = block.get_row_range(parameters)?;
+        let selects_rows = !block.distinct.is_empty() || range != (0..usize::MAX);
+        let mut markers = changes.take_markers().convert_tuples(|tuple, _| {
+            let is_undecided = tuple.is_undecided();
+            Ok(is_undecided.then(|| if selects_rows { tuple.create_wildcard() } else { tuple }))
+        })?;
+        if let Some(tuple) = changes.added.first() {
+            self.pages.has_computed_order = has_computed_order(block, tuple.values.len());
+        }
+        changes = changes.convert_tuples(|tuple, is_added| {
             let position = tuple.encode_order(&block.order, parameters)?;
             // Ties keep their present order.
-            let sort_key = [position.sort_key, tuple.sort_key].concat();
+            let sort_key = [&position.sort_key[..], &tuple.sort_key].concat();
             let uncertainty = tuple.uncertainty.max(position.uncertainty);
+            // The page of a scalar subquery marks its only row if another may precede it.
+            let doubt = if is_scalar { tuple.presence } else { uncertainty.max(tuple.presence) };
+            if selects_rows && doubt == Uncertainty::Unknown {
+                markers.push_tuple(tuple.create_wildcard(), is_added);
+            }
             Ok(Some(Tuple { sort_key, uncertainty, ..tuple }))
         })?;
         if !block.distinct.is_empty() {
             changes = self.mark_uncertain_keys(&block.distinct, changes, parameters)?;
             changes = self.distinct.apply_changes(block, changes, parameters)?;
         }
-        let range = block.get_row_range(parameters)?;
         if range != (0..usize::MAX) {
             changes = self.pages.apply_changes(&range, is_scalar, changes);
         }
@@ -137,6 +153,8 @@ impl BlockState {
             || self.groups.has_undecided_input()
             || self.windows.iter().any(Partitions::has_undecided_member)
             || self.pages.is_uncertain();
+        changes.removed.extend(markers.removed);
+        changes.added.extend(markers.added);
         Ok(changes)
     }
 
@@ -144,19 +162,20 @@ impl BlockState {
     fn read_input(&mut self, block: &Block, update: &mut Update) -> Result<Changes> {
         let mut changes =
             self.input.read_changes(&block.input, update)?.convert_tuples(|tuple, _| {
-                let is_read =
-                    tuple.is_row() || block.grouping.is_some() || !block.windows.is_empty();
-                let has_any_outer_row = tuple.role == Role::Unnamed
-                    && block.outer_key.iter().any(|&column| tuple.values[column] == Value::Unknown);
-                Ok(is_read.then(|| Tuple {
-                    outer_key: tuple.encode_columns(if has_any_outer_row {
-                        &[]
-                    } else {
-                        &block.outer_key
-                    }),
-                    ignores_errors: update.ignores_errors,
-                    ..tuple
-                }))
+                let is_read = tuple.role != Role::Former
+                    || block.grouping.is_some()
+                    || !block.windows.is_empty();
+                // A row with an unknown link can belong to any outer row. No row refers to a new key.
+                let is_unlinked = block.outer_key.iter().any(|column| {
+                    tuple.values[*column] == Value::Unknown
+                        && !(tuple.is_row() && tuple.new_key_columns.contains(column))
+                });
+                let (outer_key, role) = match is_unlinked {
+                    true => (Vec::new(), Role::Undecided),
+                    false => (tuple.encode_columns(&block.outer_key), tuple.role),
+                };
+                let ignores_errors = update.ignores_errors;
+                Ok(is_read.then_some(Tuple { outer_key, role, ignores_errors, ..tuple }))
             })?;
         self.subqueries.resize_with(block.subqueries.len(), Default::default);
         for ((state, join), subquery) in self.subqueries.iter_mut().zip(&block.subqueries) {
@@ -176,7 +195,7 @@ impl BlockState {
         Ok(changes)
     }
 
-    /// Keeps the tuples for which `condition` is true or uncertain. A partner that the device lacks admits none.
+    /// Keeps the tuples for which `condition` is true or uncertain.
     fn filter_tuples(
         &mut self,
         condition: &Option<Expr>,
@@ -190,13 +209,8 @@ impl BlockState {
             self.uncertain_decisions
                 .count_change(uncertainty.is_uncertain() && tuple.is_row(), is_added);
             let is_true = cell.value == Value::Bool(true);
-            let is_kept = match uncertainty.is_uncertain() {
-                true => {
-                    !tuple.partners.is_uncertain()
-                        || tuple.estimate_value(condition, parameters) == Value::Bool(true)
-                }
-                false => is_true,
-            };
+            let is_kept = is_true || uncertainty.is_uncertain();
+            tuple.is_unproven |= !is_true && tuple.is_pending;
             // A tuple that stays against its prediction counts as neither present nor absent.
             tuple.doubt_presence(if is_true { uncertainty } else { Uncertainty::Unknown });
             Ok(is_kept.then_some(tuple))
@@ -218,4 +232,16 @@ impl BlockState {
             Ok(Some(tuple))
         })
     }
+}
+
+/// Whether the order of `block`, whose tuples have `column_count` values, reads one of several rows.
+fn has_computed_order(block: &Block, column_count: usize) -> bool {
+    let subquery_columns = block.subqueries.iter().map(|own| own.block.columns.len());
+    let aggregate_count = block.grouping.as_ref().map_or(0, |own| own.aggregates.len());
+    let input_count = match &block.input {
+        BlockInput::Union(blocks) if blocks.iter().any(|own| own.grouping.is_some()) => 0,
+        _ => column_count - subquery_columns.sum::<usize>() - aggregate_count - block.windows.len(),
+    };
+    let is_computed = |expr: &Expr| matches!(expr, Expr::Column(own) if own.column >= input_count);
+    block.order.iter().any(|item| item.expr.contains(is_computed))
 }

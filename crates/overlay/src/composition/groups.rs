@@ -20,6 +20,8 @@ struct Group {
     doubtful_members: Counter,
     /// The members that are certain to be present, with this key.
     certain_members: Counter,
+    /// The members without [`Tuple::is_unproven`].
+    proven_members: Counter,
     /// By aggregate.
     counts: Vec<InputCounts>,
     row: Option<Tuple>,
@@ -58,10 +60,18 @@ impl Groups {
     ) -> Result<Changes> {
         let aggregates = &grouping.aggregates;
         self.accumulators.resize_with(aggregates.len(), Accumulator::default);
+        let mut output = Changes::default();
         for (tuple, is_added) in input.into_tuples() {
             let (key, uncertainty) = tuple.encode_key(&grouping.keys, parameters)?;
             if tuple.is_undecided() {
                 self.unknown_keys.count_change((&tuple, is_added), &grouping.keys, parameters)?;
+                // Its group may come or go too.
+                if !grouping.keys.is_empty() {
+                    let mut tuple = tuple;
+                    tuple.values.resize(grouping.input_column_count, Value::Null);
+                    aggregates.iter().for_each(|_| tuple.push_cell(Value::Unknown.into()));
+                    output.push_tuple(tuple, is_added);
+                }
                 continue;
             }
             let group = change_group(&mut self.unchanged, &mut self.changed, &key);
@@ -69,9 +79,11 @@ impl Groups {
                 .pending_members
                 .count_change(tuple.is_pending || tuple.presence.is_uncertain(), is_added);
             if tuple.role == Role::Former {
+                self.store_member(grouping, &key, tuple, is_added);
                 continue;
             }
             group.references.count_change(true, is_added);
+            group.proven_members.count_change(!tuple.is_unproven, is_added);
             group.siblings.count_change(tuple.siblings, is_added);
             // A new key has a group of its own.
             let is_doubtful = uncertainty.is_uncertain() && !tuple.has_new_key(&grouping.keys);
@@ -92,20 +104,16 @@ impl Groups {
                     parameters,
                 )?;
             }
-            if !grouping.keys.is_empty() {
-                // A confirmed member has every column and an exact rank, so it precedes the pending ones.
-                let position = [&[u8::from(tuple.is_pending)], &tuple.key[..]].concat();
-                let member = Tuple { key: Vec::new(), sort_key: Vec::new(), ..tuple };
-                self.members.set_value(&key, &position, is_added.then_some(member));
-            }
+            self.store_member(grouping, &key, tuple, is_added);
         }
         if self.unknown_keys.take_change() {
             self.changed.extend(self.unchanged.drain());
         }
-        let mut output = Changes::default();
         for (key, mut group) in std::mem::take(&mut self.changed) {
             let old = group.row.take();
-            if !group.references.is_positive() {
+            if !group.references.is_positive()
+                && !self.may_have_members(grouping, &key, parameters)?
+            {
                 output.removed.extend(old);
                 self.unchanged.extend(group.pending_members.is_positive().then_some((key, group)));
                 continue;
@@ -115,6 +123,27 @@ impl Groups {
             self.unchanged.insert(key, group);
         }
         Ok(output)
+    }
+
+    fn store_member(&mut self, grouping: &Grouping, key: &[u8], tuple: Tuple, is_added: bool) {
+        if !grouping.keys.is_empty() {
+            // A confirmed member has every column and an exact rank, so it precedes the pending ones.
+            let rank = u8::from(tuple.is_pending) + u8::from(tuple.role == Role::Former);
+            let position = [&[rank], &tuple.key[..]].concat();
+            let member = Tuple { key: Vec::new(), sort_key: Vec::new(), ..tuple };
+            self.members.set_value(key, &position, is_added.then_some(member));
+        }
+    }
+
+    /// Whether a group that has lost all its members may have rows that the device lacks.
+    fn may_have_members(
+        &self,
+        grouping: &Grouping,
+        key: &[u8],
+        parameters: &[Value],
+    ) -> Result<bool> {
+        let Some(former) = self.members.find_first(key) else { return Ok(false) };
+        self.unknown_keys.has_undecided_member(former, &grouping.keys, parameters)
     }
 
     fn create_row(
@@ -132,11 +161,16 @@ impl Groups {
             key: key.to_vec(),
             is_pending,
             has_unknown_rank: false,
+            is_unproven: first.is_unproven && !group.proven_members.is_positive(),
             siblings: Uncertainty::Certain,
+            role: Role::Row,
             ..first
         };
         row.partners.raise_to(group.siblings.get_greatest());
-        if group.certain_members.is_positive() {
+        if !group.references.is_positive() {
+            row.is_unproven = true;
+            row.doubt_presence(Uncertainty::Unknown);
+        } else if group.certain_members.is_positive() {
             row.presence = Uncertainty::Certain;
         } else if group.doubtful_members.is_positive() {
             row.doubt_presence(row.encode_key(&grouping.keys, parameters)?.1);

@@ -1,10 +1,10 @@
 //! Joins a block's rows with their parents or with their subqueries' rows.
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use muster_plan::{EvaluationError, Subquery, Value};
 
 use super::Result;
-use super::changes::{Changes, Index};
+use super::changes::{Changes, Counter, Index};
 use super::tuple::Tuple;
 use super::uncertainty::Uncertainty;
 
@@ -13,26 +13,35 @@ use super::uncertainty::Uncertainty;
 pub(super) struct Join {
     rows: Index<Tuple>,
     partners: Index<Tuple>,
+    /// The number of undecided partners by their key, which is empty if they can have any.
+    undecided_partners: HashMap<Vec<u8>, Counter>,
 }
 
 impl Join {
-    /// The key of a partner is its `outer_key`. `combine` gets the first two partners of a row.
+    /// The key of a partner is its `outer_key`. `combine` gets the first two partners of a row, and
+    /// whether it has an undecided one.
     fn apply_changes(
         &mut self,
         (rows, key_columns): (Changes, &[usize]),
         partners: Changes,
-        combine: impl Fn(Tuple, [Option<&Tuple>; 2]) -> Result<Tuple>,
+        combine: impl Fn(Tuple, [Option<&Tuple>; 2], bool) -> Result<Tuple>,
     ) -> Result<Changes> {
-        let join_row = |partners: &Index<Tuple>, key: &[u8], row: &Tuple| {
-            let mut partners = partners.iter_values(key);
-            combine(row.clone(), [partners.next(), partners.next()])
+        let join_row = |join: &Self, key: &[u8], row: &Tuple| {
+            let mut partners = join.partners.iter_values(key);
+            let is_undecided =
+                [key, &[]].iter().any(|&own| join.undecided_partners.contains_key(own));
+            combine(row.clone(), [partners.next(), partners.next()], is_undecided)
         };
-        let changed_keys =
+        let mut changed_keys =
             HashSet::from_iter(partners.iter_tuples().map(|own| own.outer_key.clone()));
+        // The empty key is a prefix of every other.
+        if changed_keys.contains(&[][..]) {
+            changed_keys.retain(Vec::is_empty);
+        }
         let join_changed_keys = |join: &Self, results: &mut Vec<Tuple>| -> Result<()> {
             for key in &changed_keys {
                 for row in join.rows.iter_values(key) {
-                    results.push(join_row(&join.partners, key, row)?);
+                    results.push(join_row(join, &row.encode_columns(key_columns), row)?);
                 }
             }
             Ok(())
@@ -40,17 +49,24 @@ impl Join {
         let mut output = Changes::default();
         for row in rows.removed {
             let key = row.encode_columns(key_columns);
-            output.removed.push(join_row(&self.partners, &key, &row)?);
+            output.removed.push(join_row(self, &key, &row)?);
             self.rows.apply_change(&key, row, false);
         }
         join_changed_keys(self, &mut output.removed)?;
         for (partner, is_added) in partners.into_tuples() {
-            self.partners.apply_change(&partner.outer_key.clone(), partner, is_added);
+            let key = partner.outer_key.clone();
+            match partner.is_row() {
+                true => self.partners.apply_change(&key, partner, is_added),
+                false => {
+                    self.undecided_partners.entry(key).or_default().count_change(true, is_added)
+                }
+            }
         }
+        self.undecided_partners.retain(|_, counter| counter.is_positive());
         join_changed_keys(self, &mut output.added)?;
         for row in rows.added {
             let key = row.encode_columns(key_columns);
-            output.added.push(join_row(&self.partners, &key, &row)?);
+            output.added.push(join_row(self, &key, &row)?);
             self.rows.apply_change(&key, row, true);
         }
         Ok(output)
@@ -65,7 +81,11 @@ impl Join {
         results: Changes,
         parameters: &[Value],
     ) -> Result<Changes> {
-        self.apply_changes((rows, key), results, |mut row, results| {
+        self.apply_changes((rows, key), results, |mut row, results, is_undecided| {
+            if is_undecided || row.is_undecided() {
+                block.columns.iter().for_each(|_| row.push_cell(Value::Unknown.into()));
+                return Ok(Tuple { is_pending: true, ..row });
+            }
             let is_pending = results
                 .iter()
                 .flatten()
@@ -113,7 +133,7 @@ impl Join {
         })?;
         let unmatched = self.list_unmatched_parents(&keys, parent_columns);
         let mut output =
-            self.apply_changes((matched, key_columns), parents, |mut row, [parent, _]| {
+            self.apply_changes((matched, key_columns), parents, |mut row, [parent, _], _| {
                 row.key.push(1);
                 // A write has admitted this row without its parent, whose other rows are unknown.
                 let Some(parent) = parent else {

@@ -10,6 +10,7 @@ mod part_rows;
 mod selection;
 mod tuple;
 mod uncertainty;
+mod visibility;
 mod windows;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use self::changes::{Changes, Counter};
 use self::part_rows::PartReader;
 use self::tuple::{Role, Tuple};
 use self::uncertainty::Uncertainty;
+use self::visibility::{Keys, Visibility};
 use crate::{QueryResult, Row, RowList, UndecidedRows};
 
 type Result<T> = std::result::Result<T, EvaluationError>;
@@ -40,15 +42,36 @@ pub struct PartInput<'a> {
     pub ordinal: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct PartState {
     rows: RowList,
     replaced_members: RowList,
-    /// The tuples of [`PartInput::undecided_rows`].
+    /// The tuples of [`PartInput::undecided_rows`], in the order of their keys.
     undecided_tuples: Vec<Tuple>,
-    /// [`PartInput::unlinked_keys`] while another part awaits confirmation.
-    unlinked_keys: BTreeMap<Vec<u8>, bool>,
+    /// By the key of a row.
+    doubts: BTreeMap<Vec<u8>, Doubt>,
     ordinal: u64,
+}
+
+/// What a part's row does not say itself.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Doubt {
+    /// From [`PartInput::unlinked_keys`], while another part awaits confirmation.
+    partners: Uncertainty,
+    /// From [`UndecidedRows::shown_keys`].
+    presence: Uncertainty,
+}
+
+impl PartState {
+    /// The rows without the pending writes.
+    fn create_confirmed_result(&self) -> QueryResult {
+        let mut rows = self.rows.clone();
+        for row in self.rows.iter().filter(|row| row.has_pending_writes()) {
+            rows.remove_row(row.get_sort_key());
+        }
+        self.replaced_members.iter().for_each(|row| rows.insert_row(row.clone()));
+        QueryResult { rows, is_complete: true, ..QueryResult::default() }
+    }
 }
 
 /// The state of one composed query with fixed parameters.
@@ -65,6 +88,9 @@ pub struct Composition {
     /// A value that fails is unknown, as it is after a pending write. Set it before the first update.
     pub ignores_errors: bool,
     block: BlockState,
+    visibility: Visibility,
+    /// The same query without the pending writes, while `visibility` hides a row.
+    confirmed: Option<Box<Composition>>,
     rows: RowList,
 }
 
@@ -95,9 +121,12 @@ impl Composition {
             parts.iter().zip(&self.parts).any(|(new, old)| new.ordinal != old.ordinal);
         self.block.pages.has_advanced = has_advanced;
         if is_first {
-            let keys: Vec<Vec<u8>> = postcard::from_bytes(&self.stored_keys).unwrap_or_default();
-            self.block.pages.held_keys = keys.into_iter().collect();
+            // Earlier releases have stored no decisions.
+            let (keys, rest) = postcard::take_from_bytes(&self.stored_keys).unwrap_or_default();
+            self.block.pages.held_keys = keys;
+            self.visibility.decisions = postcard::from_bytes(rest).unwrap_or_default();
         }
+        let earlier_parts = (has_advanced && !is_first).then(|| self.parts.clone());
         let changes = (0..parts.len()).map(|index| self.replace_part(index, parts, parameters));
         let mut update = Update {
             parts: changes.collect(),
@@ -106,7 +135,7 @@ impl Composition {
             ignores_errors: self.ignores_errors,
             is_uncertain: false,
         };
-        let changes = match self.block.update_result(&query.block, &mut update) {
+        let mut changes = match self.block.update_result(&query.block, &mut update) {
             Ok(changes) => changes,
             Err(error) => {
                 // Only some of the steps have applied the changes.
@@ -115,6 +144,27 @@ impl Composition {
                 return Some(Err(error));
             }
         };
+        changes.take_markers();
+        let mut stored_keys = Keys::default();
+        if is_first {
+            self.visibility.remove_unused_decisions(&changes);
+            stored_keys.extend(self.visibility.decisions.keys().cloned());
+        }
+        let mut changes = self.visibility.apply_changes(changes);
+        if is_first || has_advanced {
+            let mut keys = Keys::from_iter(self.visibility.iter_hidden_keys().cloned());
+            keys.retain(|key| !stored_keys.contains(key));
+            let states = earlier_parts.into_iter().map(|own| (own, false));
+            for (states, is_required) in states.chain([(self.parts.clone(), true)]) {
+                if !keys.is_empty() {
+                    let confirmed_keys =
+                        self.list_confirmed_keys(query, parameters, parts, &states);
+                    keys.retain(|key| confirmed_keys.contains(key) == is_required);
+                }
+            }
+            changes.added.extend(self.visibility.show_rows(keys));
+        }
+        self.confirmed.take_if(|_| self.visibility.iter_hidden_keys().next().is_none());
         for tuple in changes.removed {
             self.rows.remove_row(create_row(tuple).get_sort_key());
         }
@@ -133,15 +183,40 @@ impl Composition {
         Some(Ok(result))
     }
 
+    /// The keys of the rows that the memberships of `states` give without the pending writes.
+    fn list_confirmed_keys(
+        &mut self,
+        query: &ComposedQuery,
+        parameters: &[Value],
+        parts: &[PartInput],
+        states: &[PartState],
+    ) -> Keys {
+        let results = Vec::from_iter(states.iter().map(PartState::create_confirmed_result));
+        let inputs = parts.iter().zip(&results).map(|(part, result)| PartInput {
+            plan: part.plan,
+            result,
+            replaced_members: RowList::default(),
+            undecided_rows: UndecidedRows::default(),
+            unlinked_keys: BTreeMap::new(),
+            ordinal: 0,
+        });
+        let confirmed = self.confirmed.get_or_insert_default();
+        confirmed.ignores_errors = true;
+        let result = confirmed.update_result(query, parameters, &Vec::from_iter(inputs), None);
+        let rows = result.iter().flatten().flat_map(|result| result.rows.iter());
+        rows.map(|row| row.get_key().to_vec()).collect()
+    }
+
     /// The [`PartInput::ordinal`] of each part at the last update.
     pub fn iter_ordinals(&self) -> impl Iterator<Item = u64> {
         self.parts.iter().map(|part| part.ordinal)
     }
 
-    /// The keys of the pending rows that stay beyond the query's LIMIT. It is empty without any.
+    /// The keys of the pending rows that stay beyond the query's LIMIT, and those of the unproven rows
+    /// with whether each is shown. It is empty without any.
     pub fn encode_held_keys(&self) -> Vec<u8> {
-        let keys = Vec::from_iter(&self.block.pages.held_keys);
-        if keys.is_empty() {
+        let keys = (&self.block.pages.held_keys, &self.visibility.decisions);
+        if keys.0.is_empty() && keys.1.is_empty() {
             return Vec::new();
         }
         postcard::to_extend(&keys, Vec::new()).expect("serializing to a Vec cannot fail")
@@ -152,37 +227,48 @@ impl Composition {
             &parts[index];
         let mut others = parts.iter().enumerate().filter(|(own, _)| *own != index);
         let is_other_awaiting = others.any(|(_, part)| part.result.is_awaiting_confirmation);
+        let mut doubts = BTreeMap::<_, Doubt>::new();
+        let get_uncertainty =
+            |is_unknown| if is_unknown { Uncertainty::Unknown } else { Uncertainty::Predicted };
+        for (key, is_created) in unlinked_keys.iter().filter(|_| is_other_awaiting) {
+            doubts.entry(key.clone()).or_default().partners = get_uncertainty(!is_created);
+        }
+        for (key, &is_unknown) in &undecided_rows.shown_keys {
+            doubts.entry(key.clone()).or_default().presence = get_uncertainty(is_unknown);
+        }
         let new = PartState {
             rows: result.rows.clone(),
             replaced_members: replaced_members.clone(),
-            undecided_tuples: self.readers[index].read_undecided_rows(undecided_rows, parameters),
-            unlinked_keys: if is_other_awaiting { unlinked_keys.clone() } else { BTreeMap::new() },
+            undecided_tuples: self.readers[index].read_undecided_rows(
+                undecided_rows,
+                result.is_complete,
+                parameters,
+            ),
+            doubts,
             ordinal: *ordinal,
         };
         let old = std::mem::replace(&mut self.parts[index], new);
         let new = &self.parts[index];
-        let read_row = |row: &Row, state: &PartState| Tuple {
-            partners: match state
-                .unlinked_keys
-                .get(row.get_key())
-                .filter(|_| row.has_pending_writes())
-            {
-                None => Uncertainty::Certain,
-                Some(true) => Uncertainty::Predicted,
-                Some(false) => Uncertainty::Unknown,
-            },
-            ..self.readers[index].read_row(row, parameters)
+        let read_row = |row: &Row, state: &PartState| {
+            let doubt = state.doubts.get(row.get_key()).filter(|_| row.has_pending_writes());
+            let Doubt { partners, presence } = doubt.copied().unwrap_or_default();
+            let is_unproven = presence == Uncertainty::Unknown;
+            Tuple {
+                partners,
+                presence,
+                is_unproven,
+                ..self.readers[index].read_row(row, parameters)
+            }
         };
         let mut changes = Changes::default();
         for difference in RowList::iter_differences(&old.rows, &new.rows) {
             changes.removed.extend(difference.old.map(|(_, row)| read_row(row, &old)));
             changes.added.extend(difference.new.map(|(_, row)| read_row(row, new)));
         }
-        if old.unlinked_keys != new.unlinked_keys {
+        if old.doubts != new.doubts {
             let changed_keys = HashSet::from_iter(changes.iter_tuples().map(|own| own.key.clone()));
-            let keys = old.unlinked_keys.keys().chain(new.unlinked_keys.keys());
-            let keys =
-                keys.filter(|key| old.unlinked_keys.get(*key) != new.unlinked_keys.get(*key));
+            let keys = old.doubts.keys().chain(new.doubts.keys());
+            let keys = keys.filter(|key| old.doubts.get(*key) != new.doubts.get(*key));
             let keys = HashSet::from_iter(
                 keys.filter(|key| !changed_keys.contains(*key)).map(Vec::as_slice),
             );
@@ -210,8 +296,16 @@ impl Composition {
             changes.added.extend(difference.new.map(read_member));
         }
         if old.undecided_tuples != new.undecided_tuples {
-            changes.removed.extend(old.undecided_tuples);
-            changes.added.extend(new.undecided_tuples.iter().cloned());
+            for (tuples, others, is_added) in [(&old, new, false), (new, &old, true)] {
+                let others = &others.undecided_tuples;
+                let is_changed = |tuple: &&Tuple| {
+                    let index = others.binary_search_by(|other| other.key.cmp(&tuple.key));
+                    !index.is_ok_and(|index| others[index] == **tuple)
+                };
+                for tuple in tuples.undecided_tuples.iter().filter(is_changed) {
+                    changes.push_tuple(tuple.clone(), is_added);
+                }
+            }
         }
         changes
     }

@@ -1,5 +1,7 @@
 //! Converts the rows of a part to tuples, with the values of a pending row that its other fields give.
 
+use std::collections::BTreeMap;
+
 use muster_plan::{Expr, Part, QueryPlan, RowScope, SortKey, Type, Value, encode_sort_key};
 
 use super::tuple::{Cell, Role, Tuple};
@@ -66,23 +68,27 @@ impl PartReader {
     pub fn read_undecided_rows(
         &self,
         undecided: &UndecidedRows,
+        is_complete: bool,
         parameters: &[Value],
     ) -> Vec<Tuple> {
-        let named = undecided
-            .rows
-            .iter()
-            .map(|row| Tuple { role: Role::Undecided, ..self.read_row(row, parameters) });
-        let unnamed = undecided.unnamed_rows.iter().map(|row| Tuple {
-            role: Role::Unnamed,
-            new_key_columns: Vec::new(),
-            ..self.read_row(row, parameters)
+        // A row that only comes or goes as a whole changes no total of another key.
+        let named = undecided.rows.iter().map(|row| self.read_row(row, parameters));
+        let unnamed = (undecided.unnamed_rows.iter())
+            .map(|row| Tuple { new_key_columns: Vec::new(), ..self.read_row(row, parameters) });
+        let missing = (!is_complete).then(|| Tuple {
+            values: vec![Value::Unknown; self.column_count + self.rank_keys.len()],
+            new_key_columns: self.key_field.into_iter().collect(),
+            ..Tuple::default()
         });
-        let mark = |(tuple, index): (Tuple, usize)| Tuple {
-            key: [&index.to_be_bytes()[..], b"undecided"].concat(),
-            is_pending: true,
-            ..tuple
-        };
-        named.chain(unnamed).zip(0..).map(mark).collect()
+        // The order of the overlay's lists varies.
+        let tuples = named.chain(unnamed).chain(missing).map(|tuple| {
+            let mut key = tuple.encode_columns(&Vec::from_iter(0..tuple.values.len()));
+            key.push(u8::from(tuple.new_key_columns.is_empty()));
+            key.extend(b"undecided");
+            let (sort_key, role) = (Vec::new(), Role::Undecided);
+            (key.clone(), Tuple { key, sort_key, is_pending: true, role, ..tuple })
+        });
+        BTreeMap::from_iter(tuples).into_values().collect()
     }
 
     /// Computes each unknown field from the others. A document keeps the members that are known.

@@ -65,6 +65,7 @@ impl Distinct {
         let uncertainty =
             self.uncertainties.iter_values(key).max().filter(|_| tuples.next().is_some());
         row.presence.raise_to(uncertainty.copied().unwrap_or_default());
+        row.is_unproven &= self.input.iter_values(key).all(|tuple| tuple.is_unproven);
         Some(row)
     }
 }
@@ -84,6 +85,8 @@ pub(super) struct Pages {
     /// The next changes are a checkpoint's, so a pending row that they push out of the range stays.
     /// It is set only for the block of the query itself.
     pub has_advanced: bool,
+    /// The order reads a total or another value of several rows, so any write can make it unknown.
+    pub has_computed_order: bool,
     /// The keys of the tuples that have stayed.
     pub held_keys: BTreeSet<Vec<u8>>,
 }
@@ -128,6 +131,9 @@ impl Pages {
                 }
                 let mark_rank = |row: &Tuple| Tuple { has_unknown_rank: true, ..row.clone() };
                 rows.extend(self.uncertain_input.iter_values(&key).map(mark_rank));
+                if self.has_computed_order && rows.len() > range.len() {
+                    mark_unproven_rows(&mut rows, range.len());
+                }
             }
             let is_out = |held: &&Tuple| rows.iter().all(|row| row.key != held.key);
             let held_rows = Vec::from_iter(shown_rows.iter().filter(is_out).cloned());
@@ -186,5 +192,15 @@ impl Pages {
         if !rows.is_empty() {
             self.output.insert(key, rows);
         }
+    }
+}
+
+/// Marks the rows that the first `row_count` may not include, because a position is unknown. The certain
+/// ones of `rows` are first, and in their order.
+fn mark_unproven_rows(rows: &mut [Tuple], row_count: usize) {
+    let is_unknown = |row: &Tuple| row.uncertainty == Uncertainty::Unknown;
+    let room = row_count.saturating_sub(rows.iter().filter(|row| is_unknown(row)).count());
+    for (index, row) in rows.iter_mut().enumerate() {
+        row.is_unproven |= is_unknown(row) || index >= room && !row.uncertainty.is_uncertain();
     }
 }

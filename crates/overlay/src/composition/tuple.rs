@@ -17,8 +17,6 @@ pub(super) struct Tuple {
     pub default_columns: Vec<usize>,
     /// The columns with [`Cell::is_new_key`].
     pub new_key_columns: Vec<usize>,
-    /// The columns with a [`Cell::estimate`].
-    pub estimates: Vec<(usize, Value)>,
     /// Unique among the tuples of one step.
     pub key: Vec<u8>,
     pub sort_key: Vec<u8>,
@@ -31,6 +29,8 @@ pub(super) struct Tuple {
     pub uncertainty: Uncertainty,
     /// That of its presence alone.
     pub presence: Uncertainty,
+    /// Nothing says that it passes a condition, or is within a limit. See [`super::visibility`].
+    pub is_unproven: bool,
     /// One of its predicted values is a document without its unknown members.
     pub has_partial_document: bool,
     /// See [`super::Composition::ignores_errors`].
@@ -44,17 +44,16 @@ pub(super) struct Tuple {
     pub role: Role,
 }
 
-/// Only a `Row` reaches the result. The others end at the first grouping or window, which they mark.
+/// Only a `Row` reaches the result. The others mark what is computed from several rows.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Role {
     #[default]
     Row,
     /// A member that a write removes or replaces. Its group is pending.
     Former,
-    /// A row that a write may bring in. The totals of its group are unknown.
+    /// Any number of rows with its known values, which a write may add, remove or change. The totals of
+    /// their groups are unknown. With an empty `outer_key`, they can belong to any outer row.
     Undecided,
-    /// Any number of such rows. With an empty `outer_key`, they can belong to any outer row.
-    Unnamed,
 }
 
 #[derive(Clone, PartialEq)]
@@ -64,8 +63,6 @@ pub(super) struct Cell {
     pub has_default: bool,
     /// It is the unknown primary key of an inserted row, which equals that of no other row.
     pub is_new_key: bool,
-    /// For an unknown value, what the rows that the device has would give. No result shows it.
-    pub estimate: Option<Value>,
 }
 
 impl Cell {
@@ -87,17 +84,14 @@ impl Cell {
         match uncertainty {
             Uncertainty::Certain => {}
             Uncertainty::Predicted => self.is_predicted = !is_unknown(&self.value),
-            Uncertainty::Unknown => {
-                let estimate = self.estimate.take().unwrap_or(self.value.clone());
-                *self = Self { estimate: Some(estimate), ..Value::Unknown.into() }
-            }
+            Uncertainty::Unknown => *self = Value::Unknown.into(),
         }
     }
 }
 
 impl From<Value> for Cell {
     fn from(value: Value) -> Self {
-        Self { value, is_predicted: false, has_default: false, is_new_key: false, estimate: None }
+        Self { value, is_predicted: false, has_default: false, is_new_key: false }
     }
 }
 
@@ -108,7 +102,20 @@ impl Tuple {
 
     /// Whether it stands for rows that the result may lack.
     pub fn is_undecided(&self) -> bool {
-        matches!(self.role, Role::Undecided | Role::Unnamed)
+        self.role == Role::Undecided
+    }
+
+    /// The undecided tuple for any rows of its outer row. A step that selects among rows passes it on,
+    /// because a doubt about one row can bring in any other.
+    pub fn create_wildcard(&self) -> Self {
+        Self {
+            values: vec![Value::Unknown; self.values.len()],
+            key: [&self.key[..], b"wildcard"].concat(),
+            outer_key: self.outer_key.clone(),
+            is_pending: true,
+            role: Role::Undecided,
+            ..Self::default()
+        }
     }
 
     pub fn push_cell(&mut self, cell: Cell) {
@@ -122,18 +129,11 @@ impl Tuple {
             is_predicted: self.predicted_columns.contains(&column),
             has_default: self.default_columns.contains(&column),
             is_new_key: self.new_key_columns.contains(&column),
-            estimate: self
-                .estimates
-                .iter()
-                .find(|pair| pair.0 == column)
-                .map(|pair| pair.1.clone()),
         }
     }
 
     pub fn set_cell(&mut self, column: usize, cell: Cell) {
         self.values[column] = cell.value;
-        self.estimates.retain(|pair| pair.0 != column);
-        self.estimates.extend(cell.estimate.map(|estimate| (column, estimate)));
         for (columns, is_listed) in [
             (&mut self.predicted_columns, cell.is_predicted),
             (&mut self.default_columns, cell.has_default),
@@ -190,7 +190,6 @@ impl Tuple {
             predicted_columns: row.predicted_columns,
             default_columns: row.default_columns,
             new_key_columns: row.new_key_columns,
-            estimates: row.estimates,
             ..self
         })
     }
@@ -204,27 +203,11 @@ impl Tuple {
         let (value, is_predicted) =
             evaluate_field(expr, &scope, &|own| self.predicted_columns.contains(&own.column));
         let is_new_key = self.has_new_key(std::slice::from_ref(expr));
-        let estimate = (is_unknown(&value) && !self.estimates.is_empty())
-            .then(|| self.estimate_value(expr, parameters));
-        Ok(Cell {
-            value,
-            is_predicted,
-            has_default: self.reads_default(expr),
-            is_new_key,
-            estimate,
-        })
+        Ok(Cell { value, is_predicted, has_default: self.reads_default(expr), is_new_key })
     }
 
     pub fn reads_default(&self, expr: &Expr) -> bool {
         !self.default_columns.is_empty() && expr.contains(|own| matches!(own, Expr::Column(own) if self.default_columns.contains(&own.column)))
-    }
-
-    /// The value of `expr` with the rows that the device has. An unknown value counts as NULL.
-    pub fn estimate_value(&self, expr: &Expr, parameters: &[Value]) -> Value {
-        let mut row = self.values.clone();
-        self.estimates.iter().for_each(|(column, estimate)| row[*column] = estimate.clone());
-        row.iter_mut().filter(|value| is_unknown(value)).for_each(|value| *value = Value::Null);
-        expr.evaluate(&RowScope { row: &row, parameters }).unwrap_or(Value::Null)
     }
 
     /// Equal for two tuples exactly if their `columns` are not distinct.

@@ -5,7 +5,7 @@ use muster_plan::{Expr, Value, encode_equality_key};
 
 use super::Result;
 use super::changes::Counter;
-use super::tuple::{Role, Tuple};
+use super::tuple::Tuple;
 
 /// What is computed from several inputs has the greatest uncertainty among them.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,21 +89,40 @@ impl UnknownKeys {
         keys: &[Expr],
         parameters: &[Value],
     ) -> Result<bool> {
+        self.has_pattern(member, keys, parameters, |pattern, group| pattern != group)
+    }
+
+    /// The same for the undecided tuples alone.
+    pub fn has_undecided_member(
+        &self,
+        member: &Tuple,
+        keys: &[Expr],
+        parameters: &[Value],
+    ) -> Result<bool> {
+        self.has_pattern(member, keys, parameters, |pattern, group| pattern.len() > group.len())
+    }
+
+    fn has_pattern(
+        &self,
+        member: &Tuple,
+        keys: &[Expr],
+        parameters: &[Value],
+        is_counted: impl Fn(&KeyPattern, &KeyPattern) -> bool,
+    ) -> Result<bool> {
         if self.patterns.is_empty() {
             return Ok(false);
         }
         let group = create_pattern(member, keys, parameters)?;
         Ok(self.patterns.keys().any(|pattern| {
-            *pattern != group
+            is_counted(pattern, &group)
                 && pattern.iter().zip(&group).all(|(left, right)| left.is_none() || left == right)
         }))
     }
 }
 
 fn create_pattern(tuple: &Tuple, keys: &[Expr], parameters: &[Value]) -> Result<KeyPattern> {
-    let mut pattern = vec![
-        Some(tuple.outer_key.clone()).filter(|key| tuple.role != Role::Unnamed || !key.is_empty()),
-    ];
+    let mut pattern =
+        vec![Some(tuple.outer_key.clone()).filter(|key| !tuple.is_undecided() || !key.is_empty())];
     for expr in keys {
         let (cell, mut bytes) = (tuple.evaluate(expr, parameters)?, Vec::new());
         encode_equality_key(&cell.value, &mut bytes);

@@ -158,7 +158,10 @@ impl<'a> Decider<'a> {
                 Some(self.create_history(Some(Retention { former_entry, was_member: true })));
         }
         let Some(row) = entry.as_ref().map_or(Some(member), |own| own.row.as_ref()).cloned() else {
-            return entry;
+            // The stored disproof alone leaves the root undecided.
+            let is_proven = outcome.after == Truth::NotTrue;
+            return entry
+                .map(|own| PendingEntry { is_undecided: own.is_undecided && !is_proven, ..own });
         };
         // An entry that stands for a root is itself an estimate. Otherwise an estimate only continues
         // what a proof has shown, after the other memberships have lost the rows of that proof.

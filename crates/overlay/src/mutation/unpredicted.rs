@@ -29,7 +29,7 @@ impl LoggedMutation {
     }
 
     /// Whether the update or deletion `statement` may help a root through a row of `source`.
-    fn may_improve_source(
+    pub(super) fn may_improve_source(
         &self,
         statement: &BoundStatement,
         query: &CompiledQuery,
