@@ -8,7 +8,7 @@ use crate::query_rows::QueryRows;
 use crate::row_state::Phase;
 use crate::tables::{Presence, RowId, TableId, encode_key};
 
-/// An update or a deletion with a filter, or an insert of a query's result.
+/// An update or a deletion with a filter, the update of a conflict, or an insert of a query's result.
 pub(crate) struct FilteredStatement<'a> {
     pub table: TableId,
     mutation: &'a LoggedMutation,
@@ -20,25 +20,33 @@ pub(crate) struct FilteredStatement<'a> {
 
 impl LoggedMutation {
     pub fn list_filtered_statements(&self) -> Vec<FilteredStatement<'_>> {
-        let inserts = (self.plan.statements.iter())
-            .filter(|own| own.plan.action == Action::Insert && own.plan.filter.is_some());
+        let filtered = self.plan.statements.iter().filter(|own| own.plan.filter.is_some());
+        let conflict_updates = self.plan.statements.iter().flat_map(|own| &own.conflict_updates);
         let scope = StatementScope { target: &[], rows: &[], parameters: &self.parameters };
-        let statements = self.plan.iter_filtered_statements().chain(inserts).map(|statement| {
-            let (plan, table) = (&statement.plan, &statement.tables[0]);
-            let evaluate = |column: usize, expr: &Expr| {
-                (table.columns[column], evaluate_or_unknown(expr, &scope))
-            };
-            let conjuncts = plan.filter.iter().flatten().filter(|_| plan.action != Action::Insert);
-            FilteredStatement {
-                table: table.id,
-                mutation: self,
-                statement,
-                equalities: (conjuncts.filter_map(Expr::find_parameter_equality))
-                    .map(|(column, expr)| evaluate(column.column, expr))
-                    .collect(),
-                assignments: plan.assignments.iter().map(|own| evaluate(own.0, &own.1)).collect(),
-            }
-        });
+        let statements = filtered
+            .filter(|own| own.plan.action != Action::Call)
+            .chain(conflict_updates)
+            .map(|statement| {
+                let (plan, table) = (&statement.plan, &statement.tables[0]);
+                let evaluate = |column: usize, expr: &Expr| {
+                    (table.columns[column], evaluate_or_unknown(expr, &scope))
+                };
+                let conjuncts =
+                    plan.filter.iter().flatten().filter(|_| plan.action != Action::Insert);
+                FilteredStatement {
+                    table: table.id,
+                    mutation: self,
+                    statement,
+                    equalities: (conjuncts.filter_map(Expr::find_parameter_equality))
+                        .map(|(column, expr)| evaluate(column.column, expr))
+                        .collect(),
+                    assignments: plan
+                        .assignments
+                        .iter()
+                        .map(|own| evaluate(own.0, &own.1))
+                        .collect(),
+                }
+            });
         statements.collect()
     }
 }
