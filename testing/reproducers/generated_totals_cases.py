@@ -4,8 +4,18 @@ import os
 import random
 from concurrent.futures import ThreadPoolExecutor
 
-from generated_totals_support import (LISTS, MUTATIONS, SCHEMA, SEED, Write, compute_rows, describe_rows, find_violation, generate_queries,
-                                      generate_writes)
+from generated_totals_support import (
+    LISTS,
+    MUTATIONS,
+    SCHEMA,
+    SEED,
+    Write,
+    compute_rows,
+    describe_rows,
+    find_violation,
+    generate_queries,
+    generate_writes,
+)
 from harness import Cluster, require_promise, run_cases
 
 HISTORY_COUNT = int(os.environ.get("MUSTER_STEP_COUNT", "52"))
