@@ -9,6 +9,7 @@ mod mobile;
 mod promises;
 mod reproducers;
 mod rust;
+mod sdks;
 mod test;
 mod upgrade;
 mod web;
@@ -31,6 +32,8 @@ enum Task {
     CheckInstall(install::Arguments),
     CheckPromises(promises::Arguments),
     CheckReproducers(reproducers::Arguments),
+    /// Run the shared scenarios through the Rust, web, Node.js and Kotlin SDKs.
+    CheckSdks,
     /// Upgrade the databases and devices that each release's binary has used.
     CheckUpgrade,
     /// Build the web SDK and write its tarball to target/.
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
         Task::CheckInstall(arguments) => install::run(&arguments),
         Task::CheckReproducers(arguments) => reproducers::run(&arguments),
         Task::CheckPromises(arguments) => promises::run(&arguments),
+        Task::CheckSdks => sdks::check_scenarios(),
         Task::CheckUpgrade => upgrade::run(),
         Task::PackWeb => web::pack_sdk(),
         Task::Test(arguments) => test::run(&arguments),

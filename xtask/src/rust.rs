@@ -54,6 +54,7 @@ pub fn check_product_features() -> anyhow::Result<()> {
 pub fn install_tools() -> anyhow::Result<()> {
     install_postgres()?;
     install_pgbouncer()?;
+    muster_cluster::S3Server::install()?;
     FailoverTools::install_with_system_packages()?;
     Ok(())
 }

@@ -36,6 +36,13 @@ pub fn run_browser_tests() -> anyhow::Result<()> {
     run_command(create_npm_command(&["test"])?.env("MUSTER_GECKODRIVER", geckodriver))
 }
 
+/// In Chromium and in Node.js. The caller has built `muster`.
+pub fn run_scenarios() -> anyhow::Result<()> {
+    install_chromium()?;
+    build_sdk()?;
+    run_npm(&["test", "--", "scenarios.spec"])
+}
+
 /// Returns the path of geckodriver.
 pub fn install_browsers() -> anyhow::Result<PathBuf> {
     install_chromium()?;

@@ -178,6 +178,10 @@ impl<'a> Compiler<'a> {
         ids.extend(
             composed_queries.iter().map(|own| hash_bytes(json!(own).to_string().as_bytes())),
         );
+        let attachment_columns = Vec::from_iter(self.schema.access.attachment_columns.clone());
+        ids.extend(
+            attachment_columns.iter().map(|own| hash_bytes(json!(own).to_string().as_bytes())),
+        );
         ids.sort();
         let id = hash_bytes(&ids.iter().flat_map(|id| id.0).collect::<Vec<_>>());
         let format_version = Catalog::FORMAT_VERSION;
@@ -190,6 +194,7 @@ impl<'a> Compiler<'a> {
             secured_tables,
             composed_queries,
             source: None,
+            attachment_columns,
         };
         Compilation { catalog: Some(catalog), ..compilation }
     }
@@ -384,6 +389,11 @@ impl<'a> Compiler<'a> {
         definition.annotations.add_defaults(&self.default_annotations);
         let mut mutation = compile_mutation(self.schema, &definition, &mut self.references)?;
         check_parameter_types(self.schema, &definition, &mutation.plan)?;
+        let attachment_columns = Vec::from_iter(self.schema.access.attachment_columns.clone());
+        mutation.plan.list_attachment_parameters(&attachment_columns).map_err(|error| {
+            let line = definition.statements[error.statement].0.get_line(0);
+            Problem::new(line, error.to_string(), "assign the hash as it is, as in photo = :photo")
+        })?;
         // The fields that are cleared here do not change what the SQL does, so the id omits them.
         compute_id(&mutation.plan, source.line)?;
         let mut identity = mutation.plan.clone();

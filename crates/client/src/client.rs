@@ -9,8 +9,9 @@ use crate::dispatch::{Command, Dispatcher, Reply, Requester};
 use crate::events::{EventSender, create_event_feed};
 use crate::timing::SharedTiming;
 use crate::{
-    ConnectionTiming, DeviceId, Driver, Error, Events, JsonObject, MutationId, Options,
-    PendingWrite, QueryId, QueryResult, RejectionReport, ResultChange, RowPage, SyncStatus,
+    ConnectionStatus, ConnectionTiming, DeviceId, Driver, Error, Events, JsonObject, MutationId,
+    Options, PendingWrite, QueryId, QueryResult, RejectionReport, ResultChange, RowPage,
+    SyncStatus,
 };
 
 const UNANSWERED_REQUEST_COUNT_MAX: usize = 1024;
@@ -24,6 +25,8 @@ pub struct Client {
     commands: mpsc::UnboundedSender<Command>,
     permits: Arc<Semaphore>,
     timing: SharedTiming,
+    /// It changes whenever the status of the device or of an attachment may have.
+    pub(crate) status_changes: watch::Receiver<()>,
 }
 
 impl Client {
@@ -45,12 +48,14 @@ impl Client {
         let driver = Driver::open(options).await?;
         let (device_id, timing) = (driver.get_device_id(), driver.share_timing());
         let (commands, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(Dispatcher::new(driver, events).run(receiver));
+        let (status_sender, status_changes) = watch::channel(());
+        tokio::spawn(Dispatcher::new(driver, events, status_sender).run(receiver));
         Ok(Self {
             device_id,
             commands,
             permits: Arc::new(Semaphore::new(UNANSWERED_REQUEST_COUNT_MAX)),
             timing,
+            status_changes,
         })
     }
 
@@ -147,6 +152,22 @@ impl Client {
         }
     }
 
+    /// Returns once [`SyncStatus::is_synced`] holds, so a background task can then end. It waits for
+    /// a network, and fails with [`Error::CannotSync`] if only the application can make it connect.
+    pub async fn wait_for_sync(&self) -> Result<(), Error> {
+        let mut changes = self.status_changes.clone();
+        loop {
+            changes.mark_unchanged();
+            let status = self.get_status().await?;
+            match status.connection {
+                _ if status.is_synced => return Ok(()),
+                ConnectionStatus::Connecting | ConnectionStatus::Connected => {}
+                connection => return Err(Error::CannotSync(connection)),
+            }
+            changes.changed().await.map_err(|_| Error::Closed)?;
+        }
+    }
+
     /// The steps of the last attempt to connect, to find out why a reconnect was slow.
     pub fn get_connection_timing(&self) -> ConnectionTiming {
         self.timing.update(|timing| *timing)
@@ -175,7 +196,7 @@ impl Client {
         }
     }
 
-    async fn send_request(&self, request: Request) -> Result<Reply, Error> {
+    pub(crate) async fn send_request(&self, request: Request) -> Result<Reply, Error> {
         let _permit = self.permits.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
         let (reply, receiver) = oneshot::channel();
         let requester = Requester { reply, commands: self.commands.clone(), _permit };

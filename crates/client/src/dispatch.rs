@@ -34,11 +34,22 @@ pub(crate) struct Dispatcher {
     requesters: VecDeque<Option<Requester>>,
     results: HashMap<QueryId, watch::Sender<Arc<QueryResult>>>,
     events: Option<EventSender>,
+    status_changes: watch::Sender<()>,
 }
 
 impl Dispatcher {
-    pub fn new(driver: Driver, events: Option<EventSender>) -> Self {
-        Self { driver, requesters: VecDeque::new(), results: HashMap::new(), events }
+    pub fn new(
+        driver: Driver,
+        events: Option<EventSender>,
+        status_changes: watch::Sender<()>,
+    ) -> Self {
+        Self {
+            driver,
+            requesters: VecDeque::new(),
+            results: HashMap::new(),
+            events,
+            status_changes,
+        }
     }
 
     /// `commands` closes after the store does.
@@ -89,6 +100,7 @@ impl Dispatcher {
 
     fn release_query(&mut self, (name, arguments): (String, JsonObject)) -> Request {
         self.results.retain(|_, sender| !sender.is_closed());
+        self.status_changes.send_replace(());
         Request::Unsubscribe { name, arguments }
     }
 
@@ -114,6 +126,7 @@ impl Dispatcher {
     }
 
     fn send_event(&mut self, event: Event) {
+        self.status_changes.send_replace(());
         if let Event::Notification(changes) = &event {
             for change in changes {
                 if let Some(sender) = self.results.get(&change.result.query_id) {

@@ -76,6 +76,7 @@ fn merge_events(
     is_subscribed: impl Fn(&QueryId) -> bool,
 ) -> VecDeque<Event> {
     let (mut merged, mut seen_kinds) = (VecDeque::new(), HashSet::new());
+    let mut seen_hashes = HashSet::new();
     let mut changes = BTreeMap::<QueryId, ResultChange>::new();
     for event in events.into_iter().rev() {
         let kind = std::mem::discriminant(&event);
@@ -89,6 +90,7 @@ fn merge_events(
                 false
             }
             Event::Download { query_id, .. } => seen_kinds.insert((kind, Some(*query_id))),
+            Event::Attachment(status) => seen_hashes.insert(status.hash),
             Event::Checkpoint(_)
             | Event::WriteSaved(_)
             | Event::Blocked(_)

@@ -1,6 +1,7 @@
 //! Muster's Rust SDK: a tokio driver around `muster_device`. Start with [`Client::open`].
 
 mod address_race;
+mod attachments;
 mod client;
 mod connector;
 mod dispatch;
@@ -13,6 +14,7 @@ mod timing;
 mod transport;
 pub mod typed;
 
+pub use attachments::AttachmentDraft;
 pub use client::*;
 pub use connector::*;
 pub use driver::{Driver, Input};
@@ -20,9 +22,10 @@ pub use events::Events;
 #[cfg(feature = "simulator")]
 pub use muster_device::LightSets;
 pub use muster_device::{
-    AppliedCheckpoint, BlockedWrite, ConnectionStatus, Diff, DownloadProgress, Error, Event,
-    Faults, JsonObject, LargeSet, MutationId, PendingWrite, QueryId, QueryResult, QueryStatus,
-    RejectionReport, ResultChange, Row, RowPage, Rows, SavedWrite, StorageLimits, SyncStatus,
+    ATTACHMENT_SIZE_MAX, AppliedCheckpoint, AttachmentHash, AttachmentState, AttachmentStatus,
+    BlockedWrite, ConnectionStatus, Diff, DownloadProgress, Error, Event, Faults, JsonObject,
+    LargeSet, MutationId, PendingWrite, QueryId, QueryResult, QueryStatus, RejectionReport,
+    ResultChange, Row, RowPage, Rows, SavedWrite, StorageLimits, SyncStatus, check_attachment_size,
     delete_store,
 };
 pub use muster_plan::{Catalog, Value, create_raw_json, format_json, get_raw_json, parse_json};

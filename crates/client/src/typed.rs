@@ -31,6 +31,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub use serde_json::Value as Json;
 
+pub use crate::AttachmentHash;
 use crate::{Client, Error, MutationId, QueryResult, Row, Subscription, Value};
 
 /// A query's arguments.

@@ -42,6 +42,8 @@ pub struct StorageLimits {
     pub reserved_size: u64,
     /// A large set with more rows has only its first ones in a result, and is read in pages.
     pub result_row_count_max: u64,
+    /// The size of the attachments that the device keeps although the server has them.
+    pub attachment_cache_size: u64,
 }
 
 impl Default for StorageLimits {
@@ -53,6 +55,7 @@ impl Default for StorageLimits {
             queue_size_max: 4 << 30,
             reserved_size: 4 << 20,
             result_row_count_max: 20_000,
+            attachment_cache_size: 1 << 30,
         }
     }
 }

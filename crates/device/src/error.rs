@@ -1,6 +1,6 @@
 //! The errors of a device's operations.
 
-use muster_plan::{CatalogError, Name};
+use muster_plan::{AttachmentHash, CatalogError, Name};
 use muster_protocol::FrameError;
 
 use crate::MutationId;
@@ -54,6 +54,22 @@ pub enum Error {
          rejections; nothing was deleted"
     )]
     StoreHasWrites { pending_write_count: u64, rejection_count: u64 },
+    #[error("the store has the only copy of {upload_count} attachments; nothing was deleted")]
+    StoreHasUploads { upload_count: u64 },
+    #[error("the attachment {0} is not uploaded yet")]
+    AttachmentNotUploaded(AttachmentHash),
+    #[error(
+        "the device does not have the attachment {0}, and no subscribed query returns that hash from an attachment column"
+    )]
+    AttachmentDenied(AttachmentHash),
+    #[error("the attachment {0} is not on the device; download it first")]
+    AttachmentAbsent(AttachmentHash),
+    #[error("the content of the attachment {0} does not match that hash")]
+    AttachmentDamaged(AttachmentHash),
+    #[error("a write or a rejection report needs the attachment {0}; it was not removed")]
+    AttachmentInUse(AttachmentHash),
+    #[error("the device cannot sync until the application acts: its connection is {0:?}")]
+    CannotSync(crate::ConnectionStatus),
     #[error("the client is closed")]
     Closed,
 }
@@ -81,7 +97,13 @@ impl Error {
             Self::UnknownRejection(_) => "unknown_rejection",
             Self::NotPending(_) => "not_pending",
             Self::SignedOut => "signed_out",
-            Self::StoreHasWrites { .. } => "store_has_writes",
+            Self::StoreHasWrites { .. } | Self::StoreHasUploads { .. } => "store_has_writes",
+            Self::AttachmentNotUploaded(_) => "attachment_not_uploaded",
+            Self::AttachmentDenied(_) => "attachment_denied",
+            Self::AttachmentAbsent(_) => "attachment_absent",
+            Self::AttachmentDamaged(_) => "attachment_damaged",
+            Self::AttachmentInUse(_) => "attachment_in_use",
+            Self::CannotSync(_) => "cannot_sync",
             Self::Closed => "closed",
         }
     }

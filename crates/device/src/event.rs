@@ -34,6 +34,8 @@ pub enum Event {
     },
     /// The state of the connection changed.
     Connection(ConnectionStatus),
+    /// The state or the progress of an attachment changed.
+    Attachment(crate::AttachmentStatus),
 }
 
 /// What one query shows: a confirmed membership with the mutations after `watermark` applied.
@@ -284,6 +286,11 @@ pub struct SyncStatus {
     pub blocked_write: Option<BlockedWrite>,
     /// The rejections that the application has not acknowledged.
     pub rejection_count: u64,
+    /// The attachments that a write names and that only this device has, and their bytes.
+    pub pending_upload_count: u64,
+    pub pending_upload_size: u64,
+    /// The device is connected, and has nothing left to send, to download or to confirm for a subscribed query.
+    pub is_synced: bool,
     /// The last saved write.
     pub last_mutation_id: MutationId,
     /// Every mutation up to this one has its verdict.

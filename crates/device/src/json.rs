@@ -1,9 +1,12 @@
 //! Requests and outputs as lines of JSON, for `muster device` and for SDKs in other languages.
 //! `docs/device-process.md` lists the lines. Print one with [`muster_plan::format_json`].
 
+mod attachments;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+pub use attachments::format_attachment;
 use muster_plan::{Type, Value, parse_json};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -94,6 +97,12 @@ impl JsonAdapter {
             .and_then(|raw| serde_json::from_value(parse_json(raw.get())?))
             .map_err(|error| refuse(&Json::Null, error))?;
         let id = object.remove("id").unwrap_or_default();
+        if object.get("op").and_then(Json::as_str).is_some_and(|op| op.contains("_attachment")) {
+            let command: attachments::JsonCommand =
+                serde_json::from_value(object.into()).map_err(|error| refuse(&id, error))?;
+            self.expect_response(id);
+            return Ok(Request::Attachment(command.into()));
+        }
         let request = serde_json::from_value(object.into()).map_err(|error| refuse(&id, error))?;
         let change = match &request {
             JsonRequest::Subscribe { query, args } => {
@@ -133,6 +142,11 @@ impl JsonAdapter {
             JsonRequest::DiscardWrite { mutation_id } => Request::DiscardWrite(mutation_id),
             JsonRequest::GetStatus => Request::GetStatus,
         })
+    }
+
+    /// The caller gives the device a request that has not come from [`Self::parse_request`].
+    pub fn expect_response(&mut self, id: Json) {
+        self.requests.push_back((id, None));
     }
 
     pub fn get_unanswered_count(&self) -> usize {
@@ -190,7 +204,7 @@ impl JsonAdapter {
     }
 }
 
-fn format_error(id: &Json, error: &Error) -> Json {
+pub fn format_error(id: &Json, error: &Error) -> Json {
     json!({"id": id, "error": {"code": error.get_code(), "message": error.to_string()}})
 }
 
@@ -207,6 +221,8 @@ fn format_response(id: Json, response: &Response) -> Json {
         }
         Response::Rows(page) => add_rows(&mut line, &page.result, &page.rows),
         Response::Status(status) => line["status"] = format_status(status),
+        Response::Attachment(status) => line["attachment"] = format_attachment(status),
+        Response::Bytes(bytes) => line["data"] = attachments::format_bytes(bytes),
     }
     line
 }
@@ -229,6 +245,9 @@ fn format_event(event: &Event) -> Vec<Json> {
         }
         Event::Connection(status) => {
             vec![json!({"event": "connection", "connection": format_connection(*status)})]
+        }
+        Event::Attachment(status) => {
+            vec![json!({"event": "attachment", "attachment": format_attachment(status)})]
         }
         Event::Download { name, arguments, progress, .. } => vec![json!({
             "event": "download",
@@ -334,6 +353,9 @@ pub fn format_status(status: &SyncStatus) -> Json {
         "pending_write_count": status.pending_write_count,
         "blocked_write": status.blocked_write.as_ref().map(format_blocked_write),
         "rejection_count": status.rejection_count,
+        "pending_upload_count": status.pending_upload_count,
+        "pending_upload_size": status.pending_upload_size,
+        "is_synced": status.is_synced,
         "last_mutation_id": status.last_mutation_id,
         "watermark": status.watermark,
         "confirmed_at_ms": status.confirmed_at_ms,

@@ -1,6 +1,7 @@
 //! The sync state machine of one device and its SQLite store. No network, clock or randomness of
 //! its own; builds for wasm. [`Device`] gives the call order for a driver.
 
+mod attachments;
 mod binding;
 mod config;
 mod definition;
@@ -22,6 +23,9 @@ mod store;
 mod token;
 mod write_log;
 
+pub use attachments::{
+    AttachmentCommand, AttachmentState, AttachmentStatus, check_attachment_size,
+};
 pub use config::*;
 pub use device::*;
 pub use diff::*;
@@ -30,8 +34,11 @@ pub use event::*;
 pub use faults::*;
 pub use link::{Action, ConnectionId};
 pub use muster_overlay::{MutationId, QueryId, Row};
-pub use muster_plan::JsonObject;
-pub use muster_protocol::{MUTATION_SIZE_MAX, QUERY_ARGUMENTS_SIZE_MAX, QUERY_COUNT_MAX};
+pub use muster_plan::{AttachmentHash, JsonObject};
+pub use muster_protocol::{
+    ATTACHMENT_CHUNK_SIZE, ATTACHMENT_SIZE_MAX, MUTATION_SIZE_MAX, QUERY_ARGUMENTS_SIZE_MAX,
+    QUERY_COUNT_MAX,
+};
 pub use request::*;
 #[cfg(feature = "simulator")]
 pub use sets::LightSets;

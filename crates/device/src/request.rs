@@ -47,6 +47,7 @@ pub enum Request {
     /// verdict, which is that it was applied if an earlier push has reached the database.
     DiscardWrite(MutationId),
     GetStatus,
+    Attachment(crate::AttachmentCommand),
 }
 
 #[derive(Clone, Debug)]
@@ -63,6 +64,9 @@ pub enum Response {
     PendingWrites(Vec<PendingWrite>),
     Rows(RowPage),
     Status(SyncStatus),
+    Attachment(crate::AttachmentStatus),
+    /// A part of an attachment.
+    Bytes(bytes::Bytes),
 }
 
 #[derive(Clone, Debug)]

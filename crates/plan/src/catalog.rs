@@ -31,6 +31,9 @@ pub struct Catalog {
     /// The JSON of the SQL that it has just been compiled from, which a deployment stores beside it.
     #[serde(skip)]
     pub source: Option<Arc<str>>,
+    /// They are part of no definition's id.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub attachment_columns: Vec<crate::AttachmentColumn>,
 }
 
 /// A query may read this table although it has row-level security.

@@ -2,6 +2,7 @@
 
 mod argument_ranks;
 mod arguments;
+mod attachments;
 mod calendar;
 mod cast;
 mod catalog;
@@ -37,6 +38,7 @@ mod value;
 
 pub use argument_ranks::ArgumentRanks;
 pub use arguments::*;
+pub use attachments::*;
 pub use cast::*;
 pub use catalog::*;
 pub use compare::*;

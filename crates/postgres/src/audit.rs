@@ -63,7 +63,19 @@ impl PlanSql<'_> {
 
     fn get_condition_sql(&self, source: usize) -> String {
         let conjuncts = self.list_conjuncts(source);
-        if conjuncts.is_empty() { "true".to_owned() } else { conjuncts.join(" AND ") }
+        let own = &self.plan.sources[source];
+        let link_count = own.link.as_ref().map_or(0, |link| link.columns.len());
+        let exprs = Vec::from_iter(own.filter.iter().chain(&own.residual));
+        let (fallible, infallible): (Vec<_>, Vec<_>) =
+            (conjuncts.iter().enumerate()).partition(|(index, _)| {
+                *index >= link_count && self.plan.can_fail(exprs[index - link_count])
+            });
+        let guard =
+            infallible.iter().fold("true".to_owned(), |sql, (_, own)| format!("{sql} AND {own}"));
+        // An error must not come from a row that the other conjuncts exclude.
+        let guard_conjunct =
+            |(_, own): &(usize, &String)| format!(" AND CASE WHEN {guard} THEN {own} END");
+        guard.clone() + &String::from_iter(fallible.iter().map(guard_conjunct))
     }
 
     fn list_joins(&self) -> impl Iterator<Item = (usize, LinkKind)> {
@@ -128,6 +140,28 @@ pub async fn run_query_plan(
         handle_row(&encode_row(&values));
     }
     Ok(())
+}
+
+/// A statement that returns a row if one of `fields` equals `text` in an entry of the membership.
+pub(crate) fn create_search_sql(
+    plan: &QueryPlan,
+    parameters: &[Value],
+    fields: &[usize],
+    text: &str,
+) -> String {
+    let names = PlanSql { plan, parameters };
+    let outputs =
+        join(fields, |index| format!("{} AS f{index}", plan.fields[*index].expr.to_sql(&names)));
+    let (from, condition) = (names.get_from_sql(false), names.get_condition_sql(0));
+    let window = plan
+        .get_window_size()
+        .map(|size| format!("ORDER BY {} LIMIT {size}", names.get_order_sql()));
+    format!(
+        "SELECT FROM (SELECT {outputs} FROM {from} WHERE {condition} {}) AS entries WHERE {} IN ({}) LIMIT 1",
+        window.unwrap_or_default(),
+        muster_plan::quote_literal(text),
+        join(fields, |index| format!("f{index}")),
+    )
 }
 
 /// Where one row of a query's root table stands.

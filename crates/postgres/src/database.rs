@@ -235,6 +235,16 @@ impl Database {
         self.inner.fetcher.fetch(request, Some(owner)).await
     }
 
+    /// Whether the query of `search` returns its hash. It runs within the share of `owner`.
+    pub async fn find_attachment(
+        &self,
+        search: &crate::AttachmentSearch,
+        lane: Lane,
+        owner: &Owner,
+    ) -> Result<bool, FetchError> {
+        self.inner.fetcher.find_attachment(search, lane, owner).await
+    }
+
     /// Returns one value per row of `request`.
     pub async fn evaluate(&self, request: EvaluationRequest) -> Result<Vec<Value>, FetchError> {
         self.inner.evaluator.evaluate(request, Lane::Slow, None).await

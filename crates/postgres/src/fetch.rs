@@ -1,5 +1,7 @@
 //! Runs a [`FetchRequest`] as one statement, which also returns its snapshot.
 
+pub(crate) mod attachments;
+
 use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;

@@ -24,6 +24,7 @@ pub use audit::{RowExplanation, explain_row, run_query_plan};
 pub use connection::connect;
 pub use database::{Database, PooledStatement, Statistics};
 pub use error::Error;
+pub use fetch::attachments::AttachmentSearch;
 pub use options::*;
 pub use procedures::{SolitaryMutation, list_solitary_mutations};
 pub use push::{

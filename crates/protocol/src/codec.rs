@@ -1,14 +1,14 @@
 //! The frames of each direction, in every protocol version that a node serves.
 
 use crate::frame::{BASE_VERSION, FrameError, decode_frame, encode_frame};
-use crate::{ClientMessage, PushedMutation, ServerMessage, SetRequest};
+use crate::{AttachmentRequest, ClientMessage, PushedMutation, ServerMessage, SetRequest};
 
 /// The version that has introduced `message`, or a part of it.
 fn get_client_version(message: &ClientMessage) -> u16 {
     let is_discard_call =
         |mutation: &PushedMutation| matches!(mutation, PushedMutation::DiscardCall { .. });
     match message {
-        ClientMessage::SeenCommits(_) => 4,
+        ClientMessage::SeenCommits(_) | ClientMessage::Attachment(_) => 4,
         ClientMessage::RecordedClaims(_) => 3,
         ClientMessage::Push(push) if push.mutations.iter().any(is_discard_call) => 3,
         _ => BASE_VERSION,
@@ -18,7 +18,9 @@ fn get_client_version(message: &ClientMessage) -> u16 {
 /// The version that has introduced `message`.
 fn get_server_version(message: &ServerMessage) -> u16 {
     match message {
-        ServerMessage::Commit(_) | ServerMessage::LinkPositions(_) => 4,
+        ServerMessage::Commit(_)
+        | ServerMessage::LinkPositions(_)
+        | ServerMessage::Attachment(_) => 4,
         _ => BASE_VERSION,
     }
 }
@@ -44,6 +46,9 @@ pub fn decode_client_frame(
         ClientMessage::Push(push) => push.mutations.len(),
         ClientMessage::Set(SetRequest::Chunks { requests, .. }) => requests.len(),
         ClientMessage::SeenCommits(commits) => commits.count_commits(),
+        ClientMessage::Attachment(AttachmentRequest::Download { queries, .. }) => queries.len(),
+        ClientMessage::Attachment(AttachmentRequest::Prove(proofs)) => proofs.len(),
+        ClientMessage::Attachment(AttachmentRequest::Check(hashes)) => hashes.len(),
         _ => 0,
     };
     decode_frame(frame, size_max, count_items)

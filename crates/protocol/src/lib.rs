@@ -1,5 +1,6 @@
 //! What devices and nodes send each other. No I/O; builds for wasm.
 
+mod attachments;
 mod chunk;
 mod codec;
 mod columns;
@@ -16,6 +17,7 @@ mod transfers;
 mod updates;
 mod writes;
 
+pub use attachments::*;
 pub use chunk::*;
 pub use codec::*;
 pub use columns::{compress_changes, decode_changes};

@@ -39,6 +39,8 @@ pub enum ClientMessage {
     RecordedClaims(RecordedClaims),
     /// In the frame of `Hello`. It is new in version 4, and tells the node that the device has that version.
     SeenCommits(SeenCommits),
+    /// Since version 4.
+    Attachment(crate::AttachmentRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,6 +212,8 @@ pub enum ServerMessage {
     /// Those that have changed since the last such message. It precedes the first checkpoint to
     /// which they apply. Since version 4.
     LinkPositions(Vec<LinkPosition>),
+    /// Since version 4.
+    Attachment(crate::AttachmentReply),
 }
 
 /// Since `position`, no row has changed a column by which the list's query links two tables.

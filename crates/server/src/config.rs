@@ -45,6 +45,8 @@ pub struct Config {
     #[serde(default)]
     pub set_snapshots: SetSnapshotConfig,
     #[serde(default)]
+    pub attachments: AttachmentConfig,
+    #[serde(default)]
     pub limits: Limits,
     #[serde(skip)]
     pub step_hook: Option<crate::StepHook>,
@@ -138,6 +140,25 @@ pub struct SetSnapshotConfig {
 impl Default for SetSnapshotConfig {
     fn default() -> Self {
         Self { url: None, size_mb: 8192 }
+    }
+}
+
+/// The storage of attachments. The nodes of all shards need the same values.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AttachmentConfig {
+    /// `s3://BUCKET/PREFIX`. Without it the files are in the shard's database, which needs no other
+    /// service. Set it to keep them out of the WAL and the backups (journal/attachments.md).
+    pub url: Option<String>,
+    /// How long a file stays after the last row has stopped naming it.
+    pub orphan_retention_days: u32,
+    /// What one subject may upload to one node in a day.
+    pub subject_daily_mb: u64,
+}
+
+impl Default for AttachmentConfig {
+    fn default() -> Self {
+        Self { url: None, orphan_retention_days: 30, subject_daily_mb: 10_240 }
     }
 }
 
@@ -253,7 +274,7 @@ pub enum ConfigError {
 
 impl Config {
     /// The top-level keys. Other `MUSTER_*` variables belong to other commands.
-    const KEYS: [&str; 13] = [
+    const KEYS: [&str; 14] = [
         "database_url",
         "durability",
         "listen",
@@ -266,6 +287,7 @@ impl Config {
         "auth",
         "routing",
         "set_snapshots",
+        "attachments",
         "limits",
     ];
 
@@ -333,6 +355,7 @@ impl Config {
         for (table, value) in [
             ("auth", json!(auth)),
             ("set_snapshots", json!(self.set_snapshots)),
+            ("attachments", json!(self.attachments)),
             ("limits", json!(self.limits)),
         ] {
             file::check_numbers(table, &value).map_err(ConfigError::Invalid)?;

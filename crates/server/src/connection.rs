@@ -106,6 +106,7 @@ impl Drop for Connection {
             tokio::spawn(async move { node.transfers.save_transfers(&session).await });
         }
         self.node.sessions.remove(&self.session);
+        self.session.attachments.close();
         self.node.metrics.sessions.dec();
         let partition = self.node.partitions[self.session.partition_index].clone();
         let id = self.session.id;
@@ -271,6 +272,9 @@ impl Connection {
             }
             ClientMessage::Push(push) => return pushes.enqueue_push(node, session, push).await,
             ClientMessage::RecordedClaims(range) => return pushes.add_recorded_claims(range),
+            ClientMessage::Attachment(request) => {
+                return crate::attachments::handle_request(node, session, request);
+            }
             ClientMessage::RefreshToken(token) => return self.refresh_token(&token).await,
             ClientMessage::Heartbeat { time_ms: device_time_ms } => {
                 let time_ms = self.hello_received_at.elapsed().as_micros().div_ceil(1000) as u64;

@@ -40,6 +40,8 @@ pub(crate) struct Definitions {
     whole_catalogs: HashMap<DefinitionId, bool>,
     pub newest_catalog_id: Option<DefinitionId>,
     pub adaptations: Arc<Adaptations>,
+    /// Those of every catalog, so that no definition escapes a later declaration.
+    pub attachment_columns: Vec<muster_plan::AttachmentColumn>,
 }
 
 /// A subscription whose parameters are type-checked, with the claims taken from the token.
@@ -92,6 +94,9 @@ impl Definitions {
                 definitions.has_recorded_effects |= crate::effects::has_recorded_effect(plan);
             }
         }
+        let columns = catalogs.iter().flat_map(|catalog| catalog.attachment_columns.clone());
+        definitions.attachment_columns =
+            Vec::from_iter(std::collections::BTreeSet::from_iter(columns));
         let entries = active.iter().map(|&own| (own.id, (own.clone(), OnceLock::new())));
         definitions.catalogs = entries.collect();
         definitions.newest_catalog_id = active.last().map(|catalog| catalog.id);

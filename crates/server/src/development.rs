@@ -134,6 +134,7 @@ impl DevelopmentCredentials {
                 pause_s_max: AuthConfig::get_default_pause_s_max(),
             },
             set_snapshots: Default::default(),
+            attachments: Default::default(),
             routing: Default::default(),
             limits: Default::default(),
             #[cfg(feature = "test-faults")]

@@ -2,6 +2,7 @@
 
 mod admin;
 mod admission;
+mod attachments;
 mod audit;
 mod auth;
 mod catalog_delivery;
@@ -27,6 +28,7 @@ mod lifecycle;
 mod listener;
 mod metrics;
 mod node;
+mod object_stores;
 mod operations;
 mod outgoing;
 mod partitions;

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::admin::{NodeCell, serve_admin};
+use crate::attachments::{ObjectStore, remove_orphans_periodically};
 use crate::audit::audit_periodically;
 use crate::auth::Verifier;
 use crate::control::retry_until_available;
@@ -47,6 +48,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     let verifier = Verifier::load(&config.auth).await?;
     let data_directory = DataDirectory::open(&config)?;
     let set_storage = SetStorage::open(&config, data_directory.get_path())?;
+    let attachment_objects = ObjectStore::open(&config.attachments)?;
     let (mut tasks, node_cell) = (JoinSet::new(), NodeCell::default());
     if let Some(address) = config.admin_listen {
         tasks.spawn(serve_admin(bind_listener(address)?, node_cell.clone()));
@@ -71,7 +73,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
             data_directory.get_path().to_owned(),
             url,
             verifier,
-            set_storage,
+            (set_storage, attachment_objects),
             database,
             stream_runtime.get_handle(),
         ));
@@ -96,6 +98,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         tasks.spawn(save_history_periodically(node.clone()));
         tasks.spawn(save_rejections(node.clone()));
         tasks.spawn(run_sets(node.clone()));
+        tasks.spawn(remove_orphans_periodically(node.clone()));
         tasks.spawn(supervise_memory(node.clone()));
         tasks.spawn(exchange_censuses(node.clone()));
         tasks.spawn(update_routes(node.clone()));

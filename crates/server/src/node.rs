@@ -14,6 +14,7 @@ use muster_views::{EngineOptions, LargeSetOptions};
 use uuid::Uuid;
 
 use crate::admission::Admission;
+use crate::attachments::{Attachments, ObjectStore};
 use crate::auth::{Token, Verifier};
 use crate::control::{ControlConnection, Durability, retry_until_available};
 use crate::definitions::Definitions;
@@ -54,6 +55,7 @@ pub(crate) struct Node {
     pub partitions: Partitions,
     pub directory: Mutex<Directory>,
     pub sets: Arc<Sets>,
+    pub attachments: Attachments,
     pub verifier: Verifier,
     pub admission: Admission,
     pub definitions: ArcSwap<Definitions>,
@@ -85,7 +87,7 @@ impl Node {
         data_directory: PathBuf,
         url: String,
         verifier: Verifier,
-        set_storage: SetStorage,
+        (set_storage, attachment_objects): (SetStorage, Option<ObjectStore>),
         database: Database,
         stream_runtime: &tokio::runtime::Handle,
     ) -> Self {
@@ -125,6 +127,7 @@ impl Node {
             ),
             directory: Directory::new(limits.get_partition_count()).into(),
             sets,
+            attachments: Attachments::new(&config, &database, attachment_objects),
             claim_record_permits: tokio::sync::Semaphore::new(
                 crate::claim_history::PIPELINED_RECORD_COUNT_MAX,
             ),

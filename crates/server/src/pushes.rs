@@ -13,6 +13,7 @@ use muster_protocol::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 
+use crate::attachments::reject_unproven_writes;
 use crate::changed_claims::{RecordedClaimList, check_changed_claims, get_range_size};
 use crate::error::create_error;
 use crate::node::Node;
@@ -175,6 +176,11 @@ async fn submit_push<'a>(
                 "the node cannot check the push's claims",
             ));
         }
+    }
+    if let Ok((request, _)) = &mut bound
+        && let Err(error) = reject_unproven_writes(node, session, &mut request.mutations).await
+    {
+        bound = Err(error);
     }
     let submitted = bound.map(|(request, unbound_error)| {
         let unbound_sequence = push.first_sequence + request.mutations.len() as u64;

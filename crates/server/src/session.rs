@@ -67,6 +67,7 @@ pub(crate) struct Session {
     pub blocked_write: Mutex<Option<BlockedWrite>>,
     pub hint: Mutex<HintState>,
     pub catalog_delivery: CatalogDelivery,
+    pub attachments: crate::attachments::SessionAttachments,
     /// A blocking thread holds it while it encodes a large message, so no task may block on it.
     pub multiplexer: tokio::sync::Mutex<NodeMultiplexer>,
     /// The device has sent something after which `multiplexer` may have a frame.
@@ -118,6 +119,7 @@ impl Session {
             blocked_write: Mutex::default(),
             hint: Mutex::default(),
             catalog_delivery: CatalogDelivery::default(),
+            attachments: Default::default(),
             multiplexer: Default::default(),
             multiplexer_input: Notify::new(),
             outbox,

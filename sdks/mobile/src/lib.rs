@@ -1,5 +1,6 @@
 //! `muster_client` behind UniFFI. It only adapts types; `kotlin/` wraps the generated bindings.
 
+mod attachments;
 mod records;
 mod values;
 
@@ -40,9 +41,11 @@ pub async fn open_client(
     token: Option<String>,
     catalog_json: Option<String>,
     is_online: bool,
+    attachment_cache_size: Option<u64>,
 ) -> Result<Arc<CoreClient>, CoreError> {
     let mut options = Options::new(store_path, urls, token);
     options.is_online = is_online;
+    attachment_cache_size.inspect(|&size| options.storage.attachment_cache_size = size);
     let catalog = catalog_json.map(|json| Catalog::from_json(json.as_bytes())).transpose();
     options.catalog = catalog.map_err(|error| Error::InvalidOption(format!("catalog: {error}")))?;
     let opening = RUNTIME.spawn(Client::open_with_events(options));
@@ -117,6 +120,10 @@ impl CoreClient {
 
     pub async fn get_status(&self) -> Result<SyncStatus, CoreError> {
         Ok(self.client.get_status().await?.into())
+    }
+
+    pub async fn wait_for_sync(&self) -> Result<(), CoreError> {
+        Ok(self.client.wait_for_sync().await?)
     }
 
     pub async fn get_rejections(&self) -> Result<Vec<Rejection>, CoreError> {

@@ -134,6 +134,8 @@ pub struct SyncStatus {
     connection: ConnectionStatus,
     last_error: Option<String>,
     pending_write_count: u64,
+    pending_upload_count: u64,
+    pending_upload_size: u64,
     blocked_write: Option<BlockedWrite>,
 }
 
@@ -179,6 +181,8 @@ impl From<client::SyncStatus> for SyncStatus {
             },
             last_error: status.last_error,
             pending_write_count: status.pending_write_count,
+            pending_upload_count: status.pending_upload_count,
+            pending_upload_size: status.pending_upload_size,
             blocked_write: status.blocked_write.map(
                 |client::BlockedWrite { mutation_id, code, reason }| BlockedWrite {
                     mutation_id,

@@ -1,12 +1,11 @@
-import type { Catalog, Mutation, Query, Row } from './definitions.js';
-import { removeStore } from './deletion.js';
-import { DurabilityMonitor, type Marker } from './durability.js';
+import { Attachments } from './attachments.js';
+import type { AttachmentHash, Catalog, Mutation, Query, Row } from './definitions.js';
+import type { Marker } from './durability.js';
 import { type ErrorFields, MusterError } from './errors.js';
 import { ExpiryTimer } from './expiry.js';
 import { Link } from './link.js';
 import {
   type ClosedMessage,
-  getClientLockName,
   MESSAGE_VERSION,
   type Operation,
   type OwnerMessage,
@@ -18,7 +17,7 @@ import {
   type WorkerOptions,
   type WriteKey,
 } from './messages.js';
-import { competeForStore, loadModule, waitForAbort } from './ownership.js';
+import { BROWSER, type DurabilitySource, type Platform } from './platform.js';
 import {
   applyChange,
   HIDDEN_RESULT,
@@ -26,7 +25,14 @@ import {
   replaceRows,
   setConfirmation,
 } from './results.js';
-import type { PendingWrite, QueryResult, Rejection, SavedWrite, SyncStatus } from './state.js';
+import type {
+  AttachmentStatus,
+  PendingWrite,
+  QueryResult,
+  Rejection,
+  SavedWrite,
+  SyncStatus,
+} from './state.js';
 import { decodeArguments, encodeArguments } from './values.js';
 
 export interface ClientOptions {
@@ -40,6 +46,8 @@ export interface ClientOptions {
   readonly catalog?: Catalog | undefined;
   /** By default the client is online, unless another tab has set the store offline. */
   readonly isOnline?: boolean | undefined;
+  /** The bytes of attachments that the store keeps although the server has them. The default is 1 GB. */
+  readonly attachmentCacheSize?: number | undefined;
 }
 
 /** A query stays subscribed for this long after its last listener, for a screen that returns. */
@@ -74,7 +82,8 @@ export class Client {
   private readonly stateListeners = new Set<() => void>();
   private readonly dueListeners = new Set<() => void>();
   private readonly unansweredCalls = new Set<Promise<unknown>>();
-  private readonly durability: DurabilityMonitor;
+  private readonly durability: DurabilitySource;
+  private readonly attachments: Attachments;
   private readonly expiry: ExpiryTimer;
   private ownWorker: OwnWorker | undefined;
   /** What this tab has set or seen, which an owner that opened without it gets again. */
@@ -89,8 +98,9 @@ export class Client {
     clientId: string,
     version: string,
     private readonly lifetime: AbortController,
+    private readonly platform: Platform,
   ) {
-    const { name, urls, token, isOnline } = options;
+    const { name, urls, token, isOnline, attachmentCacheSize } = options;
     const { signal } = lifetime;
     this.settings = { token, isOnline };
     this.state = {
@@ -104,6 +114,9 @@ export class Client {
         pendingWriteCount: 0,
         blockedWrite: null,
         rejectionCount: 0,
+        pendingUploadCount: 0,
+        pendingUploadSize: 0,
+        isSynced: false,
         replayedWriteCount: 0,
         downloads: [],
       },
@@ -113,17 +126,24 @@ export class Client {
       this.publishStatus();
       queueMicrotask(() => this.notifyListeners());
     };
-    this.durability = new DurabilityMonitor(name, publishDurability, signal);
+    this.durability = platform.createDurability(name, publishDurability, signal);
     this.expiry = new ExpiryTimer(() => this.finishMessage(), signal);
+    platform.watchSuspension(() => this.finishMessage(), signal);
     this.status = { ...this.state.status, ...this.durability.getDurability() };
     this.link = new Link(name, clientId, version, {
       handleOwner: () => this.restoreSession(),
       handleState: (message) => this.receiveState(message),
       handleChanges: (changes) => this.applyChanges(changes),
+      handleAttachment: (status) => this.attachments.receiveStatus(status),
       finishMessage: () => this.finishMessage(),
       handleError: (error) => this.stopClient(error),
       handleClosure: (code) => this.hideStore(code),
     });
+    this.attachments = new Attachments(
+      this.link,
+      (operation) => this.call(operation),
+      (error) => platform.reportError(error),
+    );
     const prepareWorker = async (workerSignal: AbortSignal): Promise<WorkerOptions> => {
       // A resumed tab has yet to learn what the others did meanwhile.
       await this.link.drainMessages();
@@ -135,30 +155,25 @@ export class Client {
       const settings = this.isOpen
         ? this.settings
         : mergeSettings({ token, isOnline }, this.settings);
-      return { name, version, urls, catalog, ownerId, settings, isTakeover };
+      return { name, version, urls, catalog, attachmentCacheSize, ownerId, settings, isTakeover };
     };
-    competeForStore(name, prepareWorker, (error) => this.stopClient(error), signal);
+    platform.runWorker(name, prepareWorker, (error) => this.stopClient(error), signal);
     // The device then dials at once, instead of at the end of its backoff.
     const redial = () => {
       if (this.settings.isOnline !== false) this.setOnline(true).catch(() => {});
     };
-    addEventListener('online', redial, { signal });
+    platform.watchNetwork(redial, signal);
   }
 
   /** Opens or creates the store. It fails if the browser cannot keep the store on disk. */
-  static async open(options: ClientOptions): Promise<Client> {
-    checkEnvironment(options);
+  static async open(options: ClientOptions, platform = BROWSER): Promise<Client> {
+    platform.checkEnvironment(options.name);
     const [clientId, lifetime] = [crypto.randomUUID(), new AbortController()];
     const version = await computeVersion(options.catalog);
-    await new Promise<void>((resolve, reject) => {
-      const holdLock = () => (resolve(), waitForAbort(lifetime.signal));
-      navigator.locks.request(getClientLockName(clientId), holdLock).catch((error: unknown) => {
-        reject(new MusterError({ code: 'storage_unavailable', message: String(error) }));
-      });
-    });
-    const client = new Client(options, clientId, version, lifetime);
+    await platform.registerClient(clientId, lifetime.signal);
+    const client = new Client(options, clientId, version, lifetime, platform);
     // Every tab loads the module now, so that it can take over without a network.
-    const loadingError = loadModule().then(
+    const loadingError = platform.loadModule().then(
       () => undefined,
       ({ message }: Error) => new MusterError({ code: 'worker_failed', message }),
     );
@@ -180,18 +195,20 @@ export class Client {
 
   /**
    * Deletes a store, and closes its clients in all tabs. Unless `discardWrites` is true, it fails
-   * with `store_has_writes` if the store has an undecided write or an unacknowledged rejection.
+   * with `store_has_writes` if the store has an undecided write, an unacknowledged rejection or
+   * the only copy of a write's attachment.
    */
   static async deleteStore(
     options: Pick<ClientOptions, 'name' | 'urls' | 'catalog'> & { discardWrites?: boolean },
+    platform = BROWSER,
   ): Promise<void> {
     const { name, urls, catalog } = options;
-    checkEnvironment(options);
+    platform.checkEnvironment(name);
     if (!options.discardWrites) {
-      const client = await Client.open({ name, urls, catalog });
+      const client = await Client.open({ name, urls, catalog }, platform);
       await client.call({ op: 'prepare_deletion' }).finally(() => client.close());
     }
-    await removeStore(name);
+    await platform.removeStore(name);
   }
 
   /**
@@ -286,6 +303,86 @@ export class Client {
     return (await this.call({ op: 'find_write', key })).mutation_id;
   }
 
+  /** Resolves once the bytes are on disk. A write that names the hash starts the upload. */
+  addAttachment(content: Blob | BufferSource): Promise<AttachmentHash> {
+    return this.attachments.addContent(content);
+  }
+
+  /**
+   * Downloads the file if necessary, so it waits while the client is offline. It fails with
+   * `attachment_not_uploaded` or `attachment_denied` if the node says so. `type` is the blob's.
+   */
+  async getAttachment(
+    hash: string,
+    options: { signal?: AbortSignal; type?: string } = {},
+  ): Promise<Blob> {
+    const [reader, parts] = [this.streamAttachment(hash, options).getReader(), [] as Blob[]];
+    for (let next = await reader.read(); !next.done; next = await reader.read()) {
+      parts.push(new Blob([next.value as Uint8Array<ArrayBuffer>]));
+    }
+    return new Blob(parts, { type: options.type ?? '' });
+  }
+
+  /** Like `getAttachment`, with only one chunk in memory. */
+  streamAttachment(
+    hash: string,
+    options: { signal?: AbortSignal } = {},
+  ): ReadableStream<Uint8Array> {
+    return this.attachments.createStream(hash, options.signal);
+  }
+
+  /**
+   * Downloads the file if necessary, and calls `listener` with its state and progress until the
+   * returned function is called, or until `onError` gets an invalid hash or the client's end.
+   */
+  subscribeToAttachment(
+    hash: string,
+    listener: (status: AttachmentStatus) => void,
+    onError: (error: MusterError) => void = () => {},
+  ): () => void {
+    return this.attachments.watchStatus(hash, listener, onError);
+  }
+
+  /** It starts no download. */
+  async getAttachmentStatus(hash: string): Promise<AttachmentStatus> {
+    return (await this.call({ op: 'get_attachment_status', hash })).attachment!;
+  }
+
+  /** Downloads the files in the background, as far as the cache has room. It resolves at once. */
+  async prefetchAttachments(hashes: readonly string[]): Promise<void> {
+    await this.call({ op: 'prefetch_attachments', hashes });
+  }
+
+  /** Stops the download and deletes the store's copy. It fails with `attachment_in_use` if a write needs that. */
+  async removeAttachment(hash: string): Promise<void> {
+    await this.call({ op: 'remove_attachment', hash });
+  }
+
+  /**
+   * Resolves once `isSynced` of the status holds, so a background task can then end. It waits for a
+   * network, and fails with `cannot_sync` if only the application can make the client connect.
+   */
+  async waitForSync({ signal }: { signal?: AbortSignal } = {}): Promise<void> {
+    // The status then includes the effects of this tab's earlier calls.
+    await this.call({ op: 'get_status' });
+    while (!this.status.isSynced) {
+      signal?.throwIfAborted();
+      const { connection } = this.status;
+      if (connection !== 'connecting' && connection !== 'connected') {
+        const message = `the client cannot sync until the application acts: its connection is ${connection}`;
+        throw new MusterError({
+          code: connection === 'closed' ? 'closed' : 'cannot_sync',
+          message,
+        });
+      }
+      await new Promise<void>((resolve) => {
+        const wake = () => (stop(), signal?.removeEventListener('abort', wake), resolve());
+        const stop = this.subscribeToState(wake);
+        signal?.addEventListener('abort', wake);
+      });
+    }
+  }
+
   /** Applies to all tabs. */
   async setOnline(isOnline: boolean): Promise<void> {
     await this.call({ op: 'set_online', online: isOnline });
@@ -359,6 +456,7 @@ export class Client {
     while (this.unansweredCalls.size > 0) await Promise.allSettled(this.unansweredCalls);
     this.stopClient({ code: 'closed', message: 'the client is closed' });
     this.link.close();
+    await this.platform.waitForRelease();
   }
 
   private call(operation: Operation): Promise<Response> {
@@ -414,6 +512,7 @@ export class Client {
     if (this.isOpen && isOnline !== undefined) restore({ op: 'set_online', online: isOnline });
     if (this.isOpen && token !== undefined) restore({ op: 'set_token', token });
     this.queries.forEach((query) => this.sendSubscribe(query));
+    this.attachments.restoreDownloads();
   }
 
   private finishMessage(): void {
@@ -495,7 +594,7 @@ export class Client {
       try {
         listener();
       } catch (error) {
-        reportError(error);
+        this.platform.reportError(error);
       }
     }
   }
@@ -526,6 +625,7 @@ export class Client {
   private endSession(error: ErrorFields): void {
     this.lifetime.abort();
     this.link.stop(error);
+    this.attachments.failWatchers(new MusterError(error));
     for (const query of this.queries.values()) {
       clearTimeout(query.retryTimer);
       this.failQuery(query, error);
@@ -534,6 +634,7 @@ export class Client {
       ...this.state.status,
       connection: error.code === 'signed_out' ? 'signed_out' : 'closed',
       lastError: error.message,
+      isSynced: false,
     } as const;
     this.updateState({ status });
     this.notifyListeners();
@@ -546,19 +647,6 @@ function mergeSettings(preferred: Settings, other: Settings): Settings {
 
 function createTarget(query: Query, values: object): QueryTarget {
   return { query: query.name, args: encodeArguments(values) };
-}
-
-function checkEnvironment({ name }: ClientOptions): void {
-  if (typeof name !== 'string' || name.length === 0 || encodeURIComponent(name).length > 200) {
-    const message = 'name must be a string of 1 to 200 URL-encoded characters';
-    throw new MusterError({ code: 'invalid_option', message });
-  }
-  if (!('locks' in navigator && 'storage' in navigator && 'getDirectory' in navigator.storage)) {
-    throw new MusterError({
-      code: 'storage_unavailable',
-      message: 'Muster needs OPFS and Web Locks, which browsers offer only on HTTPS and localhost',
-    });
-  }
 }
 
 async function computeVersion(catalog: Catalog | undefined): Promise<string> {

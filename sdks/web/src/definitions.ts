@@ -4,6 +4,8 @@
 export type Decimal = string;
 /** A `timestamptz` or `timestamp` in UTC with microseconds, such as `"2030-01-31T13:45:00.25Z"`. */
 export type Timestamp = string;
+/** Names an attachment: `blake3:` and the 64 hexadecimal digits of its content's hash. */
+export type AttachmentHash = `blake3:${string}`;
 /** A `json` or `jsonb` value. `null` as a whole argument or column is SQL NULL. */
 export type Json = null | boolean | number | string | RawJson | readonly Json[] | JsonObject;
 export interface JsonObject {

@@ -21,9 +21,6 @@ export class ExpiryTimer {
     private readonly onDeadline: () => void,
     private readonly signal: AbortSignal,
   ) {
-    // The timers of a hidden or frozen tab are late.
-    document.addEventListener('resume', onDeadline, { signal });
-    document.addEventListener('visibilitychange', onDeadline, { signal });
     signal.addEventListener('abort', () => clearTimeout(this.timer));
   }
 

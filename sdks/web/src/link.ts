@@ -12,6 +12,7 @@ import {
   type TabMessage,
   type WriteKey,
 } from './messages.js';
+import type { AttachmentStatus } from './state.js';
 
 const UNANSWERED_COUNT_MAX = 10_000;
 
@@ -20,6 +21,7 @@ export interface LinkListener {
   handleOwner(): void;
   handleState(message: OwnerMessage): void;
   handleChanges(changes: readonly ResultChange[]): void;
+  handleAttachment(status: AttachmentStatus): void;
   /** Everything in one message has been delivered. */
   finishMessage(): void;
   handleError(error: ErrorFields): void;
@@ -164,6 +166,8 @@ export class Link {
       for (const output of message.outputs) {
         if ('changes' in output) {
           this.listener.handleChanges(output.changes);
+        } else if ('attachment' in output) {
+          this.listener.handleAttachment(output.attachment);
         } else if (output.clientId === this.clientId) {
           const request = this.unanswered.get(output.requestId);
           this.unanswered.delete(output.requestId);

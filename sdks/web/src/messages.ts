@@ -2,10 +2,10 @@
 
 import type { Json, JsonObject } from './definitions.js';
 import type { ErrorFields } from './errors.js';
-import type { QueryState, Rejection, StoreStatus } from './state.js';
+import type { AttachmentStatus, QueryState, Rejection, StoreStatus } from './state.js';
 
 /** Tabs share a store only if this number and their catalogs are equal. */
-export const MESSAGE_VERSION = 3;
+export const MESSAGE_VERSION = 4;
 
 export type Conversion = 'bigint' | 'float' | 'bytes' | 'json' | 'none';
 export type EncodedColumn = readonly [name: string, conversion: Conversion];
@@ -45,6 +45,19 @@ export type Operation =
   | { readonly op: 'prepare_deletion' }
   /** Only the hub knows it. The response has `mutation_id` if the write was saved. */
   | { readonly op: 'find_write'; readonly key: WriteKey }
+  | {
+      readonly op: 'add_attachment';
+      readonly draft_id: number;
+      readonly offset: number;
+      readonly bytes: Uint8Array;
+      readonly has_more: boolean;
+    }
+  | { readonly op: 'read_attachment'; readonly hash: string; readonly offset: number }
+  | { readonly op: 'prefetch_attachments'; readonly hashes: readonly string[] }
+  | {
+      readonly op: 'download_attachment' | 'get_attachment_status' | 'remove_attachment';
+      readonly hash: string;
+    }
   | { readonly op: 'set_online'; readonly online: boolean }
   | { readonly op: 'set_token'; readonly token: string }
   | { readonly op: 'acknowledge_rejection' | 'discard_write'; readonly mutation_id: number };
@@ -70,6 +83,8 @@ export interface Response {
   readonly error?: ErrorFields;
   readonly mutation_id?: number;
   readonly result?: ResultChange;
+  readonly attachment?: AttachmentStatus;
+  readonly bytes?: Uint8Array | undefined;
   readonly writes?: readonly {
     readonly mutation_id: number;
     readonly mutation: string;
@@ -81,7 +96,8 @@ export interface Response {
 
 export type Output =
   | { readonly clientId: string; readonly requestId: number; readonly response: Response }
-  | { readonly changes: readonly ResultChange[] };
+  | { readonly changes: readonly ResultChange[] }
+  | { readonly attachment: AttachmentStatus };
 
 /** What the next owner opens the store with. A field is `undefined` until a tab has set it. */
 export interface Settings {
@@ -157,6 +173,7 @@ export interface WorkerOptions {
   readonly version: string;
   readonly urls: readonly string[];
   readonly catalog: string | undefined;
+  readonly attachmentCacheSize: number | undefined;
   readonly ownerId: string;
   readonly settings: Settings;
   /** The token is from before this opening, so it must not undo a sign-out. */

@@ -6,13 +6,16 @@ import {
   type ReactNode,
   useCallback,
   useContext,
+  useEffect,
   useMemo,
+  useState,
   useSyncExternalStore,
 } from 'react';
 
+import { isAvailable } from './attachments.js';
 import type { Client } from './client.js';
 import type { Mutation, NoArguments, Query } from './definitions.js';
-import type { QueryResult, Rejection, SavedWrite, SyncStatus } from './state.js';
+import type { AttachmentStatus, QueryResult, Rejection, SavedWrite, SyncStatus } from './state.js';
 import { encodeArguments } from './values.js';
 
 const ClientContext = createContext<Client | undefined>(undefined);
@@ -66,4 +69,44 @@ export function useSyncStatus(): SyncStatus {
 export function useRejections(): readonly Rejection[] {
   const client = useClient();
   return useSyncExternalStore(client.subscribeToState, client.getRejections);
+}
+
+/** `url` is an object URL from the moment when the device has the file. */
+export type LoadedAttachment = Omit<AttachmentStatus, 'hash'> & { readonly url?: string };
+
+/** Downloads the file while the component is mounted. It is `undefined` at first, and without a hash. */
+export function useAttachment(hash: string | null | undefined): LoadedAttachment | undefined {
+  const client = useClient();
+  const [loaded, setLoaded] = useState<{ client: Client; hash: string; value: LoadedAttachment }>();
+  useEffect(() => {
+    if (!hash) return;
+    const mount = new AbortController();
+    let value: LoadedAttachment = { state: 'absent', size: null, transferredSize: 0 };
+    let isReading = false;
+    const update = (change: Partial<LoadedAttachment>) => {
+      value = { ...value, ...change };
+      setLoaded({ client, hash, value });
+    };
+    const showBlob = (blob: Blob) =>
+      mount.signal.aborted || update({ url: URL.createObjectURL(blob) });
+    const handleStatus = (status: AttachmentStatus) => {
+      update(status);
+      if (isReading || !isAvailable(status)) return;
+      isReading = true;
+      // The next status has the reason of a failure.
+      client
+        .getAttachment(hash, { signal: mount.signal })
+        .then(showBlob, () => (isReading = false));
+    };
+    const stop = client.subscribeToAttachment(hash, handleStatus, () =>
+      update({ state: 'absent' }),
+    );
+    return () => {
+      stop();
+      mount.abort();
+      if (value.url) URL.revokeObjectURL(value.url);
+      setLoaded(undefined);
+    };
+  }, [client, hash]);
+  return loaded?.client === client && loaded.hash === hash ? loaded.value : undefined;
 }

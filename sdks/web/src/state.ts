@@ -1,6 +1,6 @@
 /** What a client reports to its application. */
 
-import type { JsonObject, Row } from './definitions.js';
+import type { AttachmentHash, JsonObject, Row } from './definitions.js';
 
 export type QueryState = {
   /**
@@ -67,6 +67,11 @@ export interface StoreStatus {
   readonly blockedWrite: BlockedWrite | null;
   /** The rejections that are not acknowledged. After signing out, they are counted but not listed. */
   readonly rejectionCount: number;
+  /** The attachments that a write names and that only this device has, and their bytes. */
+  readonly pendingUploadCount: number;
+  readonly pendingUploadSize: number;
+  /** The client is connected, no write or transfer is left, and no subscribed query waits for a node. */
+  readonly isSynced: boolean;
   /** Confirmed writes that a database restore lost, and that the device has pushed again. */
   readonly replayedWriteCount: number;
   /** The large sets that are being downloaded. */
@@ -103,4 +108,22 @@ export interface Rejection {
   /** A SQLSTATE, or one of Muster's own codes such as `no_row`. */
   readonly code: string;
   readonly reason: string;
+}
+
+export interface AttachmentStatus {
+  readonly hash: AttachmentHash;
+  /** The device has the file while it is `local`, `uploading` or `stored`. See `docs/attachments.md`. */
+  readonly state:
+    | 'absent'
+    | 'local'
+    | 'uploading'
+    | 'stored'
+    | 'downloading'
+    | 'not_uploaded'
+    | 'denied'
+    | 'damaged';
+  /** `null` until the device has a part of the file. */
+  readonly size: number | null;
+  /** The bytes that have been uploaded or downloaded. */
+  readonly transferredSize: number;
 }

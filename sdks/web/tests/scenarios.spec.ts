@@ -1,47 +1,121 @@
-/** The scenarios that every SDK must pass, through the web SDK. */
+/** The scenarios that every SDK must pass, in Chromium and in Node.js. */
 
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 
-import { expect, type Page } from '@playwright/test';
+import { expect } from '@playwright/test';
 
-import type { MusterError } from '@muster/web';
-import { REPOSITORY_ROOT } from './support/cluster.ts';
-import { setOnline } from './support/owner.ts';
+import type { Client, MusterError } from '@muster/web';
+import * as node from '@muster/web/node';
+import { type Cluster, REPOSITORY_ROOT } from './support/cluster.ts';
 import { openClient, reopenClient, test } from './support/page.ts';
 
-type Step =
+type Step = { error?: string } & (
   | { op: 'run_sql'; sql: string }
   | { op: 'subscribe'; query: string }
   | { op: 'set_online'; online: boolean }
-  | { op: 'mutate'; mutation: string; args: Record<string, unknown>; error?: string }
-  | { op: 'restart_offline' | 'acknowledge_rejections' }
+  | { op: 'mutate'; mutation: string; args: Record<string, unknown> }
+  | { op: 'restart_offline' | 'acknowledge_rejections' | 'wait_for_sync' }
+  | { op: 'add_attachment' | 'get_attachment'; hash: string; size: number }
+  | { op: 'prefetch_attachment' | 'remove_attachment'; hash: string }
+  | { op: 'expect_attachment'; hash: string; state: string }
   | { op: 'expect_rows'; query: string; status: string; rows: string[]; flags?: string[] }
   | { op: 'expect_pending'; count: number }
   | { op: 'expect_rejections'; rejections: string[] }
-  | { op: 'expect_sql'; sql: string; value: string };
+  | { op: 'expect_sql'; sql: string; value: string }
+);
 
 const scenarios = JSON.parse(
   readFileSync(join(REPOSITORY_ROOT, 'sdks/scenarios/scenarios.json'), 'utf8'),
 ) as { name: string; owner_id: number; steps: Step[] }[];
 
-function readResult(page: Page, query: string) {
-  return page.evaluate((query) => {
-    const result = window.client.getResult(window.muster.defineQuery(query), {});
-    const formatRow = (row: (typeof result.rows)[number]) => {
-      const columns = Object.entries(row).filter(([name]) => !name.startsWith('$'));
-      const values = columns.map(([name, value]) =>
-        row.$predictedColumns?.includes(name) ? '~' : String(value),
-      );
-      return values.join('|') + (row.$isPending ? '*' : '') + (row.$hasUnknownRank ? '?' : '');
-    };
-    const flags = Object.entries({
-      incomplete: !result.isComplete,
-      more_rows: result.hasMoreRows,
-      awaiting_confirmation: result.isAwaitingConfirmation,
-    }).flatMap(([name, isSet]) => (isSet ? [name] : []));
-    return { status: result.status, rows: result.rows.map(formatRow), flags };
-  }, query);
+interface Runtime {
+  /** Runs `runStep` where the client is. */
+  runStep(step: Step): Promise<unknown>;
+  restartOffline(): Promise<void>;
+}
+
+/**
+ * Returns what an `expect_` step observes, and otherwise the code of the error. It is also sent to
+ * a page, so it uses nothing outside its parameters.
+ */
+async function runStep({ client }: { client: Client }, step: Step): Promise<unknown> {
+  const createContent = (size: number) =>
+    Uint8Array.from({ length: size }, (_, index) => index % 251);
+  try {
+    switch (step.op) {
+      case 'subscribe':
+        return void client.subscribe({ kind: 'query', name: step.query }, {}, () => {});
+      case 'set_online':
+        return await client.setOnline(step.online);
+      case 'mutate':
+        return void (await client.mutate({ kind: 'mutation', name: step.mutation }, step.args));
+      case 'wait_for_sync':
+        return await client.waitForSync();
+      case 'acknowledge_rejections':
+        for (const { mutationId } of client.getRejections())
+          await client.acknowledgeRejection(mutationId);
+        return;
+      case 'add_attachment': {
+        const hash = await client.addAttachment(createContent(step.size));
+        return hash === step.hash ? undefined : hash;
+      }
+      case 'get_attachment': {
+        const bytes = new Uint8Array(await (await client.getAttachment(step.hash)).arrayBuffer());
+        return bytes.join() === createContent(step.size).join() ? undefined : 'the content differs';
+      }
+      case 'prefetch_attachment':
+        return await client.prefetchAttachments([step.hash]);
+      case 'remove_attachment':
+        return await client.removeAttachment(step.hash);
+      case 'expect_attachment':
+        return { state: (await client.getAttachmentStatus(step.hash)).state };
+      case 'expect_pending':
+        return { count: client.getStatus().pendingWriteCount };
+      case 'expect_rejections':
+        return {
+          rejections: client.getRejections().map(({ mutation, code }) => `${mutation}:${code}`),
+        };
+      case 'expect_rows': {
+        const result = client.getResult({ kind: 'query', name: step.query }, {});
+        const formatRow = (row: (typeof result.rows)[number]) => {
+          const columns = Object.entries(row).filter(([name]) => !name.startsWith('$'));
+          const values = columns.map(([name, value]) =>
+            row.$predictedColumns?.includes(name) ? '~' : String(value),
+          );
+          return values.join('|') + (row.$isPending ? '*' : '') + (row.$hasUnknownRank ? '?' : '');
+        };
+        const flags = Object.entries({
+          incomplete: !result.isComplete,
+          more_rows: result.hasMoreRows,
+          awaiting_confirmation: result.isAwaitingConfirmation,
+        }).flatMap(([name, isSet]) => (isSet ? [name] : []));
+        return { status: result.status, rows: result.rows.map(formatRow), flags };
+      }
+      default:
+        throw new Error(`unknown step ${JSON.stringify(step)}`);
+    }
+  } catch (error) {
+    return (error as MusterError).code ?? String(error);
+  }
+}
+
+async function runScenario(cluster: Cluster, steps: Step[], runtime: Runtime): Promise<void> {
+  for (const step of steps) {
+    if (step.op === 'run_sql') {
+      await cluster.runSql(step.sql);
+    } else if (step.op === 'expect_sql') {
+      expect((await cluster.runSql(step.sql)).flatMap(Object.values).join()).toBe(step.value);
+    } else if (step.op === 'restart_offline') {
+      await runtime.restartOffline();
+    } else if (step.op.startsWith('expect_')) {
+      const members = Object.entries({ ...(step.op === 'expect_rows' && { flags: [] }), ...step });
+      const expected = members.filter(([name]) => !['op', 'query', 'hash'].includes(name));
+      await expect.poll(() => runtime.runStep(step)).toEqual(Object.fromEntries(expected));
+    } else {
+      expect(await runtime.runStep(step), JSON.stringify(step)).toBe(step.error);
+    }
+  }
 }
 
 for (const { name, owner_id, steps } of scenarios) {
@@ -49,64 +123,36 @@ for (const { name, owner_id, steps } of scenarios) {
     const token = cluster.createToken(String(owner_id), { owner_id });
     const options = { name: 'test', urls: cluster.urls, token };
     const page = await openClient(tablet, pageUrl, options);
-    for (const step of steps) {
-      switch (step.op) {
-        case 'run_sql':
-          await cluster.runSql(step.sql);
-          break;
-        case 'subscribe':
-          await page.evaluate((query) => {
-            window.client.subscribe(window.muster.defineQuery(query), {}, () => {});
-          }, step.query);
-          break;
-        case 'set_online':
-          await setOnline(page, step.online);
-          break;
-        case 'mutate': {
-          const code = await page.evaluate(
-            ({ mutation, args }) =>
-              window.mutate(mutation, args).then(
-                () => undefined,
-                (error: MusterError) => error.code,
-              ),
-            step,
-          );
-          expect(code).toBe(step.error);
-          break;
-        }
-        case 'restart_offline':
-          await page.reload();
-          await reopenClient(page, { ...options, isOnline: false });
-          break;
-        case 'expect_rows':
-          await expect
-            .poll(() => readResult(page, step.query))
-            .toEqual({ status: step.status, rows: step.rows, flags: step.flags ?? [] });
-          break;
-        case 'expect_pending':
-          await expect
-            .poll(() => page.evaluate(() => window.client.getStatus().pendingWriteCount))
-            .toBe(step.count);
-          break;
-        case 'expect_rejections': {
-          const listRejections = () =>
-            window.client.getRejections().map(({ mutation, code }) => `${mutation}:${code}`);
-          await expect.poll(() => page.evaluate(listRejections)).toEqual(step.rejections);
-          break;
-        }
-        case 'acknowledge_rejections':
-          await page.evaluate(async () => {
-            for (const { mutationId } of window.client.getRejections()) {
-              await window.client.acknowledgeRejection(mutationId);
-            }
-          });
-          break;
-        case 'expect_sql':
-          expect((await cluster.runSql(step.sql)).flatMap(Object.values).join()).toBe(step.value);
-          break;
-        default:
-          throw new Error(`unknown step ${JSON.stringify(step)}`);
-      }
+    await runScenario(cluster, steps, {
+      runStep: async (step) => (await page.evaluateHandle(() => window)).evaluate(runStep, step),
+      restartOffline: async () => {
+        await page.reload();
+        await reopenClient(page, { ...options, isOnline: false });
+      },
+    });
+  });
+
+  test(`in Node.js, ${name}`, async ({ cluster }) => {
+    // The same rows may remain from the scenario in Chromium.
+    const keys = `${owner_id}00 AND ${owner_id}99`;
+    for (const table of ['items', 'readings', 'photos']) {
+      await cluster.runSql(
+        `DELETE FROM ${table} WHERE owner_id = ${owner_id} OR id BETWEEN ${keys}`,
+      );
     }
+    const token = cluster.createToken(String(owner_id), { owner_id });
+    const options = {
+      directory: join(cluster.dataDirectory, `node-${owner_id}`),
+      urls: cluster.urls,
+      token,
+    };
+    let client = await node.Client.open(options);
+    await runScenario(cluster, steps, {
+      runStep: (step) => runStep({ client }, step),
+      restartOffline: async () => {
+        await client.close();
+        client = await node.Client.open({ ...options, isOnline: false });
+      },
+    }).finally(() => client.close());
   });
 }

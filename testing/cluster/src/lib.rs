@@ -17,6 +17,7 @@ mod process;
 mod process_tree;
 mod psql;
 mod release;
+mod s3_server;
 mod seed;
 mod server;
 mod shared_memory;
@@ -36,6 +37,7 @@ pub use port::PortReservation;
 pub use process::{ProcessOptions, SupervisedProcess};
 pub use psql::Psql;
 pub use release::{RELEASE_COMMITS, install_release};
+pub use s3_server::S3Server;
 pub use seed::{SeedOptions, SeededDatabase, seed_database};
 pub use test_database::TestDatabase;
 pub use tools::{

@@ -169,15 +169,21 @@ fn install_etcd(directory: &Path) -> Result<PathBuf> {
         if find_program("apt-get").is_some() && unpack_debian_etcd(directory).is_ok() {
             return Ok(());
         }
-        let manager = ["micromamba", "mamba", "conda"].into_iter().find_map(find_program);
-        let manager = manager.ok_or_else(|| {
-            let text = "automatic failover needs etcd and etcdctl on PATH: install them";
-            Error::MissingProgram(text.to_owned())
-        })?;
-        let arguments = ["create", "--yes", "--channel", "conda-forge", "etcd", "--prefix"];
-        run_command(Command::new(manager).args(arguments).arg(directory.join("usr")), "").map(drop)
+        create_conda_environment(&directory.join("usr"), "etcd")
     })?;
     Ok(directory.join("usr/bin"))
+}
+
+/// Installs `package` from conda-forge.
+pub(crate) fn create_conda_environment(prefix: &Path, package: &str) -> Result<()> {
+    let manager = ["micromamba", "mamba", "conda"].into_iter().find_map(find_program);
+    let manager = manager.ok_or_else(|| {
+        Error::MissingProgram(format!(
+            "{package} is missing, and micromamba is not on PATH to install it"
+        ))
+    })?;
+    let arguments = ["create", "--yes", "--channel", "conda-forge", package, "--prefix"];
+    run_command(Command::new(manager).args(arguments).arg(prefix), "").map(drop)
 }
 
 /// Unpacks the packages instead of installing them, which would start a system service.

@@ -1,6 +1,8 @@
 //! An application's `access.conf`: what the schema and the SQL cannot say about access.
 
-use muster_plan::{Name, QualifiedName};
+use std::collections::BTreeSet;
+
+use muster_plan::{AttachmentColumn, AttachmentHash, Name, QualifiedName, Type};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
@@ -16,13 +18,15 @@ pub const ACCESS_FILE: &str = "access.conf";
 pub(super) const LINK: &str = "link";
 pub(super) const POLYMORPHIC: &str = "polymorphic";
 pub(super) const PUBLIC: &str = "public";
+const ATTACHMENTS: &str = "attachments";
 /// Each key, with the forms of its value.
-const FORMS: [(&str, &str); 5] = [
+const FORMS: [(&str, &str); 6] = [
     (LINK, "TABLE.COLUMN -> TABLE.COLUMN, or TABLE (COLUMN, COLUMN) -> TABLE (COLUMN, COLUMN)"),
     (POLYMORPHIC, "TABLE.COLUMN by TYPE_COLUMN"),
     (PUBLIC, "TABLE, or TABLE where COLUMN is null"),
     (SPARE_ROWS, "TABLE, TABLE"),
     (ROLE, "ROLE"),
+    (ATTACHMENTS, "TABLE.COLUMN, TABLE.COLUMN"),
 ];
 
 /// The default declares nothing, which is the safe case.
@@ -40,6 +44,7 @@ pub struct AccessDeclarations {
     allows_all_spare_rows: bool,
     /// The default of `-- policies of:`.
     pub(crate) role: Option<String>,
+    pub(crate) attachment_columns: BTreeSet<AttachmentColumn>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -144,6 +149,10 @@ impl AccessDeclarations {
                         None => self.public_tables.push(table.name.clone()),
                     }
                 }
+            }
+            ATTACHMENTS => {
+                let columns = value.parse_list(ValueParser::parse_attachment_columns)?;
+                self.attachment_columns.extend(columns.into_iter().flatten());
             }
             SPARE_ROWS if value.parser.parse_keyword(Keyword::ALL) => {
                 self.allows_all_spare_rows = true;
@@ -266,6 +275,28 @@ impl<'a> ValueParser<'a> {
         let has_type = self.parser.parse_keyword(Keyword::BY);
         self.require(has_type && columns.len() == 1)?;
         Ok((columns.remove(0), self.parse_column(table)?))
+    }
+
+    fn parse_attachment_columns(&mut self) -> Result<Vec<AttachmentColumn>> {
+        let (table, columns) = self.parse_columns()?;
+        let check_column = |ColumnName { table: table_name, name }| {
+            let index = table.find_column(&name).expect("`parse_columns` has found it");
+            let column = AttachmentColumn { table: table_name, name };
+            let length = AttachmentHash::TEXT_LENGTH;
+            match table.columns[index].value_type {
+                Some(Type::Text(limit)) if limit.is_none_or(|own| own as usize >= length) => {
+                    Ok(column)
+                }
+                _ => Err(Problem::new(
+                    self.syntax_error.line,
+                    format!(
+                        "{column} cannot hold an attachment hash, which has {length} characters"
+                    ),
+                    "give the column the type text",
+                )),
+            }
+        };
+        columns.into_iter().map(check_column).collect()
     }
 
     fn parse_public_rows(&mut self) -> Result<(&'a TableSchema, Option<ColumnName>)> {

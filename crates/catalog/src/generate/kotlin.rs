@@ -99,7 +99,13 @@ fn name_members(members: &[Member]) -> Result<Vec<String>, NameCollision> {
 }
 
 fn describe_member(member: &Member) -> (String, String) {
-    describe_type(&member.value_type, member.is_nullable)
+    match (member.is_attachment, member.is_nullable) {
+        (true, true) => {
+            ("muster.AttachmentHash?".into(), "Muster_Codecs.attachment.allowNull()".into())
+        }
+        (true, false) => ("muster.AttachmentHash".into(), "Muster_Codecs.attachment".into()),
+        (false, _) => describe_type(&member.value_type, member.is_nullable),
+    }
 }
 
 /// Returns the Kotlin type and the expression of its codec.

@@ -115,7 +115,11 @@ fn format_call(definition: &Definition, is_query: bool) -> Result<String, NameCo
 }
 
 fn format_member_type(member: &Member) -> String {
-    let name = format_type(&member.value_type);
+    let name = if member.is_attachment {
+        "typed::AttachmentHash".into()
+    } else {
+        format_type(&member.value_type)
+    };
     if member.is_nullable { format!("std::option::Option<{name}>") } else { name }
 }
 

@@ -39,7 +39,11 @@ fn format_object(members: &[Member], is_input: bool) -> String {
         format!(
             "    {}: {}{null};\n",
             quote_string(&member.name),
-            format_type(&member.value_type, is_input)
+            if member.is_attachment {
+                "muster.AttachmentHash".into()
+            } else {
+                format_type(&member.value_type, is_input)
+            }
         )
     });
     format!("{{\n{}  }}", lines.collect::<String>())

@@ -1,17 +1,21 @@
 //! `muster device`.
 
+mod files;
+
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
 use muster_client::{Catalog, Driver, Options};
-use muster_device::json::JsonAdapter;
+use muster_device::Output;
+use muster_device::json::{JsonAdapter, format_error};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::{mpsc, oneshot};
 
+use self::files::FileCopy;
 use crate::signals::listen_for_termination;
 
 /// Run one device, driven by JSON lines on standard input, until that input ends.
@@ -38,6 +42,9 @@ pub struct Arguments {
     /// A result of a large set with more rows has only the first ones; get_page reads the others.
     #[arg(long, default_value_t = 100_000)]
     result_row_count_max: u64,
+    /// The size of the attachments that the device keeps although the server has them.
+    #[arg(long, default_value_t = 1024)]
+    attachment_cache_mb: u32,
 }
 
 /// How long the last lines wait for a reader after a signal.
@@ -52,30 +59,48 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut has_input = true;
     let printer = Printer::start();
     let mut refusal = None;
+    // No line is read during a copy, so the responses keep their order.
+    let (mut copy, mut is_copy_waiting) = (None::<FileCopy>, false);
     let is_terminated = loop {
-        let outputs = std::iter::from_fn(|| driver.poll_output());
-        let output_lines = refusal
-            .take()
-            .into_iter()
-            .chain(outputs.flat_map(|output| adapter.format_output(&output)));
+        let mut output_lines = Vec::from_iter(refusal.take());
+        while let Some(mut output) = driver.poll_output() {
+            if let (true, Some(running), Output::Response(response)) =
+                (is_copy_waiting, &mut copy, &output)
+            {
+                is_copy_waiting = false;
+                let Some(response) = running.handle_response(response.clone()) else { continue };
+                adapter.expect_response(running.id.take());
+                (copy, output) = (None, Output::Response(response));
+            }
+            output_lines.extend(adapter.format_output(&output));
+        }
         tokio::select! {
             biased;
-            result = printer.print_lines(Vec::from_iter(output_lines)) => result?,
+            result = printer.print_lines(output_lines) => result?,
             () = &mut termination => break true,
         }
         if !has_input && adapter.get_unanswered_count() == 0 {
             break false;
         }
-        let accepts_request = has_input && !driver.is_busy();
+        let accepts_request = has_input && !driver.is_busy() && copy.is_none();
+        let can_copy = !is_copy_waiting && !driver.is_busy() && adapter.get_unanswered_count() == 0;
         tokio::select! {
             () = &mut termination => break true,
             input = driver.wait_for_input() => driver.handle_input(input).await,
+            Some(running) = std::future::ready(copy.as_mut()), if can_copy => match running.create_request() {
+                Ok(request) => {
+                    is_copy_waiting = true;
+                    driver.handle_request(request).await
+                }
+                Err(error) => refusal = copy.take().map(|own| format_error(&own.id, &error)),
+            },
             line = lines.next_segment(), if accepts_request => match line? {
                 None => has_input = false,
                 Some(line) if line.trim_ascii().is_empty() => {}
-                Some(line) => match adapter.parse_request(&line) {
-                    Ok(request) => driver.handle_request(request).await,
-                    Err(line) => refusal = Some(line),
+                Some(line) => match FileCopy::parse(&line).ok_or_else(|| adapter.parse_request(&line)) {
+                    Ok(started) => copy = Some(started),
+                    Err(Ok(request)) => driver.handle_request(request).await,
+                    Err(Err(line)) => refusal = Some(line),
                 },
             },
         }
@@ -96,6 +121,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 fn create_options(arguments: Arguments) -> anyhow::Result<Options> {
     let mut options = Options::new(arguments.store, arguments.urls, arguments.token);
     options.storage.result_row_count_max = arguments.result_row_count_max;
+    options.storage.attachment_cache_size = u64::from(arguments.attachment_cache_mb) << 20;
     options.is_online = !arguments.offline;
     if let Some(path) = arguments.root_certificate {
         options.root_certificates = CertificateDer::pem_file_iter(&path)

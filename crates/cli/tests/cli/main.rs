@@ -1,6 +1,7 @@
 //! Tests with real processes: PostgreSQL, `muster serve` and `muster device`.
 
 mod applications;
+mod attachments;
 mod check;
 mod collations;
 mod composed_queries;

@@ -42,6 +42,12 @@ async fn run_scenario(cluster: &DevelopmentCluster, scenario: &Json) {
     for step in scenario["steps"].as_array().unwrap() {
         eprintln!("  {step}");
         let get_text = |name: &str| step[name].as_str().unwrap();
+        let get_hash = || get_text("hash").parse().unwrap();
+        let create_content =
+            || Vec::from_iter((0..step["size"].as_u64().unwrap()).map(|index| (index % 251) as u8));
+        let check_error = |result: Result<(), muster_client::Error>| {
+            assert_eq!(result.err().map(|error| error.get_code()), step["error"].as_str())
+        };
         match get_text("op") {
             "run_sql" => drop(cluster.run_sql(0, get_text("sql")).unwrap()),
             "subscribe" => {
@@ -49,10 +55,9 @@ async fn run_scenario(cluster: &DevelopmentCluster, scenario: &Json) {
                 subscriptions.insert(get_text("query"), subscription.unwrap());
             }
             "set_online" => client.set_online(step["online"] == true).await.unwrap(),
-            "mutate" => {
-                let result = client.mutate(get_text("mutation"), step["args"].clone()).await;
-                assert_eq!(result.err().map(|error| error.get_code()), step["error"].as_str());
-            }
+            "mutate" => check_error(
+                client.mutate(get_text("mutation"), step["args"].clone()).await.map(drop),
+            ),
             "restart_offline" => {
                 client.close().await;
                 let options = Options { is_online: false, ..options.clone() };
@@ -83,6 +88,25 @@ async fn run_scenario(cluster: &DevelopmentCluster, scenario: &Json) {
                 for report in client.get_rejections().await.unwrap() {
                     client.acknowledge_rejection(report.mutation_id).await.unwrap();
                 }
+            }
+            "wait_for_sync" => check_error(client.wait_for_sync().await),
+            "add_attachment" => {
+                assert_eq!(client.add_attachment(&create_content()[..]).await, Ok(get_hash()))
+            }
+            "remove_attachment" => check_error(client.remove_attachment(get_hash()).await),
+            "prefetch_attachment" => client.prefetch_attachments(vec![get_hash()]).await.unwrap(),
+            "expect_attachment" => {
+                let mut status = client.get_attachment_status(get_hash()).await.unwrap();
+                while status.state.get_name() != get_text("state") {
+                    status = client.wait_for_attachment_change(status).await.unwrap();
+                }
+            }
+            "get_attachment" => {
+                let result = client.get_attachment(get_hash()).await;
+                check_error(
+                    result
+                        .map(|content| assert!(content == create_content(), "the content differs")),
+                );
             }
             "expect_sql" => assert_eq!(cluster.run_sql(0, get_text("sql")).unwrap(), step["value"]),
             _ => panic!("unknown step {step}"),

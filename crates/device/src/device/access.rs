@@ -79,6 +79,9 @@ impl Device {
         if self.access.is_verified && !self.queries.has_hidden_queries() {
             return Ok(());
         }
+        if !self.access.is_verified {
+            self.erase_attachments()?;
+        }
         if self.update_queries(Queries::delete_hidden_queries)? {
             self.access.erased_through_id = Some(self.writes.get_last_id());
         }
@@ -148,6 +151,7 @@ impl Device {
     pub(super) fn wipe_confirmed_data(&mut self) -> Result<(), Error> {
         let result =
             self.run_with_disk_space(|device| device.update_queries(Queries::wipe_confirmed_data));
+        let result = self.erase_attachments().and(result);
         if result != Ok(true) {
             self.access.erased_through_id = Some(self.writes.get_last_id());
             (self.access.is_verified, self.has_unsaved_access) = (false, true);

@@ -150,6 +150,7 @@ impl Device {
             ServerMessage::Catalog(json) => self.receive_catalog(&json)?,
             ServerMessage::Checkpoint(checkpoint) => {
                 self.link.receive_checkpoint();
+                self.attachments.receive_checkpoint(checkpoint.position.epoch);
                 self.verify_catalog();
                 self.update_queries(|queries, log| queries.receive_checkpoint(log, checkpoint))?;
             }
@@ -176,6 +177,7 @@ impl Device {
             ServerMessage::Paused => self.set_paused(true),
             ServerMessage::RetryQueries => self.queries.retry_failed_queries(),
             ServerMessage::Resumed => self.set_paused(false),
+            ServerMessage::Attachment(reply) => self.attachments.receive_reply(reply),
             ServerMessage::Waiting => {}
             ServerMessage::Piece(_)
             | ServerMessage::AcknowledgePieces(_)
@@ -243,7 +245,8 @@ impl Device {
         } else if !subscriptions.is_empty() {
             messages.push(ClientMessage::Subscribe(subscriptions));
         }
-        if let Err(error) = self.writes.create_pushes(&mut messages, self.now.monotonic) {
+        let result = self.writes.create_pushes(&mut messages, self.now.monotonic);
+        if let Err(error) = result.and_then(|()| self.add_attachment_messages(&mut messages)) {
             self.fail_link(error.to_string(), Duration::ZERO);
             self.publish_changes();
         }
@@ -267,6 +270,7 @@ impl Device {
         let result = update(&mut self.link, self.now.monotonic);
         if !self.link.is_open() {
             self.writes.end_upload();
+            self.attachments.end_connection();
             self.queries.save_confirmation_times(Duration::ZERO);
             self.queries.end_connection();
         }

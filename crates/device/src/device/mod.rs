@@ -1,6 +1,7 @@
 //! The state machine, which coordinates the link, the write log and the queries.
 
 mod access;
+mod attachments;
 mod connection;
 mod requests;
 mod writes;
@@ -12,12 +13,13 @@ use muster_plan::Catalog;
 use muster_protocol::{DatabaseId, DeviceId};
 use requests::CatalogState;
 
+use crate::attachments::Attachments;
 use crate::link::{Dialer, Link};
 use crate::queries::{Effect, Queries};
 use crate::random::Random;
 use crate::store::{
-    Access, CONFIRMED_SUFFIX, ConfirmedStore, Queue, RESERVE_SUFFIX, Reserve, ReserveShare,
-    append_suffix,
+    ATTACHMENTS_SUFFIX, Access, CONFIRMED_SUFFIX, ConfirmedStore, Queue, RESERVE_SUFFIX, Reserve,
+    ReserveShare, append_suffix,
 };
 use crate::write_log::WriteLog;
 use crate::{
@@ -55,6 +57,7 @@ pub struct Device {
     link: Link,
     writes: WriteLog,
     queries: Queries,
+    attachments: Attachments,
 
     access: Access,
     /// The store has an earlier `access`, because the disk had no room.
@@ -151,6 +154,13 @@ impl Device {
             random,
         )?;
         queries.is_reserve_lent = is_reserve_lent;
+        let attachments_path = append_suffix(&config.store_path, ATTACHMENTS_SUFFIX);
+        let mut attachments = Attachments::open(
+            attachments_path,
+            config.storage.attachment_cache_size,
+            state.last_id,
+        )?;
+        attachments.now = now;
         let mut device = Self {
             device_id: state.device_id,
             database_id: state.database_id,
@@ -161,6 +171,7 @@ impl Device {
             link,
             writes,
             queries,
+            attachments,
             access,
             has_unsaved_access,
             erasure_retry_at: now.monotonic,
@@ -197,7 +208,11 @@ impl Device {
     /// The monotonic time at which to call [`Self::handle_timeout`]. It is in the past while a
     /// large set has work left; other inputs must still get their turn.
     pub fn get_deadline(&self) -> Duration {
-        if self.queries.has_set_work { Duration::ZERO } else { self.get_timer_deadline() }
+        if self.queries.has_set_work || self.attachments.has_garbage {
+            Duration::ZERO
+        } else {
+            self.get_timer_deadline()
+        }
     }
 
     /// The time beyond which a driver must not postpone background work, because
@@ -207,6 +222,7 @@ impl Device {
             self.link.get_deadline(),
             self.writes.get_deadline().filter(|_| self.link.is_open()),
             self.queries.get_deadline(),
+            self.attachments.get_deadline(),
             self.get_request_deadline(),
         ];
         deadlines.into_iter().flatten().fold(self.maintenance_at, Duration::min)
@@ -229,6 +245,7 @@ impl Device {
             }
         }
         self.update_queries(Queries::handle_timeout);
+        self.attachments.handle_timeout();
         self.finish_input();
     }
 
@@ -250,7 +267,7 @@ impl Device {
 
     /// Makes room for a file that the driver needs to save a write. Returns whether it freed any.
     pub fn free_disk_space(&mut self) -> bool {
-        self.update_queries(Queries::free_disk_space)
+        self.attachments.free_space() || self.update_queries(Queries::free_disk_space)
     }
 
     /// Whether a list, a verdict or a catalog has found the disk full since the last call. A driver
@@ -269,7 +286,12 @@ impl Device {
     fn update_queries<T>(&mut self, update: impl FnOnce(&mut Queries, &mut WriteLog) -> T) -> T {
         self.queries.now = self.now;
         self.queries.is_catalog_overdue = self.is_catalog_overdue();
+        let had_lacked_space = std::mem::take(&mut self.queries.has_lacked_space);
         let result = update(&mut self.queries, &mut self.writes);
+        if self.queries.has_lacked_space {
+            self.attachments.free_space();
+        }
+        self.queries.has_lacked_space |= had_lacked_space;
         while let Some(effect) = self.queries.poll_effect() {
             match effect {
                 Effect::Event(event) => self.emit_event(event),
@@ -300,7 +322,8 @@ impl Device {
     ) -> Result<T, Error> {
         loop {
             match store(self) {
-                Err(Error::StoreFull) if self.update_queries(free_space) => {}
+                Err(Error::StoreFull)
+                    if self.attachments.free_space() || self.update_queries(free_space) => {}
                 result => return result,
             }
         }
@@ -326,6 +349,7 @@ impl Device {
     /// is merely set forward costs one reconnect.
     fn set_time(&mut self, now: Time) {
         let previous = std::mem::replace(&mut self.now, now);
+        self.attachments.now = now;
         let wall_duration = Duration::from_millis(now.unix_ms.saturating_sub(previous.unix_ms));
         let monotonic_duration = now.monotonic.saturating_sub(previous.monotonic);
         if self.link.is_open() && wall_duration > monotonic_duration + SLEEP_DURATION_MIN {
@@ -348,7 +372,12 @@ impl Device {
 
     fn publish_changes(&mut self) {
         self.update_queries(Queries::publish_results);
-        self.outputs.extend(self.writes.take_events().into_iter().map(Output::Event));
+        let events = self.writes.take_events();
+        if events.iter().any(|event| matches!(event, Event::RejectionWithdrawn { .. })) {
+            self.attachments.invalidate_uses();
+        }
+        self.outputs.extend(events.into_iter().map(Output::Event));
+        self.publish_attachments();
         let status = self.get_connection_status();
         if self.shown_connection_status.replace(status) != Some(status) {
             self.emit_event(Event::Connection(status));
@@ -385,6 +414,7 @@ impl Device {
         self.writes.queue.expire_mutations(
             self.writes.queue.get_log_start(watermark)?,
             get_cutoff(mutation_retention),
-        )
+        )?;
+        self.expire_attachments(start_ms, now_ms)
     }
 }

@@ -76,6 +76,9 @@ impl Device {
             Request::Mutate { name, .. } => {
                 catalog.and_then(|catalog| catalog.find_mutation(name)).is_none()
             }
+            Request::Attachment(crate::AttachmentCommand::Add { .. }) => {
+                self.queries.get_attachment_columns().is_empty()
+            }
             _ => false,
         };
         let can_arrive = self.link.can_connect();
@@ -112,12 +115,14 @@ impl Device {
                 self.require_signed_in()?;
                 self.run_with_disk_space(|device| device.writes.request_discard(id))?
             }
+            Request::Attachment(command) => return self.run_attachment_command(command),
             Request::GetStatus => return self.get_status().map(Response::Status),
             Request::Unsubscribe { name, arguments } => {
                 self.update_queries(|queries, _| queries.unsubscribe_query(&name, &arguments))?
             }
             Request::AcknowledgeRejection(id) => {
                 self.require_signed_in()?;
+                self.attachments.invalidate_uses();
                 self.run_with_disk_space(|device| device.writes.queue.delete_rejection(id))?
             }
             Request::SignOut => self.sign_out()?,
@@ -133,6 +138,9 @@ impl Device {
     /// Unlike a request, this never waits for the catalog.
     pub fn get_status(&self) -> Result<SyncStatus, Error> {
         let last_mutation_id = self.writes.get_last_id();
+        // A damaged file of attachments must not hide the state of the writes.
+        let (pending_upload_count, pending_upload_size) =
+            self.attachments.measure_unsent_files().unwrap_or_default();
         Ok(SyncStatus {
             connection: self.get_connection_status(),
             url: self.link.get_url().map(str::to_owned),
@@ -144,6 +152,13 @@ impl Device {
                 .filter(|_| !self.access.is_signed_out)
                 .cloned(),
             rejection_count: self.writes.queue.count_rejections()?,
+            pending_upload_count,
+            pending_upload_size,
+            is_synced: self.get_connection_status() == crate::ConnectionStatus::Connected
+                && self.writes.get_verdicts().verified_id == last_mutation_id
+                && pending_upload_count == 0
+                && !self.attachments.has_running_download()
+                && !self.queries.has_unconfirmed_query(),
             last_mutation_id,
             watermark: self.writes.get_verdicts().verified_id,
             confirmed_at_ms: self.queries.find_oldest_confirmation_time(),

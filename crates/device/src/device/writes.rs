@@ -47,6 +47,7 @@ impl Device {
         // A store that has a write must know its subject.
         self.flush_access()?;
         self.update_queries(Queries::restore_reserve);
+        self.save_attachment_uses(&mutation)?;
         let mut cursor =
             self.writes.append_mutation(&mutation, &encoded_parameters, &images, shown);
         if matches!(cursor, Ok(None) | Err(Error::StoreFull)) {
@@ -58,6 +59,7 @@ impl Device {
             cursor = self.repeat_while_full(append, Queries::free_write_space);
         }
         let StreamCursor { stream_id, sequence } = cursor?.ok_or(Error::StoreFull)?;
+        self.attachments.has_unsaved_write = false;
         self.update_queries(|queries, _| queries.show_write(mutation, &images));
         // The write is saved even if it must stay in the WAL.
         let truncate_log = |device: &mut Self| device.writes.queue.truncate_log();

@@ -1,6 +1,7 @@
 //! The subscribed queries: their memberships, the pending writes over them, and their results.
 
 mod access;
+mod attachments;
 mod checkpoints;
 mod composed;
 mod confirmations;

@@ -13,6 +13,14 @@ use crate::{QueryStatus, Time};
 const UNSAVED_DURATION_MAX: Duration = Duration::from_secs(10);
 
 impl Queries {
+    /// Whether a subscribed query waits for a node. One that has failed does not.
+    pub fn has_unconfirmed_query(&self) -> bool {
+        let subscribed = self.by_id.values().filter(|query| query.subscriber_count > 0);
+        subscribed
+            .map(|query| self.get_query_status(query))
+            .any(|status| !matches!(status, QueryStatus::Current | QueryStatus::Error { .. }))
+    }
+
     pub(super) fn get_query_status(&self, query: &Query) -> QueryStatus {
         let status = self.get_current_version_status(query);
         if status == QueryStatus::Loading && query.has_hidden_version {

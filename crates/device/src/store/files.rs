@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 
 use muster_protocol::DeviceId;
 
-use super::Queue;
+use super::{AttachmentStore, Queue};
 use crate::Error;
 
+pub(crate) const ATTACHMENTS_SUFFIX: &str = "-attachments";
 pub(crate) const CONFIRMED_SUFFIX: &str = "-confirmed";
 pub(crate) const RESERVE_SUFFIX: &str = "-reserve";
 const TICKET_SUFFIX: &str = "-ticket";
@@ -35,7 +36,8 @@ pub(super) fn restrict_permissions(path: &Path) {
 /// Deletes the files of a store that is not open. A missing store is no error.
 ///
 /// Unless `discards_writes` is true, it fails with [`Error::StoreHasWrites`] if the store has an
-/// undecided write or an unacknowledged rejection, and also if the store cannot be read.
+/// undecided write or an unacknowledged rejection, with [`Error::StoreHasUploads`] if it has the only
+/// copy of a write's attachment, and also if the store cannot be read.
 pub fn delete_store(store_path: &Path, discards_writes: bool) -> Result<(), Error> {
     let opened = store_path.exists().then(|| Queue::open(store_path, u64::MAX, DeviceId([0; 16])));
     match opened {
@@ -45,12 +47,19 @@ pub fn delete_store(store_path: &Path, discards_writes: bool) -> Result<(), Erro
             if pending_write_count + rejection_count > 0 {
                 return Err(Error::StoreHasWrites { pending_write_count, rejection_count });
             }
+            let attachments =
+                AttachmentStore::open_existing(&append_suffix(store_path, ATTACHMENTS_SUFFIX))?;
+            if let Some((upload_count @ 1.., _)) =
+                attachments.map(|own| own.measure_unsent_files()).transpose()?
+            {
+                return Err(Error::StoreHasUploads { upload_count });
+            }
         }
         Some(Err(error)) if !discards_writes || error == Error::StoreInUse => return Err(error),
         opened => drop(opened),
     }
     // The queue goes last, so that an interrupted deletion leaves no rows without an owner.
-    for database in [TICKET_SUFFIX, RESERVE_SUFFIX, CONFIRMED_SUFFIX, ""] {
+    for database in [TICKET_SUFFIX, RESERVE_SUFFIX, CONFIRMED_SUFFIX, ATTACHMENTS_SUFFIX, ""] {
         for suffix in ["-journal", "-wal", ""] {
             let path = append_suffix(store_path, &format!("{database}{suffix}"));
             if let Err(error) = std::fs::remove_file(&path)

@@ -1,5 +1,6 @@
 //! The SQLite files of a device; `docs/contributing/device-store.md` describes them.
 
+mod attachments;
 mod clock;
 mod commits;
 mod confirmed;
@@ -29,9 +30,10 @@ mod wal;
 use std::path::Path;
 use std::time::Duration;
 
+pub(crate) use attachments::{AttachmentStore, FileId, FileRecord, FileState, UseState};
 pub(crate) use confirmed::*;
 pub(crate) use eviction::{Download, EvictionScope};
-pub(crate) use files::{CONFIRMED_SUFFIX, RESERVE_SUFFIX, append_suffix};
+pub(crate) use files::{ATTACHMENTS_SUFFIX, CONFIRMED_SUFFIX, RESERVE_SUFFIX, append_suffix};
 pub use files::{delete_store, get_ticket_path};
 pub(crate) use queue::*;
 pub(crate) use reserve::{Reserve, ReserveShare};

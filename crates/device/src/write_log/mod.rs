@@ -77,6 +77,12 @@ impl WriteLog {
         self.streams.get_last_id()
     }
 
+    /// The first mutation of a push that this log has created.
+    pub fn find_first_id(&self, push: &muster_protocol::Push) -> Option<MutationId> {
+        self.streams
+            .find_id(StreamCursor { stream_id: push.stream_id, sequence: push.first_sequence })
+    }
+
     pub fn get_verdicts(&self) -> Verdicts {
         self.verdicts
     }

@@ -118,6 +118,7 @@ fn a_catalog_of_another_format_version_is_refused() {
     let catalog = Catalog {
         source: None,
         composed_queries: Vec::new(),
+        attachment_columns: Vec::new(),
         secured_tables: Vec::new(),
         format_version: Catalog::FORMAT_VERSION,
         adapted_from: None,

@@ -47,6 +47,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/16_position_times.sql"),
     include_str!("migrations/17_overloads.sql"),
     include_str!("migrations/18_shared_transactions.sql"),
+    include_str!("migrations/19_attachments.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the
@@ -221,6 +222,10 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.set_snapshots, muster.set_positions, \
              muster.set_blobs TO {role}"
+        ),
+        format!(
+            "GRANT INSERT, UPDATE, DELETE ON muster.attachments, muster.attachment_chunks, \
+             muster.attachment_sweeps TO {role}"
         ),
         format!("GRANT INSERT, DELETE ON muster.claim_sets TO {role}"),
         format!("GRANT UPDATE ON muster.clock TO {role}"),

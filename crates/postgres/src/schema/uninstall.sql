@@ -26,6 +26,15 @@ BEGIN
     END IF;
 END $$;
 
+DO $$
+BEGIN
+    IF EXISTS (SELECT FROM muster.attachments WHERE size IS NOT NULL) THEN
+        RAISE dependent_objects_still_exist USING MESSAGE =
+            'the schema holds attachments, which would be lost; save those that you need with '
+            'muster.read_attachment(hash), and then run TRUNCATE muster.attachments CASCADE';
+    END IF;
+END $$;
+
 SELECT muster.wait_for_table_users(
     ARRAY(SELECT member_id FROM muster.table_members WHERE schema_name <> 'muster'));
 DROP PUBLICATION IF EXISTS muster;

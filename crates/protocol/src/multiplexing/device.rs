@@ -1,15 +1,16 @@
 //! A device's end of its connections. It sends requests and acknowledgements first, then summaries,
-//! and then pushes.
+//! then pushes, and then attachments.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::frame::remove_dictionary;
 use crate::{
-    ClientMessage, Digest, FrameError, Hello, Push, ServerMessage, StreamCursor, StreamState,
-    Subscription, decode_server_frame, encode_client_frame,
+    AttachmentRequest, ClientMessage, Digest, FrameError, Hello, Push, ServerMessage, StreamCursor,
+    StreamState, Subscription, decode_server_frame, encode_client_frame,
 };
 
+use super::background::BackgroundQueue;
 use super::channel::{Channel, get_encoded_size};
 use super::dictionary::PushDictionary;
 use super::list_receiver::ListReceiver;
@@ -43,6 +44,7 @@ pub struct DeviceMultiplexer {
     dictionary: PushDictionary,
     /// `None` for a summary.
     uploads: VecDeque<(Option<Push>, Transfer)>,
+    attachments: BackgroundQueue<ClientMessage>,
     /// An upload was interrupted, so the next ones wait until `Welcome` says what the node has.
     is_resuming: bool,
     is_welcomed: bool,
@@ -66,6 +68,7 @@ impl DeviceMultiplexer {
         self.is_resuming |=
             is_welcomed && (acknowledged_size < sent_size || !self.uploads.is_empty());
         self.uploads.clear();
+        self.attachments = BackgroundQueue::default();
         self.dictionary = PushDictionary::default();
         self.repeated_lists.clear();
         if is_welcomed {
@@ -86,6 +89,15 @@ impl DeviceMultiplexer {
         let (mut batch, mut bulk_size) = (Vec::new(), 0);
         for mut message in messages {
             self.track_subscriptions(&mut message);
+            if let ClientMessage::Attachment(
+                AttachmentRequest::Upload { .. }
+                | AttachmentRequest::Offer(_)
+                | AttachmentRequest::Check(_),
+            ) = message
+            {
+                self.attachments.add_message(message);
+                continue;
+            }
             if matches!(message, ClientMessage::Push(_) | ClientMessage::Summary { .. }) {
                 bulk_size += get_encoded_size(&message);
                 if bulk_size > self.channel.window.get_piece_size() || !self.uploads.is_empty() {
@@ -171,7 +183,14 @@ impl DeviceMultiplexer {
     pub fn poll_frame(&mut self, now: Duration) -> Option<Vec<u8>> {
         (self.channel.poll_ordered::<ClientMessage>(now))
             .or_else(|| self.poll_uploads(now))
+            .or_else(|| self.poll_attachments(now))
             .or_else(|| self.channel.poll_acknowledgement::<ClientMessage>())
+    }
+
+    fn poll_attachments(&mut self, now: Duration) -> Option<Vec<u8>> {
+        let can_send =
+            self.is_welcomed && self.uploads.is_empty() && self.channel.window.has_room();
+        can_send.then(|| self.attachments.poll_frame(&mut self.channel, now))?
     }
 
     fn poll_uploads(&mut self, now: Duration) -> Option<Vec<u8>> {

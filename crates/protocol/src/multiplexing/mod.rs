@@ -6,6 +6,7 @@
 //!
 //! The transport only has to deliver frames in order. Every `now` is a monotonic time.
 
+mod background;
 mod channel;
 mod device;
 mod dictionary;

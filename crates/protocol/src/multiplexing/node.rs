@@ -1,7 +1,6 @@
 //! A node's end of one connection. It sends checkpoints and replies first, then large updates of
-//! lists, and then large sets.
+//! lists, and then large sets and attachments in turn.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,16 +8,17 @@ use bytes::Bytes;
 
 use crate::frame::encode_with_dictionary;
 use crate::{
-    ClientMessage, Digest, FrameError, PartialTransfer, ServerMessage, Subscription,
-    decode_client_frame, encode_server_frame,
+    AttachmentReply, ClientMessage, Digest, FrameError, PartialTransfer, ServerMessage,
+    Subscription, decode_client_frame, encode_server_frame,
 };
 
 use super::ListTransferEvent;
+use super::background::BackgroundQueue;
 use super::channel::{Channel, get_encoded_size};
 use super::dictionary::PushDictionary;
 use super::list_sender::{ListSender, UpdateTransfer};
 use super::repeated_lists::PreviousLists;
-use super::transfer::{Reassembler, StoredFrame, Transfer};
+use super::transfer::{Reassembler, StoredFrame};
 use super::window::Window;
 
 /// No checkpoint is compressed whole only to find that it is too large, beyond this ratio.
@@ -57,8 +57,9 @@ pub struct NodeMultiplexer {
     dictionary: PushDictionary,
     previous_lists: PreviousLists,
     lacks_repeated_lists: bool,
-    set_messages: VecDeque<ServerMessage>,
-    set_transfer: Option<Transfer>,
+    sets: BackgroundQueue<ServerMessage>,
+    attachments: BackgroundQueue<ServerMessage>,
+    is_attachments_turn: bool,
     is_superseded: bool,
 }
 
@@ -72,8 +73,9 @@ impl NodeMultiplexer {
             dictionary: PushDictionary::default(),
             previous_lists: lists,
             lacks_repeated_lists: false,
-            set_messages: VecDeque::new(),
-            set_transfer: None,
+            sets: BackgroundQueue::default(),
+            attachments: BackgroundQueue::default(),
+            is_attachments_turn: false,
             is_superseded: false,
         }
     }
@@ -170,7 +172,11 @@ impl NodeMultiplexer {
         for mut message in messages {
             match &mut message {
                 ServerMessage::SetData(_) => {
-                    self.set_messages.push_back(message);
+                    self.sets.add_message(message);
+                    continue;
+                }
+                ServerMessage::Attachment(AttachmentReply::Chunk { .. }) => {
+                    self.attachments.add_message(message);
                     continue;
                 }
                 ServerMessage::Checkpoint(checkpoint) => {
@@ -259,13 +265,10 @@ impl NodeMultiplexer {
             return None;
         }
         self.lists.poll_frame(&mut self.channel, now).or_else(|| {
-            let mut transfer = self.set_transfer.take().or_else(|| {
-                let message = self.set_messages.pop_front()?;
-                Some(self.channel.start_transfer(encode_server_frame(&[message])))
-            })?;
-            let frame = self.channel.create_piece_frame::<ServerMessage>(&mut transfer, None, now);
-            self.set_transfer = Some(transfer).filter(|transfer| transfer.get_unsent_size() > 0);
-            Some(frame)
+            self.is_attachments_turn ^= true;
+            let mut queues = [&mut self.sets, &mut self.attachments];
+            queues.rotate_left(self.is_attachments_turn.into());
+            queues.into_iter().find_map(|queue| queue.poll_frame(&mut self.channel, now))
         })
     }
 

@@ -6,7 +6,8 @@ use toml::{Table, Value};
 
 /// The most that a key with this suffix may be. For any other it is 2^30. Each is far above any
 /// useful value, and low enough that no product or deadline computed from it overflows.
-const MAXIMUMS: [(&str, u64); 7] = [
+const MAXIMUMS: [(&str, u64); 8] = [
+    ("_days", 36_500),
     ("partition_count", super::PARTITION_COUNT_MAX as u64),
     ("_per_s", 10_000_000),
     ("_mb", 1 << 24),
@@ -16,7 +17,8 @@ const MAXIMUMS: [(&str, u64); 7] = [
     ("_build_count", 10_000),
 ];
 /// The least that these keys may be. For any other it is 1.
-const MINIMUMS: [(&str, u64); 8] = [
+const MINIMUMS: [(&str, u64); 9] = [
+    ("attachments.orphan_retention_days", 0),
     ("auth.leeway_s", 0),
     ("auth.pause_s_max", 0),
     ("limits.audit_interval_ms", 0),

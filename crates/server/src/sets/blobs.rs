@@ -15,6 +15,7 @@ use uuid::Uuid;
 
 use super::Sets;
 use super::workers::wait_for_task;
+use crate::object_stores::open_object_store;
 use crate::{ConfigError, SetSnapshotConfig};
 
 /// After it, a load scans the set instead.
@@ -28,23 +29,8 @@ pub(super) enum BlobBackend {
 impl BlobBackend {
     pub fn open(config: &SetSnapshotConfig) -> Result<Self, ConfigError> {
         let Some(text) = &config.url else { return Ok(Self::Database) };
-        let refuse = |cause: &dyn std::fmt::Display| {
-            ConfigError::Invalid(format!("set_snapshots.url: {cause}"))
-        };
-        let url = reqwest::Url::parse(text).map_err(|error| refuse(&error))?;
-        if !["s3", "file"].contains(&url.scheme()) {
-            return Err(refuse(&format!("the scheme must be s3 or file, and is {}", url.scheme())));
-        }
-        let _ = crate::tls::create_crypto_provider().install_default();
-        let variables = std::env::vars_os().filter_map(|(key, value)| {
-            Some((
-                key.to_str().filter(|key| key.starts_with("AWS_"))?.to_ascii_lowercase(),
-                value.into_string().ok()?,
-            ))
-        });
-        let (store, path) =
-            object_store::parse_url_opts(&url, variables).map_err(|error| refuse(&error))?;
-        Ok(Self::Objects(store.into(), path))
+        let (store, path) = open_object_store("set_snapshots.url", text, &["s3", "file"])?;
+        Ok(Self::Objects(store, path))
     }
 }
 

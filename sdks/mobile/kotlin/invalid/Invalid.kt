@@ -10,3 +10,4 @@ fun useWrongArgumentType() = Mutations.CreateItem(id = "1", title = "a") // inva
 fun omitArgument() = Mutations.CreateItem(id = 1) // invalid
 fun passNull() = Mutations.CreateItem(id = 1, title = null) // invalid
 fun useWrongColumn(row: Queries.Items_Row) = row.titel // invalid
+fun passTextAsHash() = Mutations.AddPhoto(id = 1, hash = "photo.jpg") // invalid

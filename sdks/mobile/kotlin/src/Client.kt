@@ -54,7 +54,7 @@ data class QueryResult<R>(
 )
 
 /** One open store. After [close], calls and flows fail with the code `closed`. */
-class Client private constructor(private val core: CoreClient) {
+class Client private constructor(internal val core: CoreClient) {
     companion object {
         /** Does not wait for the network. `catalog` comes from `muster generate`. */
         suspend fun open(
@@ -63,9 +63,10 @@ class Client private constructor(private val core: CoreClient) {
             token: String?,
             catalog: String? = null,
             isOnline: Boolean = true,
+            attachmentCacheSize: ULong? = null,
         ): Client {
             // The opening cannot be interrupted, so a cancelled call waits for it, and releases the store.
-            val client = withContext(NonCancellable) { Client(callCore { openClient(storePath, urls, token, catalog, isOnline) }) }
+            val client = withContext(NonCancellable) { Client(callCore { openClient(storePath, urls, token, catalog, isOnline, attachmentCacheSize) }) }
             if (!currentCoroutineContext().isActive) client.close()
             currentCoroutineContext().ensureActive()
             return client
@@ -126,6 +127,12 @@ class Client private constructor(private val core: CoreClient) {
 
     /** The unfinished downloads of large sets, and the one that progressed last. */
     val downloads: Flow<List<Download>> = activity.map { it.downloads }.distinctUntilChanged()
+
+    /**
+     * Returns once no write, upload or download is left and each collected query is current. It waits for a network,
+     * and fails with `cannot_sync` if only the application can make the device connect.
+     */
+    suspend fun waitForSync() = callCore { core.waitForSync() }
 
     suspend fun acknowledgeRejection(mutationId: ULong) = callCore { core.acknowledgeRejection(mutationId) }
 

@@ -67,6 +67,7 @@ object Codecs {
         { it is CoreValue.Text && it.value !in listOf("NaN", "Infinity", "-Infinity") },
         { BigDecimal(text.decode(it)) },
     )
+    val attachment = createTextCodec(AttachmentHash::text, ::AttachmentHash)
     val uuid = createTextCodec<UUID>(UUID::toString, UUID::fromString)
     val bytes = createTextCodec<ByteArray>({ "\\x" + it.toHexString() }, { it.drop(2).hexToByteArray() })
     val instant = createTextCodec(::formatInstant, ::parseInstant)

@@ -45,6 +45,16 @@ suspend fun runScenario(cluster: Cluster, scenario: JsonObject) = coroutineScope
             "expect_rejections" ->
                 client.rejections.first { list -> list.map { "${it.mutation}:${it.code}" } == getList("rejections") }
             "acknowledge_rejections" -> client.rejections.first().forEach { client.acknowledgeRejection(it.mutationId) }
+            "wait_for_sync" -> assertEquals(step["error"]?.asString, getErrorCode { client.waitForSync() })
+            "add_attachment" -> assertEquals(getText("hash"), client.addAttachment(createContent(step["size"].asInt)).text)
+            "remove_attachment" ->
+                assertEquals(step["error"]?.asString, getErrorCode { client.removeAttachment(AttachmentHash(getText("hash"))) })
+            "prefetch_attachment" -> client.prefetchAttachments(listOf(AttachmentHash(getText("hash"))))
+            "expect_attachment" -> client.watchAttachment(AttachmentHash(getText("hash"))).first { it.state.name.lowercase() == getText("state") }
+            "get_attachment" -> assertEquals(step["error"]?.asString, getErrorCode {
+                val content = client.getAttachment(AttachmentHash(getText("hash")))
+                check(content.contentEquals(createContent(step["size"].asInt))) { "the content differs" }
+            })
             "expect_sql" -> assertEquals(getText("value"), cluster.runSql(getText("sql")))
             else -> error("unknown step $step")
         }
@@ -59,6 +69,8 @@ suspend fun getErrorCode(call: suspend () -> Unit): String? =
     } catch (error: MusterException) {
         error.code
     }
+
+private fun createContent(size: Int) = ByteArray(size) { (it % 251).toByte() }
 
 private fun encodeArgument(value: JsonElement) =
     if (value.asJsonPrimitive.isNumber) Codecs.long.encode(value.asLong) else Codecs.text.encode(value.asString)

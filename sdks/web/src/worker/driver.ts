@@ -12,6 +12,7 @@ export class Driver implements Socket {
 
   constructor(
     private readonly device: WasmDevice,
+    private readonly createSocket: (url: string) => WebSocket,
     private readonly onInput: () => void,
   ) {
     this.tasks.port2.onmessage = () => {
@@ -38,7 +39,7 @@ export class Driver implements Socket {
     };
     let socket: WebSocket;
     try {
-      socket = new WebSocket(this.delays.startAttempt(connection, url));
+      socket = this.createSocket(this.delays.startAttempt(connection, url));
     } catch (error) {
       // A malformed URL, or ws:// on an HTTPS page.
       return queueMicrotask(() => reportDisconnection(String(error)));

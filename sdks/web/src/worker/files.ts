@@ -4,6 +4,18 @@
 const RELEASE_TIMEOUT_MS = 15_000;
 const RETRY_DELAY_MS = 10;
 
+/**
+ * The receipts are first, and the reserve is last. SQLite needs a rollback journal to put a new
+ * database into WAL mode.
+ */
+export const STORE_FILE_NAMES = [
+  'receipts-v1',
+  ...['store', 'store-confirmed', 'store-attachments'].flatMap((name) =>
+    ['', '-wal', '-journal'].map((suffix) => name + suffix),
+  ),
+  'store-reserve',
+];
+
 /** `FileSystemSyncAccessHandle`, which TypeScript declares only for workers. */
 export interface AccessHandle {
   read(buffer: Uint8Array, options: { at: number }): number;

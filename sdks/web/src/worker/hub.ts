@@ -4,7 +4,6 @@ import {
   type ClosedMessage,
   type Confirmations,
   getChannelName,
-  getClientLockName,
   getRequestKey,
   type Operation,
   type Output,
@@ -18,7 +17,7 @@ import {
   type WorkerOptions,
   type WriteKey,
 } from '../messages.js';
-import type { StoreStatus } from '../state.js';
+import type { AttachmentStatus, StoreStatus } from '../state.js';
 import { Driver } from './driver.js';
 import type { QuotaRecovery } from './quota.js';
 import type { Receipts } from './receipts.js';
@@ -32,9 +31,24 @@ const RECOVERY_CLIENT_LIFETIME_MS = 120_000;
 /** Beyond this time, a tab's list is `loading` until its scan ends. */
 const RESTORE_TIMEOUT_MS = 30_000;
 
+/** What the hub needs from its runtime. */
+export interface Host {
+  readonly recovery: Pick<
+    QuotaRecovery,
+    'queries' | 'fileName' | 'isAllowed' | 'canRecover' | 'recordSavedWrite' | 'start'
+  >;
+  readonly createSocket: (url: string) => WebSocket;
+  watchClient(clientId: string, onEnd: () => void): void;
+  /** Ends the worker. */
+  close(): void;
+}
+
+type DeviceAttachment = Omit<AttachmentStatus, 'transferredSize'> & { transferred_size: number };
+
 /** The lines of `WasmDevice.takeOutputs`. */
 type Line =
-  | ({ event?: undefined } & Response)
+  | ({ event?: undefined; attachment?: DeviceAttachment } & Omit<Response, 'attachment'>)
+  | { event: 'attachment'; attachment: DeviceAttachment }
   | { event: 'notification'; change: ResultChange }
   | { event: 'replay'; mutation_count: number }
   | { event: 'rejection_withdrawn'; mutation_id: number }
@@ -54,6 +68,9 @@ interface DeviceStatus {
   pending_write_count: number;
   blocked_write: { mutation_id: number; code: string; reason: string } | null;
   rejection_count: number;
+  pending_upload_count: number;
+  pending_upload_size: number;
+  is_synced: boolean;
   last_mutation_id: number;
   downloads: StoreStatus['downloads'];
 }
@@ -71,6 +88,7 @@ interface QueuedRequest extends Request {
 export class Hub {
   private readonly channel: BroadcastChannel;
   private readonly driver: Driver;
+  private readonly recovery: Host['recovery'];
   /** The queries of each live client, by their JSON. */
   private readonly subscriptions = new Map<string, Map<string, QueryTarget>>();
   /** Each client bounds its own unanswered requests. */
@@ -90,9 +108,10 @@ export class Hub {
   constructor(
     private readonly device: WasmDevice,
     private readonly receipts: Receipts,
-    private readonly recovery: QuotaRecovery,
+    private readonly host: Host,
     private readonly options: WorkerOptions,
   ) {
+    const recovery = (this.recovery = host.recovery);
     const status = this.readStatus();
     if (!status) throw new Error('the status of the store cannot be read');
     this.lastMutationId = status.last_mutation_id;
@@ -119,7 +138,7 @@ export class Hub {
       }
       setTimeout(() => this.removeClient(RECOVERY_CLIENT_ID), RECOVERY_CLIENT_LIFETIME_MS);
     }
-    this.driver = new Driver(device, () => this.finishInput());
+    this.driver = new Driver(device, host.createSocket, () => this.finishInput());
     this.channel = new BroadcastChannel(getChannelName(options.name));
     this.channel.onmessage = (event: MessageEvent<TabMessage>) => this.receiveMessage(event.data);
     this.finishInput();
@@ -141,7 +160,7 @@ export class Hub {
     const { clientId } = message;
     if (!this.subscriptions.has(clientId)) {
       this.subscriptions.set(clientId, new Map());
-      void navigator.locks.request(getClientLockName(clientId), () => this.removeClient(clientId));
+      this.host.watchClient(clientId, () => this.removeClient(clientId));
     }
     for (const request of message.requests) this.queue.push({ ...request, clientId });
     this.finishInput();
@@ -184,7 +203,7 @@ export class Hub {
     }
     if (this.closure) {
       this.postMessage(this.closure);
-      close();
+      this.host.close();
     } else if (this.isRecoveryDue) {
       const targets = [...this.subscriptions.values()].flatMap((own) => [...own]);
       this.recovery.queries = [...new Map(targets).values()];
@@ -207,7 +226,11 @@ export class Hub {
     const isLoading = () =>
       this.outputs
         .flatMap((output) =>
-          'changes' in output ? output.changes : (output.response.result ?? []),
+          'changes' in output
+            ? output.changes
+            : 'response' in output
+              ? (output.response.result ?? [])
+              : [],
         )
         .filter((change) => change.queryId === queryId)
         .at(-1)?.state.status === 'loading';
@@ -262,13 +285,16 @@ export class Hub {
     } else if (operation.op === 'mutate') {
       const response = this.prepareWrite(request);
       if (response) return this.finishRequest(response);
+    } else if (operation.op === 'add_attachment') {
+      const { draft_id: draftId, offset, bytes, has_more: hasMore } = operation;
+      return this.device.addAttachment(draftId, offset, bytes, !hasMore);
     } else if (operation.op === 'find_write') {
       return this.finishRequest(this.findWrite(operation.key));
     } else if (operation.op === 'prepare_deletion') {
       this.updateStatus(0);
-      const { pendingWriteCount, rejectionCount } = this.state.status;
-      if (pendingWriteCount + rejectionCount > 0) {
-        const message = `the store has ${pendingWriteCount} undecided writes and ${rejectionCount} unacknowledged rejections; nothing was deleted`;
+      const { pendingWriteCount, rejectionCount, pendingUploadCount } = this.state.status;
+      if (pendingWriteCount + rejectionCount + pendingUploadCount > 0) {
+        const message = `the store has ${pendingWriteCount} undecided writes, ${rejectionCount} unacknowledged rejections and ${pendingUploadCount} unsent attachments; nothing was deleted`;
         return this.finishRequest({ error: { code: 'store_has_writes', message } });
       }
       this.closure = { type: 'closed', code: 'store_deleted' };
@@ -287,7 +313,15 @@ export class Hub {
     for (const text of this.device.takeOutputs()) {
       const line = JSON.parse(text) as Line;
       if (line.event === undefined) {
-        this.finishRequest(line);
+        const { attachment, ...response } = line;
+        const bytes = this.device.takeBytes();
+        this.finishRequest({
+          ...response,
+          ...(attachment && { attachment: convertAttachment(attachment) }),
+          bytes,
+        });
+      } else if (line.event === 'attachment') {
+        this.outputs.push({ attachment: convertAttachment(line.attachment) });
       } else if (line.event === 'notification') {
         this.outputs.push({ changes: [line.change] });
       } else if (line.event === 'replay') {
@@ -309,8 +343,10 @@ export class Hub {
     const isSignedOut =
       operation.op === 'sign_out' &&
       ((response.error && this.readStatus()?.connection) ?? 'signed_out') === 'signed_out';
+    // A file can be larger than all cached rows, so they do not give way to it.
+    const mayRecover = clientId !== HUB_CLIENT_ID && operation.op !== 'add_attachment';
     // The next worker finishes an erasure when it opens the store.
-    if (clientId !== HUB_CLIENT_ID && !this.closure && this.recovery.canRecover(response.error)) {
+    if (mayRecover && !this.closure && this.recovery.canRecover(response.error)) {
       this.recovery.fileName = isSignedOut ? 'store-confirmed' : 'store';
       this.isRecoveryDue = true;
       return;
@@ -376,6 +412,10 @@ function getTargetKey({ query, args }: QueryTarget): string {
   return JSON.stringify([query, args]);
 }
 
+function convertAttachment({ transferred_size, ...status }: DeviceAttachment): AttachmentStatus {
+  return { ...status, transferredSize: transferred_size };
+}
+
 function convertStatus(status: DeviceStatus, replayedWriteCount: number): StoreStatus {
   const { connection, last_error: lastError, pending_write_count: pendingWriteCount } = status;
   const blocked = status.blocked_write;
@@ -390,6 +430,9 @@ function convertStatus(status: DeviceStatus, replayedWriteCount: number): StoreS
       reason: blocked.reason,
     },
     rejectionCount: status.rejection_count,
+    pendingUploadCount: status.pending_upload_count,
+    pendingUploadSize: status.pending_upload_size,
+    isSynced: status.is_synced,
     replayedWriteCount,
     downloads: status.downloads,
   };

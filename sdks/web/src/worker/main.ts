@@ -1,16 +1,11 @@
 /** The entry point of the worker that owns a store. Its tab holds the store's lock. */
 
-import type { WorkerOptions, WorkerReport } from '../messages.js';
-import { acquireFiles } from './files.js';
-import { Hub } from './hub.js';
+import { getClientLockName, type WorkerOptions, type WorkerReport } from '../messages.js';
+import { acquireFiles, STORE_FILE_NAMES } from './files.js';
+import { type Host, Hub } from './hub.js';
+import { createOpener } from './opening.js';
 import { claimQuota, QuotaRecovery } from './quota.js';
-import { Receipts, RECEIPTS_FILE_NAME } from './receipts.js';
-import initialize, { FileSystem, WasmDevice } from '../../wasm/dist/muster_wasm.js';
-
-/** SQLite needs a rollback journal to put a new database into WAL mode. The reserve is last. */
-const DATABASE_FILE_NAMES = ['store', 'store-confirmed']
-  .flatMap((name) => ['', '-wal', '-journal'].map((suffix) => name + suffix))
-  .concat('store-reserve');
+import { Receipts } from './receipts.js';
 
 onmessage = (event: MessageEvent<string>) => void openStore(event.data).catch(reportFailure);
 
@@ -27,36 +22,39 @@ function reportFailure(error: unknown): void {
 }
 
 async function openStore(name: string) {
-  const fileNames = [RECEIPTS_FILE_NAME, ...DATABASE_FILE_NAMES];
-  const [receiptsFile, ...databaseFiles] = await acquireFiles(name, fileNames);
+  const files = await acquireFiles(name, STORE_FILE_NAMES);
   const [options, module] = await new Promise<[WorkerOptions, WebAssembly.Module]>((resolve) => {
     onmessage = (event: MessageEvent<[WorkerOptions, WebAssembly.Module]>) => resolve(event.data);
     postMessage('files_acquired' satisfies WorkerReport);
   });
-  await initialize({ module_or_path: module });
-  const fileSystem = new FileSystem(DATABASE_FILE_NAMES, databaseFiles);
-  const { urls, settings, isTakeover, catalog } = options;
-  const openDevice = (token: string | undefined, isOnline: boolean) => {
-    const seed = crypto.getRandomValues(new Uint8Array(32));
-    return new WasmDevice(fileSystem, JSON.stringify({ urls, token, isOnline }), catalog, seed);
+  const openDevice = await createOpener(module, files, options);
+  const { settings, isTakeover } = options;
+  const recovery = new QuotaRecovery(files, options);
+  const getFile = (own: string) => files[STORE_FILE_NAMES.indexOf(own)]!;
+  const host: Host = {
+    recovery,
+    createSocket: (url) => new WebSocket(url),
+    watchClient: (clientId, onEnd) =>
+      void navigator.locks.request(getClientLockName(clientId), onEnd),
+    close: () => close(),
   };
-  const recovery = new QuotaRecovery([receiptsFile!, ...databaseFiles], options);
-  const getFile = (own: string) => databaseFiles[DATABASE_FILE_NAMES.indexOf(own)]!;
   try {
     if (options.recovery) claimQuota(getFile, options.recovery);
     if (options.recovery?.step === 'evict') {
       const device = openDevice(undefined, false);
       for (const query of recovery.queries)
         device.handleRequest(JSON.stringify({ op: 'subscribe', ...query }));
-      const confirmedSize = getFile('store-confirmed').getSize();
+      const measureCache = () =>
+        getFile('store-confirmed').getSize() + getFile('store-attachments').getSize();
+      const cacheSize = measureCache();
       device.freeDiskSpace();
       // It writes the buffers.
       device.takeOutputs();
-      const hasFreedSpace = getFile('store-confirmed').getSize() < confirmedSize;
+      const hasFreedSpace = measureCache() < cacheSize;
       return recovery.replaceWorker(hasFreedSpace ? 'retry' : 'last_retry');
     }
     const device = openDevice(isTakeover ? undefined : settings.token, settings.isOnline ?? true);
-    new Hub(device, new Receipts(receiptsFile!, device.getStoreId()), recovery, options);
+    new Hub(device, new Receipts(files[0]!, device.getStoreId()), host, options);
   } catch (error) {
     if (options.recovery?.step === 'evict') return recovery.replaceWorker('last_retry');
     if (!recovery.canRecover(error)) throw error;

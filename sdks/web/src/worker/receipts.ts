@@ -4,7 +4,6 @@ import type { AccessHandle } from './files.js';
 /** A record is the key of a request and the id of its mutation, padded with spaces. */
 const RECORD_SIZE = 96;
 const RECORD_COUNT = 16_384;
-export const RECEIPTS_FILE_NAME = 'receipts-v1';
 
 /**
  * Maps the last writes to their requests, so that a request that is sent again after its owner's

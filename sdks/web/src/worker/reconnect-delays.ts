@@ -19,7 +19,7 @@ export class ReconnectDelays {
 
   /** Returns the URL to dial in place of `url`. */
   startAttempt(connection: bigint, url: string): string {
-    if (!navigator.userAgent.includes('Firefox/')) return url;
+    if (!('navigator' in globalThis) || !navigator.userAgent.includes('Firefox/')) return url;
     const startTime = performance.now();
     const remainingMs = (this.delays.get(url)?.endTime ?? 0) - startTime;
     if (!this.timedOutUrls.delete(url) && remainingMs < TOLERATED_DELAY_MS) {

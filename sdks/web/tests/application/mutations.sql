@@ -17,3 +17,6 @@ UPDATE items SET seen_at = now() WHERE id = :id AND owner_id = :auth_owner_id;
 
 -- name: delete_reading
 DELETE FROM readings WHERE id = :id AND owner_id = :auth_owner_id;
+
+-- name: add_photo
+INSERT INTO photos (id, owner_id, hash) VALUES (:id, :auth_owner_id, :hash);

@@ -29,3 +29,6 @@ SELECT id FROM all_readings ORDER BY id LIMIT 2;
 
 -- name: reading_summaries
 SELECT id, summary FROM readings WHERE owner_id = :auth_owner_id ORDER BY id LIMIT 5000;
+
+-- name: my_photos
+SELECT id, hash FROM photos WHERE owner_id = :auth_owner_id ORDER BY id;

@@ -21,3 +21,9 @@ CREATE TABLE readings (
     summary     text NOT NULL
 );
 CREATE INDEX ON readings (owner_id);
+
+CREATE TABLE photos (
+    id       bigint PRIMARY KEY,
+    owner_id integer NOT NULL,
+    hash     text NOT NULL
+);

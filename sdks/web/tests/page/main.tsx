@@ -2,7 +2,13 @@ import { memo } from 'react';
 import { createRoot } from 'react-dom/client';
 
 import * as muster from '@muster/web';
-import { MusterProvider, useQuery, useRejections, useSyncStatus } from '@muster/web/react';
+import {
+  MusterProvider,
+  useAttachment,
+  useQuery,
+  useRejections,
+  useSyncStatus,
+} from '@muster/web/react';
 
 const items = muster.defineQuery<
   muster.NoArguments,
@@ -33,6 +39,12 @@ const helpers = {
       observer.observe(document, { subtree: true, childList: true, characterData: true });
       check();
     }),
+  renderPhoto: (hash: string) =>
+    createRoot(document.getElementById('root')!).render(
+      <MusterProvider client={window.client}>
+        <Photo hash={hash} />
+      </MusterProvider>,
+    ),
   renderList: () =>
     createRoot(document.getElementById('root')!).render(
       <MusterProvider client={window.client}>
@@ -70,5 +82,15 @@ function List() {
         ))}
       </ul>
     </>
+  );
+}
+
+function Photo({ hash }: { hash: string }) {
+  const attachment = useAttachment(hash);
+  return (
+    <figure>
+      {attachment?.url && <img src={attachment.url} />}
+      <figcaption>{attachment?.state}</figcaption>
+    </figure>
   );
 }

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use muster_device::json::{JsonAdapter, format_status};
 use muster_device::{
-    Action, Config, Device, DownloadProgress, Error, Event, Output, Response, StorageLimits, Time,
+    Action, AttachmentCommand, Config, Device, DownloadProgress, Error, Event, Output, Request,
+    Response, StorageLimits, Time,
 };
 use muster_plan::Catalog;
 use serde::Deserialize;
@@ -54,6 +55,7 @@ struct Options {
     urls: Vec<String>,
     token: Option<String>,
     is_online: bool,
+    attachment_cache_size: Option<u64>,
 }
 
 #[wasm_bindgen]
@@ -63,6 +65,8 @@ pub struct WasmDevice {
     adapter: JsonAdapter,
     formatter: ResultFormatter,
     refusals: Vec<Json>,
+    /// Those of the last response to `read_attachment`.
+    read_bytes: Option<Vec<u8>>,
 }
 
 #[wasm_bindgen]
@@ -80,7 +84,7 @@ impl WasmDevice {
             js_sys::JSON::parse(&error.to_string()).unwrap_or_else(|exception| exception)
         })?;
         let (adapter, formatter, refusals) = Default::default();
-        Ok(Self { device, file_system, adapter, formatter, refusals })
+        Ok(Self { device, file_system, adapter, formatter, refusals, read_bytes: None })
     }
 
     #[wasm_bindgen(js_name = handleRequest)]
@@ -89,6 +93,21 @@ impl WasmDevice {
             Ok(request) => self.device.handle_request(request, get_time()),
             Err(refusal) => self.refusals.push(refusal),
         }
+    }
+
+    /// The request `add_attachment`, with bytes in place of their base64.
+    #[wasm_bindgen(js_name = addAttachment)]
+    pub fn add_attachment(&mut self, draft_id: f64, offset: u32, bytes: Vec<u8>, is_last: bool) {
+        let (draft_id, offset, bytes) = (draft_id as u64, offset.into(), bytes.into());
+        self.adapter.expect_response(Json::Null);
+        let command = AttachmentCommand::Add { draft_id, offset, bytes, is_last };
+        self.device.handle_request(Request::Attachment(command), get_time());
+    }
+
+    /// The bytes that belong to the last response of `takeOutputs`.
+    #[wasm_bindgen(js_name = takeBytes)]
+    pub fn take_bytes(&mut self) -> Option<Vec<u8>> {
+        self.read_bytes.take()
     }
 
     #[wasm_bindgen(js_name = handleConnected)]
@@ -149,6 +168,10 @@ impl WasmDevice {
                 }
                 Output::Response(Ok(Response::Rows(page))) => {
                     lines.push(self.format_response(format_rows(&page.result, &page.rows)));
+                }
+                Output::Response(Ok(Response::Bytes(bytes))) => {
+                    self.read_bytes = Some(bytes.to_vec());
+                    lines.push(self.format_response(Some(Json::Null)));
                 }
                 // Rejections and pending writes have arguments.
                 _ => {
@@ -218,9 +241,11 @@ impl WasmDevice {
 
 fn open_device(options: &str, catalog: Option<String>, seed: &[u8]) -> Result<Device, Error> {
     let refuse = |error: &dyn ToString| Error::InvalidOption(error.to_string());
-    let Options { urls, token, is_online } =
+    let Options { urls, token, is_online, attachment_cache_size } =
         serde_json::from_str(options).map_err(|error| refuse(&error))?;
     let catalog = catalog.map(|json| Catalog::from_json(json.as_bytes())).transpose();
+    let mut storage = StorageLimits { reserved_size: RESERVED_SIZE, ..Default::default() };
+    attachment_cache_size.inspect(|&size| storage.attachment_cache_size = size);
     let config = Config {
         store_path: "store".into(),
         urls,
@@ -228,7 +253,7 @@ fn open_device(options: &str, catalog: Option<String>, seed: &[u8]) -> Result<De
         catalog: catalog.map_err(|error| refuse(&error))?,
         is_online,
         seed: seed.try_into().map_err(|error| refuse(&error))?,
-        storage: StorageLimits { reserved_size: RESERVED_SIZE, ..Default::default() },
+        storage,
         faults: Default::default(),
     };
     Device::open(config, get_time())

@@ -297,7 +297,10 @@ impl<'a> LoggedClient<'a> {
                 reason: report.reason,
             })?,
             Event::Replay { first_mutation_id, .. } => self.watermark = first_mutation_id - 1,
-            Event::Download { .. } | Event::Blocked(_) | Event::RejectionWithdrawn { .. } => {}
+            Event::Download { .. }
+            | Event::Attachment(_)
+            | Event::Blocked(_)
+            | Event::RejectionWithdrawn { .. } => {}
             Event::Connection(status) => self.handle_connection_status(status).await?,
         }
         self.link.set_expects_reply(self.is_connected && self.watermark < self.last_saved_id);

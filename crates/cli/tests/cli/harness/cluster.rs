@@ -98,7 +98,7 @@ impl DerefMut for Cluster {
 }
 
 impl Deployment {
-    fn create_empty(database_url: &str, psql: &Psql) -> Self {
+    pub fn create_empty(database_url: &str, psql: &Psql) -> Self {
         let directory = TemporaryDirectory::create().unwrap();
         Self {
             nodes: Vec::new(),

@@ -91,6 +91,13 @@ impl DeviceProcess {
         }
     }
 
+    /// The highest resident set size so far, in bytes.
+    pub fn get_peak_memory_size(&self) -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap();
+        let mut words = status.split_whitespace().skip_while(|word| *word != "VmHWM:");
+        words.nth(1).unwrap().parse::<u64>().unwrap() << 10
+    }
+
     /// Does not wait for the response.
     pub fn send_line(&mut self, line: &[u8]) {
         self.child.stdin.as_mut().unwrap().write_all(&[line, b"\n"].concat()).unwrap();

@@ -21,6 +21,7 @@ const PREFIX_SIZE_MAX: usize = 1 << 16;
 pub struct SlowLink {
     /// In each direction.
     pub bits_per_s: Option<u64>,
+    pub one_way_delay: Duration,
     /// The target's bytes wait in a queue, which grows to this delay by 1 s every 2 s.
     pub queue_delay_max: Duration,
     /// Only the connections on which the client has sent this have that queue.
@@ -100,13 +101,14 @@ async fn forward_connection(
         if prefix.len() < PREFIX_SIZE_MAX {
             prefix.extend(packet);
         }
-        Duration::ZERO
+        settings.borrow().0.one_way_delay
     };
     let get_queue_delay = |_: &[u8]| {
-        let (SlowLink { queue_delay_max, marker, .. }, set_at) = *settings.borrow();
+        let (SlowLink { queue_delay_max, marker, one_way_delay, .. }, set_at) = *settings.borrow();
         let is_marked = marker.is_empty()
             || prefix.lock().unwrap().windows(marker.len()).any(|bytes| bytes == marker);
-        if is_marked { queue_delay_max.min(set_at.elapsed() / 2) } else { Duration::ZERO }
+        one_way_delay
+            + if is_marked { queue_delay_max.min(set_at.elapsed() / 2) } else { Duration::ZERO }
     };
     let lifetime = settings.borrow().0.lifetime;
     tokio::select! {
