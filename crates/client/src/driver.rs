@@ -312,7 +312,7 @@ impl Driver {
                     let dial = Dial {
                         id: connection,
                         url,
-                        ticket: self.ticket.clone(),
+                        ticket: self.ticket.clone().filter(|own| !own.is_expired()),
                         is_oldest: self.connections.is_empty(),
                         is_link_down: self.get_device().is_link_down(),
                     };

@@ -32,7 +32,7 @@ pub use push::{
     list_target_keys,
 };
 pub use scheduler::{Lease, ShardSize};
-pub use schema::{
+pub use schema::{BrokenDefinition, try_migration,
     Decision, DefinitionStates, OutdatedDefinition, check_subscribers, create_deployment_sql,
     create_grant_sql, create_subscriber_sql, deploy_catalog, deploy_with_decisions, load_catalogs,
     migrate, migrate_with_subscribers,

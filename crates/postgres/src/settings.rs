@@ -185,7 +185,7 @@ pub(crate) async fn check_settings(client: &Client, topology: Topology) -> Resul
     require(
         quorum_size == 0 || get_flag("can_read_statistics"),
         format!("role {role} cannot see which commits the standbys have flushed"),
-        format!("GRANT pg_read_all_stats TO {role}"),
+        format!("GRANT pg_read_all_stats TO {role}, or else pg_monitor"),
     )?;
     // With `synchronized_standby_slots`, a failover slot stalls while any listed standby is down.
     Ok(match (get_flag("has_wal_limit"), row.get::<_, Option<&str>>("synchronized_slots")) {
@@ -202,6 +202,20 @@ pub(crate) async fn create_replication_grant(client: &Client, role: &str) -> Res
         Some(_) => format!("GRANT rds_replication TO {role}"),
         None => format!("ALTER ROLE {role} REPLICATION"),
     })
+}
+
+/// The statement that lets `role`, a quoted name, see the standbys' positions. The administrator of a
+/// hosted database may be able to grant only `pg_monitor`, which includes the narrower role.
+pub(crate) fn create_statistics_grant(role: &str) -> String {
+    let [grant, fallback] =
+        ["pg_read_all_stats", "pg_monitor"].map(|granted| format!("GRANT {granted} TO {role}"));
+    create_grant_with_fallback(&grant, &fallback)
+}
+
+/// A statement that runs `grant`, or `fallback` if whoever applies it lacks the privilege.
+pub(crate) fn create_grant_with_fallback(grant: &str, fallback: &str) -> String {
+    let block = format!("BEGIN {grant}; EXCEPTION WHEN insufficient_privilege THEN {fallback}; END");
+    format!("DO {}", muster_plan::quote_literal(&block))
 }
 
 /// The number of standbys that must flush a commit under `synchronous_standby_names`.

@@ -7,7 +7,7 @@ use muster_plan::Catalog;
 use crate::connection::Connector;
 use crate::error::Error;
 use crate::procedures::create_push_sql;
-use crate::schema::{change_schema, create_migration_sql};
+use crate::schema::{change_schema, create_migration_sql, has_empty_schema};
 use crate::stream::{drop_standby_slot, drop_unused_slots};
 
 const EMPTY_CATALOG: &[u8] =
@@ -21,11 +21,12 @@ pub async fn uninstall(url: &str) -> Result<(), Error> {
     let connector = Connector::parse(url)?;
     let mut client = connector.find_primary().await?.connection.into_client();
     drop_unused_slots(&client).await?;
+    let is_empty = has_empty_schema(&client).await?;
     change_schema(&mut client, |version| match version {
-        0 => String::new(),
+        0 if !is_empty => String::new(),
         _ => format!(
             "{}SET LOCAL muster.own_names = '{}';\n{}",
-            create_migration_sql(version, ""),
+            if version == 0 { String::new() } else { create_migration_sql(version, "") },
             list_own_names().join(" "),
             include_str!("schema/uninstall.sql")
         ),

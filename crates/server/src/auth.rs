@@ -108,11 +108,12 @@ impl Verifier {
         validation.validate_nbf = true;
         validation.leeway = self.config.leeway_s;
         let keys = self.key_set.get_keys();
-        let candidates = keys.iter().filter(|key| {
-            (header.kid.is_none() || header.kid == key.jwk.common.key_id)
-                && key.algorithms.contains(&header.alg)
-        });
-        for key in candidates {
+        for key in keys.iter().filter(|key| key.algorithms.contains(&header.alg)) {
+            // Both a token and a key may lack an id, and the signature then selects the key.
+            let ids = header.kid.as_ref().zip(key.jwk.common.key_id.as_ref());
+            if ids.is_some_and(|(expected, actual)| expected != actual) {
+                continue;
+            }
             match jsonwebtoken::decode::<Box<RawValue>>(text, &key.decoding_key, &validation) {
                 Ok(data) => {
                     return Some(
@@ -120,7 +121,7 @@ impl Verifier {
                     );
                 }
                 Err(error)
-                    if header.kid.is_none() && *error.kind() == ErrorKind::InvalidSignature => {}
+                    if ids.is_none() && *error.kind() == ErrorKind::InvalidSignature => {}
                 Err(error) => return Some(Err(self.describe_error(error.kind()))),
             }
         }

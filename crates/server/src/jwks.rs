@@ -8,6 +8,7 @@ use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk, KeyOperations, 
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, DecodingKeyKind};
 use tokio::time::Instant;
 
+use crate::tls::decode_text;
 use crate::{AuthConfig, ServerError};
 
 /// Tokens with unknown key ids cannot make a node query the issuer more often than this.
@@ -86,7 +87,7 @@ async fn read_keys(config: &AuthConfig) -> Result<Vec<Arc<VerificationKey>>, Str
         }
     };
     let document = bytes
-        .and_then(|bytes| Ok(serde_json::from_slice::<Document>(&bytes)?))
+        .and_then(|bytes| Ok(serde_json::from_str::<Document>(&decode_text(&bytes))?))
         .map_err(|error| {
             let causes = std::iter::successors(error.source(), |cause| cause.source());
             causes.fold(format!("{source}: {error}"), |text, cause| format!("{text}: {cause}"))
@@ -95,7 +96,21 @@ async fn read_keys(config: &AuthConfig) -> Result<Vec<Arc<VerificationKey>>, Str
     Ok(document.keys.into_iter().filter_map(parse_key).collect())
 }
 
-fn parse_key(value: serde_json::Value) -> Option<Arc<VerificationKey>> {
+/// Gives a key the spellings that `jsonwebtoken` knows. Some issuers publish padded or ordinary base64,
+/// and RFC 9864 names the algorithm of an Ed25519 key after its curve.
+fn normalize_key(key: &mut serde_json::Value) {
+    for name in ["x", "y", "n", "e"] {
+        if let Some(serde_json::Value::String(text)) = key.get_mut(name) {
+            *text = text.trim_end_matches('=').replace('+', "-").replace('/', "_");
+        }
+    }
+    if key["alg"] == "Ed25519" {
+        key["alg"] = "EdDSA".into();
+    }
+}
+
+fn parse_key(mut value: serde_json::Value) -> Option<Arc<VerificationKey>> {
+    normalize_key(&mut value);
     let jwk: Jwk = serde_json::from_value(value).ok()?;
     let decoding_key = DecodingKey::from_jwk(&jwk).ok()?;
     let common = &jwk.common;

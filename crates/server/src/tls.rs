@@ -34,15 +34,25 @@ impl TlsIdentity {
     }
 }
 
+/// The text of a key file: UTF-8, or the encoding that its byte order mark names.
+pub(crate) fn decode_text(bytes: &[u8]) -> std::borrow::Cow<'_, str> {
+    encoding_rs::UTF_8.decode(bytes).0
+}
+
 pub(crate) fn load_tls(config: &TlsConfig) -> Result<TlsIdentity, ServerError> {
     fn describe(path: &Path, error: impl ToString) -> ServerError {
         ServerError::Tls { path: path.to_owned(), reason: error.to_string() }
     }
     let TlsConfig { certificate_file, key_file } = config;
-    let chain = CertificateDer::pem_file_iter(certificate_file)
-        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+    let read_text = |path: &Path| {
+        let bytes = std::fs::read(path).map_err(|error| describe(path, error))?;
+        Ok::<_, ServerError>(decode_text(&bytes).into_owned())
+    };
+    let chain = CertificateDer::pem_slice_iter(read_text(certificate_file)?.as_bytes())
+        .collect::<Result<Vec<_>, _>>()
         .map_err(|error| describe(certificate_file, error))?;
-    let key = PrivateKeyDer::from_pem_file(key_file).map_err(|error| describe(key_file, error))?;
+    let key = PrivateKeyDer::from_pem_slice(read_text(key_file)?.as_bytes())
+        .map_err(|error| describe(key_file, error))?;
     let secret = blake3::derive_key("muster TLS session tickets, version 1", key.secret_der());
     // rustls prefers P-384 whenever both ends support it, whatever their order. That costs a
     // HelloRetryRequest, so one more round trip, and several times the CPU. Every TLS 1.3 client has P-256.

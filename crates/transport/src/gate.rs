@@ -8,9 +8,8 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use crate::get_unix_time_ms;
-use crate::ticket::{EarlyKey, Identity, Offer, Ticket, hash_url};
+use crate::ticket::{EarlyKey, Identity, Offer, TICKET_LIFETIME_MS, Ticket, hash_url};
 
-const TICKET_LIFETIME_MS: u64 = 7 * 24 * 3_600_000;
 /// Covers a round trip, the drift of a device's clock and the offset between two nodes' clocks.
 const TIME_TOLERANCE_MS: u64 = 5000;
 const REMEMBERED_FLIGHT_COUNT_MAX: usize = 200_000;
@@ -46,13 +45,14 @@ impl ReplayRegister {
         Self { url_hash: hash_url(url), state: state.into() }
     }
 
-    /// Returns whether this is provably the flight's first use.
-    fn insert_flight(&self, offer: &Offer, client_hello: &[u8], now_ms: u64) -> bool {
+    /// Returns whether this is provably the flight's first use. Copies of `offer` in other ClientHellos
+    /// have the same `binder`, and so take no further entries.
+    fn insert_flight(&self, offer: &Offer, binder: [u8; 32], now_ms: u64) -> bool {
         if offer.url_hash != self.url_hash || offer.sent_at_ms.abs_diff(now_ms) > TIME_TOLERANCE_MS
         {
             return false;
         }
-        let flight = (offer.sent_at_ms, blake3::hash(client_hello).into());
+        let flight = (offer.sent_at_ms, binder);
         let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
         while let Some(&(sent_at_ms, _)) = state.flights.first()
             && (sent_at_ms + TIME_TOLERANCE_MS < now_ms
@@ -84,11 +84,13 @@ impl EarlyDataGate {
 
     /// The key of the early data of `client_hello`, if the node may act on it.
     pub(crate) fn accept_flight(&self, client_hello: &[u8], now_ms: u64) -> Option<EarlyKey> {
-        let offer = Offer::find(client_hello)?;
+        let (offer, binder) = Offer::find(client_hello)?;
+        let secret = self.derive_secret(&offer.identity);
         let is_accepted = offer.identity.key_id == self.key_id
             && now_ms.saturating_sub(offer.identity.issued_at_ms) <= TICKET_LIFETIME_MS
-            && self.register.insert_flight(&offer, client_hello, now_ms);
-        is_accepted.then(|| EarlyKey::derive(&self.derive_secret(&offer.identity), client_hello))
+            && offer.compute_binder(&secret) == binder
+            && self.register.insert_flight(&offer, binder, now_ms);
+        is_accepted.then(|| EarlyKey::derive(&secret, client_hello))
     }
 
     fn derive_secret(&self, identity: &Identity) -> [u8; 32] {
@@ -126,6 +128,29 @@ mod tests {
         assert!(unrelated.accept_flight(&client_hello, 72 * HOUR_MS).is_none());
         let expired = ticket.create_offer(URLS[1], 1100 * HOUR_MS);
         assert!(node.accept_flight(&expired, 200 * HOUR_MS).is_none());
+    }
+
+    #[test]
+    fn only_a_holder_of_the_secret_adds_to_the_register() {
+        let node = start_node(URLS[0], 0);
+        let ticket = Ticket { received_at_ms: HOUR_MS, ..node.issue_ticket_at(HOUR_MS) };
+        let forged = Ticket { secret: [0; 32], ..ticket.clone() };
+        assert!(node.accept_flight(&forged.create_offer(URLS[0], HOUR_MS), HOUR_MS).is_none());
+        for _ in 0..2 {
+            let offer = ticket.create_offer(URLS[0], HOUR_MS);
+            assert!(node.accept_flight(&offer, HOUR_MS).is_some());
+            assert!(node.accept_flight(&[&offer[..], b"another"].concat(), HOUR_MS).is_none());
+        }
+        assert_eq!(node.register.state.lock().unwrap().flights.len(), 2);
+    }
+
+    #[test]
+    fn ticket_expires_on_the_device() {
+        let ticket = Ticket::receive(&start_node(URLS[0], 0).issue_ticket().encode()).unwrap();
+        for (age_hours, expected) in [(0, false), (167, false), (169, true)] {
+            let received_at_ms = ticket.received_at_ms - age_hours * HOUR_MS;
+            assert_eq!(Ticket { received_at_ms, ..ticket.clone() }.is_expired(), expected);
+        }
     }
 
     #[test]

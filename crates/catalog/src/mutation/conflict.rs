@@ -8,7 +8,7 @@ use crate::binder::{Block, replace_excluded};
 use crate::diagnostic::Result;
 use crate::schema::ColumnDefault;
 use crate::source::StatementText;
-use crate::syntax::{ConflictClause, FromItem};
+use crate::syntax::{ConflictClause, FromItem, Node, NodeKind, parse_expression};
 
 /// Adds the clause to `plan`, the plan of `insert`. Returns the update for the access check.
 pub(super) fn plan_conflict<'a>(
@@ -84,9 +84,7 @@ fn list_unique_keys(
     // A value from a sequence or a random UUID equals no existing one.
     let is_new_value = |&column: &usize| {
         let is_generated = match &table.columns[column].default {
-            ColumnDefault::Expression(sql) => {
-                sql.starts_with("nextval(") || sql == "gen_random_uuid()"
-            }
+            ColumnDefault::Expression(sql) => parse_expression(sql).is_some_and(|own| is_generator(&own)),
             default => *default == ColumnDefault::Identity,
         };
         is_generated && insert.assignments.influenced.iter().all(|(own, _)| *own != column)
@@ -94,6 +92,15 @@ fn list_unique_keys(
     let unique = table.indexes.iter().filter(|own| own.is_unique && own.predicate.is_none());
     let keys = unique.filter_map(|own| own.columns.iter().copied().collect::<Option<Vec<_>>>());
     Ok(keys.filter(|columns| !columns.iter().any(is_new_value)).collect())
+}
+
+/// Whether a default is a call of a built-in function that never repeats a value. PostgreSQL prints
+/// another function of that name with its schema.
+fn is_generator(default: &Node) -> bool {
+    match &default.kind {
+        NodeKind::Call(name, _) => ["nextval", "gen_random_uuid", "uuidv4", "uuidv7"].contains(&&**name),
+        _ => false,
+    }
 }
 
 /// A row keeps its values unless `condition` holds.

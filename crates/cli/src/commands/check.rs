@@ -1,6 +1,11 @@
-use muster_postgres::SolitaryMutation;
+use std::path::{Path, PathBuf};
 
-use crate::application::{Application, ApplicationArguments, describe_catalog};
+use anyhow::{Context, ensure};
+use muster_postgres::{Client, SolitaryMutation};
+use muster_server::format_definition_id;
+
+use crate::application::{compile_application, describe_catalog};
+use crate::database::DatabaseArguments;
 
 /// Compile an application against a database, and change nothing.
 ///
@@ -8,11 +13,18 @@ use crate::application::{Application, ApplicationArguments, describe_catalog};
 /// access.conf may lack, and the mutations whose writes commit alone. The exit status is 1 if a definition is refused.
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The directory that holds queries.sql, mutations.sql and access.conf.
+    #[arg(value_name = "APP", required_unless_present = "migration")]
+    app_directory: Option<PathBuf>,
     #[command(flatten)]
-    application: ApplicationArguments,
+    database: DatabaseArguments,
     /// Also print who evaluates each definition, and what that costs.
     #[arg(long)]
     explain: bool,
+    /// List the deployed definitions that this SQL file would break, and fail if there is one. The file
+    /// runs in a transaction that is rolled back, and holds its locks meanwhile.
+    #[arg(long, value_name = "FILE")]
+    migration: Option<PathBuf>,
 }
 
 fn print_solitary_mutation(mutation: &SolitaryMutation) {
@@ -32,7 +44,12 @@ fn print_solitary_mutation(mutation: &SolitaryMutation) {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (Application { catalog, .. }, mut client) = arguments.application.compile().await?;
+    let mut client = arguments.database.connect().await?;
+    if let Some(path) = &arguments.migration {
+        check_migration(&client, path).await?;
+    }
+    let Some(app_directory) = &arguments.app_directory else { return Ok(()) };
+    let catalog = compile_application(&client, app_directory).await?.catalog;
     if arguments.explain {
         print!("{}", muster_catalog::explain_catalog(&catalog));
     }
@@ -41,5 +58,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Err(error) => eprintln!("note: cannot tell which mutations commit alone: {error}"),
     }
     println!("checked {}", describe_catalog(&catalog));
+    Ok(())
+}
+
+async fn check_migration(client: &Client, path: &Path) -> anyhow::Result<()> {
+    let describe = || format!("cannot try the migration {}", path.display());
+    let sql = std::fs::read_to_string(path).with_context(describe)?;
+    let mut broken = muster_postgres::try_migration(client, &sql).await.with_context(describe)?;
+    broken.sort_by(|left, right| left.name.cmp(&right.name));
+    for definition in &broken {
+        let ids = Vec::from_iter(definition.catalog_ids.iter().map(|&id| format_definition_id(id)));
+        println!("would break {} of catalog {}: {}", definition.name, ids.join(", "), definition.problem);
+    }
+    ensure!(broken.is_empty(), "{} would break {} of the deployed definitions", path.display(), broken.len());
+    println!("{} breaks no deployed definition", path.display());
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Opening connections, and finding the primary among several hosts.
 
+mod authority_tls;
 mod configuration;
 mod message_limit;
 mod parameters;
@@ -42,6 +43,10 @@ const APPLICATION_NAME: &str = "muster";
 const DIRECT_OPTION: &str = "-c muster.is_direct=on";
 /// Muster's statements assume this level, and a standby refuses every statement under `serializable`.
 const ISOLATION_OPTION: &str = r"-c default_transaction_isolation=read\ committed";
+const WAL_TIMELINE_SQL: &str =
+    "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint";
+/// For Aurora, which has no WAL files and never two primaries. It lags after a promotion.
+const CHECKPOINT_TIMELINE_SQL: &str = "SELECT timeline_id FROM pg_control_checkpoint()";
 
 /// Connects to the primary among the hosts of `url`.
 pub async fn connect(url: &str) -> Result<Client, Error> {
@@ -100,16 +105,13 @@ impl Connector {
                 let socket = UnixStream::connect(format!("{address}/.s.PGSQL.{port}")).await?;
                 return self.authenticate(socket, endpoint, Ipv4Addr::LOCALHOST.into()).await;
             }
-            let socket = TcpStream::connect((address.as_str(), *port)).await?;
-            socket.set_nodelay(true)?;
-            let socket_options = socket2::SockRef::from(&socket);
-            #[cfg(target_os = "linux")]
-            socket_options.set_tcp_user_timeout(Some(configuration.tcp_user_timeout))?;
-            if let Some(keepalive) = &configuration.keepalive {
-                socket_options.set_tcp_keepalive(keepalive)?;
-            }
+            let socket = self.connect_socket(address, *port).await?;
             let (tls, local_ip) =
                 (configuration.get_tls_config(endpoint), socket.local_addr()?.ip());
+            if authority_tls::is_needed(&tls) {
+                let socket = authority_tls::start_tls(socket, &tls, host).await?;
+                return self.authenticate(socket, endpoint, local_ip).await;
+            }
             match maybe_upgrade_to_tls(socket, &tls, host).await {
                 Err(PgWireError::Tls(cause)) if configuration.ssl_mode.is_none() => {
                     Err(Error::Replication(PgWireError::Tls(format!(
@@ -121,6 +123,36 @@ impl Connector {
             }
         })
         .await
+    }
+
+    async fn connect_socket(&self, address: &str, port: u16) -> Result<TcpStream, Error> {
+        let socket = TcpStream::connect((address, port)).await?;
+        socket.set_nodelay(true)?;
+        let socket_options = socket2::SockRef::from(&socket);
+        #[cfg(target_os = "linux")]
+        socket_options.set_tcp_user_timeout(Some(self.configuration.tcp_user_timeout))?;
+        if let Some(keepalive) = &self.configuration.keepalive {
+            socket_options.set_tcp_keepalive(keepalive)?;
+        }
+        Ok(socket)
+    }
+
+    /// Makes `config` usable for one connection to `endpoint`.
+    pub async fn prepare_replication(
+        &self,
+        endpoint: &Endpoint,
+        mut config: ReplicationConfig,
+    ) -> Result<ReplicationConfig, Error> {
+        if authority_tls::is_needed(&config.tls) {
+            let timeout = self.configuration.connect_timeout;
+            let connect = async {
+                let socket = self.connect_socket(&endpoint.address, endpoint.port).await?;
+                authority_tls::start_tls(socket, &config.tls, &endpoint.host).await
+            };
+            let socket = run_with_timeout("connecting for replication", timeout, connect).await?;
+            authority_tls::route_replication(&mut config, socket, timeout)?;
+        }
+        Ok(config)
     }
 
     async fn authenticate(
@@ -207,11 +239,22 @@ impl Connector {
 
     /// Returns `None` for a standby.
     pub async fn probe(&self, endpoint: &Endpoint) -> Result<Option<Candidate>, Error> {
-        const SQL: &str = "SELECT current_setting('muster.is_direct', true) IS NOT NULL,
-            CASE WHEN NOT pg_is_in_recovery() THEN
-                ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint::oid END";
         let connection = self.open(endpoint).await?;
-        let query = connection.client.query_typed_one(SQL, &[]);
+        let read_timeline = async |timeline_sql: &str| {
+            let sql = format!(
+                "SELECT current_setting('muster.is_direct', true) IS NOT NULL,
+                 CASE WHEN NOT pg_is_in_recovery() THEN ({timeline_sql})::oid END"
+            );
+            connection.client.query_typed_one(&sql, &[]).await
+        };
+        let query = async {
+            match read_timeline(WAL_TIMELINE_SQL).await {
+                Err(error) if error.code() == Some(&SqlState::FEATURE_NOT_SUPPORTED) => {
+                    read_timeline(CHECKPOINT_TIMELINE_SQL).await
+                }
+                result => result,
+            }
+        };
         let timeout = self.configuration.connect_timeout;
         let row = run_with_timeout("reading the timeline", timeout, query).await?;
         if !row.get::<_, bool>(0) {

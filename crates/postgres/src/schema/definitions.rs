@@ -192,6 +192,11 @@ impl DefinitionStates {
         self.decisions.get(&id) == Some(&Decision::Retire)
     }
 
+    /// The catalogs that are not retired, oldest first.
+    pub(super) fn get_catalogs(&self) -> &[Catalog] {
+        &self.catalogs
+    }
+
     pub(super) fn iter_served_mutations(&self) -> impl Iterator<Item = &MutationPlan> {
         let plans = self.catalogs.iter().flat_map(|catalog| &catalog.mutations);
         plans.map(|plan| &**plan).filter(|plan| !self.is_retired(plan.id))

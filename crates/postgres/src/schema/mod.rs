@@ -5,6 +5,7 @@ mod definitions;
 mod deploy;
 mod facts;
 mod generated_columns;
+mod migration_check;
 mod privileges;
 mod requirements;
 mod subscribers;
@@ -17,6 +18,7 @@ pub(crate) use deploy::load_stored_catalogs;
 pub use deploy::{create_deployment_sql, deploy_catalog, deploy_with_decisions, load_catalogs};
 pub(crate) use facts::{TableFacts, TypeDescription};
 pub(crate) use generated_columns::check_generated_columns;
+pub use migration_check::{BrokenDefinition, try_migration};
 use muster_plan::quote_identifier;
 use muster_protocol::DatabaseId;
 pub(crate) use requirements::{check_calls, check_policies, check_source};
@@ -89,6 +91,12 @@ pub async fn migrate_with_subscribers(
 ) -> Result<(), Error> {
     if read_version(client).await? == MIGRATIONS.len() {
         return Ok(());
+    }
+    if has_empty_schema(client).await? {
+        return Err(Error::Setting {
+            problem: "the muster schema has tables but no rows, as after loading a schema-only dump".into(),
+            fix: "unless a restore is still loading, run muster uninstall --discard-write-streams, and deploy again".into(),
+        });
     }
     check_subscribers(client, prepared_publications).await?;
     let push_sql = create_push_upgrade_sql(client, next_catalog).await?;
@@ -177,10 +185,19 @@ pub(crate) async fn require_current_schema(client: &Client) -> Result<(), Error>
     })
 }
 
-async fn read_version(client: &impl GenericClient) -> Result<usize, Error> {
+/// Whether a dump has created the `muster` schema, and has not loaded its rows.
+pub(crate) async fn has_empty_schema(client: &Client) -> Result<bool, Error> {
+    Ok(has_migration_table(client).await? && read_version(client).await? == 0)
+}
+
+async fn has_migration_table(client: &impl GenericClient) -> Result<bool, Error> {
     // `to_regclass` can answer from a cache that predates the wait for the schema lock.
     let sql = "SELECT FROM pg_tables WHERE schemaname = 'muster' AND tablename = 'migrations'";
-    if client.query_opt(sql, &[]).await?.is_none() {
+    Ok(client.query_opt(sql, &[]).await?.is_some())
+}
+
+async fn read_version(client: &impl GenericClient) -> Result<usize, Error> {
+    if !has_migration_table(client).await? {
         return Ok(0);
     }
     let found = client.query("SELECT FROM muster.migrations", &[]).await?.len();
@@ -213,7 +230,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
     let role = quote_identifier(role);
     let mut statements = vec![
         crate::settings::create_replication_grant(client, &role).await?,
-        format!("GRANT pg_read_all_stats TO {role}"),
+        crate::settings::create_statistics_grant(&role),
         format!("GRANT USAGE ON SCHEMA muster TO {role}"),
         format!("GRANT SELECT ON ALL TABLES IN SCHEMA muster TO {role}"),
         format!("GRANT EXECUTE ON ALL ROUTINES IN SCHEMA muster TO {role}"),
@@ -246,7 +263,8 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
     // It exists from PostgreSQL 16 on.
     let sql = "SELECT to_regproc('pg_catalog.pg_log_standby_snapshot') IS NOT NULL";
     if client.query_one(sql, &[]).await?.get(0) {
-        statements.push(format!("GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO {role}"));
+        let grant = format!("GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO {role}");
+        statements.push(crate::settings::create_grant_with_fallback(&grant, "NULL"));
     }
     statements.extend(privileges::list_application_grants(client, &role).await?);
     Ok(statements.join(";\n") + ";\n")

@@ -230,6 +230,7 @@ impl Upstream {
 
     async fn open_client(&self, config: ReplicationConfig) -> Result<ReplicationClient, Error> {
         let Primary { endpoint, epoch, .. } = &self.primary;
+        let config = self.context.connector.prepare_replication(endpoint, config).await?;
         let mut client = ReplicationClient::connect_gated(config).await?;
         let check = async {
             client.simple_query(DISABLE_TRANSACTION_TIMEOUT_SQL).await?;

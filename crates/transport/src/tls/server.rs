@@ -55,7 +55,7 @@ impl<S: ByteStream> ServerStream<S> {
             stream.early_data = Some(EarlyData { reader, cipher, unread: Bytes::new() }.into());
             return Ok(stream);
         }
-        let mut has_refused_records = Offer::find(client_hello).is_some();
+        let mut has_refused_records = Offer::is_present(client_hello);
         while has_refused_records {
             let record = read_record(&mut stream.socket, APPLICATION_DATA_TYPE).await?;
             has_refused_records = record.len() > EMPTY_RECORD_SIZE;

@@ -96,6 +96,21 @@ FROM pg_class, (SELECT max(age(xmin)) FROM pg_constraint WHERE conrelid >= 16384
 WHERE oid >= 16384 AND relkind = 'r' AND load_age > age(pg_current_xact_id()::xid) AND NOT EXISTS (SELECT FROM muster.clock_marks)
 ON CONFLICT DO NOTHING;
 
+-- Aurora does not say whether its start had a recovery. The result is then `fallback`.
+CREATE FUNCTION muster.read_replay_lsn(fallback pg_lsn DEFAULT NULL) RETURNS pg_lsn LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN pg_catalog.pg_last_wal_replay_lsn();
+EXCEPTION WHEN feature_not_supported THEN
+    RETURN fallback;
+END $$;
+
+CREATE OR REPLACE FUNCTION muster.get_start_lsn() RETURNS pg_lsn LANGUAGE sql AS $$
+    SELECT coalesce(muster.read_replay_lsn(), (
+        SELECT CASE WHEN epoch NOT IN (SELECT epoch FROM muster.epochs) THEN marked_lsn END FROM muster.clock_marks
+        WHERE NOT is_start AND marked_at < pg_postmaster_start_time() ORDER BY marked_at DESC LIMIT 1), checkpoint_lsn)
+    FROM pg_control_checkpoint()
+$$;
+
 -- It no longer marks the sequences.
 CREATE OR REPLACE FUNCTION muster.mark_clock() RETURNS void LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -112,7 +127,7 @@ BEGIN
         SELECT current_epoch, true, checkpoint_time,
                (split_part(next_xid, ':', 1)::bigint << 32) + split_part(next_xid, ':', 2)::bigint
         FROM pg_control_checkpoint()
-        WHERE redo_lsn = checkpoint_lsn AND pg_last_wal_replay_lsn() IS NULL
+        WHERE redo_lsn = checkpoint_lsn AND muster.read_replay_lsn('0/0') IS NULL
         ON CONFLICT DO NOTHING;
         INSERT INTO muster.clock_marks
         VALUES (current_epoch, false, clock_timestamp(), pg_current_xact_id()::text::bigint)
@@ -195,7 +210,7 @@ BEGIN
     -- A restored cluster can start, and get its declaration, while nodes still follow the old one.
     SELECT greatest(least(known_marked_at_us, (SELECT min(muster.get_epoch_time(epoch)) FROM muster.clock_marks WHERE epoch > known_epoch)),
                     muster.get_microseconds(marked_at), muster.get_epoch_time(known_epoch)),
-           epoch IS NULL OR marked_lsn < known_marked_lsn OR pg_last_wal_replay_lsn() < known_lsn AND clock_marks.xmin = own_xid
+           epoch IS NULL OR marked_lsn < known_marked_lsn OR muster.read_replay_lsn() < known_lsn AND clock_marks.xmin = own_xid
     INTO known_at_us, is_lost FROM (SELECT) AS one LEFT JOIN muster.clock_marks ON epoch = known_epoch AND NOT is_start;
     is_loaded := (SELECT xmin = own_xid FROM muster.clock_marks WHERE epoch <> current_epoch ORDER BY marked_at DESC LIMIT 1) IS FALSE;
     IF is_lost AND NOT is_loaded THEN

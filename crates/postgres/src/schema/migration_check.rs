@@ -1,0 +1,135 @@
+//! Finds the deployed definitions that a migration of the application would break, by running it in a
+//! transaction that is never committed.
+
+use std::collections::BTreeMap;
+
+use muster_catalog::remove_transaction_commands;
+use muster_plan::{DefinitionId, Name, QueryPlan, quote_literal};
+use tokio_postgres::Client;
+
+use super::{
+    DefinitionStates, MIGRATIONS, RECORD_SQL, check_calls, check_generated_columns, check_policies,
+    read_version,
+};
+use crate::adaptation::{Adaptations, Deployments};
+use crate::error::Error;
+use crate::fetch::check_table;
+use crate::procedures::get_mutation_id;
+
+/// The migration's locks block the application, so neither a wait nor a statement may last long.
+const BEGIN_SQL: &str = "BEGIN; SET LOCAL lock_timeout = '800ms'; SET LOCAL statement_timeout = '10s';
+    SET LOCAL idle_in_transaction_session_timeout = '10s'";
+/// Why the writes of mutation `$1` would wait. An invalid statement raises its error instead.
+const MUTATION_SQL: &str = "
+    SELECT coalesce(muster.read_state($1) #>> '{change,message}', (
+        SELECT format('its insert gives no value to column %I of %s, which needs one', attname, attrelid::regclass)
+        FROM muster.mutations, jsonb_array_elements(statements) AS own
+        JOIN pg_attribute ON attrelid = to_regclass(own ->> 'table') AND attnum > 0 JOIN pg_type ON pg_type.oid = atttypid
+        WHERE id = $1 AND own ->> 'action' = 'Insert' AND NOT own -> 'assigned' ? attname
+          AND attnotnull AND NOT atthasdef AND attidentity = '' AND typdefaultbin IS NULL
+          AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = attrelid AND tgtype & 7 = 7) LIMIT 1))";
+
+/// A query that would fail, or a mutation whose writes would wait.
+#[derive(Clone, Debug)]
+pub struct BrokenDefinition {
+    pub name: Name,
+    pub problem: String,
+    /// The catalogs that have it and are not retired, oldest first.
+    pub catalog_ids: Vec<DefinitionId>,
+}
+
+/// Runs the statements `migration_sql`, and returns the served definitions that work only before them.
+/// It rolls them back. `client` must not be in a transaction.
+pub async fn try_migration(
+    client: &Client,
+    migration_sql: &str,
+) -> Result<Vec<BrokenDefinition>, Error> {
+    let version = read_version(client).await?;
+    if version != 0 && version != MIGRATIONS.len() {
+        return Err(Error::Setting {
+            problem: "an earlier version of Muster has deployed this database".into(),
+            fix: "run muster deploy before you check a migration".into(),
+        });
+    }
+    let states = DefinitionStates::load(client).await?;
+    client.batch_execute(BEGIN_SQL).await?;
+    let compare = async {
+        let earlier = find_broken_definitions(client, &states).await?;
+        // PostgreSQL refuses a savepoint outside a transaction, and in a block each command that would end one.
+        let statements = quote_literal(&remove_transaction_commands(migration_sql));
+        let block = quote_literal(&format!("BEGIN EXECUTE {statements}; END"));
+        client.batch_execute(&format!("SAVEPOINT muster_migration; DO {block}; RESET search_path")).await?;
+        if version != 0 {
+            client.batch_execute(RECORD_SQL).await?;
+        }
+        let mut broken = find_broken_definitions(client, &states).await?;
+        broken.retain(|id, _| !earlier.contains_key(id));
+        Ok(broken.into_values().collect())
+    };
+    let result = compare.await;
+    client.batch_execute("ROLLBACK").await?;
+    result
+}
+
+async fn find_broken_definitions(
+    client: &Client,
+    states: &DefinitionStates,
+) -> Result<BTreeMap<DefinitionId, BrokenDefinition>, Error> {
+    let mut broken = BTreeMap::new();
+    if states.get_catalogs().is_empty() {
+        return Ok(broken);
+    }
+    let deployments = Deployments::default();
+    deployments.refresh(client).await?;
+    let adaptations = deployments.adaptations.borrow().clone();
+    for catalog in states.get_catalogs() {
+        let adapted = adaptations.get_catalog(catalog.id).map_or(catalog, |own| own);
+        let mut problems = Vec::new();
+        for (deployed, plan) in catalog.queries.iter().zip(&adapted.queries) {
+            if plan.parent.is_none() {
+                let problem = find_problem(client, check_query(client, plan, &adaptations)).await?;
+                problems.push((deployed.id, deployed.get_definition_name(), problem));
+            }
+        }
+        for plan in &catalog.mutations {
+            let check = async {
+                Ok(client.query_one(MUTATION_SQL, &[&get_mutation_id(plan)]).await?.get(0))
+            };
+            problems.push((plan.id, &plan.name, find_problem(client, check).await?));
+        }
+        for (id, name, problem) in problems {
+            let Some(problem) = problem.filter(|_| !states.is_retired(id)) else { continue };
+            let definition = BrokenDefinition { name: name.into(), problem, catalog_ids: Vec::new() };
+            broken.entry(id).or_insert(definition).catalog_ids.push(catalog.id);
+        }
+    }
+    Ok(broken)
+}
+
+/// Runs `check` in a savepoint. An error that is not transient is a problem too.
+async fn find_problem(
+    client: &Client,
+    check: impl Future<Output = Result<Option<String>, Error>>,
+) -> Result<Option<String>, Error> {
+    client.batch_execute("SAVEPOINT muster_check").await?;
+    let result = check.await;
+    client.batch_execute("ROLLBACK TO muster_check; RELEASE muster_check").await?;
+    result.or_else(|error| if error.is_transient() { Err(error) } else { Ok(Some(error.to_string())) })
+}
+
+/// The checks of a node's fetch.
+async fn check_query(
+    client: &Client,
+    plan: &QueryPlan,
+    adaptations: &Adaptations,
+) -> Result<Option<String>, Error> {
+    for (index, source) in plan.sources.iter().enumerate() {
+        let name = &source.table.name;
+        let sql = "SELECT muster.get_table_facts($1, $2, '')";
+        let facts = client.query_one(sql, &[&&*name.schema, &&*name.name]).await?;
+        check_table(adaptations, plan, index, facts.get(0))?;
+        check_generated_columns(client, plan, index).await?;
+        check_policies(client, plan, index, adaptations).await?;
+    }
+    check_calls(client, plan).await.map(|()| None)
+}
