@@ -1,4 +1,7 @@
-"""A list of keys proves which rows a write has, so a rejection of row 1 does not reject an edit of row 2 or 3."""
+"""A list of keys proves which rows a write has, so its rejection rejects a later edit only if that has one of them.
+
+Control: each list is a single key.
+"""
 
 from harness import OWN_ROW, require_promise, run_reproducer
 
@@ -30,7 +33,16 @@ def check(cluster, has_trigger):
         device.wait_until_settled()
         if cluster.run_sql(f"SELECT body FROM notes WHERE id = {first_id + 1}") != "mine":
             problems.append(f"{forms[1]} of note {first_id + 1} after {forms[0]} of note {first_id}: {device.get_rejections()[-1]['code']}")
+    for first_id, second_form in ((5, "edit_note"), (7, "edit_notes")) if has_trigger else ():
+        device.set_online(False)
+        device.run_mutation("edit_notes", ids=[first_id + 1, first_id], body="first", revision=1)
+        device.run_mutation(second_form, body="second", revision=2, **({"id": first_id} if second_form == "edit_note" else {"ids": [first_id]}))
+        cluster.run_sql(f"UPDATE notes SET body = 'office', revision = 2 WHERE id = {first_id}")
+        device.set_online(True)
+        device.wait_until_settled()
+        if cluster.run_sql(f"SELECT body FROM notes WHERE id = {first_id}") != "office":
+            problems.append(f"{second_form} of a listed note overwrites the office's text")
     require_promise(not problems, problems)
 
 
-run_reproducer(check, known_failure="edit_note of note 2 after edit_notes of note 1: dependency_rejected")
+run_reproducer(check)

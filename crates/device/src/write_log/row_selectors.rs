@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use muster_overlay::{Mutation, MutationImages};
 use muster_plan::{
-    Action, ArgumentComparison, Column, Expr, GuardedRelation, Name, Operand, QualifiedName,
+    Action, ArgumentComparison, Column, CompareOperator, Expr, GuardedRelation, Name, Operand, QualifiedName,
     RowScope, Statement, StatementOutline, Table, Type, Value, encode_equality_key,
 };
 use muster_protocol::ShownRow;
@@ -24,6 +24,8 @@ pub(super) struct RowSelector {
     pub is_key_predicted: bool,
     /// Without a key, the sorted keys of the rows for which the statement was predicted.
     predicted_keys: Vec<RowKey>,
+    /// The sorted keys of a list that has all its rows.
+    listed_keys: Option<Vec<RowKey>>,
     values: Vec<ColumnValue>,
 }
 
@@ -43,6 +45,11 @@ impl RowSelector {
         if let (Some(own), Some(other)) = (&self.key, &other.key) {
             return own == other;
         }
+        if let (Some(keys), Some(other_keys)) = (self.get_possible_keys(), other.get_possible_keys())
+            && keys.iter().all(|own| other_keys.binary_search(own).is_err())
+        {
+            return false;
+        }
         let is_different = |own: &ColumnValue| {
             other.values.iter().any(|other| own.column == other.column && own.is_different(other))
                 && !updated_columns.contains(&own.column)
@@ -57,6 +64,7 @@ impl RowSelector {
         let (values, other_values) = (self.values.iter(), other.values.iter());
         self.key == other.key
             && self.predicted_keys == other.predicted_keys
+            && self.listed_keys == other.listed_keys
             && values.filter(is_constant).eq(other_values.filter(is_constant))
     }
 
@@ -80,6 +88,12 @@ impl RowSelector {
             predicted_key: key.collect::<Option<_>>()?,
             values,
         })
+    }
+
+    /// The keys that its rows can have, if the arguments give them.
+    fn get_possible_keys(&self) -> Option<&[RowKey]> {
+        let key = self.key.as_ref().filter(|_| !self.is_key_predicted);
+        key.map(std::slice::from_ref).or(self.listed_keys.as_deref())
     }
 
     fn get_keys(&self) -> &[RowKey] {
@@ -198,6 +212,7 @@ impl Call<'_> {
             None => {
                 selector.predicted_keys = self.iter_predicted_keys().map(encode_key).collect();
                 selector.predicted_keys.sort_unstable();
+                selector.listed_keys = self.find_listed_keys();
             }
         }
         let update = self.get_update();
@@ -228,6 +243,32 @@ impl Call<'_> {
         }
         self.add_equalities(&mut selector, index);
         selector
+    }
+
+    /// The sorted keys of a condition such as `id = ANY (:ids)`, if the statement leaves that column alone.
+    fn find_listed_keys(&self) -> Option<Vec<RowKey>> {
+        let Statement { rows, filter, conflict: None, .. } = self.statement else { return None };
+        let table = &rows.first()?.table;
+        let &[key_index] = &table.key[..] else { return None };
+        let column = &table.columns[key_index];
+        let is_exact = |own: &Type| own.is_integer() || matches!(own, Type::Uuid | Type::Text(_));
+        if !is_exact(&column.value_type) || self.outline.updated_columns.contains(&column.name) {
+            return None;
+        }
+        filter.iter().flatten().find_map(|conjunct| {
+            let Expr::CompareArray { comparison, is_all: false, left, array } = conjunct else {
+                return None;
+            };
+            let Value::Array(values) = self.evaluate_constant(array)? else { return None };
+            let keys = values.iter().map(|own| encode_known_key(std::slice::from_ref(own)));
+            let mut keys = keys.collect::<Option<Vec<_>>>()?;
+            keys.sort_unstable();
+            (comparison.operator == CompareOperator::Equal
+                && is_exact(&comparison.operand_type)
+                && !conjunct.is_delegated()
+                && matches!(**left, Expr::Column(own) if own.column == key_index))
+            .then_some(keys)
+        })
     }
 
     /// The statement, or its DO UPDATE.
