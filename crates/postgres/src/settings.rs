@@ -214,7 +214,8 @@ pub(crate) fn create_statistics_grant(role: &str) -> String {
 
 /// A statement that runs `grant`, or `fallback` if whoever applies it lacks the privilege.
 pub(crate) fn create_grant_with_fallback(grant: &str, fallback: &str) -> String {
-    let block = format!("BEGIN {grant}; EXCEPTION WHEN insufficient_privilege THEN {fallback}; END");
+    let block =
+        format!("BEGIN {grant}; EXCEPTION WHEN insufficient_privilege THEN {fallback}; END");
     format!("DO {}", muster_plan::quote_literal(&block))
 }
 

@@ -120,8 +120,7 @@ impl Verifier {
                         create_token(&data.claims, key).and_then(|own| self.check_audience(own)),
                     );
                 }
-                Err(error)
-                    if ids.is_none() && *error.kind() == ErrorKind::InvalidSignature => {}
+                Err(error) if ids.is_none() && *error.kind() == ErrorKind::InvalidSignature => {}
                 Err(error) => return Some(Err(self.describe_error(error.kind()))),
             }
         }

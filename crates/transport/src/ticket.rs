@@ -41,7 +41,10 @@ impl Offer {
     /// Follows the offer, and proves that its sender has the ticket's `secret`.
     pub fn compute_binder(&self, secret: &[u8; 32]) -> blake3::Hash {
         let key = blake3::derive_key("muster early data binder, version 1", secret);
-        blake3::keyed_hash(&key, &postcard::to_stdvec(self).expect("serializing to a Vec cannot fail"))
+        blake3::keyed_hash(
+            &key,
+            &postcard::to_stdvec(self).expect("serializing to a Vec cannot fail"),
+        )
     }
 
     /// Whether `client_hello` has an offer in any form, and so is followed by early data.
@@ -94,7 +97,12 @@ impl Ticket {
     pub(crate) fn create_offer(&self, url: &str, now_ms: u64) -> Vec<u8> {
         let age_ms = now_ms.saturating_sub(self.received_at_ms);
         let sent_at_ms = self.identity.issued_at_ms.saturating_add(age_ms);
-        let offer = Offer { identity: self.identity, sent_at_ms, url_hash: hash_url(url), nonce: rand::random() };
+        let offer = Offer {
+            identity: self.identity,
+            sent_at_ms,
+            url_hash: hash_url(url),
+            nonce: rand::random(),
+        };
         let binder = offer.compute_binder(&self.secret);
         postcard::to_extend(&(offer, binder.as_bytes()), OFFER_PREFIX.to_vec())
             .expect("serializing to a Vec cannot fail")

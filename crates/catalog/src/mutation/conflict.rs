@@ -84,7 +84,9 @@ fn list_unique_keys(
     // A value from a sequence or a random UUID equals no existing one.
     let is_new_value = |&column: &usize| {
         let is_generated = match &table.columns[column].default {
-            ColumnDefault::Expression(sql) => parse_expression(sql).is_some_and(|own| is_generator(&own)),
+            ColumnDefault::Expression(sql) => {
+                parse_expression(sql).is_some_and(|own| is_generator(&own))
+            }
             default => *default == ColumnDefault::Identity,
         };
         is_generated && insert.assignments.influenced.iter().all(|(own, _)| *own != column)
@@ -98,7 +100,9 @@ fn list_unique_keys(
 /// another function of that name with its schema.
 fn is_generator(default: &Node) -> bool {
     match &default.kind {
-        NodeKind::Call(name, _) => ["nextval", "gen_random_uuid", "uuidv4", "uuidv7"].contains(&&**name),
+        NodeKind::Call(name, _) => {
+            ["nextval", "gen_random_uuid", "uuidv4", "uuidv7"].contains(&&**name)
+        }
         _ => false,
     }
 }

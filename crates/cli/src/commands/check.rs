@@ -68,9 +68,19 @@ async fn check_migration(client: &Client, path: &Path) -> anyhow::Result<()> {
     broken.sort_by(|left, right| left.name.cmp(&right.name));
     for definition in &broken {
         let ids = Vec::from_iter(definition.catalog_ids.iter().map(|&id| format_definition_id(id)));
-        println!("would break {} of catalog {}: {}", definition.name, ids.join(", "), definition.problem);
+        println!(
+            "would break {} of catalog {}: {}",
+            definition.name,
+            ids.join(", "),
+            definition.problem
+        );
     }
-    ensure!(broken.is_empty(), "{} would break {} of the deployed definitions", path.display(), broken.len());
+    ensure!(
+        broken.is_empty(),
+        "{} would break {} of the deployed definitions",
+        path.display(),
+        broken.len()
+    );
     println!("{} breaks no deployed definition", path.display());
     Ok(())
 }

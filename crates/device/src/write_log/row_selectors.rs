@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use muster_overlay::{Mutation, MutationImages};
 use muster_plan::{
-    Action, ArgumentComparison, Column, CompareOperator, Expr, GuardedRelation, Name, Operand, QualifiedName,
-    RowScope, Statement, StatementOutline, Table, Type, Value, encode_equality_key,
+    Action, ArgumentComparison, Column, CompareOperator, Expr, GuardedRelation, Name, Operand,
+    QualifiedName, RowScope, Statement, StatementOutline, Table, Type, Value, encode_equality_key,
 };
 use muster_protocol::ShownRow;
 
@@ -45,7 +45,8 @@ impl RowSelector {
         if let (Some(own), Some(other)) = (&self.key, &other.key) {
             return own == other;
         }
-        if let (Some(keys), Some(other_keys)) = (self.get_possible_keys(), other.get_possible_keys())
+        if let (Some(keys), Some(other_keys)) =
+            (self.get_possible_keys(), other.get_possible_keys())
             && keys.iter().all(|own| other_keys.binary_search(own).is_err())
         {
             return false;

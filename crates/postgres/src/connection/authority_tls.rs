@@ -90,7 +90,8 @@ fn create_client_config(tls: &TlsConfig) -> Result<ClientConfig, Error> {
     let signatures = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
         .build()
         .map_err(|own| create_error(path.display(), own))?;
-    let verifier = AuthorityVerifier { certificates, roots, provider: provider.clone(), signatures };
+    let verifier =
+        AuthorityVerifier { certificates, roots, provider: provider.clone(), signatures };
     let builder = ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .expect("the default provider supports the default versions")

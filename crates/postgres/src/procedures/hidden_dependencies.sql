@@ -156,8 +156,8 @@ BEGIN
               AND (muster.get_microseconds(muster.find_commit_time(xmin)) <= seen_at_us) IS NOT TRUE) AS rejections);
 END $$;
 
--- For each of `targets` whose version from before a write was one that `seen_write` had seen: its table, and the xid that has
--- replaced it. Being STABLE, it has the snapshot from before the write if the argument `no_row_reason` runs that.
+-- For each of `targets` whose version from before a write was one that `seen_write` had seen: its table, its basis, and the xid
+-- that has replaced it. Being STABLE, it has the snapshot from before the write if the argument `no_row_reason` runs that.
 CREATE OR REPLACE FUNCTION muster.list_seen_targets(INOUT no_row_reason text, targets jsonb, seen_write jsonb, OUT replaced_rows jsonb)
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -167,14 +167,16 @@ BEGIN
     replaced_rows := '[]';
     FOR target IN SELECT jsonb_array_elements(targets) WHERE no_row_reason IS NULL LOOP
         EXECUTE format(
-            'SELECT jsonb_agg(jsonb_build_object(''id'', own.tableoid, ''new_xid'', own.xmax))
-             FROM ONLY %s AS own, muster.find_backup_xids($1, ($2 -> ''known_at_us'')::bigint) AS muster_marks
-             WHERE %s AND muster.is_older_version(own.xmin, $1, $2, muster_marks.marked_xid, muster_marks.loaded_xid)',
+            'SELECT jsonb_agg(jsonb_build_object(''id'', id, ''new_xid'', new_xid, ''basis_us'', basis_us))
+             FROM (SELECT tableoid, xmin, xmax FROM ONLY %s WHERE %s) AS own (id, old_xid, new_xid),
+                  muster.find_backup_xids($1, muster.get_shared_time($2)),
+                  muster.find_version_basis(old_xid, $1, $2, marked_xid, finished_xid, loaded_xid) AS basis_us
+             WHERE basis_us IS NOT NULL',
             (target ->> 'table')::regclass, muster.format_condition(target -> 'key'))
         INTO replaced_row USING (target ->> 'table')::regclass::oid, seen_write;
         replaced_rows := replaced_rows || coalesce(replaced_row, '[]');
     END LOOP;
-EXCEPTION WHEN insufficient_privilege OR undefined_column OR undefined_function OR data_exception THEN
+EXCEPTION WHEN insufficient_privilege OR data_exception THEN
     NULL;
 END $$;
 
@@ -195,9 +197,10 @@ BEGIN
     SELECT muster.list_seen_targets(muster.run_new_mutation(mutation_id, arguments, argument_offset, checks, device), targets, seen_write)
     AS own INTO result;
     result := result.own;
-    INSERT INTO muster.recovered_versions (id, device_id, table_ids)
-    SELECT muster.extend_xid(new_xid), device, array_agg(id)
-    FROM jsonb_to_recordset(result.replaced_rows) AS replaced (id oid, new_xid xid) JOIN muster.list_new_changes(old_counts, table_ids) USING (id)
+    INSERT INTO muster.recovered_versions (id, device_id, table_ids, basis_us)
+    SELECT muster.extend_xid(new_xid), device, array_agg(id), min(basis_us)
+    FROM jsonb_to_recordset(result.replaced_rows) AS replaced (id oid, new_xid xid, basis_us bigint)
+    JOIN muster.list_new_changes(old_counts, table_ids) USING (id)
     WHERE written = 1 AND age(new_xid) < age(pg_current_xact_id()::xid) GROUP BY 1;
     RETURN result.no_row_reason;
 -- The handler gives the write an xid that no other write has.

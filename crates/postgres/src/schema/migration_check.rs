@@ -17,7 +17,8 @@ use crate::fetch::check_table;
 use crate::procedures::get_mutation_id;
 
 /// The migration's locks block the application, so neither a wait nor a statement may last long.
-const BEGIN_SQL: &str = "BEGIN; SET LOCAL lock_timeout = '800ms'; SET LOCAL statement_timeout = '10s';
+const BEGIN_SQL: &str =
+    "BEGIN; SET LOCAL lock_timeout = '800ms'; SET LOCAL statement_timeout = '10s';
     SET LOCAL idle_in_transaction_session_timeout = '10s'";
 /// Why the writes of mutation `$1` would wait. An invalid statement raises its error instead.
 const MUTATION_SQL: &str = "
@@ -58,7 +59,9 @@ pub async fn try_migration(
         // PostgreSQL refuses a savepoint outside a transaction, and in a block each command that would end one.
         let statements = quote_literal(&remove_transaction_commands(migration_sql));
         let block = quote_literal(&format!("BEGIN EXECUTE {statements}; END"));
-        client.batch_execute(&format!("SAVEPOINT muster_migration; DO {block}; RESET search_path")).await?;
+        client
+            .batch_execute(&format!("SAVEPOINT muster_migration; DO {block}; RESET search_path"))
+            .await?;
         if version != 0 {
             client.batch_execute(RECORD_SQL).await?;
         }
@@ -99,7 +102,8 @@ async fn find_broken_definitions(
         }
         for (id, name, problem) in problems {
             let Some(problem) = problem.filter(|_| !states.is_retired(id)) else { continue };
-            let definition = BrokenDefinition { name: name.into(), problem, catalog_ids: Vec::new() };
+            let definition =
+                BrokenDefinition { name: name.into(), problem, catalog_ids: Vec::new() };
             broken.entry(id).or_insert(definition).catalog_ids.push(catalog.id);
         }
     }
@@ -114,7 +118,9 @@ async fn find_problem(
     client.batch_execute("SAVEPOINT muster_check").await?;
     let result = check.await;
     client.batch_execute("ROLLBACK TO muster_check; RELEASE muster_check").await?;
-    result.or_else(|error| if error.is_transient() { Err(error) } else { Ok(Some(error.to_string())) })
+    result.or_else(
+        |error| if error.is_transient() { Err(error) } else { Ok(Some(error.to_string())) },
+    )
 }
 
 /// The checks of a node's fetch.
