@@ -9,8 +9,7 @@ Control: the node gets SIGTERM before the shutdown, and drops its slot.
 import os
 import signal
 
-from harness import (TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, BrokenPromise, Postgres, create_data_directory,
-                     run_reproducer)
+from harness import TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, BrokenPromise, Postgres, create_data_directory, run_reproducer
 
 
 def check(cluster, has_trigger):

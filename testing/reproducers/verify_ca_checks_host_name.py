@@ -7,7 +7,16 @@ Control: the certificate names the host.
 import shutil
 
 from database_support import try_deploy
-from harness import POSTGRES_ACCOUNT, TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, require_promise, run_command, run_reproducer, wait_until
+from harness import (
+    POSTGRES_ACCOUNT,
+    TICKET_MUTATIONS,
+    TICKET_QUERIES,
+    TICKET_SCHEMA,
+    require_promise,
+    run_command,
+    run_reproducer,
+    wait_until,
+)
 
 
 def create_certificate(directory, name, *options):

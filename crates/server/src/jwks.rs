@@ -35,7 +35,8 @@ impl KeySet {
         let keys = read_keys(config).await.map_err(ServerError::Jwks)?;
         if keys.is_empty() {
             let problem = "the key set has no Ed25519, P-256, P-384 or RSA key (of 2,048 bits or \
-                           more) for signatures";
+                           more) for signatures. A key is ignored if its alg, use or key_ops names \
+                           something else, or if its values are not base64";
             return Err(ServerError::Jwks(problem.into()));
         }
         Ok(Self {
