@@ -43,7 +43,7 @@ def check(cluster, has_trigger):
     for sql, expected, should_pass in CASES if has_trigger else CASES[:1]:
         path.write_bytes(sql.encode())
         result = subprocess.run(["muster", "check", "--database-url", cluster.database.url, "--migration", path],
-                                capture_output=True, text=True)
+                                capture_output=True, text=True, check=False)
         names = [line.split()[2] for line in result.stdout.splitlines() if line.startswith("would break ")]
         require_promise((names, result.returncode == 0) == (expected, should_pass), f"{sql}: {result.stdout}{result.stderr}")
         require_promise(cluster.run_sql(COLUMNS_SQL) == columns, f"{sql} was committed")

@@ -32,7 +32,7 @@ def check(cluster, has_trigger):
     cluster.run_sql(f"{TICKET_SCHEMA} CREATE ROLE node LOGIN;")
     cluster.deploy_application(TICKET_QUERIES, TICKET_MUTATIONS)
     grant_sql = run_command("muster", "grants", "--role", "node", "--database-url", administrator_url)
-    result = subprocess.run(["psql", administrator_url, "-Xq"], input=grant_sql, capture_output=True, text=True)
+    result = subprocess.run(["psql", administrator_url, "-Xq"], input=grant_sql, capture_output=True, text=True, check=False)
     errors = [line for line in result.stderr.splitlines() if "ERROR" in line]
     require_promise(not errors, f"the output of muster grants fails: {errors}")
     cluster.start_node(node_url)
