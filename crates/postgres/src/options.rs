@@ -76,7 +76,7 @@ impl Options {
             shard_connection_count: None,
             fetch_connection_count: 8,
             scan_connection_count: 4,
-            push_connection_count: 9,
+            push_connection_count: 32,
             push_transaction_size_max: 512,
             push_stream_lag_max: Duration::from_millis(500),
             has_pipelined_commits: false,

@@ -239,7 +239,7 @@ impl Default for Limits {
             stream_lag_ms_max: 500,
             shard_connection_count: None,
             fetch_connection_count: 8,
-            push_connection_count: 9,
+            push_connection_count: 32,
             pipelined_commits: false,
             set_based_pushes: true,
             relay: true,

@@ -180,14 +180,14 @@ fn metrics_count_traffic_and_the_log_has_no_token_or_row() {
     cluster.add_wrapped_node(&wrapper.map(str::to_owned), |_| {});
     let node = &cluster.nodes[0];
     let mut device = cluster.start_device(1, &["my_recent_notes"]);
-    // An error that is retried, and so logged, and that quotes the row.
+    // An error that outlasts the node's second attempt, and so is logged, and that quotes the row.
     cluster.run_sql(
         "CREATE SEQUENCE attempts;
-         CREATE FUNCTION fail_once() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-             IF nextval('attempts') = 1 THEN RAISE '%', NEW.body USING ERRCODE = '40001'; END IF;
+         CREATE FUNCTION fail_twice() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+             IF nextval('attempts') <= 2 THEN RAISE '%', NEW.body USING ERRCODE = '40001'; END IF;
              RETURN NEW;
          END $$;
-         CREATE TRIGGER fail_once BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION fail_once()",
+         CREATE TRIGGER fail_twice BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION fail_twice()",
     );
     device.create_note(1, 1, "Private text");
     cluster.wait_until_settled(&mut device);
