@@ -242,6 +242,9 @@ ORDER BY key;
 SELECT setval(pg_get_serial_sequence(table_name, column_name),
               :history_count + 1024 * (:devices + 1) + :shard_index * 10000000000)
 FROM (VALUES ('jobs', 'job_number'), ('service_history', 'id')) AS identities (table_name, column_name);
+SELECT format('ALTER TABLE %I ALTER %I SET MAXVALUE %s', table_name, column_name, (:shard_index + 1) * 10000000000 - 1)
+FROM (VALUES ('jobs', 'job_number'), ('service_history', 'id')) AS identities (table_name, column_name)
+WHERE :shard_count > 1 \gexec
 \endif
 
 -- Sites, assets and parts ----------------------------------------------------------------------

@@ -6,7 +6,7 @@ use anyhow::Context;
 use muster_catalog::{ACCESS_FILE, AccessDeclarations};
 use muster_plan::Catalog;
 use muster_postgres::Client;
-use muster_server::format_definition_id;
+use muster_server::{LAYOUT_FILE, create_layout_sql, format_definition_id};
 
 use crate::database::DatabaseArguments;
 
@@ -22,6 +22,8 @@ pub struct ApplicationArguments {
 pub struct Application {
     pub catalog: Catalog,
     pub access: AccessDeclarations,
+    /// Stores its shards.toml. It is empty without one.
+    pub layout_sql: String,
 }
 
 impl ApplicationArguments {
@@ -49,7 +51,11 @@ pub async fn compile_application(
         eprintln!();
     }
     let catalog = compilation.catalog.context("the application was refused")?;
-    Ok(Application { catalog, access: compilation.access })
+    let layout_sql = match std::fs::read_to_string(app_directory.join(LAYOUT_FILE)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => String::new(),
+        result => create_layout_sql(&result.with_context(|| format!("cannot read {LAYOUT_FILE}"))?)?,
+    };
+    Ok(Application { catalog, access: compilation.access, layout_sql })
 }
 
 pub fn describe_catalog(catalog: &Catalog) -> String {

@@ -1,5 +1,6 @@
 //! The database argument of the operators' commands.
 
+use futures_util::future::join_all;
 use muster_postgres::Client;
 
 #[derive(clap::Args)]
@@ -26,3 +27,39 @@ impl DatabaseArguments {
         Ok(client)
     }
 }
+
+#[derive(clap::Args)]
+pub struct ShardArguments {
+    /// The PostgreSQL URL. With several hosts, the primary is used. Repeat it for each shard, as for `muster shards`.
+    #[arg(long = "database-url", env = "MUSTER_DATABASE_URL", hide_env_values = true)]
+    #[arg(value_name = "URL", required = true)]
+    pub database_urls: Vec<String>,
+}
+
+impl ShardArguments {
+    /// Runs `command` for all shards at once, so one that fails or is slow does not keep it from the others.
+    pub async fn run_on_shards<T>(
+        &self,
+        command: impl AsyncFn(DatabaseArguments) -> anyhow::Result<T>,
+    ) -> Vec<anyhow::Result<T>> {
+        let shards = self.database_urls.iter().map(|url| DatabaseArguments { database_url: url.clone() });
+        join_all(shards.map(|shard| command(shard))).await
+    }
+}
+
+/// Returns the values of the shards that succeeded, with their indexes, and an error for the others. With
+/// several shards, that is `summary` and a line for each.
+pub fn split_results<T>(results: Vec<anyhow::Result<T>>, summary: &str) -> (Vec<(usize, T)>, anyhow::Result<()>) {
+    let (shard_count, mut values, mut failures) = (results.len(), Vec::new(), String::new());
+    for (shard_index, result) in results.into_iter().enumerate() {
+        match result {
+            Ok(value) => values.push((shard_index, value)),
+            Err(error) if shard_count == 1 => return (values, Err(error)),
+            Err(error) => failures += &format!("\n  shard {shard_index}: {error:#}"),
+        }
+    }
+    (values, if failures.is_empty() { Ok(()) } else { Err(anyhow::anyhow!("{summary}:{failures}")) })
+}
+
+pub const PARTIAL_CHANGE: &str = "the command has run on every shard except these, so run it again";
+pub const PARTIAL_REPORT: &str = "the report lacks these shards";

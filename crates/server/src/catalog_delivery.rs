@@ -32,6 +32,11 @@ struct DeviceCatalog {
 }
 
 impl CatalogDelivery {
+    /// `None` until the device is welcomed, and then the deployed catalog that it follows, if any.
+    pub fn get_deployed_id(&self) -> Option<Option<DefinitionId>> {
+        lock(&self.state).as_ref().map(|state| state.deployed_id)
+    }
+
     pub fn record_error(&self, code: ErrorCode) {
         if matches!(code, ErrorCode::QueryFailed | ErrorCode::UnknownDefinition) {
             self.has_failed_query.store(true, Ordering::Relaxed);

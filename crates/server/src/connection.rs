@@ -16,6 +16,7 @@ use crate::auth::{TOKEN_SIZE_MAX, Token};
 use crate::claim_history::record_claims;
 use crate::definitions::BoundSubscription;
 use crate::device_history::DeviceHistory;
+use crate::device_records::record_disconnection;
 use crate::error::{Refusal, create_error};
 use crate::node::Node;
 use crate::outgoing::{report_waiting, write_frames};
@@ -107,6 +108,7 @@ impl Drop for Connection {
         }
         self.node.sessions.remove(&self.session);
         self.session.attachments.close();
+        record_disconnection(&self.node, &self.session);
         self.node.metrics.sessions.dec();
         let partition = self.node.partitions[self.session.partition_index].clone();
         let id = self.session.id;
@@ -195,12 +197,11 @@ impl Connection {
         node.check_connection_access(&session.token.load(), device_id)?;
         node.check_shard(&session.token.load(), session.shard_key.as_deref())?;
         check_hold(node, &session)?;
-        if let (Some(shards), Some(shard_key)) = (&node.shards, &session.shard_key) {
-            let subject = session.token.load().subject.clone();
-            if shards.acquire_device(&subject, device_id, shard_key).await?.has_lost_writes {
-                // The first checkpoint then repeats the rejections of writes that had other verdicts.
-                known_epoch = None;
-            }
+        if let Some(shards) = &node.shards
+            && shards.acquire_device(&session).await?.has_lost_writes
+        {
+            // The first checkpoint then repeats the rejections of writes that had other verdicts.
+            known_epoch = None;
         }
 
         record_claims(node, &session);
@@ -230,6 +231,7 @@ impl Connection {
         let subject = self.session.token.load().subject.clone();
         loop {
             let received = self.demultiplex(messages).await?;
+            lock(&self.session.activity).record_messages(&received);
             self.node.admission.message_rate.consume(&subject, received.len().max(1))?;
             for message in received {
                 Box::pin(self.handle_message(message, pushes)).await?;

@@ -17,6 +17,7 @@ use crate::auth::Verifier;
 use crate::control::retry_until_available;
 use crate::data_directory::DataDirectory;
 use crate::dedicated_runtime::DedicatedRuntime;
+use crate::device_records::record_devices_periodically;
 use crate::earlier_rejections::save_rejections;
 use crate::listener::{accept_connections, bind_listener};
 use crate::node::Node;
@@ -25,7 +26,6 @@ use crate::registry::{Registry, register_node, unregister_node};
 use crate::released_history::{close_outdated_sessions, read_history, save_history_periodically};
 use crate::requests::answer_requests;
 use crate::sets::{SetStorage, run_sets};
-use crate::shards::close_fenced_sessions;
 use crate::tls::load_tls;
 use crate::warm_views::{keep_views_warm, wait_for_peer_prefetches};
 use crate::watchdog::watch_threads;
@@ -84,8 +84,8 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
                 if let muster_stream::StreamEvent::Transaction(transaction) = event {
                     own_node.earlier_rejections.add_transaction(transaction);
                 }
-                if own_node.shards.is_some() {
-                    close_fenced_sessions(&own_node.sessions, event);
+                if let Some(shards) = &own_node.shards {
+                    shards.close_fenced_sessions(&own_node.sessions, event);
                 }
             }));
         let mut registry = tokio::select! {
@@ -103,6 +103,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         tasks.spawn(exchange_censuses(node.clone()));
         tasks.spawn(update_routes(node.clone()));
         tasks.spawn(answer_requests(node.clone()));
+        tasks.spawn(record_devices_periodically(node.clone()));
         tasks.spawn(audit_periodically(node.clone()));
         if node.config.limits.warm_views {
             tasks.spawn(keep_views_warm(node.clone()));

@@ -18,6 +18,7 @@ use crate::attachments::{Attachments, ObjectStore};
 use crate::auth::{Token, Verifier};
 use crate::control::{ControlConnection, Durability, retry_until_available};
 use crate::definitions::Definitions;
+use crate::device_records::DeviceRecord;
 use crate::earlier_rejections::EarlierRejections;
 use crate::effects::split_receipt;
 use crate::error::{Refusal, create_delayed_error, create_error};
@@ -71,6 +72,8 @@ pub(crate) struct Node {
     pub earlier_rejections: EarlierRejections,
     pub router: Mutex<Router>,
     pub shards: Option<Shards>,
+    /// Those of ended sessions, until they are written.
+    pub device_records: Mutex<Vec<DeviceRecord>>,
     pub sessions: SessionTable,
     pub transfers: crate::transfers::TransferCache,
     pub frames: FrameStore,
@@ -144,6 +147,7 @@ impl Node {
             earlier_rejections: EarlierRejections::new(&data_directory),
             router: Router::new(url.clone()).into(),
             shards: routing.shard_claim.is_some().then(create_shards),
+            device_records: Mutex::default(),
             transfers: Default::default(),
             frames: FrameStore::new(&config, &data_directory),
             sessions: SessionTable::default(),

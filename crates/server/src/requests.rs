@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use muster_plan::JsonObject;
@@ -14,6 +15,7 @@ use uuid::Uuid;
 use crate::ServerError;
 use crate::audit::{format_parameters, verify_views};
 use crate::definitions::format_definition_id;
+use crate::device_records::record_devices;
 use crate::node::Node;
 use crate::registry::POLL_INTERVAL;
 use crate::session::lock;
@@ -27,6 +29,8 @@ pub(crate) enum Request {
     Inspect { subject: String },
     /// Answered with `VerificationReport`.
     Verify { query_names: Vec<String> },
+    /// Answered with `()` once `muster.devices` has every session of the node.
+    RecordDevices,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,6 +107,9 @@ async fn answer_request(node: Arc<Node>, verifications: Arc<Semaphore>, id: Uuid
             let _permit = verifications.acquire().await;
             verify_views(&node, &query_names).await.map(|report| serde_json::json!(report))
         }
+        Ok(Request::RecordDevices) => {
+ record_devices(&node, Duration::ZERO).await.map(|()| serde_json::Value::Null)
+}
         Err(error) => Err(ServerError::Operation(format!("unknown request: {error}"))),
     };
     let reply = serde_json::json!(result.map_err(|error| error.to_string())).to_string();

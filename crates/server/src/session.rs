@@ -17,6 +17,7 @@ use tokio::sync::{Notify, SetOnce, mpsc};
 use crate::auth::Token;
 use crate::catalog_delivery::CatalogDelivery;
 use crate::device_history::DeviceHistory;
+use crate::device_records::DeviceActivity;
 use crate::effects::SessionEffects;
 use crate::error::{Refusal, create_error};
 use crate::placement::Profile;
@@ -66,6 +67,7 @@ pub(crate) struct Session {
     pub push_error: Mutex<Option<String>>,
     pub blocked_write: Mutex<Option<BlockedWrite>>,
     pub hint: Mutex<HintState>,
+    pub activity: Mutex<DeviceActivity>,
     pub catalog_delivery: CatalogDelivery,
     pub attachments: crate::attachments::SessionAttachments,
     /// A blocking thread holds it while it encodes a large message, so no task may block on it.
@@ -118,6 +120,7 @@ impl Session {
             push_error: Mutex::default(),
             blocked_write: Mutex::default(),
             hint: Mutex::default(),
+            activity: Mutex::default(),
             catalog_delivery: CatalogDelivery::default(),
             attachments: Default::default(),
             multiplexer: Default::default(),

@@ -5,6 +5,7 @@ mod definitions;
 mod deploy;
 mod dev;
 mod device;
+mod devices;
 mod generate;
 mod grants;
 mod inspect;
@@ -29,6 +30,7 @@ pub enum Command {
     Deploy(deploy::Arguments),
     Dev(dev::Arguments),
     Device(device::Arguments),
+    Devices(devices::Arguments),
     Grants(grants::Arguments),
     Inspect(inspect::Arguments),
     Reject(reject::Arguments),
@@ -54,6 +56,7 @@ impl Command {
             Self::Deploy(arguments) => block_on(deploy::run(arguments)),
             Self::Dev(arguments) => block_on(dev::run(arguments)),
             Self::Device(arguments) => block_on(device::run(arguments)),
+            Self::Devices(arguments) => block_on(devices::run(arguments)),
             Self::Grants(arguments) => block_on(grants::run(arguments)),
             Self::Inspect(arguments) => block_on(inspect::run(arguments)),
             Self::Reject(arguments) => block_on(reject::run(arguments)),

@@ -1,8 +1,7 @@
 use anyhow::ensure;
-use futures_util::future::join_all;
 use uuid::Uuid;
 
-use crate::database::DatabaseArguments;
+use crate::database::{DatabaseArguments, PARTIAL_CHANGE, ShardArguments, split_results};
 
 /// Cut a subject's devices off, and make them wipe their confirmed data.
 ///
@@ -19,29 +18,16 @@ pub struct Arguments {
     /// Remove the revocation that was made with the same arguments.
     #[arg(long)]
     undo: bool,
-    /// The PostgreSQL URL. Repeat it for each shard, as for `muster shards`.
-    #[arg(long = "database-url", env = "MUSTER_DATABASE_URL", hide_env_values = true)]
-    #[arg(value_name = "URL", required = true)]
-    database_urls: Vec<String>,
+    #[command(flatten)]
+    shards: ShardArguments,
 }
 
-/// A shard that fails or is slow does not keep the command from the others.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { subject, device, undo, database_urls } = &arguments;
-    let results = join_all(database_urls.iter().map(|url| change_shard(&arguments, url))).await;
-    let (mut has_changed, mut failures) = (false, Vec::new());
-    for (shard_index, result) in results.into_iter().enumerate() {
-        match result {
-            Ok(is_changed) => has_changed |= is_changed,
-            Err(error) if database_urls.len() == 1 => return Err(error),
-            Err(error) => failures.push(format!("  shard {shard_index}: {error:#}")),
-        }
-    }
-    ensure!(
-        failures.is_empty(),
-        "the command has run on every shard except these, so run it again:\n{}",
-        failures.join("\n")
-    );
+    let Arguments { subject, device, undo, shards } = &arguments;
+    let results = shards.run_on_shards(async |shard| change_shard(&arguments, shard).await).await;
+    let (changes, result) = split_results(results, PARTIAL_CHANGE);
+    result?;
+    let has_changed = changes.iter().any(|&(_, is_changed)| is_changed);
     let devices = device.map_or("every device".to_owned(), |id| format!("device {id}"));
     ensure!(has_changed, "there is no revocation of {devices} of {subject:?}");
     let action = if *undo { "removed the revocation of" } else { "revoked" };
@@ -50,15 +36,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Returns false if there is no revocation to undo.
-async fn change_shard(arguments: &Arguments, url: &str) -> anyhow::Result<bool> {
-    let Arguments { subject, device, undo, database_urls } = arguments;
-    let client = DatabaseArguments { database_url: url.to_owned() }.connect_deployed().await?;
+async fn change_shard(arguments: &Arguments, shard: DatabaseArguments) -> anyhow::Result<bool> {
+    let Arguments { subject, device, undo, shards } = arguments;
+    let client = shard.connect_deployed().await?;
     let is_changed = match undo {
         true => muster_server::restore_access(&client, subject, *device).await?,
         false => muster_server::revoke_access(&client, subject, *device).await.map(|_| true)?,
     };
     let sql = "SELECT FROM muster.shard_keys LIMIT 1";
-    if database_urls.len() == 1 && client.query_opt(sql, &[]).await?.is_some() {
+    if shards.database_urls.len() == 1 && client.query_opt(sql, &[]).await?.is_some() {
         eprintln!("warning: this database is one shard; repeat --database-url for all the others");
     }
     Ok(is_changed)

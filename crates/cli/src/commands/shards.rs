@@ -1,8 +1,14 @@
+use std::io::Write;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use muster_server::MoveOptions;
+
 use crate::output::OutputArguments;
 
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Assign the values of the shard claim to shards, and move them.
-///
-/// To move a key: fence it, copy its rows to the new shard, then assign it there.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The URL of each shard's database, in the same order every time. The first is shard 0.
@@ -12,24 +18,75 @@ pub struct Arguments {
     action: Action,
 }
 
+#[derive(clap::Args)]
+struct MoveArguments {
+    key: String,
+    /// How many seconds to retry after a database has become unavailable.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    retry_s: u64,
+}
+
 #[derive(clap::Subcommand)]
 enum Action {
     /// Show which shard has each key.
     List(OutputArguments),
+    /// Move a key with its rows and devices while they are written, or continue an interrupted move.
+    ///
+    /// The deployed shards.toml says which rows have the key. The old shard keeps them until `purge`, and refuses their changes.
+    Move {
+        #[command(flatten)]
+        arguments: MoveArguments,
+        shard: usize,
+    },
+    /// End a move that has not switched, and delete its copy.
+    Cancel(MoveArguments),
+    /// Delete the rows that a finished move has left on the old shard. Back the new shard up first.
+    Purge(MoveArguments),
     /// Stop the writes of the key's devices. They keep working offline.
     Fence { key: String },
-    /// Serve the key on a shard, and move its devices' write streams and rejections there.
+    /// Serve the key on a shard, and move its devices' write streams and rejections there, but no rows.
     Assign { key: String, shard: usize },
+}
+
+impl MoveArguments {
+    fn create_options<'a>(&'a self, urls: &'a [String], report_progress: &'a (dyn Fn(&str, &str) + Sync)) -> MoveOptions<'a> {
+        MoveOptions { urls, key: &self.key, retry_timeout: Duration::from_secs(self.retry_s), report_progress }
+    }
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let urls = &arguments.database_urls;
-    match arguments.action {
+    let last_line = Mutex::new(None::<(String, Instant)>);
+    let report_progress = |step: &str, details: &str| {
+        let mut last_line = last_line.lock().unwrap();
+        if last_line.as_ref().is_none_or(|(own, time)| own != step || time.elapsed() >= PROGRESS_INTERVAL) {
+            *last_line = Some((step.to_owned(), Instant::now()));
+            let _ = writeln!(std::io::stderr(), "{step} {details}");
+        }
+    };
+    match &arguments.action {
+        Action::Move { arguments, shard } => {
+            muster_server::move_shard_key(arguments.create_options(urls, &report_progress), *shard).await?;
+            println!("shard {shard} serves key {:?}", arguments.key);
+        }
+        Action::Cancel(arguments) => {
+            muster_server::cancel_key_move(arguments.create_options(urls, &report_progress)).await?;
+            println!("cancelled the move of key {:?}", arguments.key);
+        }
+        Action::Purge(arguments) => {
+            let row_count = muster_server::purge_shard_key(arguments.create_options(urls, &report_progress)).await?;
+            println!("deleted {row_count} former rows of key {:?}", arguments.key);
+        }
         Action::List(output) => {
             output.print_report(&muster_server::list_shard_keys(urls).await?, |output, keys| {
                 writeln!(output, "KEY\tSHARD\tDEVICES\tSTATE")?;
                 keys.iter().try_for_each(|key| {
-                    let state = if key.is_fenced { "fenced" } else { "served" };
+                    let state = match (key.move_state.as_deref(), key.is_fenced) {
+    (Some("finished"), _) => "moved away, not purged".to_owned(),
+    (Some(state), _) => format!("moving: {state}"),
+    (None, true) => "fenced".to_owned(),
+    (None, false) => "served".to_owned(),
+};
                     writeln!(
                         output,
                         "{}\t{}\t{}\t{state}",
@@ -39,11 +96,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             })?;
         }
         Action::Fence { key } => {
-            muster_server::fence_shard_key(urls, &key).await?;
+            muster_server::fence_shard_key(urls, key).await?;
             println!("fenced key {key:?}");
         }
         Action::Assign { key, shard } => {
-            muster_server::assign_shard_key(urls, &key, shard).await?;
+            muster_server::assign_shard_key(urls, key, *shard).await?;
             println!("shard {shard} serves key {key:?}");
         }
     }

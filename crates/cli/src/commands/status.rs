@@ -2,22 +2,40 @@ use std::io::{self, Write};
 
 use muster_server::{ClusterStatus, RegisteredNode};
 
-use crate::database::DatabaseArguments;
+use crate::database::{PARTIAL_REPORT, ShardArguments, split_results};
 use crate::output::OutputArguments;
 
-/// Show a shard's nodes, their stream lag and views, and the WAL that their slots retain.
+/// Show the nodes, their stream lag and views, and the WAL that their slots retain.
+///
+/// With several shards, the JSON is an array with an element for each, which is null if the shard failed.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    database: DatabaseArguments,
+    shards: ShardArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = arguments.database.connect_deployed().await?;
-    let status = muster_server::get_cluster_status(&client).await?;
-    Ok(arguments.output.print_report(&status, write_status)?)
+    let results = arguments.shards.run_on_shards(async |shard| {
+        Ok(muster_server::get_cluster_status(&shard.connect_deployed().await?).await?)
+    });
+    let results = results.await;
+    let statuses = Vec::from_iter(results.iter().map(|result| result.as_ref().ok().cloned()));
+    match &statuses[..] {
+        [None] => {}
+        [Some(status)] => arguments.output.print_report(status, write_status)?,
+        _ => arguments.output.print_report(&statuses, |output, statuses| {
+            for (shard_index, status) in statuses.iter().enumerate() {
+                let Some(status) = status else { continue };
+                writeln!(output, "SHARD {shard_index}\n")?;
+                write_status(output, status)?;
+                writeln!(output)?;
+            }
+            Ok(())
+        })?,
+    }
+    split_results(results, PARTIAL_REPORT).1
 }
 
 fn write_status(output: &mut dyn Write, cluster: &ClusterStatus) -> io::Result<()> {

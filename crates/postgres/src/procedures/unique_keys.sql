@@ -16,7 +16,9 @@ RETURNS TABLE (sequence_id oid, table_id oid, column_number integer, is_direct b
     SELECT objid, refobjid, refobjsubid, true FROM pg_depend JOIN pg_sequence ON seqrelid = objid
     WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype IN ('a', 'i') AND refobjsubid > 0
     UNION ALL
-    SELECT refobjid, adrelid, adnum, pg_get_expr(adbin, 0) = format('nextval(%L::regclass)', refobjid::regclass)
+    SELECT refobjid, adrelid, adnum,
+           -- Without its table, the expression of a generated column cannot be printed.
+           CASE WHEN strpos(adbin::text, '{VAR ') = 0 THEN pg_get_expr(adbin, 0) = format('nextval(%L::regclass)', refobjid::regclass) ELSE false END
     FROM pg_attrdef JOIN pg_depend ON (classid, objid) = ('pg_attrdef'::regclass, pg_attrdef.oid)
     JOIN pg_sequence ON (refclassid, refobjid) = ('pg_class'::regclass, seqrelid)
 $$;

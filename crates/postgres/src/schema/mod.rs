@@ -50,6 +50,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/17_overloads.sql"),
     include_str!("migrations/18_shared_transactions.sql"),
     include_str!("migrations/19_attachments.sql"),
+    include_str!("migrations/20_shards.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the
@@ -257,7 +258,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         ),
         format!(
             "GRANT INSERT, UPDATE ON muster.node_replies, muster.definition_usage, \
-             muster.shard_devices TO {role}"
+             muster.shard_devices, muster.takeovers, muster.devices TO {role}"
         ),
     ];
     // It exists from PostgreSQL 16 on.

@@ -43,7 +43,11 @@ DO $$
 DECLARE
     restoration text;
 BEGIN
-    FOR restoration IN SELECT statement FROM muster.identity_restorations LOOP
+    FOR restoration IN
+        SELECT statement FROM muster.identity_restorations
+        UNION ALL SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname)
+        FROM pg_constraint WHERE conname ~ '^muster_moved_key_[0-9a-f]{16}$' AND conislocal
+    LOOP
         EXECUTE restoration;
     END LOOP;
 END $$;

@@ -3,14 +3,14 @@
 
 mod catalogs;
 mod devices;
+mod fleet;
 mod nodes;
 mod restores;
-mod shard_keys;
 mod writes;
 
 pub use catalogs::*;
 pub use devices::*;
+pub use fleet::*;
 pub use nodes::*;
 pub use restores::*;
-pub use shard_keys::*;
 pub use writes::*;

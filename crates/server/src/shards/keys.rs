@@ -1,11 +1,14 @@
-//! Assigning the values of the shard claim to shards, and moving them.
+//! Assigning the values of the shard claim to shards.
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt};
+use muster_plan::quote_literal;
 use muster_postgres::{Client, connect};
+use tokio_postgres::error::SqlState;
 
+use super::moves::release_moved_key;
+use super::{FENCE_PREFIX, GENERATION_SQL, Shards};
 use crate::ServerError;
-use crate::shards::{FENCE_PREFIX, GENERATION_SQL, Shards};
 
 const TAKEOVER_CONCURRENCY: usize = 16;
 const NEW_ID_SQL: &str = "UPDATE muster.database_ids SET is_own = false; \
@@ -21,6 +24,10 @@ pub struct ShardKey {
     pub is_fenced: bool,
     /// The devices that last connected with this key.
     pub device_count: i64,
+    /// The state of a move of the key from this shard: `copying`, `switched` or `cancelled`. With `finished`, the
+    /// shard only has the key's former rows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub move_state: Option<String>,
 }
 
 async fn connect_shards(urls: &[String]) -> Result<Vec<Client>, ServerError> {
@@ -44,6 +51,7 @@ async fn read_keys(clients: &[Client]) -> Result<Vec<ShardKey>, ServerError> {
             shard_index,
             is_fenced: row.get(1),
             device_count: row.get(2),
+            move_state: None,
         }));
     }
     Ok(keys)
@@ -76,7 +84,7 @@ async fn share_database_ids(clients: &[Client]) -> Result<(), ServerError> {
         let rows = client.query("SELECT id FROM muster.database_ids", &[]).await?;
         ids.extend(rows.iter().map(|row| row.get::<_, uuid::Uuid>(0)));
     }
-    let sql = "INSERT INTO muster.database_ids SELECT unnest($1::uuid[]) ON CONFLICT DO NOTHING";
+    let sql = "INSERT INTO muster.database_ids SELECT unnest($1::uuid[]) ORDER BY 1 ON CONFLICT DO NOTHING";
     for client in clients {
         client.execute(sql, &[&ids]).await?;
     }
@@ -84,7 +92,7 @@ async fn share_database_ids(clients: &[Client]) -> Result<(), ServerError> {
 }
 
 /// Gives `target` the revocations of every shard: it may be newer than some of them.
-async fn copy_revocations(clients: &[Client], target: &Client) -> Result<(), ServerError> {
+pub(super) async fn copy_revocations(clients: &[Client], target: &Client) -> Result<(), ServerError> {
     for client in clients {
         let sql = "SELECT to_jsonb(ARRAY(SELECT own FROM muster.revocations AS own))";
         let rows: serde_json::Value = client.query_one(sql, &[]).await?.get(0);
@@ -97,7 +105,7 @@ async fn copy_revocations(clients: &[Client], target: &Client) -> Result<(), Ser
 }
 
 /// Tells `target` which epochs a restore has ended on the shard that has `key`.
-async fn copy_restored_epochs(
+pub(super) async fn copy_restored_epochs(
     clients: &[Client],
     target: &Client,
     key: &str,
@@ -137,27 +145,109 @@ async fn list_devices(
 }
 
 pub async fn list_shard_keys(urls: &[String]) -> Result<Vec<ShardKey>, ServerError> {
-    read_keys(&connect_shards(urls).await?).await
+    let clients = connect_shards(urls).await?;
+    let mut keys = read_keys(&clients).await?;
+    for (shard_index, client) in clients.iter().enumerate() {
+        // A shard that is not upgraded yet has no moves.
+        if client.query_opt("SELECT WHERE to_regclass('muster.key_moves') IS NULL", &[]).await?.is_some() {
+            continue;
+        }
+        for row in client.query("SELECT shard_key, state FROM muster.key_moves", &[]).await? {
+            let (key, move_state) = (row.get(0), row.get(1));
+            match keys.iter_mut().find(|own| own.key == key && own.shard_index == shard_index) {
+                Some(own) => own.move_state = move_state,
+                None => keys.push(ShardKey { key, shard_index, is_fenced: true, device_count: 0, move_state }),
+            }
+        }
+    }
+    Ok(keys)
 }
 
 /// Once this returns, no device with `key` can write on any shard until the key is assigned again.
 pub async fn fence_shard_key(urls: &[String], key: &str) -> Result<(), ServerError> {
-    let mut fenced_count = 0;
-    for mut client in connect_shards(urls).await? {
-        let transaction = client.transaction().await?;
-        let sql = "SELECT pg_advisory_xact_lock('muster.shard_keys'::regclass::oid::integer, 0)";
-        transaction.batch_execute(sql).await?;
-        let sql = "UPDATE muster.shard_keys SET is_fenced = true WHERE shard_key = $1";
-        fenced_count += transaction.execute(sql, &[&key]).await?;
+    let mut has_key = false;
+    for client in connect_shards(urls).await? {
+        client.batch_execute("BEGIN").await?;
+        has_key |= mark_fenced(&client, key).await?;
         let sql = "UPDATE muster.shard_devices SET is_owned = false WHERE shard_key = $1";
-        transaction.execute(sql, &[&key]).await?;
-        transaction.execute(FENCE_SQL, &[&FENCE_PREFIX, &key]).await?;
-        transaction.commit().await?;
+        client.execute(sql, &[&key]).await?;
+        client.batch_execute("COMMIT").await?;
     }
-    if fenced_count == 0 {
+    if !has_key {
         return Err(ServerError::Operation(format!("no shard has the key {key:?}")));
     }
     Ok(())
+}
+
+/// From the commit of the open transaction on, the shard acquires no device for `key`, and its nodes end
+/// the key's sessions. Returns whether the shard has the key.
+pub(super) async fn mark_fenced(client: &Client, key: &str) -> Result<bool, ServerError> {
+    let sql = "SELECT pg_advisory_xact_lock('muster.shard_keys'::regclass::oid::integer, 0)";
+    client.batch_execute(sql).await?;
+    client.execute(FENCE_SQL, &[&FENCE_PREFIX, &key]).await?;
+    let sql = "UPDATE muster.shard_keys SET is_fenced = true WHERE shard_key = $1";
+    Ok(client.execute(sql, &[&key]).await? > 0)
+}
+
+/// Connects to the shards, upgrades their schemas, and excludes the other commands for `key` while the
+/// connections last.
+pub(super) async fn lock_key(urls: &[String], key: &str) -> Result<Vec<Client>, ServerError> {
+    let mut clients = connect_shards(urls).await?;
+    for client in &mut clients {
+        muster_postgres::migrate(client).await?;
+        // The session of a killed command lasts until its statement ends.
+        let sql = format!(
+            "SET LOCAL lock_timeout = '20s';
+             SELECT pg_advisory_lock('muster.key_moves'::regclass::oid::integer, hashtext({}))",
+            quote_literal(key)
+        );
+        client.batch_execute(&sql).await.map_err(|error| match error.code() {
+            Some(&SqlState::LOCK_NOT_AVAILABLE) => ServerError::Operation(format!(
+                "another command is running for the key {key:?}; end it first"
+            )),
+            _ => error.into(),
+        })?;
+    }
+    Ok(clients)
+}
+
+pub(super) fn get_shard(clients: &[Client], shard_index: usize) -> Result<&Client, ServerError> {
+    clients.get(shard_index).ok_or_else(|| {
+        let count = clients.len();
+        ServerError::Operation(format!("shard {shard_index} is not among the {count} URLs"))
+    })
+}
+
+/// The highest generation of `key` on each shard, or 0.
+pub(super) async fn read_generations(clients: &[Client], key: &str) -> Result<Vec<i64>, ServerError> {
+    try_join_all(clients.iter().map(async |own| Ok(own.query_one(GENERATION_SQL, &[&key]).await?.get(0)))).await
+}
+
+/// Gives `target` what it needs before it serves `key`, apart from the key's rows and devices.
+pub(super) async fn prepare_target(clients: &[Client], target: &Client, key: &str) -> Result<(), ServerError> {
+    require_distinct_ids(clients).await?;
+    share_database_ids(clients).await?;
+    copy_revocations(clients, target).await?;
+    copy_restored_epochs(clients, target, key).await?;
+    // Creating it stops the shard's pushes for a moment.
+    let sql = "SELECT FROM pg_trigger WHERE (tgrelid, tgname) = ('muster.write_streams'::regclass, 'check_device_owner')";
+    if target.query_opt(sql, &[]).await?.is_none() {
+        let sql = "CREATE OR REPLACE TRIGGER check_device_owner
+            BEFORE INSERT OR UPDATE ON muster.write_streams
+            FOR EACH ROW EXECUTE FUNCTION muster.check_device_owner()";
+        target.batch_execute(sql).await?;
+    }
+    Ok(())
+}
+
+/// Makes `target` serve `key`, and returns a generation above `generation_max`.
+pub(super) async fn insert_key(target: &Client, key: &str, generation_max: i64) -> Result<i64, ServerError> {
+    // The clock keeps the generation above those that a restore of the last shard has lost.
+    let sql = "INSERT INTO muster.shard_keys
+        VALUES ($1, false, greatest($2::bigint + 1, muster.get_microseconds(now())))
+        ON CONFLICT (shard_key) DO UPDATE SET is_fenced = false, generation = excluded.generation
+        RETURNING generation";
+    Ok(target.query_one(sql, &[&key, &generation_max]).await?.get(0))
 }
 
 /// Makes `urls[shard_index]` serve `key`, and moves the write streams and rejections of the key's
@@ -167,48 +257,35 @@ pub async fn assign_shard_key(
     key: &str,
     shard_index: usize,
 ) -> Result<(), ServerError> {
-    let mut clients = connect_shards(urls).await?;
-    for client in &mut clients {
-        muster_postgres::migrate(client).await?;
-    }
-    let target = clients.get(shard_index).ok_or_else(|| {
-        ServerError::Operation(format!("shard {shard_index} is not among the {} URLs", urls.len()))
-    })?;
-    // The lock lasts as long as this connection, and serializes concurrent assignments.
-    let sql = "SELECT pg_advisory_lock('muster.shard_keys'::regclass::oid::integer, 1)";
-    clients[0].batch_execute(sql).await?;
+    let clients = lock_key(urls, key).await?;
+    let target = get_shard(&clients, shard_index)?;
     for other in read_keys(&clients).await? {
         if other.key == key && other.shard_index != shard_index && !other.is_fenced {
             return Err(ServerError::Operation(format!(
-                "shard {} serves the key {key:?}; fence it and copy its rows first",
+                "shard {} serves the key {key:?}; move it, or fence it and copy its rows first",
                 other.shard_index
             )));
         }
     }
-    require_distinct_ids(&clients).await?;
-    share_database_ids(&clients).await?;
-    copy_revocations(&clients, target).await?;
-    copy_restored_epochs(&clients, target, key).await?;
-    let sql = "CREATE OR REPLACE TRIGGER check_device_owner
-        BEFORE INSERT OR UPDATE ON muster.write_streams
-        FOR EACH ROW EXECUTE FUNCTION muster.check_device_owner()";
-    target.batch_execute(sql).await?;
-    let mut generation_max = 0i64;
-    for client in &clients {
-        generation_max =
-            generation_max.max(client.query_one(GENERATION_SQL, &[&key]).await?.get(0));
-    }
-    // The clock keeps the generation above those that a restore of the last shard has lost.
-    let sql = "INSERT INTO muster.shard_keys
-        VALUES ($1, false, greatest($2::bigint + 1, muster.get_microseconds(now())))
-        ON CONFLICT (shard_key) DO UPDATE SET is_fenced = false, generation = excluded.generation
-        RETURNING generation";
-    let generation: i64 = target.query_one(sql, &[&key, &generation_max]).await?.get(0);
+    release_moved_key(&clients, target, key).await?;
+    prepare_target(&clients, target, key).await?;
+    let generation_max = read_generations(&clients, key).await?.into_iter().fold(0, i64::max);
+    let generation = insert_key(target, key, generation_max).await?;
+    finish_assignment(urls, &clients, key, shard_index, generation).await
+}
 
+/// Moves the remaining devices of `key` to the shard that serves it, and removes the key from the others.
+pub(super) async fn finish_assignment(
+    urls: &[String],
+    clients: &[Client],
+    key: &str,
+    shard_index: usize,
+    generation: i64,
+) -> Result<(), ServerError> {
     let shards = Shards::new(&urls[shard_index], urls);
     for (_, source) in clients.iter().enumerate().filter(|(index, _)| *index != shard_index) {
         let takeovers =
-            list_devices(&clients, source, key).await?.into_iter().map(|(subject, id)| {
+            list_devices(clients, source, key).await?.into_iter().map(|(subject, id)| {
                 let shards = &shards;
                 // The first call can lose to the device's own connection to the target.
                 async move {
@@ -231,7 +308,7 @@ pub async fn assign_shard_key(
         source.execute(&sql, &[&FENCE_PREFIX, &key]).await?;
     }
     for (_, source) in clients.iter().enumerate().filter(|(index, _)| *index != shard_index) {
-        clear_origins(&clients, source, key, generation).await?;
+        clear_origins(clients, source, key, generation).await?;
     }
     Ok(())
 }

@@ -1,0 +1,281 @@
+//! An application's `shards.toml`, which says how each table reaches the shard key, and the SQL that follows from it.
+
+use std::collections::BTreeMap;
+
+use muster_plan::quote_literal;
+use muster_postgres::Client;
+use serde::Deserialize;
+use tokio_postgres::types::Json;
+
+use crate::ServerError;
+
+pub const LAYOUT_FILE: &str = "shards.toml";
+
+/// Tables are named as in SQL, and columns as they are stored.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Declarations {
+    /// By table, the column that has the key.
+    key: BTreeMap<String, String>,
+    /// By table, a column of the foreign key to a row with the same key.
+    reference: BTreeMap<String, String>,
+    /// Every shard has all rows of these.
+    shared: Vec<String>,
+    /// Each shard has rows of its own, which no move concerns.
+    ignored: Vec<String>,
+}
+
+impl Declarations {
+    fn parse(content: &str) -> Result<Self, ServerError> {
+        toml::from_str(content).map_err(create_layout_error)
+    }
+}
+
+fn create_layout_error(problem: impl std::fmt::Display) -> ServerError {
+    ServerError::Operation(format!("{LAYOUT_FILE}: {problem}"))
+}
+
+/// The statement that stores `content` for later moves. Fails if its syntax is invalid.
+pub fn create_layout_sql(content: &str) -> Result<String, ServerError> {
+    Declarations::parse(content)?;
+    Ok(format!(
+        "INSERT INTO muster.shard_layouts (content) VALUES ({})\nON CONFLICT (is_current) DO UPDATE SET content = excluded.content;\n",
+        quote_literal(content)
+    ))
+}
+
+/// A row of `tables.sql`.
+#[derive(Clone, Deserialize)]
+pub(super) struct Table {
+    pub name: String,
+    is_partitioned: bool,
+    pub columns: Vec<Column>,
+    pub primary_key: Vec<String>,
+    pub foreign_keys: Vec<ForeignKey>,
+    /// Those that fill a column of a unique index.
+    pub sequences: Vec<Sequence>,
+    #[serde(skip)]
+    pub key_path: Option<KeyPath>,
+    #[serde(skip)]
+    pub is_shared: bool,
+}
+
+#[derive(Clone, PartialEq, Deserialize)]
+pub(super) struct Column {
+    pub name: String,
+    pub type_name: String,
+    pub is_generated: bool,
+}
+
+#[derive(Clone, Deserialize)]
+pub(super) struct ForeignKey {
+    pub name: String,
+    pub table_name: String,
+    /// Each referencing column, with the referenced one.
+    columns: Vec<(String, String)>,
+}
+
+#[derive(Clone, Deserialize)]
+pub(super) struct Sequence {
+    pub name: String,
+    pub column: String,
+    pub is_ascending: bool,
+    pub end: i64,
+}
+
+#[derive(Clone)]
+pub(super) enum KeyPath {
+    Column(String),
+    Reference(ForeignKey),
+}
+
+impl ForeignKey {
+    pub fn format_join(&self, child: &str, parent: &str) -> String {
+        let pairs = self.columns.iter().map(|(from, to)| format!("{parent}.{to} = {child}.{from}"));
+        Vec::from_iter(pairs).join(" AND ")
+    }
+
+    /// The condition that `child` refers to a row.
+    pub fn format_presence(&self, child: &str) -> String {
+        let columns = self.columns.iter().map(|(from, _)| format!("{child}.{from}"));
+        format!("num_nulls({}) = 0", Vec::from_iter(columns).join(", "))
+    }
+}
+
+impl Table {
+    /// Whether a move copies some of its rows.
+    pub fn is_moved(&self) -> bool {
+        self.key_path.is_some() && !self.is_shared
+    }
+
+    /// Names its rows, without those of the tables that inherit from it.
+    pub fn format_relation(&self) -> String {
+        format!("{}{}", if self.is_partitioned { "" } else { "ONLY " }, self.name)
+    }
+
+    pub fn get_parent_name(&self) -> Option<&str> {
+        match &self.key_path {
+            Some(KeyPath::Reference(reference)) => Some(&reference.table_name),
+            _ => None,
+        }
+    }
+
+    /// The primary key of the row `alias` as an array of texts.
+    pub fn format_key_texts(&self, alias: &str) -> String {
+        let texts = self.primary_key.iter().map(|name| format!("{alias}.{name}::text"));
+        format!("ARRAY[{}]::text[]", Vec::from_iter(texts).join(", "))
+    }
+
+    /// The primary key of the row `own`.
+    pub fn format_primary_key(&self) -> String {
+        Vec::from_iter(self.primary_key.iter().map(|name| format!("own.{name}"))).join(", ")
+    }
+
+    /// A primary key, from the expression for the text of each of its columns.
+    pub fn format_key_casts(&self, format_text: impl Fn(usize) -> String) -> String {
+        let casts = self.primary_key.iter().enumerate().flat_map(|(index, name)| {
+            let column = self.columns.iter().find(|column| column.name == *name)?;
+            Some(format!("({})::{}", format_text(index), column.type_name))
+        });
+        Vec::from_iter(casts).join(", ")
+    }
+
+    fn find_column(&self, quoted_name: &str) -> Result<String, ServerError> {
+        let column = self.columns.iter().find(|column| column.name == quoted_name);
+        column.map(|own| own.name.clone()).ok_or_else(|| {
+            create_layout_error(format!("{} has no column {quoted_name}", self.name))
+        })
+    }
+
+    /// Of the foreign keys that have `column`, the one with the fewest columns.
+    fn find_reference(&self, column: &str) -> Result<ForeignKey, ServerError> {
+        let references = self.foreign_keys.iter();
+        let mut references =
+            Vec::from_iter(references.filter(|own| own.columns.iter().any(|pair| pair.0 == column)));
+        references.sort_by_key(|own| own.columns.len());
+        let problem = match references[..] {
+            [] => "no validated foreign key",
+            [first, second, ..] if first.columns.len() == second.columns.len() => "two foreign keys",
+            [first, ..] => return Ok(first.clone()),
+        };
+        Err(create_layout_error(format!("{}.{column} is in {problem}, expected one", self.name)))
+    }
+}
+
+/// The tables of one shard, with the conditions for the rows of one key.
+pub(super) struct Layout {
+    /// Every table, each after the one through which it reaches the key.
+    pub tables: Vec<Table>,
+    pub key_literal: String,
+}
+
+impl Layout {
+    /// With `is_complete`, fails unless `content` declares every table of the shard.
+    pub async fn load(client: &Client, content: &str, key: &str, is_complete: bool) -> Result<Self, ServerError> {
+        let declarations = Declarations::parse(content)?;
+        let mut tables = BTreeMap::new();
+        for row in client.query(include_str!("tables.sql"), &[]).await? {
+            let Json::<Table>(table) = row.try_get(0)?;
+            tables.insert(table.name.clone(), table);
+        }
+        let resolve_names = async |table: &str, column: &str| {
+            let sql = "SELECT coalesce((pg_identify_object('pg_class'::regclass, to_regclass($1), 0)).identity, $1), quote_ident($2)";
+            let row = client.query_one(sql, &[&table, &column]).await?;
+            Ok::<(String, String), ServerError>((row.get(0), row.get(1)))
+        };
+        let create_missing_error =
+            |name: &str| create_layout_error(format!("{name} does not exist, or is a partition or no table"));
+        let paths = (declarations.key.iter().map(|pair| (pair, false)))
+            .chain(declarations.reference.iter().map(|pair| (pair, true)));
+        for ((name, column), is_reference) in paths {
+            let (name, column) = resolve_names(name, column).await?;
+            let table = tables.get_mut(&name).ok_or_else(|| create_missing_error(&name))?;
+            let column = table.find_column(&column)?;
+            let path = match is_reference {
+                true => KeyPath::Reference(table.find_reference(&column)?),
+                false => KeyPath::Column(column),
+            };
+            if table.key_path.replace(path).is_some() {
+                return Err(create_layout_error(format!("{name} is declared twice")));
+            }
+        }
+        for name in &declarations.shared {
+            let name = resolve_names(name, "").await?.0;
+            tables.get_mut(&name).ok_or_else(|| create_missing_error(&name))?.is_shared = true;
+        }
+        let is_undeclared = |table: &&Table| table.key_path.is_none() && !table.is_shared;
+        let mut undeclared_names =
+            Vec::from_iter(tables.values().filter(is_undeclared).map(|own| own.name.as_str()));
+        for name in &declarations.ignored {
+            let name = resolve_names(name, "").await?.0;
+            if tables.get(&name).is_some_and(|table| !is_undeclared(&table)) {
+                return Err(create_layout_error(format!("{name} is declared twice")));
+            }
+            undeclared_names.retain(|own| *own != name);
+        }
+        if is_complete && !undeclared_names.is_empty() {
+            return Err(create_layout_error(format!(
+                "these tables are not under key, reference, shared or ignored: {}",
+                undeclared_names.join(", ")
+            )));
+        }
+        Ok(Self { tables: sort_tables(&tables)?, key_literal: quote_literal(key) })
+    }
+
+    pub fn find_table(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.name == name)
+    }
+
+    pub fn find_parent(&self, table: &Table) -> Option<&Table> {
+        self.find_table(table.get_parent_name()?)
+    }
+
+    /// The tables with rows of the key. An index counts only those.
+    pub fn iter_moved_tables(&self) -> impl DoubleEndedIterator<Item = &Table> {
+        self.tables.iter().filter(|table| table.is_moved())
+    }
+
+    /// The shard key of the row `alias`. A scalar subquery costs one probe per row, however few rows are read.
+    pub fn format_shard_key(&self, table: &Table, alias: &str) -> String {
+        match (&table.key_path, self.find_parent(table)) {
+            (Some(KeyPath::Column(name)), _) => format!("{alias}.{name}"),
+            (Some(KeyPath::Reference(reference)), Some(parent)) => {
+                let index = self.tables.iter().position(|own| own.name == parent.name);
+                let parent_alias = format!("parent_{}", index.unwrap_or_default());
+                format!(
+                    "(SELECT {} FROM {} AS {parent_alias} WHERE {})",
+                    self.format_shard_key(parent, &parent_alias),
+                    parent.format_relation(),
+                    reference.format_join(alias, &parent_alias)
+                )
+            }
+            _ => "NULL".to_owned(),
+        }
+    }
+
+    /// Whether the row `alias` has the key. It is NULL if the row reaches none.
+    pub fn format_membership(&self, table: &Table, alias: &str) -> String {
+        format!("({} = {})", self.format_shard_key(table, alias), self.key_literal)
+    }
+}
+
+fn sort_tables(tables: &BTreeMap<String, Table>) -> Result<Vec<Table>, ServerError> {
+    let mut sorted = Vec::new();
+    for table in tables.values() {
+        let (mut ancestor, mut depth) = (table, 0);
+        while let Some(name) = ancestor.get_parent_name() {
+            let parent = tables.get(name).filter(|own| own.key_path.is_some());
+            let parent = parent.filter(|own| depth < tables.len() && (own.is_shared || !ancestor.is_shared));
+            ancestor = parent.ok_or_else(|| {
+                create_layout_error(format!("{} does not reach the key through {name}", table.name))
+            })?;
+            depth += 1;
+        }
+        if table.is_moved() && table.primary_key.is_empty() {
+            return Err(create_layout_error(format!("{} has no primary key", table.name)));
+        }
+        sorted.push((depth, table.clone()));
+    }
+    sorted.sort_by_key(|(depth, _)| *depth);
+    Ok(sorted.into_iter().map(|(_, table)| table).collect())
+}

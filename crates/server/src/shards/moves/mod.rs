@@ -1,0 +1,402 @@
+//! Moves a key to another shard while its devices and the application write.
+//!
+//! The source's row in `muster.key_moves` and the target's in `muster.key_copies` have all the state, and each step
+//! can be repeated. At most one shard accepts the key's writes: the source freezes it before the target lists it.
+
+mod capture;
+mod devices;
+mod rows;
+
+use std::time::{Duration, Instant};
+
+use muster_postgres::Client;
+use tokio_postgres::error::SqlState;
+use uuid::Uuid;
+
+use self::rows::{Copier, CopyPosition};
+use super::keys::{
+    copy_restored_epochs, copy_revocations, finish_assignment, get_shard, insert_key, lock_key, mark_fenced, prepare_target, read_generations,
+};
+use super::layout::{LAYOUT_FILE, Layout};
+use crate::ServerError;
+
+/// Equal values have equal texts on both shards. The triggers take over the search path.
+const SESSION_SQL: &str = "
+    SET row_security = off; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = '10min'; SET idle_session_timeout = 0;
+    SET jit = off; SET default_transaction_isolation = 'read committed'; SET max_parallel_workers_per_gather = 0;
+    SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC; SET extra_float_digits = 1; SET bytea_output = hex;
+    SET lc_monetary = 'C'; SET xmloption = content;
+    SELECT set_config('search_path', concat_ws(', ', string_agg(quote_ident(name), ', '), 'pg_temp'), false) FROM unnest(current_schemas(false)) AS name";
+/// The key's writers queue behind the first timeout, which is below that of a push. The last frees them if the command hangs.
+const BEGIN_SWITCH_SQL: &str = "BEGIN; SET LOCAL lock_timeout = '400ms'; SET LOCAL idle_in_transaction_session_timeout = '5s'";
+/// With more changed rows, the switch is put off, because the writers would wait for their copy.
+const SWITCH_ROW_COUNT_MAX: i64 = 2000;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Gets the present step and its details.
+type Progress<'a> = &'a (dyn Fn(&str, &str) + Sync);
+
+#[derive(Clone, Copy)]
+pub struct MoveOptions<'a> {
+    /// The URL of each shard's database.
+    pub urls: &'a [String],
+    pub key: &'a str,
+    /// How long the command retries after a database has become unavailable.
+    pub retry_timeout: Duration,
+    pub report_progress: Progress<'a>,
+}
+
+/// A row of `muster.key_moves`.
+struct KeyMove {
+    id: i64,
+    source_index: usize,
+    /// `None` if the URLs lack the target.
+    target_index: Option<usize>,
+    layout: String,
+    state: String,
+    round_id: Option<i64>,
+}
+
+fn create_error(message: String) -> ServerError {
+    ServerError::Operation(message)
+}
+
+fn has_code(error: &ServerError, code: &SqlState) -> bool {
+    matches!(error, ServerError::Database(muster_postgres::Error::Postgres(cause)) if cause.code() == Some(code))
+}
+
+async fn read_database_id(client: &Client) -> Result<Uuid, ServerError> {
+    Ok(client.query_one("SELECT id FROM muster.database_ids WHERE is_own", &[]).await?.get(0))
+}
+
+async fn list_moves(clients: &[Client], key: &str) -> Result<Vec<KeyMove>, ServerError> {
+    let ids = futures_util::future::try_join_all(clients.iter().map(read_database_id)).await?;
+    let mut moves = Vec::new();
+    for (source_index, client) in clients.iter().enumerate() {
+        let row = client.query_opt("SELECT * FROM muster.key_moves WHERE shard_key = $1", &[&key]).await?;
+        moves.extend(row.map(|row| KeyMove {
+            id: row.get("id"),
+            source_index,
+            target_index: ids.iter().position(|id| *id == row.get::<_, Uuid>("target_id")),
+            layout: row.get("layout"),
+            state: row.get("state"),
+            round_id: row.get("round_id"),
+        }));
+    }
+    Ok(moves)
+}
+
+async fn find_unfinished_move(clients: &[Client], key: &str) -> Result<Option<KeyMove>, ServerError> {
+    Ok(list_moves(clients, key).await?.into_iter().find(|own| own.state != "finished"))
+}
+
+async fn has_key(client: &Client, key: &str) -> Result<bool, ServerError> {
+    Ok(client.query_opt("SELECT FROM muster.shard_keys WHERE shard_key = $1", &[&key]).await?.is_some())
+}
+
+impl MoveOptions<'_> {
+    /// Runs `command` with new connections until it ends for another cause than a failed database.
+    async fn run_with_retries<T>(
+        &self,
+        command: impl AsyncFn(&[Client]) -> Result<T, ServerError>,
+    ) -> Result<T, ServerError> {
+        let mut failed_at = None;
+        loop {
+            let mut started_at = None;
+            let result = async {
+                let clients = lock_key(self.urls, self.key).await?;
+                for client in &clients {
+                    client.batch_execute(SESSION_SQL).await?;
+                }
+                started_at = Some(Instant::now());
+                command(&clients).await
+            };
+            let error = match result.await {
+                Err(error) if error.is_transient() || has_code(&error, &SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT) => error,
+                result => return result,
+            };
+            // An attempt that has run for so long has made progress.
+            failed_at = failed_at.filter(|_| started_at.is_none_or(|own| own.elapsed() < self.retry_timeout));
+            if failed_at.get_or_insert_with(Instant::now).elapsed() >= self.retry_timeout {
+                return Err(error);
+            }
+            (self.report_progress)("retrying", &format!("after an error: {error}"));
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+/// Makes the shard `target_index` serve the key with all its rows, or continues an interrupted call. The source keeps the
+/// rows, and refuses their changes.
+pub async fn move_shard_key(options: MoveOptions<'_>, target_index: usize) -> Result<(), ServerError> {
+    let (key, progress) = (options.key, options.report_progress);
+    let run_move = async |clients: &[Client]| {
+        let target = get_shard(clients, target_index)?;
+        let generations = read_generations(clients, key).await?;
+        let generation_max = generations.iter().copied().fold(0, i64::max);
+        if find_unfinished_move(clients, key).await?.is_none() {
+            begin_move(clients, key, target_index, &generations).await?;
+        }
+        let Some(mut own) = find_unfinished_move(clients, key).await? else { return Ok(()) };
+        let source = &clients[own.source_index];
+        let is_outdated = own.state == "copying" && generations[own.source_index] < generation_max;
+        if own.target_index != Some(target_index) || own.state == "cancelled" || is_outdated {
+            return Err(create_error(format!(
+                "shard {} has a move of the key {key:?} that is outdated, cancelled or to another shard; run muster shards cancel first",
+                own.source_index
+            )));
+        }
+        let mut switched_at = None;
+        if own.state == "copying" {
+            let (round_id, started_at) = copy_and_switch(clients, &own, target, key, progress).await?;
+            (own.round_id, switched_at) = (Some(round_id), Some(started_at));
+        } else {
+            // The interrupted command may not have waited for the standbys.
+            source.execute("UPDATE muster.key_moves SET state = state WHERE id = $1", &[&own.id]).await?;
+        }
+        let generation = serve_key(source, target, &own, key, generation_max).await?;
+        if let Some(time) = switched_at {
+            progress("switched", &format!("after a pause of {} ms", time.elapsed().as_millis()));
+        }
+        copy_revocations(clients, target).await?;
+        finish_assignment(options.urls, clients, key, target_index, generation).await?;
+        let sql = "WITH devices AS (DELETE FROM muster.moved_devices WHERE move_id = $1)
+            UPDATE muster.key_moves SET state = 'finished' WHERE id = $1";
+        source.execute(sql, &[&own.id]).await?;
+        Ok(())
+    };
+    options.run_with_retries(run_move).await
+}
+
+/// Records a move on the shard that serves `key`, unless that is the target. It fails before that if the move cannot succeed.
+async fn begin_move(clients: &[Client], key: &str, target_index: usize, generations: &[i64]) -> Result<(), ServerError> {
+    let mut owners = Vec::new();
+    for (index, client) in clients.iter().enumerate() {
+        if has_key(client, key).await? {
+            owners.push(index);
+        }
+    }
+    let source_index = match owners.iter().copied().max_by_key(|&index| generations[index]) {
+        None => return Err(create_error(format!("no shard has the key {key:?}"))),
+        Some(index) if index == target_index => return Ok(()),
+        Some(index) => index,
+    };
+    let (source, target) = (&clients[source_index], &clients[target_index]);
+    if owners.contains(&target_index) {
+        return Err(create_error(format!(
+            "shard {target_index} has an outdated entry for the key {key:?}; fence the key and assign it to shard {source_index} first"
+        )));
+    } else if list_moves(clients, key).await?.iter().any(|own| own.source_index == target_index) {
+        return Err(create_error(format!(
+            "shard {target_index} still has the former rows of the key {key:?}; run muster shards purge first"
+        )));
+    }
+    let Some(row) = source.query_opt("SELECT content FROM muster.shard_layouts", &[]).await? else {
+        return Err(create_error(format!("no {LAYOUT_FILE} is deployed on shard {source_index}; add it to the application, and deploy that")));
+    };
+    load_layouts(source, target, row.get(0), key).await?;
+    target.batch_execute("SET LOCAL session_replication_role = replica; SELECT").await?;
+    let sql = "INSERT INTO muster.key_moves (id, shard_key, target_id, layout) VALUES ($1, $2, $3, $4)";
+    let (id, target_id) = (rand::random_range(0..i64::MAX), read_database_id(target).await?);
+    source.execute(sql, &[&id, &key, &target_id, &row.get::<_, &str>(0)]).await?;
+    Ok(())
+}
+
+/// Fails unless the target has the source's catalogs, and the same columns in each table that is copied or compared.
+async fn load_layouts(source: &Client, target: &Client, content: &str, key: &str) -> Result<[Layout; 2], ServerError> {
+    let sql = "SELECT ARRAY(SELECT encode(id, 'hex') FROM muster.catalogs WHERE retired_deployment IS DISTINCT FROM deployment ORDER BY deployment)";
+    let newest_id = source.query_one(sql, &[]).await?.get::<_, Vec<String>>(0).pop();
+    let target_ids: Vec<String> = target.query_one(sql, &[]).await?.get(0);
+    if let Some(id) = newest_id.filter(|id| !target_ids.contains(id)) {
+        return Err(create_error(format!("the target lacks the catalog {id}; deploy it there")));
+    }
+    let (layout, target_layout) = tokio::try_join!(Layout::load(source, content, key, true), Layout::load(target, content, key, false))?;
+    for table in layout.tables.iter().filter(|own| own.is_moved() || own.is_shared) {
+        let other = target_layout.find_table(&table.name);
+        if other.is_none_or(|own| own.columns != table.columns || own.primary_key != table.primary_key) {
+            return Err(create_error(format!("{} has other columns or another primary key on the target", table.name)));
+        }
+    }
+    Ok([layout, target_layout])
+}
+
+/// Deletes the target's copy of `key`, unless it serves that or it is the copy of the move `kept_id`.
+async fn delete_copy(target: &Client, key: &str, kept_id: Option<i64>, progress: Progress<'_>) -> Result<(), ServerError> {
+    let sql = "SELECT layout FROM muster.key_copies WHERE shard_key = $1 AND move_id IS DISTINCT FROM $2";
+    let Some(row) = target.query_opt(sql, &[&key, &kept_id]).await? else { return Ok(()) };
+    if !has_key(target, key).await? {
+        rows::delete_rows(target, &Layout::load(target, row.get(0), key, false).await?, progress).await?;
+    }
+    target.execute("DELETE FROM muster.key_copies WHERE shard_key = $1", &[&key]).await?;
+    Ok(())
+}
+
+async fn open_copy(target: &Client, layout: &Layout, own: &KeyMove, key: &str, progress: Progress<'_>) -> Result<CopyPosition, ServerError> {
+    delete_copy(target, key, Some(own.id), progress).await?;
+    let sql = "SELECT table_index, last_key FROM muster.key_copies WHERE shard_key = $1";
+    if let Some(row) = target.query_opt(sql, &[&key]).await? {
+        return Ok(CopyPosition { table_index: row.get::<_, i32>(0) as usize, last_key: row.get(1) });
+    }
+    if let Some(name) = rows::find_table_with_rows(target, layout).await? {
+        return Err(create_error(format!(
+            "the target already has rows of the key {key:?} in {name}; delete them and repeat the move, or cancel it"
+        )));
+    }
+    capture::drop_constraints(target, key, progress).await?;
+    let sql = "INSERT INTO muster.key_copies (shard_key, move_id, layout) VALUES ($1, $2, $3)";
+    target.execute(sql, &[&key, &own.id, &own.layout]).await?;
+    Ok(CopyPosition { table_index: 0, last_key: None })
+}
+
+/// Returns the id of the last round, and when the key's writers began to wait.
+async fn copy_and_switch(
+    clients: &[Client],
+    own: &KeyMove,
+    target: &Client,
+    key: &str,
+    progress: Progress<'_>,
+) -> Result<(i64, Instant), ServerError> {
+    let source = &clients[own.source_index];
+    let [layout, _] = load_layouts(source, target, &own.layout, key).await?;
+    prepare_target(clients, target, key).await?;
+    let position = open_copy(target, &layout, own, key, progress).await?;
+    capture::create_triggers(source, &layout, own.id, progress).await?;
+    let schema_version = capture::read_schema_version(source, own.id).await?;
+    let [layout, target_layout] = &load_layouts(source, target, &own.layout, key).await?;
+    let mut copier = Copier { source, target, layout, target_layout, move_id: own.id, position, progress };
+    copier.copy_tables().await?;
+    let row_count = copier.compare_tables().await?;
+    progress("compared", &format!("{row_count} rows"));
+    loop {
+        copier.begin_round().await?;
+        copier.commit_round().await?;
+        if has_many_changes(source, own.id).await? {
+            progress("catching up", "with the key's writers");
+            continue;
+        }
+        let (round_id, started_at) = (rand::random(), Instant::now());
+        match freeze_key(&copier, key, &schema_version, round_id).await {
+            Ok(true) => return Ok((round_id, started_at)),
+            Err(error) if !has_code(&error, &SqlState::LOCK_NOT_AVAILABLE) => return Err(error),
+            _ => tokio::try_join!(source.batch_execute("ROLLBACK"), target.batch_execute("ROLLBACK"))?,
+        };
+        progress("waiting", "for a transaction that writes rows of the key");
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn has_many_changes(source: &Client, move_id: i64) -> Result<bool, ServerError> {
+    let sql = "SELECT FROM muster.moved_rows WHERE move_id = $1 OFFSET $2 LIMIT 1";
+    Ok(source.query_opt(sql, &[&move_id, &SWITCH_ROW_COUNT_MAX]).await?.is_some())
+}
+
+/// Stops the key's writers, copies their last changes, and makes the source refuse further ones. Unless
+/// it returns true, transactions may be open.
+async fn freeze_key(copier: &Copier<'_>, key: &str, schema_version: &str, round_id: i64) -> Result<bool, ServerError> {
+    let &Copier { source, target, move_id, .. } = copier;
+    // A push that waits for this lock can hold its device's row until its own timeout.
+    source.batch_execute(&format!("{BEGIN_SWITCH_SQL}; SELECT pg_advisory_xact_lock({move_id}); SET LOCAL lock_timeout = '1s'")).await?;
+    if has_many_changes(source, move_id).await? {
+        return Ok(false);
+    }
+    copier.copy_changes().await?;
+    if capture::read_schema_version(source, move_id).await? != schema_version {
+        let cause = "a table of the source was altered, so the rows are compared again";
+        return Err(muster_postgres::Error::Interrupted(cause.into()).into());
+    }
+    let sql = "UPDATE muster.key_copies SET round_id = $2 WHERE move_id = $1";
+    target.execute(sql, &[&move_id, &round_id]).await?;
+    target.batch_execute("COMMIT").await?;
+    let sql = "UPDATE muster.key_moves SET state = 'switched', round_id = $2 WHERE id = $1";
+    source.execute(sql, &[&move_id, &round_id]).await?;
+    mark_fenced(source, key).await?;
+    devices::release_devices(source, move_id, key).await?;
+    source.batch_execute("COMMIT").await?;
+    Ok(true)
+}
+
+/// Gives the target the frozen key and its devices in one transaction, unless it has them. Returns the key's generation.
+async fn serve_key(source: &Client, target: &Client, own: &KeyMove, key: &str, generation_max: i64) -> Result<i64, ServerError> {
+    let sql = "UPDATE muster.shard_keys SET is_fenced = false WHERE shard_key = $1 RETURNING generation";
+    if let Some(row) = target.query_opt(sql, &[&key]).await? {
+        return Ok(row.get(0));
+    }
+    copy_revocations(std::slice::from_ref(source), target).await?;
+    copy_restored_epochs(std::slice::from_ref(source), target, key).await?;
+    target.batch_execute("BEGIN").await?;
+    let sql = "DELETE FROM muster.key_copies WHERE (move_id, round_id) = ($1, $2)";
+    if target.execute(sql, &[&own.id, &own.round_id]).await? == 0 {
+        return Err(create_error("the target has lost changes that were copied to it; cancel the move and begin it again".into()));
+    }
+    let generation = insert_key(target, key, generation_max).await?;
+    devices::acquire_devices(source, target, own.id, key).await?;
+    target.batch_execute("COMMIT").await?;
+    Ok(generation)
+}
+
+/// Ends a move whose target does not serve the key yet. The source serves it again, and the target's copy is deleted.
+pub async fn cancel_key_move(options: MoveOptions<'_>) -> Result<(), ServerError> {
+    let (key, progress) = (options.key, options.report_progress);
+    let run_cancellation = async |clients: &[Client]| {
+        let own = find_unfinished_move(clients, key).await?;
+        if let Some(own) = &own {
+            let source = &clients[own.source_index];
+            if own.state == "switched" {
+                let target = own.target_index.map(|index| &clients[index]);
+                let target = target.ok_or_else(|| create_error("the target may serve the key, and its URL is missing".into()))?;
+                if has_key(target, key).await? || !has_key(source, key).await? {
+                    return Err(create_error(format!("the key {key:?} has moved already; repeat the move to finish it")));
+                }
+                // The target can no longer take the key, even after a failover.
+                target.execute("UPDATE muster.key_copies SET round_id = NULL WHERE move_id = $1", &[&own.id]).await?;
+            }
+            let sql = "WITH key AS (UPDATE muster.shard_keys SET is_fenced = false WHERE shard_key = $2 AND $3)
+                UPDATE muster.key_moves SET state = 'cancelled' WHERE id = $1";
+            source.execute(sql, &[&own.id, &key, &(own.state == "switched")]).await?;
+            capture::drop_triggers(source, own.id, progress).await?;
+        }
+        for client in clients {
+            delete_copy(client, key, None, progress).await?;
+        }
+        let Some(own) = own else { return Err(create_error(format!("no move of the key {key:?} is in progress"))) };
+        clients[own.source_index].execute("DELETE FROM muster.key_moves WHERE id = $1", &[&own.id]).await?;
+        Ok(())
+    };
+    options.run_with_retries(run_cancellation).await
+}
+
+/// Deletes the rows that finished moves of the key have left on their sources. Returns their number.
+pub async fn purge_shard_key(options: MoveOptions<'_>) -> Result<u64, ServerError> {
+    let (key, progress) = (options.key, options.report_progress);
+    let run_purge = async |clients: &[Client]| {
+        let mut row_count = 0;
+        let generations = read_generations(clients, key).await?;
+        for own in list_moves(clients, key).await?.iter().filter(|own| own.state == "finished") {
+            let source = &clients[own.source_index];
+            if generations.iter().all(|&generation| generation <= generations[own.source_index]) {
+                return Err(create_error(format!("no other shard has the key {key:?}, so shard {} may have its only rows", own.source_index)));
+            }
+            let layout = Layout::load(source, &own.layout, key, false).await?;
+            rows::check_unreferenced(source, &layout).await?;
+            capture::add_constraints(source, &layout, key, progress).await?;
+            row_count += rows::delete_rows(source, &layout, progress).await?;
+            capture::drop_triggers(source, own.id, progress).await?;
+            source.execute("DELETE FROM muster.key_moves WHERE id = $1", &[&own.id]).await?;
+        }
+        Ok(row_count)
+    };
+    options.run_with_retries(run_purge).await
+}
+
+/// Lets `target` accept the writes of `key` again after an earlier move. Fails during a move.
+pub(super) async fn release_moved_key(clients: &[Client], target: &Client, key: &str) -> Result<(), ServerError> {
+    if find_unfinished_move(clients, key).await?.is_some() {
+        return Err(create_error(format!("the key {key:?} is moving; finish the move or cancel it")));
+    }
+    if let Some(row) = target.query_opt("SELECT id FROM muster.key_moves WHERE shard_key = $1", &[&key]).await? {
+        capture::drop_triggers(target, row.get(0), &|_, _| {}).await?;
+        target.execute("DELETE FROM muster.key_moves WHERE shard_key = $1", &[&key]).await?;
+    }
+    target.execute("DELETE FROM muster.key_copies WHERE shard_key = $1", &[&key]).await?;
+    capture::drop_constraints(target, key, &|_, _| {}).await
+}
